@@ -195,3 +195,13 @@ tests:
           - {labels: '{alertname="RelayNotServing"}', value: 3}
           - {labels: '{alertname="TowerGroupWithoutSlack"}', value: 1}
           - {labels: '{alertname="TowersUnreachable"}', value: 1}
+
+  - name: a group that has lost its records
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_group_emptied{relay="r", group="g"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TowerGroupEmptied"}', value: 1}

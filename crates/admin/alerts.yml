@@ -97,6 +97,13 @@ groups:
           summary: "{{ $labels.relay }} reaches too few towers of {{ $labels.group }}."
           action: Check the network between its replicas and those towers.
 
+      - alert: TowerGroupEmptied
+        expr: tallyfern_group_emptied == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} has found that all the towers of {{ $labels.group }} have lost their disks."
+          action: Old states of its channels are unguarded. Put back any old disk or backup of one tower. Restart the leader to clear this.
+
       - alert: LockNearDeadline
         expr: tallyfern_lock_blocks_left < 300
         for: 30s
@@ -120,7 +127,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.relay }} holds payments for {{ $labels.peer }}, and has no link to it."
+          summary: "{{ $labels.relay }} holds payments for {{ $labels.peer }}, and it has no link or does not answer."
           action: Check that relay, and the network between the two.
 
       - alert: LiquidityLow

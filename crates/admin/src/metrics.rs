@@ -115,7 +115,7 @@ impl Page<'_> {
             ("phones_online", "Connected now.", leader.phones_online),
             ("channels", "With phones and relays, closing ones too.", leader.channels),
             ("mailbox_letters", "Payments to its phones.", leader.mailbox_letters),
-            ("towers_unreached", "Towers with no link.", leader.towers_unreached.len() as u64),
+            ("towers_unreached", "Unlinked or silent.", leader.towers_unreached.len() as u64),
             ("own_funds", "All that it has outside channels.", liquidity.coins),
             ("fee_reserve", "The part of that which is for fees.", liquidity.fee_reserve),
             ("short_of_funds", "1 if it has just lacked funds.", liquidity.is_short.into()),
@@ -129,12 +129,14 @@ impl Page<'_> {
             ("own_breaches", "Its own old states on chain.", own.count()),
         ])?;
         let unreached = leader.groups_unreached.iter().map(|group| (group, 1));
-        self.gauges_by("group", ("group_unreached", "1 if it links to no quorum."), unreached)?;
+        self.gauges_by("group", ("group_unreached", "1 if it reaches no quorum."), unreached)?;
+        let emptied = leader.groups_emptied.iter().map(|group| (group, 1));
+        self.gauges_by("group", ("group_emptied", "1 if it has lost its records."), emptied)?;
         let by_peer =
             |value: fn(&crate::Peer) -> u64| peers.iter().map(move |it| (it.relay, value(it)));
         self.gauges_by(
             "peer",
-            ("peer_linked", "1 if it has a link."),
+            ("peer_linked", "1 if it is linked, and not silent."),
             by_peer(|it| it.is_linked.into()),
         )?;
         self.gauges_by("peer", ("trunk_spare", "What it can still send."), by_peer(|it| it.spare))?;

@@ -190,6 +190,8 @@ impl RelayView {
             cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
         let unreached = network.groups.iter().filter(|it| it.is_cut_off_from(leader));
         let unreached = unreached.map(|group| format!("reaches too few towers of {}", group.id));
+        let emptied = leader.groups_emptied.iter();
+        let emptied = emptied.map(|group| format!("has found that {group} has lost its records"));
         let checks = [
             (leader.reaches_no_group, Outage::NoTowers.problem()),
             (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
@@ -210,6 +212,7 @@ impl RelayView {
         failed
             .chain(cut_off)
             .chain(unreached)
+            .chain(emptied)
             .map(|problem: String| format!("{} {problem}", self.id))
             .collect()
     }

@@ -149,14 +149,17 @@ pub struct LeaderStatus {
     pub wakes_unpaid: u64,
     pub liquidity: Liquidity,
     pub peers: Vec<Peer>,
-    /// The towers that it has no link to.
+    /// The towers that it has no link to, or that have long owed an answer and said nothing.
     pub towers_unreached: Vec<TowerId>,
-    /// The groups in which it has no links to a quorum.
+    /// The groups in which that leaves no quorum.
     #[serde(default)]
     pub groups_unreached: Vec<GroupId>,
     /// That is so of every group that serves.
     #[serde(default)]
     pub reaches_no_group: bool,
+    /// The groups whose towers have all come back without their disks, since it took the lead.
+    #[serde(default)]
+    pub groups_emptied: Vec<GroupId>,
     /// Old states that its phones or other relays have published.
     pub breaches: Breaches,
     /// Old states of its own.
@@ -241,6 +244,7 @@ pub struct Liquidity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     pub relay: RelayId,
+    /// Not if it has long owed an answer and said nothing.
     pub is_linked: bool,
     pub open_trunks: u64,
     pub spare: Amount,

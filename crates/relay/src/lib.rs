@@ -45,6 +45,7 @@ mod rollback;
 mod sentry;
 mod sessions;
 mod showing;
+mod silence;
 mod splicing;
 mod survey;
 mod switching;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{GroupId, RelayId, codec};
+use tallyfern_wire::{GroupId, RelayId, TowerId, codec};
 
 use crate::{Node, Relay, Settings};
 
@@ -326,14 +326,26 @@ fn harm<'a>(lacks: impl Iterator<Item = &'a Need>) -> [usize; 3] {
 }
 
 impl Relay {
-    /// What it does not reach now.
+    /// What it does not reach now, and another replica might. Towers whose disks hang are silent to
+    /// all, yet answer a probe. They must not move every relay's leader.
     pub fn lacks(&self, now_ms: u64) -> Needs {
+        self.lacks_with(now_ms, |tower| self.towers.is_linked(tower))
+    }
+
+    /// Those too whose towers are linked but silent.
+    pub(crate) fn groups_unreached(&self) -> Vec<GroupId> {
+        let lacks = self.lacks_with(self.now_ms, |it| self.towers.reaches(it, self.now_ms));
+        let group = |need| if let Need::Group(group) = need { Some(group) } else { None };
+        lacks.into_iter().filter_map(group).collect()
+    }
+
+    fn lacks_with(&self, now_ms: u64, has_tower: impl Fn(TowerId) -> bool) -> Needs {
         let has = |target| match target {
             Target::Chain => self.chain.tip.hears_chain(now_ms),
             // It dials none until it has read the chain, however long that takes.
             Target::Server(_) if !self.is_ready() => true,
-            Target::Server(Node::Tower(tower)) => self.towers.is_linked(tower),
-            Target::Server(Node::Relay(relay)) => self.link_to(relay).is_some(),
+            Target::Server(Node::Tower(tower)) => has_tower(tower),
+            Target::Server(Node::Relay(relay)) => self.reaches(relay, now_ms),
         };
         lacking(&self.settings.directory, self.settings.id, has)
     }

@@ -12,6 +12,7 @@ use tallyfern_wire::{ConnectionId, RelayId};
 use crate::lookout::PROBE_HELLO;
 use crate::opening::Offered;
 use crate::outbox::{Errand, Outbox};
+use crate::silence::Silence;
 use crate::trunk_life::Applying;
 use crate::trunks::Trunks;
 use crate::{Node, Output, Relay};
@@ -21,6 +22,7 @@ pub(crate) struct Peer {
     link: Option<(ConnectionId, Frames)>,
     /// An older connection is a deposed leader's, or a replay, and what it says is out of date.
     newest: Option<ConnectionId>,
+    silence: Silence,
     /// What this relay says to itself.
     loopback: VecDeque<ToPeer>,
     pub outbox: Outbox,
@@ -79,6 +81,11 @@ impl Relay {
         (link.is_some() || relay == self.settings.id).then_some(link)
     }
 
+    /// It has a link, on which it does not keep silent.
+    pub(crate) fn reaches(&self, relay: RelayId, now_ms: u64) -> bool {
+        self.link_to(relay).is_some() && !self.peers[relay].silence.is_long(now_ms)
+    }
+
     /// With no link the message is dropped: each link starts afresh from the records.
     pub(crate) fn tell_peer(&mut self, relay: RelayId, message: ToPeer) {
         if relay == self.settings.id {
@@ -95,7 +102,10 @@ impl Relay {
         relay: RelayId,
         hello: &[u8],
     ) {
-        if hello == PROBE_HELLO {
+        if hello == PROBE_HELLO && self.rollback.is_old() {
+            // It takes no notices from any leader, so it must not draw a hand-over.
+            return self.turn.at_once.push(Output::Close { connection });
+        } else if hello == PROBE_HELLO {
             // As late as a link would be answered.
             let answer = Output::Send { connection, bytes: Vec::new() };
             return self.turn.after_commit.extend([answer, Output::Close { connection }]);
@@ -111,7 +121,10 @@ impl Relay {
         if let Some(Some(old)) = self.link_to(relay) {
             self.hang_up(old);
         }
-        let peer = self.peer(relay);
+        let peer = &mut self.peers[relay];
+        // Each side begins a link with its `Witness`.
+        peer.silence.end();
+        peer.silence.expect_answer(self.now_ms);
         (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
         tracing::info!(%relay, "the link is up");
         self.bear_witness(relay);
@@ -144,6 +157,9 @@ impl Relay {
         } else if self.link_to(relay) != Some(Some(connection)) {
             self.hang_up(connection);
             return Ok(());
+        }
+        if !messages.is_empty() {
+            self.peer(relay).silence.end();
         }
         messages
             .into_iter()
@@ -209,6 +225,10 @@ impl Relay {
     pub(crate) fn advance_peer(&mut self, relay: RelayId) {
         if let Some(Some(connection)) = self.link_to(relay) {
             self.run_errands(relay);
+            let peer = &mut self.peers[relay];
+            if peer.outbox.is_owed_an_answer() {
+                peer.silence.expect_answer(self.now_ms);
+            }
             if let Err(violation) = self.propose_on_trunks(relay) {
                 self.expel(connection, violation);
             }

@@ -17,6 +17,7 @@ use self::allowances::Allowances;
 use crate::Relay;
 use crate::channels::Party;
 use crate::relay::Timer;
+use crate::silence::Silence;
 
 /// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
 const MAX_REQUESTS: usize = 8;
@@ -31,6 +32,7 @@ pub(crate) struct Towers {
     links: Vec<Option<(ConnectionId, Frames)>>,
     /// Since when each has had no link, if it has none.
     lost_ms: Vec<u64>,
+    silences: Vec<Silence>,
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), Request>,
     pub allowances: Allowances,
@@ -54,6 +56,7 @@ impl Towers {
         Self {
             links,
             lost_ms: vec![now_ms; count],
+            silences: vec![Silence::default(); count],
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
         }
@@ -61,6 +64,7 @@ impl Towers {
 
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
         self.links[usize::from(tower.0)] = Some((connection, Frames::default()));
+        self.silences[usize::from(tower.0)].end();
     }
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
@@ -80,6 +84,11 @@ impl Towers {
 
     pub fn is_linked(&self, tower: TowerId) -> bool {
         self.links[usize::from(tower.0)].is_some()
+    }
+
+    /// It has a link, on which it does not keep silent.
+    pub fn reaches(&self, tower: TowerId, now_ms: u64) -> bool {
+        self.is_linked(tower) && !self.silences[usize::from(tower.0)].is_long(now_ms)
     }
 
     pub fn forget(&mut self, connection: ConnectionId, number: u32) {
@@ -213,7 +222,7 @@ impl Relay {
         let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
             return false;
         };
-        let Towers { links, requests, .. } = &mut self.towers;
+        let Towers { links, silences, requests, .. } = &mut self.towers;
         let (directory, own) = (&self.settings.directory, (connection, 0)..=(connection, u32::MAX));
         // One silent tower must not hold a busy phone up.
         let is_full = requests.range(own.clone()).count() >= MAX_REQUESTS
@@ -232,6 +241,7 @@ impl Relay {
             .map(|(place, tower)| {
                 let Some((_, frames)) = &mut links[usize::from(tower.id.0)] else { return false };
                 frames.push(&message(RequestId { session: connection.0, number }, ticket, place));
+                silences[usize::from(tower.id.0)].expect_answer(self.now_ms);
                 true
             })
             .collect();
@@ -257,6 +267,7 @@ impl Relay {
 
     pub(crate) fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
         let FromTower { request: RequestId { session, number }, attestation, share } = answer;
+        self.towers.silences[usize::from(tower.0)].end();
         let (connection, directory) = (ConnectionId(session), &self.settings.directory);
         let Some(request) = self.towers.requests.get_mut(&(connection, number)) else { return };
         let place = directory.group(request.group).position(|member| member.id == tower);

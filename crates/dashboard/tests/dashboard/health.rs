@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use tallyfern_admin::{Breach, BreachLog, BreachOutcome, LeaderStatus, Outage, Role};
 use tallyfern_wire::directory::RelayStatus as Listing;
-use tallyfern_wire::{Tag, TowerId};
+use tallyfern_wire::{GroupId, Tag, TowerId};
 
 use crate::nodes::Nodes;
 use crate::{get, wait_for};
@@ -37,6 +37,13 @@ fn a_relay_that_reaches_no_quorum_of_a_sound_group_is_a_problem() {
     assert!(page_of(&nodes).contains("All is well"));
     nodes.edit_leader("relay-1.0", |it| it.towers_unreached = vec![TowerId(0), TowerId(2)]);
     assert!(page_of(&nodes).contains("relay-1 reaches too few towers of group-0"));
+}
+
+#[test]
+fn a_group_that_has_lost_its_records_is_a_problem() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| it.groups_emptied = vec![GroupId(0)]);
+    assert!(page_of(&nodes).contains("relay-0 has found that group-0 has lost its records"));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tallyfern_wire::{Reference, RelayId};
 use super::gauges::ended;
 use crate::mail::Mail;
 use crate::payments::Payment;
-use crate::{FEE_RESERVE, Need, Relay};
+use crate::{FEE_RESERVE, Relay};
 
 impl Relay {
     /// Without what only the driver knows.
@@ -15,15 +15,14 @@ impl Relay {
         let (gauges, tip) = (&self.gauges, self.height());
         let peers: Vec<_> = self.other_relays().map(|relay| self.peer_status(relay)).collect();
         let towers = self.settings.directory.running_towers().map(|tower| tower.id);
-        let group = |need| if let Need::Group(group) = need { Some(group) } else { None };
-        let groups_unreached: Vec<_> =
-            self.lacks(self.now_ms).into_iter().filter_map(group).collect();
+        let groups_unreached = self.groups_unreached();
         let mut serving = self.settings.directory.serving_groups();
         let reaches_no_group =
             !groups_unreached.is_empty() && serving.all(|it| groups_unreached.contains(&it));
         LeaderStatus {
             groups_unreached,
             reaches_no_group,
+            groups_emptied: self.rollback.groups_emptied(),
             is_fresh: self.is_fresh(),
             phones_online: self.sessions.len() as u64,
             channels: self.channels.len() as u64,
@@ -51,7 +50,7 @@ impl Relay {
                 is_past_loss_bound: self.is_past_loss_bound(),
             },
             peers,
-            towers_unreached: towers.filter(|&tower| !self.towers.is_linked(tower)).collect(),
+            towers_unreached: towers.filter(|&it| !self.towers.reaches(it, self.now_ms)).collect(),
             breaches: gauges.breaches.summary(),
             own_breaches: gauges.own_breaches.summary(),
             old_disks: self.rollback.proof().map(String::from),
@@ -64,7 +63,7 @@ impl Relay {
         let peer = &self.peers[relay];
         Peer {
             relay,
-            is_linked: self.link_to(relay).is_some(),
+            is_linked: self.reaches(relay, self.now_ms),
             open_trunks: peer.trunks.tags().filter_map(|tag| self.open_channel(tag)).count() as u64,
             spare: self.spare_on_trunks(relay),
             owed: self.payments.held_for(relay),

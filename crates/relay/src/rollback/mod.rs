@@ -5,6 +5,7 @@
 //! are proof, so nobody can halt a sound relay.
 
 mod callers;
+mod emptied;
 mod outcomes;
 mod proofs;
 mod witnesses;
@@ -91,6 +92,10 @@ impl Rollback {
     /// How the relay knows that its disks are old, if it does.
     pub fn proof(&self) -> Option<&str> {
         self.halt().map(|halt| &*halt.proof)
+    }
+
+    pub fn groups_emptied(&self) -> Vec<tallyfern_wire::GroupId> {
+        self.witnesses.emptied.groups()
     }
 
     pub fn is_old(&self) -> bool {

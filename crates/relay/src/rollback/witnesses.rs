@@ -10,6 +10,7 @@ use tallyfern_wire::peer::{Edition, Revoked, ToPeer};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{ConnectionId, RelayId, codec};
 
+use super::emptied::Emptied;
 use crate::relay::Timer;
 use crate::table::Table;
 use crate::{LoadError, Node, Output, Prefix, Relay};
@@ -32,6 +33,10 @@ pub(super) struct Witnesses {
     /// The links on which a witness has answered. Only those get an edition, so a witness that is
     /// silent now can still show the relay up later.
     answered: BTreeMap<Node, ConnectionId>,
+    /// Towers that have shown no edition. They get one though nothing has changed, or a later leader
+    /// would take towers that were replaced in turn for a group that has lost everything.
+    blank: BTreeSet<Node>,
+    pub emptied: Emptied,
     next_edition_ms: u64,
     wait: Option<Wait>,
 }
@@ -60,6 +65,8 @@ impl Witnesses {
             kept: Table::load(state, Prefix::KeptEditions)?,
             ungreeted: BTreeSet::new(),
             answered: BTreeMap::new(),
+            blank: BTreeSet::new(),
+            emptied: Emptied::default(),
             next_edition_ms: 0,
             wait: None,
         })
@@ -171,6 +178,15 @@ impl Relay {
         answered.insert(witness, connection);
         let is_new = editions.get(&()).is_none_or(|it| it.handed.is_empty());
         wait.iter_mut().for_each(|wait| wait.is_vouched_for |= edition.is_some() || is_new);
+        if let Node::Tower(tower) = witness {
+            let Witnesses { answered, blank, emptied, .. } = &mut self.rollback.witnesses;
+            blank.extend((edition.is_none() && handed > 0).then_some(witness));
+            // A new relay's first edition may never have left, and it has no records to lose by then.
+            let is_empty = edition.is_none() && handed > 1;
+            let is_up =
+                |it| answered.get(&Node::Tower(it)).is_some_and(|it| self.servers.contains_key(it));
+            emptied.on_greeting(&self.settings.directory, (tower, is_empty), is_up);
+        }
     }
 
     /// The relay serves nobody until a witness has shown an edition, or all have answered.
@@ -217,7 +233,8 @@ impl Relay {
         let witnesses = &self.rollback.witnesses;
         let (latest, at_ms) = (witnesses.latest(), witnesses.next_edition_ms);
         let is_behind = |(witness, link): &(&Node, &ConnectionId)| {
-            witnesses.handed(**witness) < latest && self.servers.contains_key(link)
+            (witnesses.handed(**witness) < latest || witnesses.blank.contains(witness))
+                && self.servers.contains_key(link)
         };
         let behind: Vec<_> =
             witnesses.answered.iter().filter(is_behind).map(|(&it, &link)| (it, link)).collect();
@@ -227,6 +244,7 @@ impl Relay {
         }
         let witnesses = &mut self.rollback.witnesses;
         witnesses.next_edition_ms = self.now_ms + EDITION_MS;
+        behind.iter().for_each(|(to, _)| _ = witnesses.blank.remove(to));
         witnesses.change(|it| it.handed.extend(behind.iter().map(|&(to, _)| (to, latest))));
         for (witness, connection) in behind {
             let edition = self.edition_for(witness, latest);

@@ -94,6 +94,7 @@ pub struct Env {
     pub relay_stores: Vec<RelayStore>,
     pub(crate) tower_stores: BTreeMap<Party, tallyfern_tower::MemoryStore>,
     /// Of those that run, as of their last tick.
+    pub(crate) leader_statuses: BTreeMap<Party, tallyfern_admin::LeaderStatus>,
     pub(crate) tower_statuses: BTreeMap<Party, tallyfern_admin::TowerStatus>,
     now_ms: u64,
     scheduled: u64,
@@ -124,6 +125,7 @@ impl Env {
             phone_stores: vec![PhoneStore::new(directory); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
             tower_stores: BTreeMap::new(),
+            leader_statuses: BTreeMap::new(),
             tower_statuses: BTreeMap::new(),
             now_ms: 0,
             scheduled: 0,

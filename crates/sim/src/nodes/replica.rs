@@ -198,6 +198,7 @@ impl ReplicaNode {
         env.set_timer(self.me, env.now_ms() + LOOK_MS, LOOKOUT_TIMER);
         let now_ms = env.now_ms() - self.started_ms;
         let leading = self.term.as_ref().map(|term| (term.number, term.relay.lacks(now_ms)));
+        env.leader_statuses.extend(self.term.as_ref().map(|it| (self.me, it.relay.status())));
         let errands = self.lookout.look(now_ms, leading);
         self.run_errands(env, errands);
     }

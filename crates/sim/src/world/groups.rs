@@ -76,6 +76,11 @@ impl World {
         self.env.tower_statuses.values()
     }
 
+    /// As of its last look at its links.
+    pub fn leader_status(&self, relay: u16) -> &tallyfern_admin::LeaderStatus {
+        &self.env.leader_statuses[&self.leader(relay).expect("it has a leader")]
+    }
+
     fn regrouping(&self) -> Result<Regrouping<'_>, String> {
         Regrouping::new(&self.env.directory, self.tower_statuses())
     }

@@ -1,5 +1,8 @@
 //! A leader that lacks a link hands over if, and only if, that is of use.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 
@@ -194,7 +197,6 @@ fn a_peer_that_shuns_the_followers_does_not_stop_a_hand_over() {
 
 /// Its link stays up, as keep-alives do not pass through its logic. It would answer a follower.
 #[test]
-#[should_panic(expected = "the leader stays")]
 fn a_peer_that_is_linked_but_silent_to_the_leader_is_handed_over() {
     let mut world = world();
     let leader = world.leader(0).unwrap();
@@ -206,4 +208,55 @@ fn a_peer_that_is_linked_but_silent_to_the_leader_is_handed_over() {
     world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
     let leaders = new_leaders(&mut world, 0, 60_000);
     assert!(shown!(world, 1, Received) == 1 || !leaders.is_empty(), "the leader stays");
+}
+
+#[test]
+fn a_peer_that_is_silent_to_all_is_shown_and_moves_each_leader_once() {
+    let mut world = world();
+    world.tap(|frame, _| match (frame.from, frame.to) {
+        (Party::Replica(1, _), Party::Replica(0, _)) if !frame.is_hello => Action::Drop,
+        _ => Action::Pass,
+    });
+    assert_eq!(new_leaders(&mut world, 0, 40_000), [], "it owes no answer");
+    assert!(world.leader_status(0).peers[0].is_linked);
+    world.wake(0);
+    world.pay(0, 1, AMOUNT, Expiry::After(1000)).unwrap();
+    assert!(new_leaders(&mut world, 0, 240_000).len() <= 3);
+    assert!(!world.leader_status(0).peers[0].is_linked, "it counts as reached");
+}
+
+#[test]
+fn towers_that_are_linked_but_silent_are_shown_until_they_answer_and_move_no_leader() {
+    let (mut world, is_silent) = (world(), Arc::new(AtomicBool::new(true)));
+    let seen = is_silent.clone();
+    world.tap(move |frame, _| match (frame.from, frame.to) {
+        (Party::Tower(1..), Party::Replica(0, _)) if !frame.is_hello && seen.load(Relaxed) => {
+            Action::Drop
+        }
+        _ => Action::Pass,
+    });
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    assert_eq!(new_leaders(&mut world, 0, 40_000), []);
+    let status = world.leader_status(0);
+    assert!(status.reaches_no_group && status.towers_unreached.len() == 2, "they count as reached");
+    is_silent.store(false, Relaxed);
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1));
+    world.run_for(1000);
+    assert_eq!(world.leader_status(0).towers_unreached, []);
+}
+
+/// A follower's probe cannot tell them from towers whose disks hang.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn towers_that_are_silent_only_to_the_leader_do_not_stop_its_payments() {
+    let mut world = world();
+    let leader = world.leader(0).unwrap();
+    world.tap(move |frame, _| match frame.from {
+        Party::Tower(1..) if frame.to == leader && !frame.is_hello => Action::Drop,
+        _ => Action::Pass,
+    });
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(100)).unwrap();
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
 }

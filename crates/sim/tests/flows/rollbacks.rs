@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use tallyfern_admin::{Role, Status, TowerStatus};
 use tallyfern_chain::ChainEvent;
 use tallyfern_relay::{Input, Relay};
 use tallyfern_sim::cheats::Job;
@@ -14,7 +13,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{Revoked, ToPeer};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
-use tallyfern_wire::{Amount, RelayId, codec};
+use tallyfern_wire::{Amount, GroupId, RelayId, codec};
 
 use crate::{AMOUNT, BALANCE, FEE, closers, hold, run_until_dropped, shown, visit};
 
@@ -432,7 +431,6 @@ fn a_lone_relay_serves_after_each_quick_restart_of_a_replica() {
 
 /// Its towers have refilled from each other, and the relay's links to them are up.
 #[test]
-#[should_panic(expected = "all is well")]
 fn a_group_that_has_lost_all_its_records_is_noticed() {
     let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
     world.run_for(START_MS);
@@ -440,13 +438,48 @@ fn a_group_that_has_lost_all_its_records_is_noticed() {
     wipe_towers(&mut world);
     world.run_for(60_000);
     assert!(world.tower_statuses().all(|it| it.records == 0));
-    let has_problem = |tower: &TowerStatus| {
-        let (version, disk, role) = (String::new(), Default::default(), Role::Tower(tower.clone()));
-        let status =
-            Status { version, run: 0, uptime_ms: 0, disk, damaged_stores: 0, fsyncs: 0, role };
-        !status.problems().is_empty()
-    };
-    assert!(world.tower_statuses().any(has_problem), "all is well");
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
+}
+
+/// The relay is idle throughout, so no change of its own brings the new disks an edition.
+#[test]
+fn towers_that_are_replaced_in_turn_or_restarted_together_raise_no_alarm() {
+    let mut world = with_later_delivery(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    world.run_for(START_MS);
+    for tower in towers(&world) {
+        world.kill(tower, Death::Crash);
+        world.start(tower, Disk::Empty);
+        world.run_for(START_MS);
+    }
+    assert!(world.tower_statuses().all(|it| it.records > 0));
+    assert_eq!(world.leader_status(0).groups_emptied, []);
+    towers(&world).for_each(|tower| world.kill(tower, Death::PowerCut));
+    world.kill(world.leader(0).unwrap(), Death::Crash);
+    world.run_for(START_MS);
+    // One comes back empty, and before its mates.
+    for (tower, disk) in towers(&world).zip([Disk::Empty, Disk::Kept, Disk::Kept]) {
+        world.start(tower, disk);
+        world.run_for(START_MS);
+    }
+    assert_eq!(world.leader_status(0).groups_emptied, []);
+}
+
+/// A relay cannot tell these from towers that had refilled.
+#[test]
+#[should_panic(expected = "all is well")]
+fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    world.partition(&[&[Party::Tower(0)], &[Party::Tower(1)], &[Party::Tower(2)]]);
+    for tower in towers(&world) {
+        world.kill(tower, Death::Crash);
+        world.start(tower, Disk::Empty);
+        world.run_for(START_MS);
+    }
+    world.heal();
+    world.run_for(START_MS);
+    assert!(world.tower_statuses().all(|it| it.records == 0));
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
 fn stage(world: &World, phone: usize, id: u64) -> OutgoingStage {

@@ -1,0 +1,22 @@
+//! Keep-alives do not pass through a server's logic, so a link that is up does not show that it works.
+
+/// Far longer than a server takes to answer, even in a storm.
+const SILENT_MS: u64 = 20_000;
+
+/// Since when a server has owed an answer, and has said nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Silence(Option<u64>);
+
+impl Silence {
+    pub fn expect_answer(&mut self, now_ms: u64) {
+        self.0.get_or_insert(now_ms);
+    }
+
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+
+    pub fn is_long(self, now_ms: u64) -> bool {
+        self.0.is_some_and(|since_ms| since_ms + SILENT_MS <= now_ms)
+    }
+}
