@@ -205,6 +205,31 @@ fn a_flood_that_raises_the_quote_is_paid_for() {
     feign_a_flood(Ledger::default());
 }
 
+/// When the quote is read, the two ledgers have been offered the very same.
+#[test]
+fn no_quote_can_tell_a_feigned_flood_from_a_real_one() {
+    let [real, feigned] = [false, true].map(|is_feigned| {
+        let mut ledger = ledger_with_slots(200);
+        let [own] = coins(&mut ledger);
+        let amount = 100 * COIN;
+        let purse = Coin { outpoint: ledger.fund(anyone(), amount).unwrap(), amount };
+        ledger.mine(1);
+        let ballast = fan_out(&[own], 1000, 50_000);
+        let root = fan_out(&[purse, output(&ballast, 0)], 200, COIN);
+        let crowd = outputs(&root).into_iter().map(|coin| spend(&[coin], 4800));
+        [ballast, root].into_iter().chain(crowd).for_each(|tx| ledger.submit(tx).unwrap());
+        let quote = ledger.fee_rate();
+        if is_feigned {
+            ledger.submit(spend(&[purse], 9600)).ok();
+        }
+        (quote, mined(&mut ledger).len())
+    });
+    assert!(
+        real.0 > 1 && real.0 == feigned.0 && real.1 > 100 && feigned.1 == 2,
+        "{real:?} {feigned:?}"
+    );
+}
+
 #[test]
 fn an_unrelated_transaction_does_not_pay_for_a_replacement() {
     let mut ledger = Ledger::default();

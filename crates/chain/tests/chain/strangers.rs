@@ -77,6 +77,28 @@ async fn unfinished_requests_share_a_budget() {
     chain.client.tip().await.unwrap();
 }
 
+#[tokio::test]
+async fn a_slow_request_outlasts_another_sources_unfinished_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut slow = socket.connect(chain.server.address()).await.unwrap();
+    // The first half of a request about no outputs.
+    slow.write_all(b"TFCHAIN\x01\0\0\0\x02\x01").await.unwrap();
+    slow.read_exact(&mut [0; 8]).await.unwrap();
+    let unfinished = [&b"TFCHAIN\x01\0\x80\0\0"[..], &vec![0; (8 << 20) - 1]].concat();
+    let mut held = Vec::new();
+    for _ in 0..33 {
+        let mut stranger = TcpStream::connect(chain.server.address()).await.unwrap();
+        let _ = stranger.write_all(&unfinished).await;
+        held.push(stranger);
+    }
+    let _ = held[0].read_to_end(&mut Vec::new()).await;
+    let _ = slow.write_all(&[0]).await;
+    assert!(slow.read_u32().await.is_ok(), "it was ended for the stranger's sake");
+}
+
 /// A ledger in which a [`jam`] waits, and coins that have no part in it.
 fn jammed(block_txs: u32) -> (Ledger, [Coin; 2]) {
     let mut ledger = ledger_with_slots(block_txs);
