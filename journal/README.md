@@ -30,14 +30,14 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
-| outages 3 | Partly: what a liar could stage | 780, 783 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `a_peer_that_is_linked_but_silent` |
-| A group's lost records, in every view | Open | 783 | `a_group_that_has_lost_all_its_records` |
+| outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader` |
+| A group's lost records | Partly | 783, 1043 | `towers_that_are_wiped_in_turn` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
-| storage 9 | Partly: a zeroed sector in the last block | 512, 852, 984 | `a_zeroed_sector_does_not_silently` |
+| storage 9 | Partly: damage that takes the last receipt too | 512, 852, 984, 1040 | None |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
-| K27 | Open | | `configs_hold_no_seed` |
+| K27 | Partly: keys, and time for each source | 1041 | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841 | None |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
@@ -115,4 +115,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md); a leaver that came back only once: [981](981-a-leaver-came-back-only-once.md); a lock's dear rung: [975](975-a-locks-penalty-on-the-dear-rung.md) |
 | K30, in 0.6.0 | a restored payee after its own breach: [980](980-a-restored-payee-after-its-own-breach.md) |
 | the last unreviewed fixes | what held: [982](982-review-of-the-last-unreviewed-fixes.md); a lost event: [983](983-a-reveal-whose-event-was-lost.md); tests for open bugs: [984](984-tests-for-eight-open-bugs.md) |
+| the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
