@@ -21,6 +21,7 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     if let Some(amount) = faucet {
         let id = online.order_id(None, &Intent::faucet(amount))?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
+        online.phone.forget_past_close()?;
     }
     online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();
@@ -96,6 +97,8 @@ pub async fn withdraw(
     let status = online.phone.withdraw_as(id, amount, to)?.status;
     if is_repeat {
         online.printer.line(&Line::Repeated { id, status: status.name(), what: "Withdrawal" });
+    } else {
+        online.phone.forget_past_close()?;
     }
     let is_over = |phone: &Phone| {
         status != TransferStatus::Withdrawing || phone.wallet().awaited_withdrawal() == 0
@@ -126,6 +129,9 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     online.refuse_read_only()?;
     online.finish().await;
     over.map_err(unfinished("leaving"))?;
+    if let Some(obstacle) = online.phone.wallet().lasting_obstacle() {
+        return Err(unfinished("leaving")(obstacle.to_string()));
+    }
     if online.phone.is_leaving() && online.phone.awaits_payout() {
         return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));
     }
@@ -179,6 +185,7 @@ pub async fn close(mut online: Online<'_>, unchecked: bool, next: bool) -> anyho
         return Ok(());
     }
     if let Some(intent) = online.phone.close_intent() {
+        online.phone.forget_past_close()?;
         online.order_id(None, &intent)?;
     }
     if unchecked { online.phone.close_channel_unchecked() } else { online.phone.close_channel() }?;

@@ -207,6 +207,8 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     if is_repeat {
         let status = PaymentStatus::from(sent.stage).name();
         online.printer.line(&Line::Repeated { id, status, what: "Payment" });
+    } else {
+        online.phone.forget_past_close()?;
     }
     let mut cause = "--offline was given".into();
     if sent.stage == OutgoingStage::Queued && !options.offline {

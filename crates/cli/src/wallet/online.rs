@@ -37,7 +37,6 @@ impl Online<'_> {
 
     /// With no `--id`, an identical order whose success was never reported is resumed.
     pub fn order_id(&mut self, given: Option<u64>, intent: &Intent) -> anyhow::Result<u64> {
-        self.phone.forget_past_close()?;
         let Some(id) = given else {
             let id = self.phone.id_for(intent)?;
             self.printer.report.set(Some(self.phone.report(id)?));

@@ -217,3 +217,22 @@ fn a_payment_for_a_sleeper_whose_relay_is_stopped_is_no_problem_of_the_operators
         if said.contains(r#""is_linked":false"#) { Ok(()) } else { Err(said) }
     });
 }
+
+#[test]
+fn a_restored_wallet_has_not_left_until_its_relay_has_answered() {
+    let shell = Rehearsal::start(QUICK);
+    shell.alice_and_bob();
+    let to = shell.ok("wallet deposit -w alice --offline");
+    shell.ok("deploy stop relay-1 --force");
+    shell.feed("wallet restore -w new", &shell.ok("wallet words -w bob")).ok();
+    assert!(comes_within(20, &shell, "new", |it| it["status"] == "open"));
+    let leave = format!("wallet leave -w new {} --wait 90", to.trim());
+    shell.fails(&leave, 1, "may have this wallet's money");
+
+    shell.ok("deploy start relay-1");
+    let has_left = |_: &Value| {
+        let left = shell.transfers("new").into_iter().filter(|it| it.0 == "left");
+        left.map(|it| it.1).sum::<i64>() < -990_000
+    };
+    assert!(comes_within(60, &shell, "new", has_left), "the leave was forgotten");
+}

@@ -10,7 +10,7 @@ use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{SMALL_CLUSTER, Shell, eventually};
 
 #[tokio::test]
 async fn an_empty_wallet_is_paid_any_amount_and_money_goes_on_and_off_the_chain() {
@@ -144,4 +144,27 @@ async fn a_wallet_that_is_given_most_of_all_money_goes_on() {
     shell.ok("wallet deposit -w alice --wait 90");
     shell.ok(&format!("wallet pay -w alice {bob} 2500"));
     shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+}
+
+#[tokio::test]
+async fn an_order_that_pays_nothing_does_not_make_a_repeated_close_a_new_one() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    let bob = shell.alice_and_bob();
+    let to = shell.ok("wallet deposit -w bob --offline");
+    shell.control().set_block_ms(None).await.unwrap();
+    eventually(|| {
+        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
+        let balance = shell.balance("alice");
+        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
+    });
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
+
+    for order in [format!("pay {bob} 5000000"), format!("withdraw 5000000 {}", to.trim())] {
+        shell.feed(&format!("wallet {order} -w alice --wait 90"), "").unwrap_err();
+    }
+    shell.ok("wallet close -w alice --wait 90");
+    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(closes == 1, "the next channel was closed too");
 }

@@ -229,3 +229,23 @@ fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
     let kept = ["spendable", "on_chain"].map(|it| balance[it].as_u64().unwrap());
     assert!(kept.iter().sum::<u64>() > 990_000, "it has gone to the old address: {balance}");
 }
+
+#[tokio::test]
+async fn a_leave_that_is_only_repeated_sends_what_a_close_pays_out() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 900"));
+    shell.alice_and_bob();
+    let to = address(&shell, "bob");
+    shell.ok("wallet close -w alice --wait 90");
+    let leave = format!("wallet leave -w alice {to} --wait 90");
+    shell.fails(&leave, 1, "has yet to pay out");
+
+    shell.control().mine(900).await.unwrap();
+    for _ in 0..10 {
+        if shell.feed(&leave, "").is_ok() {
+            break;
+        }
+        shell.control().mine(10).await.unwrap();
+    }
+    assert!(worth(&shell, to).await > 998_000, "it never reads the close");
+}

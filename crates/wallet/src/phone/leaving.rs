@@ -70,6 +70,7 @@ impl Phone {
     pub fn has_sent_all(&self) -> bool {
         self.wallet.status() == Status::Closed
             && self.wallet.account.wish.is_none()
+            && self.wallet.has_read_chain()
             && self.next_errand().is_none()
     }
 
@@ -107,7 +108,9 @@ impl Phone {
             (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
-            (Status::Closed | Status::NoChannel, _) if !self.awaits_payout() => {
+            (Status::Closed | Status::NoChannel, _)
+                if !self.awaits_payout() && wallet.silent_relay().is_none() =>
+            {
                 Some(Errand::Finish)
             }
             (Status::Closed, _) if must_collect && wallet.account.next.is_none() => {

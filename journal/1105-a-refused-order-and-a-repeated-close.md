@@ -1,0 +1,11 @@
+# A refused order made a repeated `close` a new one
+
+Found by the tester of the clients, on real processes.
+
+`close` was killed, a `pay` was refused, and the repeat of the `close` closed the next channel too.
+
+**Cause.** An order forgot the unreported close before it was checked. So did the mere repeat of an old order.
+
+**Fix.** Only an order that is new and has been stored does. A kill between the two errs towards closing nothing.
+
+**Test.** `an_order_that_pays_nothing_does_not_make_a_repeated_close_a_new_one`. Its first draft asked only for an open channel, and passed without the fix.
