@@ -33,7 +33,7 @@ pub fn has_leisure(left: Height, penalty_window: u16) -> bool {
 }
 
 /// The blocks that a slow link takes from a rescue.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Lag {
     closing: Height,
     seeing: Height,

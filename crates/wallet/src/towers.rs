@@ -10,6 +10,7 @@ mod requests;
 mod route;
 mod sending;
 mod silences;
+mod timing;
 
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::claim_cutoff;
@@ -26,6 +27,7 @@ pub(crate) use self::places::Placing;
 use self::requests::{Requests, Wait};
 use self::route::{Route, Routing};
 pub(crate) use self::silences::Silences;
+pub(crate) use self::timing::Timing;
 use crate::account::Home;
 use crate::invariants::Broken;
 use crate::{OutgoingStage, Output, Wallet};

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tallyfern_channel::Channel;
+use tallyfern_channel::rescue::sending_blocks;
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_tower::Quotas;
@@ -421,9 +422,10 @@ fn claims_held_back_lock(
     let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
     let expiry = hold(&mut world, 60);
     let timeout = claim_timeout(expiry);
-    // The lock is made just late enough for the shortest window.
-    world.run_to_height(timeout - 30);
-    let timeout_ms = world.now_ms() + 30 * 2000;
+    // The lock is made just late enough for the shortest window, but for the blocks of its padding.
+    let blocks = 30 + sending_blocks(hashes);
+    world.run_to_height(timeout - blocks);
+    let timeout_ms = world.now_ms() + u64::from(blocks) * 2000;
     world.run_for(14_000 - link.dial_ms());
     link.set_up(&mut world);
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -455,7 +457,8 @@ fn assert_held_back_lock_is_claimed(link: Link) {
 
 fn assert_padded_lock_is_claimed(link: Link, hashes: usize) {
     let is_revealed = |&left_ms: &u64| claims_held_back_lock(link, hashes, left_ms, None).is_some();
-    let last_ms = (14_000..46_000).step_by(700).find(is_revealed).expect("it never reveals");
+    let earliest_ms = 46_000 + 2000 * u64::from(sending_blocks(hashes));
+    let last_ms = (14_000..earliest_ms).step_by(700).find(is_revealed).expect("it never reveals");
     for left_ms in (last_ms..).step_by(700).take(4) {
         for publishes in [None, Some(0), Some(3), Some(4), Some(7), Some(8)] {
             let claims = claims_held_back_lock(link, hashes, left_ms, publishes);
@@ -485,20 +488,17 @@ fn control_a_lock_that_is_held_back_is_claimed_or_not_revealed_after_a_dial_by_d
 }
 
 #[test]
-#[should_panic(expected = "it is robbed")]
 fn early_pongs_do_not_rob_a_payee_at_3_seconds() {
     assert_held_back_lock_is_claimed(Link::EarlyPongs(3000));
 }
 
 #[test]
-#[should_panic(expected = "it is robbed")]
 fn early_pongs_do_not_rob_a_payee_at_2_seconds() {
     assert_held_back_lock_is_claimed(Link::EarlyPongs(2000));
 }
 
 /// It is not enough to judge one payment by the whole dial: the blocks for a batch hide the difference.
 #[test]
-#[should_panic(expected = "it is robbed")]
 fn early_pongs_do_not_rob_a_payee_of_a_padded_lock() {
     assert_padded_lock_is_claimed(Link::EarlyPongs(3000), 108);
 }

@@ -495,8 +495,7 @@ fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cu
 }
 
 /// The link is fast, but the hello is `delay_ms` late. It arrives 30 s before the cutoff.
-fn collect_after_a_long_dial(delay_ms: u64) {
-    let mut world = world();
+fn collect_after_a_long_dial(mut world: World, delay_ms: u64) {
     let expiry = world.height() + 80;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
     world.run_to_height(cutoff(expiry) - 15 - (delay_ms / 2000) as u32);
@@ -515,12 +514,32 @@ fn collect_after_a_long_dial(delay_ms: u64) {
 
 #[test]
 fn control_a_payee_is_paid_after_one_long_dial_of_10_seconds() {
-    collect_after_a_long_dial(10_000);
+    collect_after_a_long_dial(world(), 10_000);
 }
 
-/// Half the dial counts as the round trip for as long as the connection lasts (R4).
 #[test]
-#[should_panic(expected = "it is refunded")]
 fn a_payee_is_paid_after_one_long_dial_of_14_seconds() {
-    collect_after_a_long_dial(14_000);
+    collect_after_a_long_dial(world(), 14_000);
+}
+
+/// Towers pause just as the link is timed, so the payee waits for a later answer.
+#[test]
+fn a_pause_of_the_towers_after_a_long_dial_cancels_no_claim() {
+    let mut world = world();
+    let mut until_ms = None;
+    world.tap(move |frame, env| {
+        if frame.from == Party::Phone(PAYEE) && !frame.is_hello {
+            for message in frame.messages() {
+                assert!(!matches!(message, ToRelay::CancelClaims(_)), "it cancels");
+                if matches!(message, ToRelay::Ask(_)) {
+                    until_ms.get_or_insert(env.now_ms() + 5000);
+                }
+            }
+        }
+        match (frame.from, until_ms.filter(|&ms| env.now_ms() < ms)) {
+            (Party::Tower(_), Some(ms)) => Action::Delay(ms - env.now_ms()),
+            _ => Action::Pass,
+        }
+    });
+    collect_after_a_long_dial(world, 14_000);
 }

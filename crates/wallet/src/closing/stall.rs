@@ -1,6 +1,6 @@
 //! Closing over revealed claims that the relay does not settle.
 
-use tallyfern_channel::rescue::{self, Rescue};
+use tallyfern_channel::rescue::{self, Lag, Rescue};
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 use tallyfern_wire::{Height, StateNumber};
@@ -23,6 +23,8 @@ pub(crate) struct Stall {
     wait: Option<Wait>,
     /// The last state whose claims this coverage has seen unrevealed.
     unrevealed: Option<StateNumber>,
+    /// The least that towers have proved since then. A change of leader makes a later answer slow.
+    round_trip_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -65,9 +67,12 @@ impl Wallet {
     /// the relay has had the chance to answer (R6).
     pub(super) fn close_over_stall(&mut self) {
         let unrevealed = self.account.home.as_ref().filter(|home| !home.has_revealed());
-        if let Some(number) = unrevealed.map(|home| home.channel.state().number) {
-            self.covered().stall.unrevealed = Some(number);
+        let unrevealed = unrevealed.map(|home| home.channel.state().number);
+        let (proven_ms, stall) = (self.proven_round_trip_ms(), &mut self.covered().stall);
+        if unrevealed.is_some() {
+            (stall.unrevealed, stall.round_trip_ms) = (unrevealed, proven_ms);
         }
+        stall.round_trip_ms = stall.round_trip_ms.min(proven_ms);
         // Neither the relay's word that it closes, nor its signature on a settlement, keeps it from
         // publishing the locks later. Only its revocation does.
         let waiting = self.account.home.as_ref().filter(|home| {
@@ -107,10 +112,9 @@ impl Wallet {
     fn stall_ms(&self, home: &Home, since_ms: u64) -> u64 {
         let (block_ms, state) = (self.setup.directory.block_ms.max(1), home.channel.state());
         let (usual_ms, is_guarded) = (STALL_BLOCKS * block_ms, home.claims == Claims::Guarded);
-        let unrevealed = self.coverage.as_ref().and_then(|it| it.stall.unrevealed);
-        if unrevealed != Some(state.number) || self.is_claim_unguardable() {
-            return usual_ms;
-        }
+        let stall = self.coverage.as_ref().map(|it| &it.stall);
+        let stall = stall.filter(|it| it.unrevealed == Some(state.number));
+        let Some(stall) = stall.filter(|_| !self.is_claim_unguardable()) else { return usual_ms };
         let round_trips = if is_guarded { GUARDED_ROUND_TRIPS } else { UNGUARDED_ROUND_TRIPS };
         let slow_ms = (round_trips * self.round_trip_ms()).max(usual_ms);
         if is_guarded {
@@ -121,10 +125,11 @@ impl Wallet {
         let revealed = u64::from(high).saturating_sub(waited);
         let (batch, penalty_window) =
             (state.claimed_hashes().count(), self.setup.directory.penalty_window);
+        let lag = Lag::of_link(stall.round_trip_ms, block_ms);
         // It could as well have revealed that much later (R4).
         let is_spare = |blocks: &u64| {
             let height = Height::try_from(revealed + blocks).unwrap_or(Height::MAX);
-            let rescue = Rescue { height, penalty_window, lag: self.lag() };
+            let rescue = Rescue { height, penalty_window, lag };
             state
                 .claims
                 .iter()

@@ -113,11 +113,9 @@ impl Connection {
         self.round_trip_ms().max(self.dial_took_ms / 2)
     }
 
-    /// For where too low a guess would cost money. Until a pong has come, the dial may have been one
-    /// round trip.
+    /// Until a pong has come, the dial may have been one round trip.
     pub fn cautious_round_trip_ms(&self) -> u64 {
-        let longest_ms = self.quickest_pong_ms.unwrap_or(u64::MAX).min(self.dial_took_ms);
-        self.allowed_round_trip_ms().max(longest_ms.min(LONGEST_MS))
+        self.quickest_pong_ms.unwrap_or(LONGEST_MS).min(self.dial_took_ms)
     }
 
     pub fn is_slow(&self) -> bool {

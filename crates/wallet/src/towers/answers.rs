@@ -112,7 +112,12 @@ impl Wallet {
 
     fn on_quorum(&mut self, sent: Sent, towers: &[TowerId], heights: Option<Heights>) {
         let errand = sent.errand;
-        let now_ms = self.now_ms;
+        let (now_ms, timing) = (self.now_ms, &mut self.covered().timing);
+        timing.take(sent.at_ms, now_ms);
+        // A relay can have it asked at will, so it moves neither the route nor the height.
+        if timing.has_asked(sent.subject) {
+            return;
+        }
         heights.inspect(|&heights| self.towers().height.take(heights, sent.at_ms, now_ms));
         self.towers().routing.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {

@@ -127,6 +127,14 @@ impl Requests {
         self.open.get(&number).map(|request| request.sent)
     }
 
+    /// With its twin.
+    pub fn forget(&mut self, number: u32) {
+        if self.twin(number).is_some() {
+            self.open.remove(&(number + 1));
+        }
+        self.open.remove(&number);
+    }
+
     /// What earlier sessions asked will not be answered.
     pub fn start_session(&mut self) {
         self.open.retain(|_, request| request.sent.route.is_direct());
@@ -199,10 +207,7 @@ impl Requests {
         let (towers, sent) = (Vec::from_iter(towers), request.sent);
         let has_quorum = towers.len() >= directory.quorum(sent.group);
         if heights.is_some() || (has_quorum && sent.errand.is_upload()) {
-            if self.twin(number).is_some() {
-                self.open.remove(&(number + 1));
-            }
-            self.open.remove(&number);
+            self.forget(number);
             return (Progress::Quorum { towers, heights }, findings);
         }
         // A relay passes on no answer after a quorum's.
