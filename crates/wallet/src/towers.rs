@@ -211,9 +211,12 @@ impl Wallet {
         }
     }
 
-    /// The height serves until the new channel's towers answer, which saves a top-up a round trip.
+    /// The chain's height serves until the new channel's towers answer, which saves a top-up a round trip.
     pub(crate) fn switch_towers(&mut self) {
-        let height = std::mem::take(&mut self.towers().height);
+        let mut height = std::mem::take(&mut self.towers().height);
+        if let Some((tip, asked_ms)) = self.covered().chain.timed_tip() {
+            height.take(Heights { low: tip, high: tip }, asked_ms, self.now_ms);
+        }
         self.forget_towers();
         self.towers().height.inherit(height);
     }

@@ -206,3 +206,30 @@ fn control_a_deposit_of_one_coin_needs_none_of_the_relays() {
 fn a_deposit_of_two_coins_needs_none_of_the_relays() {
     assert_deposits(2);
 }
+
+/// Towers say that the old channel is spent, at the height at which they lost the chain.
+#[test]
+fn a_payment_after_a_top_up_takes_no_height_from_towers_that_have_lost_the_chain() {
+    const LIFE: u32 = 60;
+    let (payer, payee) = (0, 1);
+    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+    hold(&mut world, payer, payee, LONG);
+    let funding = world.hosted_channel(payee).terms().funding;
+    world.wake(payee);
+    assert!(world.run_until(10_000, |world| {
+        matches!(world.ledger().output(funding), tallyfern_wire::chain::OutputStatus::Spent(_))
+    }));
+    world.sleep(payee);
+    world.run_to_height(world.height() + 3);
+    world.partition(&[&[Party::Chain], &[0, 1, 2].map(Party::Tower)]);
+    world.run_to_height(world.height() + 25);
+
+    let asked = world.height() + LIFE;
+    world.pay(payee, payer, 100, Expiry::After(LIFE)).unwrap();
+    world.wake(payee);
+    world.run_for(3000);
+    world.heal();
+    assert!(world.run_until(10_000, |world| shown!(world, payee, Saved) == 1));
+    let expiry = crate::common::last_expiry(&world, payee);
+    assert!(expiry >= asked, "it expires {} blocks early", asked - expiry);
+}

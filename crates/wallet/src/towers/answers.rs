@@ -118,6 +118,8 @@ impl Wallet {
         if timing.has_asked(sent.subject) {
             return;
         }
+        // A tower says `Spent` however long ago it lost the chain.
+        let heights = heights.filter(|_| !self.home().replaced);
         heights.inspect(|&heights| self.towers().height.take(heights, sent.at_ms, now_ms));
         self.towers().routing.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {
