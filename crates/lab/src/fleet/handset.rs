@@ -128,7 +128,7 @@ impl Handset {
 
     fn store(&mut self, turn: &mut Turn) {
         for payment in turn.payments.drain(..) {
-            self.received.extend(payment.received_hash());
+            self.received.extend(payment.repeat_key());
             if let Direction::Outgoing(sent) = &payment.direction
                 && let Some(undecided) = self.undecided.get_mut(&sent.id.cast_signed())
             {

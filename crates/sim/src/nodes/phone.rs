@@ -272,7 +272,7 @@ impl Phone {
 }
 
 fn has_received(store: &PhoneStore, hash: &PaymentHash) -> bool {
-    store.payments.values().any(|payment| payment.received_hash() == Some(*hash))
+    store.payments.values().any(|payment| payment.repeat_key() == Some(*hash))
 }
 
 pub(crate) fn setup(env: &mut Env, number: usize) -> Setup {

@@ -13,7 +13,6 @@ const PHONE: Party = Party::Phone(PAYEE);
 
 /// The payee keeps what its first claim paid, and the payer has paid.
 #[test]
-#[should_panic(expected = "a paid payment is shown as lapsed")]
 fn a_paid_claim_that_its_relay_denies_does_not_lapse_by_a_second_lock() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);

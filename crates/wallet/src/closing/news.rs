@@ -1,5 +1,6 @@
 //! Asking a relay how the payments of a channel that has ended turned out.
 
+use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::ToRelay;
 
@@ -42,7 +43,18 @@ impl Wallet {
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
         let is_unproved = |got| self.awaits_verdict(got) && !(got.delivered && got.settled);
         if self.incoming.get(hash).is_some_and(is_unproved) {
+            if self.incoming.get(hash).is_some_and(|got| self.is_paid_by_relay(got)) {
+                self.on_paid_claim_denied(hash);
+            }
             self.leave_unproved(hash);
         }
+    }
+
+    /// A penalty also pays a claim that its relay never saw, and that it rightly offers again.
+    fn is_paid_by_relay(&self, got: &Incoming) -> bool {
+        let home = self.account.line(got.line).filter(|home| !home.is_restored());
+        let ending = home.and_then(Home::report).and_then(|report| report.ending);
+        let is_live = |it: Published| it.standing == Standing::Live;
+        got.settled && got.guarded && ending.is_some_and(|it| it.commitment.is_none_or(is_live))
     }
 }

@@ -150,7 +150,7 @@ impl World {
     fn poll_wallet(&mut self, id: usize) -> bool {
         let (who, stored) = (Who::Phone(id), &self.disks.phones[id].payments);
         let Ok(turn) = self.wallets[id].poll(self.disks.now_ms, |hash| {
-            Ok::<_, Infallible>(stored.values().any(|it| it.received_hash() == Some(*hash)))
+            Ok::<_, Infallible>(stored.values().any(|it| it.repeat_key() == Some(*hash)))
         });
         let disk = &mut self.disks.phones[id];
         disk.account = turn.account.or(disk.account.take());

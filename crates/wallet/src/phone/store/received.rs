@@ -1,4 +1,4 @@
-//! An index of the payments that have been received, by their hashes.
+//! An index of the payments that have been received or kept, by their hashes.
 
 use rusqlite::Connection;
 use tallyfern_wire::PaymentHash;
@@ -6,8 +6,8 @@ use tallyfern_wire::crypto::Secret;
 
 use super::sealing::{Cipher, Place};
 use super::{Store, at};
+use crate::Payment;
 use crate::phone::{Error, Problem};
-use crate::{Direction, IncomingStage, Payment};
 
 pub const SCHEMA: &str = "CREATE TABLE received (digest BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;";
 
@@ -17,11 +17,9 @@ fn digest(seed: &Secret, hash: &PaymentHash) -> [u8; 16] {
 }
 
 pub(super) fn note(to: &Connection, seed: &Secret, payment: &Payment) -> Result<(), Problem> {
-    if let Direction::Incoming(got) = &payment.direction
-        && got.stage == IncomingStage::Received
-    {
+    if let Some(key) = payment.repeat_key() {
         let mut insert = to.prepare_cached("INSERT OR IGNORE INTO received VALUES (?)")?;
-        insert.execute([digest(seed, &got.face.hash)])?;
+        insert.execute([digest(seed, &key)])?;
     }
     Ok(())
 }
