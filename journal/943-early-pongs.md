@@ -1,6 +1,6 @@
 # Early pongs rob a slow payee
 
-Open.
+Fixed in [1000](1000-a-round-trip-that-towers-prove.md).
 
 **How it showed.** A payee dials by datagram. Its relay sends a pong as the ping leaves, holds its lock back, and no tower takes the record. The payee reveals, and then declines to claim.
 It is robbed at round trips of 2 and 3 s. At 0.7, 1, 1.4 and 1.5 s the same test found no theft.

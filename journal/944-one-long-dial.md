@@ -1,6 +1,6 @@
 # One long dial makes a fast link slow
 
-Open.
+Fixed in [1000](1000-a-round-trip-that-towers-prove.md).
 
 **How it showed.** A payee's hello is held up for 14 s. Its link is fast from then on, and the cutoff is 30 s away. It refuses the lock, and the payment is refunded. After 10 s it is paid.
 A dial of over 15 s times out, and the next is quick.

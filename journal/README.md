@@ -10,7 +10,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | id | state | journal | tests |
 | --- | --- | --- | --- |
 | K8, wallet-1 5 | Open; partly | 408, 920 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
-| A slow payee that is alone, and the cost of its fix | Partly | 803, 940, 943, 944 | `early_pongs_do_not_rob`, `one_long_dial_of_14_seconds`, `is_paid_too_late_to_claim_alone`, `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
+| A slow payee that is alone, and the cost of its fix | Partly | 803, 940, 1000 | `is_paid_too_late_to_claim_alone`, `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924, 992 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730 | `shams_that_cost_more_than`, `a_flood_that_rises_does_not_lower` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860 | `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
@@ -53,7 +53,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
-| New: a denied claim that lapses | Open | 993 | `denied_claims` |
+| New: a denied claim that lapses | Partly: after a breach, a restore or a reorg | 993, 1002 | `denied_claims` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984 | `two_restores_in_one_block` |
@@ -106,6 +106,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md); the review: [942](942-review-of-a-reveal-counts-the-link.md); early pongs: [943](943-early-pongs.md); a long dial: [944](944-one-long-dial.md) |
+| reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
 | a test that met a change-over | [858](858-a-test-that-met-a-change-over.md) |
