@@ -20,12 +20,15 @@ pub const SCHEMA: &str = "
     ) STRICT;";
 /// Far more than can be unfinished at once. Beyond it the oldest are forgotten.
 const MAX_UNREPORTED: u32 = 100_000;
+/// In the place of an id, which is never 0: the report is not made yet.
+const BEGUN: u64 = 0;
 
 /// Says that an order's success has been reported, in one write that a process can make its last.
 /// A commit takes milliseconds, and one that was killed in them would have its order made again.
 /// The write goes to the locks' files, and the next writer takes it in. It holds the locks till then.
 pub struct Report {
     /// The file's, which outlasts its mark, and the mark's, which outlasts the file's name.
+    /// Only the last one's write counts, unless that lock is lost.
     locks: Vec<File>,
     id: u64,
 }
@@ -33,9 +36,13 @@ pub struct Report {
 impl Report {
     /// Exit at once after it, without dropping even this.
     pub fn make(&self) -> io::Result<()> {
-        // No order has this id. Growing the file can wait for the disk after the bytes are in it.
-        self.locks.iter().try_for_each(|lock| lock.write_all_at(&[0; 8], 0))?;
-        self.locks.iter().try_for_each(|lock| lock.write_all_at(&self.id.to_le_bytes(), 0))
+        self.writes().try_for_each(|(lock, id)| lock.write_all_at(&id.to_le_bytes(), 0))
+    }
+
+    fn writes(&self) -> impl Iterator<Item = (&File, u64)> {
+        // Growing a file can wait for the disk after the bytes are in it.
+        let begun = self.locks.last().map(|lock| (lock, BEGUN));
+        begun.into_iter().chain(self.locks.iter().map(|lock| (lock, self.id)))
     }
 }
 
@@ -98,17 +105,63 @@ impl Store {
     }
 
     pub(in crate::phone) fn take_reports(&self, mark: Option<&LockedMark>) -> Result<(), Error> {
-        self.held_locks(mark).try_for_each(|mut lock| {
+        let read = |mut lock: &File| {
             let mut id = [0; 8];
-            if lock.rewind().and_then(|()| lock.read_exact(&mut id)).is_ok() {
-                self.mark_reported(u64::from_le_bytes(id))?;
-            }
-            at(&self.path, || Ok(lock.set_len(0)?))
-        })
+            lock.rewind().and_then(|()| lock.read_exact(&mut id)).ok()?;
+            Some(u64::from_le_bytes(id))
+        };
+        if let Some(id) = self.held_locks(mark).filter_map(read).last().filter(|&id| id != BEGUN) {
+            self.mark_reported(id)?;
+        }
+        // In this order, so that a crash leaves the one that counts.
+        at(&self.path, || Ok(self.held_locks(mark).try_for_each(|lock| lock.set_len(0))?))
     }
 
     fn held_locks<'a>(&'a self, mark: Option<&'a LockedMark>) -> impl Iterator<Item = &'a File> {
         let own = self.lock.as_ref().expect("a phone's store has the lock");
         [own].into_iter().chain(mark.map(LockedMark::lock))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::phone::Phone;
+    use crate::phone::tests::{KEY, Rig, keystore};
+
+    /// Whether the order is new after a process has made only so many of its report's writes.
+    fn is_new_after(writes: usize, meanwhile: impl FnOnce(&Rig)) -> bool {
+        let (mut rig, intent) = (Rig::new(), Intent::faucet(1));
+        let id = rig.phone.id_for(&intent).unwrap();
+        let report = rig.phone.report(id).unwrap();
+        for (lock, id) in report.writes().take(writes) {
+            lock.write_all_at(&id.to_le_bytes(), 0).unwrap();
+        }
+        meanwhile(&rig);
+        drop((report, rig.phone));
+        let (path, keystore) = (rig.dir.path().join("w"), keystore(rig.dir.path()));
+        let mut phone = Phone::open(&path, &KEY, keystore).unwrap();
+        if phone.wallet().read_only().is_some() {
+            phone.take_over().unwrap();
+        }
+        phone.store().unreported(&intent).unwrap().is_none()
+    }
+
+    #[test]
+    fn only_the_last_write_of_a_report_makes_the_order_new() {
+        let all = Rig::new().phone.report(1).unwrap().writes().count();
+        let new: Vec<_> = (0..=all).filter(|&writes| is_new_after(writes, |_| ())).collect();
+        assert_eq!(new, [all]);
+    }
+
+    #[test]
+    fn a_report_outlasts_the_mark() {
+        let lose_mark = |rig: &Rig| {
+            let files = std::fs::read_dir(rig.dir.path()).unwrap().map(|it| it.unwrap().path());
+            let lock = files.filter(|it| it.extension().is_some_and(|it| it == "lock")).last();
+            let lock = lock.unwrap();
+            [lock.with_extension(""), lock].iter().try_for_each(std::fs::remove_file).unwrap();
+        };
+        assert!(is_new_after(usize::MAX, lose_mark));
     }
 }
