@@ -11,6 +11,9 @@ use tallyfern_wire::{Amount, PaymentHash, StateNumber, Tag, codec};
 
 use crate::{Incoming, IncomingStage, Wallet};
 
+/// With each update of a claim on a slow link. They take 0.4 s at 8 kbit/s.
+const MAX_SLOW_RENEWALS: usize = 10;
+
 /// Those of claims name the amount, as a payer can write two letters with one hash.
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
@@ -75,18 +78,19 @@ impl Wallet {
     /// Any later state could hand a pending payment back, so each that does not says so.
     fn renew_claim_receipts(&mut self, state: StateNumber) {
         let Some(home) = &self.account.home else { return };
-        // These would make a backlog late. Without them a restore ends a payment as *elsewhere*.
-        let is_claiming = (home.channel.pending_changes())
-            .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
-        if is_claiming && self.slow_round_trip_ms().is_some() {
-            return;
-        }
         let (line, tag) = (home.line, home.ticket.tag);
         let kept = self.incoming.iter().filter(|got| {
             (got.line, got.stage) == (line, IncomingStage::Pending)
                 && (got.settled || got.paying_state().is_some_and(|from| from < state))
         });
-        for face in kept.map(|got| got.face).collect::<Vec<_>>() {
+        let kept: Vec<_> = kept.map(|got| got.face).collect();
+        // More would make a backlog late. Without them a restore ends a payment as *elsewhere*.
+        let is_claiming = (home.channel.pending_changes())
+            .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
+        if is_claiming && self.slow_round_trip_ms().is_some() && kept.len() > MAX_SLOW_RENEWALS {
+            return;
+        }
+        for face in kept {
             self.leave_receipt(Kind::Claim(face.amount), tag, face.hash, state);
             self.incoming.note_kept(&face.hash, state);
         }

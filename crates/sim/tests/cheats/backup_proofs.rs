@@ -491,6 +491,42 @@ fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
     assert!(transfers.all(|it| it.status != TransferStatus::Corrected));
 }
 
+/// Nobody lies. The payee claims one more payment while these await their verdicts, and is then lost.
+fn assert_received_after_slow_claims_and_a_restore(payments: u64) {
+    let mut world = world();
+    hide_verdicts(&mut world);
+    for count in [payments, 1] {
+        for _ in 0..count {
+            world.pay(PAYER, PAYEE, 1000, Expiry::After(FAR)).unwrap();
+        }
+        visit(&mut world, PAYER);
+        let fast_ms = std::mem::replace(&mut world.env.shape.phone_rtt_ms, 2000);
+        world.wake(PAYEE);
+        world.run_for(25_000);
+        world.sleep(PAYEE);
+        world.env.shape.phone_rtt_ms = fast_ms;
+    }
+    let all = 1000 * (payments + 1);
+    assert_eq!((world.wallet(PAYEE).balance().pending, received(&world, PAYEE)), (all, 0));
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+    world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).balance().spendable == START + all);
+    world.run_for(5000);
+    assert_eq!(received(&world, PAYEE), all, "a delivered payment is never received");
+}
+
+#[test]
+fn a_few_payments_that_a_slow_link_left_pending_are_received_after_a_restore() {
+    assert_received_after_slow_claims_and_a_restore(10);
+}
+
+#[test]
+#[should_panic(expected = "a delivered payment is never received")]
+fn a_backlog_that_a_slow_link_left_pending_is_received_after_a_restore() {
+    assert_received_after_slow_claims_and_a_restore(11);
+}
+
 #[test]
 fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
     hand_back_and_restore(false, None);
