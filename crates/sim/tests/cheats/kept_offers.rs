@@ -102,7 +102,6 @@ fn a_miner_gains_nothing_by_keeping_a_late_payees_child() {
 }
 
 #[test]
-#[should_panic(expected = "the fee is shown twice")]
 fn a_child_that_confirms_late_has_its_fee_shown_once() {
     let (mut world, _, children) = claim_after_a_refused_child();
     world.wake(PAYEE);

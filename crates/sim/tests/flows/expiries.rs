@@ -6,6 +6,7 @@ use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::ToRelay;
 
 use crate::common::last_expiry;
 use crate::{AMOUNT, BALANCE, FEE, hold, run_until_dropped, shown, visit};
@@ -179,4 +180,29 @@ fn a_height_that_is_held_up_shortens_no_expiry() {
     assert!(world.run_until(60_000, |world| shown!(world, PAYER, Saved) == 1));
     let life = last_expiry(&world, PAYER) - world.height();
     assert!(life >= 39, "{life} blocks for 40");
+}
+
+/// The payer's last step is lost, so it never hears `Saved`, and it publishes the state with the hold.
+#[test]
+fn a_payment_that_its_channels_close_has_saved_is_not_queued_past_its_expiry() {
+    let mut world = world();
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(45)).unwrap();
+    world.wake(PAYER);
+    run_until_dropped(&mut world, |frame| {
+        let revokes = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.revocation.is_some());
+        frame.from == Party::Phone(PAYER) && frame.messages().iter().any(revokes)
+    });
+    world.vanish(PAYER);
+    let expiry = world.height() + 45;
+    let commitment = Job::new(world.wallet(PAYER).channel().unwrap()).commitment(world.ledger());
+    world.close(PAYER).unwrap();
+    assert!(world.confirm_instead(commitment));
+    world.run_to_height(expiry);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().sending, AMOUNT + FEE, "the hold is still on chain");
+    assert_eq!(shown!(world, PAYER, Saved), 1, "it is shown as queued");
+    let holdings = world.wallet(PAYER).holdings();
+    assert!(holdings.total() + holdings.sending <= BALANCE, "it is closing too: {holdings:?}");
+    world.finish();
+    assert_eq!(shown!(world, PAYER, Refunded), 1);
 }

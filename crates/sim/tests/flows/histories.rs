@@ -276,3 +276,20 @@ fn a_withdrawal_whose_coins_are_replaced_and_return_is_neither_cancelled_nor_mad
     let is_cancelled = lines(&world).iter().any(|line| line.0 == Cancelled);
     assert_eq!((paid, is_cancelled), (1, false), "{:?}", lines(&world));
 }
+
+/// The close has paid out, and the next channel has taken the money in.
+#[test]
+fn a_close_that_a_reorg_undoes_for_a_while_is_not_counted_beside_the_next_channel() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    world.wake(PHONE);
+    world.close(PHONE).unwrap();
+    assert!(world.run_until(120_000, |it| shown!(it, PHONE, Spliced) == 1));
+    let (before, total) = (lines(&world), world.wallet(PHONE).holdings().total());
+    world.vanish(PHONE);
+    world.reorg(8);
+    world.wake(PHONE);
+    let is_too_rich = |it: &World| it.wallet(PHONE).holdings().total() > total;
+    assert!(!world.run_until(30_000, is_too_rich), "{:?}", world.wallet(PHONE).holdings());
+    assert_eq!(lines(&world), before);
+}

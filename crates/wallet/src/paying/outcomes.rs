@@ -39,6 +39,11 @@ impl Wallet {
                     self.outgoing.finish(&hash);
                 }
             }
+            // A close saves a hold with no word to its payer, and the refund waits for the chain.
+            _ if was_saved && !is_open => {
+                self.mark_saved(&hash);
+                self.show_refunded(&hash);
+            }
             _ => self.show_refunded(&hash),
         }
         if !self.talk().is_welcomed() {

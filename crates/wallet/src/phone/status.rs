@@ -136,8 +136,8 @@ impl Wallet {
         let Some(report) = home.report().filter(|_| !home.is_closed()) else { return 0 };
         // A restored wallet can find a payout before it has read the close.
         let found = self.plain_money(|own| own.channel == Some(home.index));
-        let paid = report.on_chain().max(found) + report.chain_fees;
-        home.channel.state().balances.guest.saturating_sub(paid)
+        let paid = self.paid_by_close(home).max(found) + report.chain_fees;
+        home.closing_balance().saturating_sub(paid)
     }
 
     /// A withdrawal that has not confirmed, with its fee. One that is signed can outrun a close.
@@ -170,5 +170,14 @@ impl Wallet {
     /// Whether the relay holds payments that it has yet to show.
     pub(super) fn has_unshown_letters(&self) -> bool {
         self.session().is_some_and(|session| session.inbox.has_more())
+    }
+}
+
+impl Home {
+    /// The published state may be one ahead, and have more of the balance in holds.
+    pub(super) fn closing_balance(&self) -> Amount {
+        let published = self.report().and_then(|report| report.ending?.commitment);
+        let states = self.states().filter(|it| published.is_some_and(|p| p.state == it.number));
+        states.map(|it| it.balances.guest).fold(self.channel.state().balances.guest, Amount::min)
     }
 }

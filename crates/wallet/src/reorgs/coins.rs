@@ -2,13 +2,13 @@
 
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::Height;
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
+use tallyfern_wire::{Amount, Height, channel};
 
 use super::recent::LOOKOUT_BLOCKS;
 use super::{PATIENCE_BLOCKS, Unburied};
-use crate::account::{OwnCoin, Payout, Wish};
+use crate::account::{Home, OwnCoin, Payout, Wish};
 use crate::reading::Facts;
 use crate::{Event, Wallet};
 
@@ -44,6 +44,25 @@ impl Wallet {
     /// The young ones, spent or not.
     pub(super) fn coins_on_chain(&self) -> impl Iterator<Item = OwnCoin> {
         self.account.unburied.coins.iter().filter(|it| !it.is_missing).map(|it| it.own)
+    }
+
+    pub(crate) fn paid_by_close(&self, home: &Home) -> Amount {
+        home.report().map_or(0, |it| it.on_chain() + self.unlisted_payouts(home, &it.coins))
+    }
+
+    /// A reorg takes payouts off a close's report until they are final again, though the wallet
+    /// still counts them: as coins, or in the channel that they went into.
+    pub(crate) fn unlisted_payouts(&self, home: &Home, listed: &[channel::Coin]) -> Amount {
+        let Unburied { coins, recent, .. } = &self.account.unburied;
+        let is_unlisted = |coin: &Coin| {
+            let is_payout = |inputs: Vec<_>| !inputs.into_iter().any(|it| self.is_young(it));
+            listed.iter().all(|it| it.outpoint != coin.outpoint)
+                && recent.inputs_in_close(coin.outpoint.txid, home.line).is_some_and(is_payout)
+                && (recent.has_moved_on(coin.outpoint) || self.coins().any(|it| it == *coin))
+        };
+        let is_read_again = home.was_undone() && !home.is_closed();
+        let own = coins.iter().filter(|it| is_read_again && it.own.channel == Some(home.index));
+        own.map(|it| it.own.coin).filter(is_unlisted).map(|it| it.amount).sum()
     }
 
     pub(super) fn misses_coins(&self) -> bool {

@@ -121,6 +121,18 @@ impl Recent {
         self.0.iter().flat_map(Entry::inputs).any(|input| input == outpoint)
     }
 
+    /// Whether a transaction that is in a block, or may yet come back, spends it.
+    pub fn has_moved_on(&self, outpoint: OutPoint) -> bool {
+        let live = self.0.iter().filter(|it| it.void_since().is_none());
+        live.flat_map(Entry::inputs).any(|it| it == outpoint)
+    }
+
+    /// `None` unless it is a part of that line's close, and is in a block or may yet come back.
+    pub fn inputs_in_close(&self, txid: Txid, line: Line) -> Option<Vec<OutPoint>> {
+        let entry = self.entry(txid).filter(|it| it.role == Role::Close(line))?;
+        entry.void_since().is_none().then(|| entry.inputs().collect())
+    }
+
     /// Whether an undone transaction, which may yet come back, spends it.
     pub fn is_pledged(&self, outpoint: OutPoint) -> bool {
         self.0.iter().filter(|it| it.is_undone()).flat_map(Entry::inputs).any(|it| it == outpoint)
