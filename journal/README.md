@@ -46,20 +46,19 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | Four unused channels in a day | Open | 980, 984 | `closes_unused_channels_still_gets_another` |
-| A short relay's close over an expired top-up; a twin that is lost after a verdict | Open | 808, 984 | `a_payee_whose_payment_has_expired` |
+| A short relay's close over an expired top-up | Open | 808, 984 | `a_payee_whose_payment_has_expired` |
+| A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
-| K19 | Partly | 429, 565, 847, 898 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
+| K19 | Partly | 429, 565, 847, 898, 1025 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
 | New: a denied claim that lapses | Partly: after a breach, a restore or a reorg | 993, 1002 | `denied_claims` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
-| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
-| wallet-1 10 | Partly: two restores in one block | 561, 844, 984 | `two_restores_in_one_block` |
-| A child's fee that is shown twice | Open | 711, 984 | `confirms_late_has_its_fee_shown_once` |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
+| wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
-| P16, a correction in a reorg | Open | 905 | None |
 | outages 4 | Partly | 650, 781, 853, 960, 980 | None |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960 | `the_books_of_a_trunk_breach` |
@@ -116,5 +115,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md); a leaver that came back only once: [981](981-a-leaver-came-back-only-once.md); a lock's dear rung: [975](975-a-locks-penalty-on-the-dear-rung.md) |
 | K30, in 0.6.0 | a restored payee after its own breach: [980](980-a-restored-payee-after-its-own-breach.md) |
 | the last unreviewed fixes | what held: [982](982-review-of-the-last-unreviewed-fixes.md); a lost event: [983](983-a-reveal-whose-event-was-lost.md); tests for open bugs: [984](984-tests-for-eight-open-bugs.md) |
+| the wallet's wrong answers, in 0.6.1 | a report in two writes: [1020](1020-a-report-in-two-writes.md); a close counted twice: [1021](1021-a-close-counted-beside-its-next-channel.md); a late child's fee: [1022](1022-a-late-childs-fee.md); queued past its expiry: [1023](1023-queued-past-its-expiry.md); receipts on a slow link: [1024](1024-receipts-on-a-slow-link.md); what stays: [1025](1025-wrong-answers-that-stay.md) |
 | the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
