@@ -24,6 +24,9 @@ pub struct StandingLock {
     /// In a flood, a child for each success in the host's commitment. It shows no preimage, and the
     /// chain takes it only if it has that success already.
     pub raises: Vec<Transaction>,
+    /// For each such success, a child that no block can hold. Its refusal tells whether the chain
+    /// has that success.
+    pub probes: Vec<Transaction>,
 }
 
 /// All the preimages of one lock, in order.

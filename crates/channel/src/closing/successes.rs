@@ -70,13 +70,17 @@ impl Resolver<'_> {
         self.offer(package, vec![ladder.outpoint()], ladder.value(), None);
     }
 
-    /// For a phone that cannot tell whether its claim has left.
-    pub(super) fn raises(&self, current: Current, at: usize) -> Vec<Transaction> {
-        if current.outline.publisher != Side::Host || self.chain.fee_rate <= USUAL_FEE_RATE {
+    /// They have the txids of the real ones.
+    pub(super) fn blank_successes(&self, current: Current, at: usize) -> Option<Ladder> {
+        let blanks = vec![[0; 32]; current.live.state.claims[at].hashes.len()];
+        (current.outline.publisher == Side::Host).then(|| self.successes(current, at, &blanks))?
+    }
+
+    /// For a phone that does not know whether its claim has left.
+    pub(super) fn raises(&self, ladder: &Ladder) -> Vec<Transaction> {
+        if self.chain.fee_rate <= USUAL_FEE_RATE {
             return Vec::new();
         }
-        let blanks = vec![[0; 32]; current.live.state.claims[at].hashes.len()];
-        let Some(ladder) = self.successes(current, at, &blanks) else { return Vec::new() };
         let raise = |rung: &Transaction| {
             let paid: Amount = rung.output.iter().map(|output| output.value.to_sat()).sum();
             let (fee, vbytes) = (ladder.value() - paid, rung.vsize() as u64);

@@ -259,13 +259,20 @@ impl Phone {
                 }
             }
             Output::AskChain(query) => env.call_chain(me, (), move |env| {
-                query.broadcast.into_iter().for_each(|package| drop(env.broadcast(me, package)));
+                let offer = |package| env.broadcast(me, package).err()?.missing_input();
+                let missing = query.broadcast.into_iter().filter_map(offer).collect();
                 let ledger = &env.chain.ledger;
                 let asked = query.outputs.iter().copied().collect();
                 let status = |&it| tallyfern_chain::without_padding(ledger.output(it), &asked);
                 let outputs = query.outputs.iter().map(status).collect();
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
-                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs, coins }
+                ChainAnswer {
+                    tip: ledger.height(),
+                    fee_rate: ledger.fee_rate(),
+                    outputs,
+                    coins,
+                    missing,
+                }
             }),
         }
     }

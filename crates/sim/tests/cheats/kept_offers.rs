@@ -2,10 +2,11 @@
 
 use bitcoin::Transaction;
 use tallyfern_channel::Channel;
+use tallyfern_channel::tx::recoin;
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Death, Disk, Party, World};
 use tallyfern_wire::backup::ChannelBackup;
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{Coin, Side};
 use tallyfern_wire::phone::ToPhone;
 
 use crate::scene::*;
@@ -93,7 +94,6 @@ fn mine_kept(world: &mut World, children: Vec<Transaction>) {
 }
 
 #[test]
-#[should_panic(expected = "a miner has taken a fee")]
 fn a_miner_gains_nothing_by_keeping_a_late_payees_child() {
     let (mut world, channel, children) = claim_after_a_refused_child();
     mine_kept(&mut world, children);
@@ -101,15 +101,21 @@ fn a_miner_gains_nothing_by_keeping_a_late_payees_child() {
     assert!(coins.iter().any(|it| it.amount == AMOUNT), "a miner has taken a fee: {coins:?}");
 }
 
+/// A payee offers such a child while the mempool has its success, which can confirm without it.
 #[test]
 fn a_child_that_confirms_late_has_its_fee_shown_once() {
-    let (mut world, _, children) = claim_after_a_refused_child();
+    let (mut world, channel, _) = claim_after_a_refused_child();
+    let (key, own) = (channel.terms().keys.guest, own_channel(&world, PAYEE));
+    let payout = world.ledger().coins(&key).into_iter().find(|it| it.amount == AMOUNT).unwrap();
+    let coin = Coin { outpoint: payout.outpoint, amount: AMOUNT, key };
+    let children = vec![recoin(&coin, own.keys().signer(), &[], 0, AMOUNT).unwrap()];
     world.wake(PAYEE);
     pass_blocks(&mut world, 1);
     mine_kept(&mut world, children);
     pass_blocks(&mut world, 130);
     let lost = START + AMOUNT - world.wallet(PAYEE).balance().spendable;
     let shown: u64 = world.env.phone_stores[PAYEE].transfers.values().map(|it| it.fee).sum();
+    assert!(lost >= AMOUNT, "the child has not confirmed");
     assert!(shown <= lost, "the fee is shown twice: {shown} for {lost}");
     assert_eq!(shown, lost);
 }

@@ -191,10 +191,12 @@ impl World {
     }
 
     fn answer_wallet(&mut self, query: ChainQuery) -> wallet::ChainAnswer {
-        self.broadcast(query.broadcast);
+        let offer = |package| self.disks.ledger.submit_package(package).err()?.missing_input();
+        let missing = query.broadcast.into_iter().filter_map(offer).collect();
         let outputs = query.outputs.into_iter().map(|it| self.disks.ledger.output(it)).collect();
         let coins = query.keys.iter().map(|key| self.disks.ledger.coins(key)).collect();
-        wallet::ChainAnswer { tip: self.height(), fee_rate: self.fee_rate(), outputs, coins }
+        let (tip, fee_rate) = (self.height(), self.fee_rate());
+        wallet::ChainAnswer { tip, fee_rate, outputs, coins, missing }
     }
 
     pub fn broadcast(&mut self, packages: Vec<Vec<bitcoin::Transaction>>) {
