@@ -6,7 +6,7 @@ Bug: what 763 left, from the list of known bugs
 
 **Cause.** The phone could not tell whether the chain had the success, as its answers leave the mempool out.
 
-**Fix.** The chain's refusals do tell. The phone first offers a *probe*: an unsigned child that pays out more than it spends, so no block can hold it. If that is refused for a missing input, no child is signed for sending.
+**Fix.** The chain's refusals do tell. The phone first offers a *probe*: an unsigned child that pays out more than it spends, so no block can hold it. If that is refused for a missing input, no child is sent.
 Probes go with every question while the lock stands, from the one that first reads it, and whatever the fee. So a claim that is out is raised no later than before.
 
 **Tests.** `by_keeping_a_late_payees_child`, unmarked. `a_child_that_confirms_late` needed the child that is now withheld, and signs it itself.

@@ -20,7 +20,6 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | 905 | `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
-| A child that a miner keeps | Partly: in the last blocks | 763, 984 | `by_keeping_a_late_payees_child` |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
 | P9, a lock's dear rung | Open | 905, 975 | `costs_no_victim_two_dear_rungs` |
 | K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve`, `strangers_get_no_more_room` |
@@ -105,7 +104,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md); the review: [942](942-review-of-a-reveal-counts-the-link.md); early pongs: [943](943-early-pongs.md); a long dial: [944](944-one-long-dial.md) |
-| reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
+| reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); a kept child: [1003](1003-a-child-only-for-a-claim-that-is-out.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
 | a test that met a change-over | [858](858-a-test-that-met-a-change-over.md) |
