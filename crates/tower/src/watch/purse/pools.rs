@@ -53,8 +53,14 @@ impl Purse {
         let mut cuts = BTreeSet::<&Txid>::new();
         let (mut worth, mut fee) = (0, loan.amount.saturating_sub(for_each));
         let is_of_use = |it: &Coin| it.amount > for_each && !self.tolls.contains_key(&it.outpoint);
-        for coin in coins.filter(is_of_use).take(MAX_POOLED_COINS) {
-            let new = Vec::from_iter(self.lineage(coin).filter(|(txid, _)| !cuts.contains(txid)));
+        let coins = Vec::from_iter(coins.filter(is_of_use).take(MAX_POOLED_COINS));
+        // With the funds used up, thousands of cases ask in each block.
+        if coins.iter().map(|it| it.amount).sum::<Amount>() < loan.amount {
+            return None;
+        }
+        for coin in coins {
+            let new = self.lineage(coin).take_while(|(txid, _)| !cuts.contains(txid));
+            let new = Vec::from_iter(new.take(MAX_POOLED_CUTS + 1));
             if cuts.len() + new.len() > MAX_POOLED_CUTS {
                 continue;
             }
