@@ -11,24 +11,38 @@ use crate::scene::*;
 
 const PHONE: Party = Party::Phone(PAYEE);
 
-/// The payee keeps what its first claim paid, and the payer has paid.
 #[test]
 fn a_paid_claim_that_its_relay_denies_does_not_lapse_by_a_second_lock() {
+    deny_and_offer_again(false);
+}
+
+/// A penalty pays a claim whether or not its relay has had the preimage.
+#[test]
+#[should_panic(expected = "a paid payment is shown as lapsed")]
+fn a_paid_claim_that_is_denied_after_a_breach_does_not_lapse_by_a_second_lock() {
+    deny_and_offer_again(true);
+}
+
+/// The payee keeps what its first claim paid, and the payer has paid.
+fn deny_and_offer_again(is_breach: bool) {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
     let told = overhear(&mut world, (RELAY, PHONE));
-    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    let is_news = |it: &ToPhone| matches!(it, ToPhone::Verdict(..) | ToPhone::Revealed(_));
+    world.rewrite((RELAY, PHONE), move |all| all.retain(|it| !is_news(it)));
+    let revoked = world.hosted_channel(PAYEE);
     visit(&mut world, PAYEE);
     let letter = told.take().into_iter().find(|it| matches!(it, ToPhone::Letter(_))).unwrap();
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
-    let first = world.hosted_channel(PAYEE);
+    let first = if is_breach { revoked } else { world.hosted_channel(PAYEE) };
     assert!(world.confirm_instead(Job::new(&first).commitment(world.ledger())));
     world.wake(PAYEE);
     wait(&mut world, |world| {
         world.wallet(PAYEE).is_synced()
             && world.wallet(PAYEE).channel().is_some_and(|it| it.terms() != first.terms())
     });
-    assert_eq!(coins(&world, PAYEE), START + AMOUNT);
+    let paid = coins(&world, PAYEE);
+    assert!(paid == START + AMOUNT || (is_breach && paid > START + AMOUNT), "it has {paid}");
 
     world.sleep(PAYEE);
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
