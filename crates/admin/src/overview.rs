@@ -7,7 +7,9 @@ use serde::Serialize;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId, deadlines};
 
-use crate::{ChainStatus, Endpoint, LeaderStatus, Outage, RelayStatus, Role, Status, TowerStatus};
+use crate::{
+    ChainStatus, Endpoint, LeaderStatus, Outage, Peer, RelayStatus, Role, Status, TowerStatus,
+};
 
 /// A node this far behind the chain is not just reading the last block.
 const LAG_BLOCKS: Height = 5;
@@ -183,9 +185,12 @@ impl RelayView {
         }
         let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
         // What is held for a relay that has been stopped follows its payee.
-        let running =
-            leader.peers.iter().filter(|it| network.relays.iter().any(|of| of.id == it.relay));
-        let cut_off = running.filter(|peer| !peer.is_linked && peer.owed > 0);
+        let (running, unlisted): (Vec<&Peer>, Vec<_>) =
+            leader.peers.iter().partition(|it| network.relays.iter().any(|of| of.id == it.relay));
+        let unlisted = unlisted.into_iter().filter(|it| it.should_serve);
+        let unlisted =
+            unlisted.map(|it| format!("knows {}, which this list of nodes lacks", it.relay));
+        let cut_off = running.into_iter().filter(|peer| !peer.is_linked && peer.owed > 0);
         let cut_off =
             cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
         let unreached = network.groups.iter().filter(|it| it.is_cut_off_from(leader));
@@ -210,6 +215,7 @@ impl RelayView {
         ];
         let failed = checks.into_iter().filter_map(|(fails, text)| fails.then_some(text.into()));
         failed
+            .chain(unlisted)
             .chain(cut_off)
             .chain(unreached)
             .chain(emptied)

@@ -64,7 +64,7 @@ impl Network {
             });
             let node = left.remove(ranked.min().map_or(0, |(_, place)| place));
             let name = &node.to_string();
-            let before = (family.wait_until(patience, |it| it.why_needed(name)).await)
+            let before = (family.wait_until(patience, |it| it.why_not_restart(name)).await)
                 .with_context(|| format!("{name} cannot be spared, and was left alone"))?;
             restart(node)?;
             (family.wait_until(patience, |it| it.why_not_back(name, before.run_of(name))).await)
@@ -81,9 +81,17 @@ impl Overview {
     /// Empty if its relay or group can do without it. A replica that restarts needs both others
     /// (R17), and a tower all its mates.
     pub fn why_needed(&self, node: &str) -> Vec<String> {
-        let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
-        let stragglers = self.stragglers().filter(|_| is_sound);
-        self.problems_beside(node).chain(stragglers).collect()
+        self.problems_beside(node, |_| false)
+    }
+
+    /// An added or moved tower cannot catch up until its mates have restarted, and know it. Only a
+    /// restart may pass over such a tower, as it keeps the records.
+    fn why_not_restart(&self, node: &str) -> Vec<String> {
+        let serial = |report: &Report| report.status.as_ref()?.directory_serial();
+        let oldest = self.reports().filter_map(serial).min();
+        self.problems_beside(node, |report| {
+            serial(report) > oldest && report.tower().is_some_and(|it| it.acknowledges())
+        })
     }
 
     fn why_not_back(&self, node: &str, old_run: Option<u32>) -> Vec<String> {
@@ -93,15 +101,10 @@ impl Overview {
         own.chain(old).chain(self.stragglers()).collect()
     }
 
-    fn problems_beside(&self, node: &str) -> impl Iterator<Item = String> {
-        let serial = |report: &Report| report.status.as_ref()?.directory_serial();
-        let oldest = self.reports().filter_map(serial).min();
-        // An added tower cannot catch up until its mates have restarted, and know it.
-        let is_new = move |report: &Report| {
-            serial(report) > oldest && report.tower().is_some_and(|it| it.acknowledges())
-        };
-        let others = self.reports().skip(1).filter(move |it| it.node != node && !is_new(it));
-        others.flat_map(Report::problems)
+    fn problems_beside(&self, node: &str, is_excused: impl Fn(&Report) -> bool) -> Vec<String> {
+        let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
+        let others = self.reports().skip(1).filter(|it| it.node != node && !is_excused(it));
+        others.flat_map(Report::problems).chain(self.stragglers().filter(|_| is_sound)).collect()
     }
 
     fn run_of(&self, node: &str) -> Option<u32> {

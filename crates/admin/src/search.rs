@@ -25,6 +25,8 @@ pub struct Findings {
     pub silent: Vec<String>,
     /// If no relay knows it: those of the directory that have been stopped for good.
     pub stopped: BTreeSet<RelayId>,
+    /// And those that should serve, but are missing from the list of nodes.
+    pub unlisted: BTreeSet<RelayId>,
 }
 
 impl Network {
@@ -45,16 +47,20 @@ impl Network {
             }
         }
         if findings.payer_relay.is_none() {
-            findings.stopped = self.stopped_relays().await;
+            self.note_unasked(&mut findings).await;
         }
         findings
     }
 
-    async fn stopped_relays(&self) -> BTreeSet<RelayId> {
+    async fn note_unasked(&self, findings: &mut Findings) {
         let overview = self.overview().await;
         let leaders = overview.relays.iter().filter_map(RelayView::leader_status);
-        let listed = leaders.flat_map(|leader| &leader.peers).map(|peer| peer.relay);
-        listed.filter(|relay| self.relays.iter().all(|(id, _)| id != relay)).collect()
+        let peers = leaders.flat_map(|leader| &leader.peers);
+        for peer in peers.filter(|it| self.relays.iter().all(|(id, _)| *id != it.relay)) {
+            let set =
+                if peer.should_serve { &mut findings.unlisted } else { &mut findings.stopped };
+            set.insert(peer.relay);
+        }
     }
 }
 

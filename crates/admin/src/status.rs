@@ -246,6 +246,9 @@ pub struct Peer {
     pub relay: RelayId,
     /// Not if it has long owed an answer and said nothing.
     pub is_linked: bool,
+    /// By this relay's directory: it is neither retired nor abandoned.
+    #[serde(default)]
+    pub should_serve: bool,
     pub open_trunks: u64,
     pub spare: Amount,
     pub owed: Amount,

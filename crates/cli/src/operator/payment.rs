@@ -33,7 +33,7 @@ pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<Exit
     say(if *json { serde_json::to_string(&findings)? } else { page(reference, &findings) })?;
     Ok(match findings.payer_relay {
         Some(_) => ExitCode::SUCCESS,
-        None if findings.leaderless.is_empty() => ExitCode::FAILURE,
+        None if findings.leaderless.is_empty() && findings.unlisted.is_empty() => ExitCode::FAILURE,
         None => ExitCode::from(2),
     })
 }
@@ -60,6 +60,8 @@ fn page(reference: Reference, findings: &Findings) -> String {
             .iter()
             .map(|it| format!("{it} has no leader that answers, and may have it."));
         lines.extend(leaderless);
+        let unlisted = findings.unlisted.iter();
+        lines.extend(unlisted.map(|it| format!("{it} was not asked, and may have it.")));
         let stopped = findings.stopped.iter();
         lines.extend(stopped.map(|it| format!("{it} has been stopped, and may have had it.")));
         if !findings.silent.is_empty() {
@@ -92,6 +94,7 @@ fn story(findings: &Findings) -> String {
         (Some(Outgoing::Unannounced), None) => "is held, and the payee's relay has not taken word of it yet: see `tallyfern status`.",
         (Some(_), None) => "is held, and the payee's relay does not show it: it is down, or the payee has turned the payment down.",
         (None, None) if !findings.leaderless.is_empty() => "cannot be looked up while a relay is down: see `tallyfern status`.",
+        (None, None) if !findings.unlisted.is_empty() => "cannot be looked up with an old list of nodes: get the present nodes.toml.",
         (None, None) if !findings.stopped.is_empty() => "is not known to any relay that still runs. The payer's wallet can tell, after a sync.",
         (None, None) => "is not known to any relay that answered. It may be mistyped, be still in the payer's outbox, have been rejected, or have ended long ago. The payer's wallet can tell, after a sync.",
     }

@@ -142,3 +142,22 @@ fn another_networks_host_that_was_added_by_mistake_is_left_alone_and_can_be_forg
     assert!(!done.contains(&format!("{spare} stop")), "{done}");
     shell.ok(&format!("deploy forget-host {spare} --ssh 'sh remote.sh'"));
 }
+
+#[test]
+fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
+    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
+    fs::create_dir(shell.path("support")).unwrap();
+    fs::copy(shell.path("tallyfern-data/nodes.toml"), shell.path("support/nodes.toml")).unwrap();
+    shell.ok("deploy add-relay --key signing.key");
+    shell.ok("deploy apply");
+    eventually(|| shell.feed("status", ""));
+
+    let ask = |line: &str| {
+        let answer = shell.command(&format!("{line} --data support")).output().unwrap();
+        (answer.status.code(), String::from_utf8(answer.stdout).unwrap())
+    };
+    let (code, said) = ask("status");
+    assert!(code == Some(1) && said.contains("knows relay-1"), "{said}");
+    let (code, said) = ask("payment 0123456789abcdef");
+    assert!(code == Some(2) && !said.contains("has been stopped"), "{said}");
+}

@@ -141,3 +141,14 @@ fn payments_to_phones_that_are_online_are_not_called_none() {
     let page = page_of(&nodes);
     assert!(page.contains("nobody woke to a payment") && !page.contains("nobody paid"), "{page}");
 }
+
+#[test]
+fn a_tower_cannot_be_spared_beside_a_moved_mate_that_has_copied_nothing() {
+    let nodes = Nodes::start(1, 1);
+    assert!(nodes.why_needed("tower-1").is_empty());
+    nodes.edit("tower-0", |role| {
+        let Role::Tower(tower) = role else { unreachable!() };
+        (tower.directory_serial, tower.is_refilled) = (1, false);
+    });
+    assert!(nodes.why_needed("tower-1").iter().any(|it| it.contains("tower-0")));
+}

@@ -105,6 +105,11 @@ impl Nodes {
         self.runtime.block_on(self.network.overview()).problems
     }
 
+    /// What `deploy` asks before it stops or moves a node.
+    pub fn why_needed(&self, name: &str) -> Vec<String> {
+        self.runtime.block_on(self.network.around(name).overview()).why_needed(name)
+    }
+
     pub fn stop(&mut self, name: &str) {
         let (_, server) = self.running.remove(name).unwrap();
         self.runtime.block_on(server.stop());

@@ -64,6 +64,7 @@ impl Relay {
         Peer {
             relay,
             is_linked: self.reaches(relay, self.now_ms),
+            should_serve: !self.settings.directory.status(relay).has_ended(),
             open_trunks: peer.trunks.tags().filter_map(|tag| self.open_channel(tag)).count() as u64,
             spare: self.spare_on_trunks(relay),
             owed: self.payments.held_for(relay),

@@ -86,6 +86,7 @@ impl Phone {
     }
 
     pub(super) fn set_exit(&mut self, exit: Option<Address>) -> Result<(), Error> {
+        self.check_disk()?;
         if self.exit != exit {
             self.store.set_exit(exit).inspect_err(|_| self.write_failed = true)?;
             self.exit = exit;

@@ -263,3 +263,12 @@ fn a_takeover_that_is_cut_short_revives_no_old_leave() {
     assert_eq!(again.wallet().read_only(), None, "a repeat would take it over again");
     assert!(!again.is_leaving(), "the old leave stands");
 }
+
+#[test]
+fn a_leave_that_is_refused_after_a_failed_write_is_not_stored() {
+    let Rig { mut phone, dir, .. } = Rig::new();
+    phone.halt();
+    phone.leave(phone.wallet().address()).unwrap_err();
+    drop(phone);
+    assert!(!Phone::open(&dir.path().join("w"), &KEY, keystore(dir.path())).unwrap().is_leaving());
+}

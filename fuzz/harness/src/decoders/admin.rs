@@ -135,7 +135,14 @@ fn roles() -> [Role; 3] {
         is_fresh: true,
         replicas_in_step: 3,
         held: vec![HeldBand { within_blocks: 300, payments: Tally::one(5) }],
-        peers: vec![Peer { relay: RelayId(1), is_linked: true, open_trunks: 1, spare: 5, owed: 1 }],
+        peers: vec![Peer {
+            relay: RelayId(1),
+            is_linked: true,
+            should_serve: true,
+            open_trunks: 1,
+            spare: 5,
+            owed: 1,
+        }],
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
