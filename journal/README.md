@@ -37,6 +37,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
 | storage 9 | Partly: damage that takes the last receipt too | 512, 852, 984, 1040 | None |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
+| Long writes in a large store | Open | 1045 | None |
 | K27 | Partly: keys, and time for each source | 1041 | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841 | None |
@@ -116,7 +117,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | K30, in 0.6.0 | a restored payee after its own breach: [980](980-a-restored-payee-after-its-own-breach.md) |
 | the last unreviewed fixes | what held: [982](982-review-of-the-last-unreviewed-fixes.md); a lost event: [983](983-a-reveal-whose-event-was-lost.md); tests for open bugs: [984](984-tests-for-eight-open-bugs.md) |
 | the wallet's wrong answers, in 0.6.1 | a report in two writes: [1020](1020-a-report-in-two-writes.md); a close counted twice: [1021](1021-a-close-counted-beside-its-next-channel.md); a late child's fee: [1022](1022-a-late-childs-fee.md); queued past its expiry: [1023](1023-queued-past-its-expiry.md); receipts on a slow link: [1024](1024-receipts-on-a-slow-link.md); what stays: [1025](1025-wrong-answers-that-stay.md) |
-| the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md) |
+| the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md); storage 1 at full size: [1045](1045-a-tower-past-100-million.md) |
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
