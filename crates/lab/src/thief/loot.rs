@@ -62,12 +62,13 @@ impl Loot {
                 }
             }
         }
-        // A relay proposes only once the update before is complete.
-        let is_passed = |it: &mut LiveState| channel.newest_state().number > it.state.number + 1;
+        // A relay signs only once the update before is complete. It sends a draft sooner.
+        let signed = channel.publishable().state.number;
+        let is_passed = |it: &mut LiveState| signed > it.state.number + 1;
         if let Some(revoked) = self.unanswered.take_if(is_passed) {
             self.consider(revoked);
         }
-        self.has_revoked = channel.publishable().state.number > channel.state().number;
+        self.has_revoked = signed > channel.state().number;
     }
 
     /// Call it for every `TowerAck`. Records are acknowledged in order.

@@ -440,3 +440,19 @@ fn a_second_draft_of_a_signed_state_gets_no_answer() {
         |it: &Event| matches!(it, Event::Trouble(it) if it.contains("a draft of a state"));
     wait(&mut world, |world| world.events(PAYEE).any(is_told));
 }
+
+/// The phone signs the next draft in the same flight as it revokes, so that shows nothing.
+#[test]
+fn a_scripted_cheat_takes_only_a_state_whose_revocation_has_arrived() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, LONG);
+    let best = |world: &World| world.phone(PAYEE).loot.as_ref().unwrap().guest.best();
+    world.wake(PAYEE);
+    lose(&mut world, UP, is_reveal);
+    world.sleep(PAYEE);
+    assert_eq!(world.wallet(PAYEE).channel().unwrap().newest_state().number, 2);
+    assert!(world.hosted_channel(PAYEE).their_secret(0).is_none());
+    assert_eq!(best(&world), None, "the relay cannot punish it");
+    visit(&mut world, PAYEE);
+    assert!(best(&world).is_some_and(|it| world.hosted_channel(PAYEE).their_secret(it).is_some()));
+}
