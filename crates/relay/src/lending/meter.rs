@@ -13,7 +13,7 @@ use crate::liquidity::MIN_TOP_UP;
 /// The default bound is this part of the funds and the loans. Closing every channel costs far less.
 const LOSS_PART: Amount = 32;
 const LEAST_BOUND: Amount = 100_000;
-/// In a day. One phone in a loop must not use up the bound of all.
+/// In a day, once half of the bound is gone. One phone in a loop must not use up the bound of all.
 const MOST_IDLE_CLOSES: u32 = 4;
 /// In a day. Each further one needs twice as much waiting as the last, from the least top-up on.
 const MOST_LATE_SPLICES: u32 = 3;
@@ -55,7 +55,9 @@ impl Relay {
 
     pub(crate) fn check_opening(&self, phone: PhoneId) -> Result<(), &'static str> {
         let (account, height) = (self.account(phone), self.height());
-        if account.idle_closes.at(height) >= MOST_IDLE_CLOSES {
+        if account.idle_closes.at(height) >= MOST_IDLE_CLOSES
+            && self.loans.losses.of_last_day(height) > self.loss_bound() / 2
+        {
             Err("this phone has closed too many unused channels here today")
         } else if self.is_past_loss_bound() && !account.tenure.is_established(height) {
             Err("the relay takes no new phones today")

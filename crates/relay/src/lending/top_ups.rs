@@ -75,8 +75,11 @@ impl Relay {
         }
         let stale = self.loans.top_ups.iter().filter(is_old).filter_map(|(&phone, top_up)| {
             let tag = self.channels.current(&phone)?;
+            // A close would keep the phone's own money from it for a penalty window.
             let (room, is_used) = self.channels.peek(&tag, |it| {
-                (it.first_room.min(it.channel.state().balances.host), it.channel.state().number > 0)
+                let state = it.channel.state();
+                let is_used = state.number > 0 || state.balances.guest > 0;
+                (it.first_room.min(state.balances.host), is_used)
             })?;
             let is_in_touch = is_used || self.sessions.connection_of(&phone).is_some();
             let is_stale = height >= top_up.since + PATIENCE_BLOCKS

@@ -211,6 +211,7 @@ fn past_the_bound_a_payee_whose_channel_its_relay_took_back_gets_another() {
     let mut world = past_the_payees_bound(3_000_000);
     lure(&mut world, &[1_000_000]);
     let channel = own_channel(&world, PAYEE);
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 12);
     pass_blocks(&mut world, 100);
     assert!(is_spent(&world, &channel));
     churn_at(&mut world, 1, 1000..1600);
@@ -321,6 +322,7 @@ fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
     let mut world = World::new(Shape { phones: 4, phone_balance: 100_000_000, ..shape });
     lure(&mut world, &[7_000_000]);
     let first = own_channel(&world, PAYEE);
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 12);
     assert!(world.run_until(120_000, |world| is_spent(world, &first)));
     world.wake(PAYEE);
     world.run_for(100_000);
@@ -357,7 +359,6 @@ fn a_payee_that_is_in_touch_gives_a_lapsed_top_up_back_and_keeps_its_channel() {
 }
 
 #[test]
-#[should_panic(expected = "its channel is closed")]
 fn a_made_up_letter_does_not_cost_an_honest_payee_its_channel() {
     let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
     let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) });
@@ -369,7 +370,6 @@ fn a_made_up_letter_does_not_cost_an_honest_payee_its_channel() {
 
 /// Nobody cheats. The payee's coverage ends in its top-up, and the payment expires meanwhile.
 #[test]
-#[should_panic(expected = "its channel is closed")]
 fn a_short_relay_keeps_the_channel_of_a_payee_whose_payment_has_expired() {
     let relay_funds = Some(10_000_000);
     let shape = Shape { relay_funds, phone_room: 0, phone_balance: 100_000_000, ..shape(1) };
@@ -386,9 +386,36 @@ fn a_short_relay_keeps_the_channel_of_a_payee_whose_payment_has_expired() {
     assert!(spender(&world, topped_up).is_none(), "its channel is closed");
 }
 
-/// No other relay serves, so it is paid nothing until the day ends.
 #[test]
-#[should_panic(expected = "it has no channel")]
+#[should_panic(expected = "its channel is closed")]
+fn a_payee_that_sleeps_for_three_hours_in_a_lapsed_top_up_keeps_its_channel() {
+    let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
+    let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) });
+    lure(&mut world, &[7_000_000]);
+    let channel = own_channel(&world, PAYEE);
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 8);
+    pass_blocks(&mut world, 10);
+    assert!(!is_spent(&world, &channel), "its channel is closed");
+}
+
+#[test]
+fn one_phone_that_closes_in_a_loop_leaves_half_of_the_bound_to_others() {
+    let mut world = metered(shape(1));
+    let (mut phone, mut closes) = (Handset::new(&mut world, 500, 0), 0);
+    while let Some(channel) = phone.open(&mut world, 0, 0) {
+        let commitment = Job::new(&channel).commitment(world.ledger());
+        world.env.chain.ledger.submit(commitment).unwrap();
+        phone.hang_up(&mut world);
+        pass_blocks(&mut world, 4);
+        closes += 1;
+        assert!(closes < 400, "it is never refused");
+    }
+    let others = churn_at(&mut world, 0, 0..400);
+    assert!(others + 3 >= closes, "it had {closes} channels, and left {others}");
+}
+
+/// No other relay serves.
+#[test]
 fn a_user_that_closes_unused_channels_still_gets_another() {
     let mut world = world();
     world.wake(PAYEE);
