@@ -45,8 +45,8 @@ pub struct Churn<'a> {
     /// The ordinary phones that are awake, and by phone its place among them.
     awake: Vec<Phone>,
     places: Vec<Option<u32>>,
-    /// In order. The script wakes them in its first seconds.
-    awake_before: Vec<Phone>,
+    /// In order, with when the script wakes each in its first seconds.
+    awake_before: Vec<(Phone, Millis)>,
     pub wakers: Vec<Waker>,
     pub storm: Vec<(Phone, Millis)>,
 }
@@ -108,7 +108,7 @@ impl<'a> Churn<'a> {
             if slept_t > 0 {
                 let t = self.rng.random_range(0..MAX_RAMP_MS.min(end_t / 10).min(slept_t));
                 self.agenda.add(t, Step::Wake { phone, stay_ms: slept_t - t });
-                self.awake_before.push(phone);
+                self.awake_before.push((phone, t));
             } else if next_wake_t < end_t || self.storm_t(phone).is_some() {
                 self.wakers.push(Waker { phone, asleep_ms: -slept_t });
             }
@@ -116,8 +116,7 @@ impl<'a> Churn<'a> {
     }
 
     fn storm_t(&self, phone: Phone) -> Option<Millis> {
-        let at = self.storm.binary_search_by_key(&phone, |&(phone, _)| phone).ok()?;
-        Some(self.storm[at].1)
+        wake_t(&self.storm, phone)
     }
 
     fn draw_stay_ms(&mut self) -> Millis {
@@ -218,12 +217,19 @@ impl<'a> Churn<'a> {
     }
 
     pub fn was_awake_before(&self, phone: Phone) -> bool {
-        self.awake_before.binary_search(&phone).is_ok()
+        wake_t(&self.awake_before, phone).is_some()
     }
 
     pub fn sleeps_through(&self, phone: Phone, from_t: Millis, until_t: Millis) -> bool {
         let wait_ms = (self.phases_ms[phone as usize] - from_t).rem_euclid(self.cycle_ms);
-        let stormed = self.storm_t(phone).is_some_and(|t| (from_t..=until_t).contains(&t));
-        !self.is_awake(phone) && from_t + wait_ms > until_t && !stormed
+        let extra = [self.storm_t(phone), wake_t(&self.awake_before, phone)];
+        let is_woken = extra.into_iter().flatten().any(|t| (from_t..=until_t).contains(&t));
+        !self.is_awake(phone) && from_t + wait_ms > until_t && !is_woken
     }
+}
+
+/// `wakes` are in the order of their phones.
+fn wake_t(wakes: &[(Phone, Millis)], phone: Phone) -> Option<Millis> {
+    let at = wakes.binary_search_by_key(&phone, |&(phone, _)| phone).ok()?;
+    Some(wakes[at].1)
 }
