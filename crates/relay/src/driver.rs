@@ -43,6 +43,8 @@ const TURN_EVENTS: usize = 256;
 const MAX_UNCOMMITTED_TURNS: usize = 256;
 /// The relay is overloaded once it has not got to the end of its inputs for this long.
 const OVERLOAD_AFTER: Duration = Duration::from_millis(30);
+/// And after a turn that took this long, as a relay that is short of CPU is slow to queue inputs too.
+const SLOW_TURN: Duration = Duration::from_millis(50);
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u32 = 5;
 const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
@@ -315,7 +317,7 @@ impl Driver {
             remains,
         };
         self.desk.begin_term();
-        let (mut wake_at_ms, mut behind_since) = (None, None);
+        let (mut wake_at_ms, mut behind_since, mut was_slow) = (None, None, false);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
         let mut looks = tokio::time::interval(Duration::from_millis(LOOK_MS));
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -327,6 +329,7 @@ impl Driver {
                 biased;
                 event = self.replica_events.recv() => {
                     let Some(replica::Event::Committed { sequence, .. }) = event else { return term };
+                    term.relay.time_commit(self.now_ms(), &term.gate);
                     term.gate.on_committed(sequence).for_each(|output| self.perform(output));
                     self.desk.on_committed(sequence);
                     self.page_out_if_due(&mut term);
@@ -363,13 +366,14 @@ impl Driver {
             events.extend(iter::from_fn(|| self.net_events.try_recv().ok()).take(TURN_EVENTS));
             let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
             behind_since = is_behind.then(|| behind_since.unwrap_or(started));
-            let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
-            term.relay.handle_all(self.now_ms(), inputs);
-            if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
+            if was_slow
+                || behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
                 || term.gate.uncommitted() >= MAX_UNCOMMITTED_TURNS / 2
             {
                 term.relay.handle(self.now_ms(), Input::Overloaded);
             }
+            let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
+            term.relay.handle_all(self.now_ms(), inputs);
             let polled_ms = self.now_ms();
             let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
@@ -380,7 +384,7 @@ impl Driver {
                 self.desk.on_proposed(sequence, receipts);
             }
             self.desk.look_for_halt(&term.relay, term.gate.last_proposal());
-            wake_at_ms = turn.wake_at_ms;
+            (wake_at_ms, was_slow) = (turn.wake_at_ms, started.elapsed() >= SLOW_TURN);
             let has_more = is_behind || term.is_catching_up;
             if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {
                 beat.take();

@@ -10,8 +10,8 @@ use crate::{Output, Receipt, Turn};
 /// One for each term. It is the only way to a turn's outputs, and those that it holds end with it.
 #[derive(Default)]
 pub struct Gate {
-    /// By the sequence number of their proposal.
-    held: VecDeque<(u64, Vec<Output>)>,
+    /// By the sequence number of their proposal, with the time of their turn.
+    held: VecDeque<(u64, u64, Vec<Output>)>,
     proposals: u64,
 }
 
@@ -38,10 +38,11 @@ pub struct Proposal {
 
 impl Gate {
     pub fn pass(&mut self, turn: Turn) -> Cleared {
-        let Turn { batch, after_commit, at_once, summons, read_tip, receipts, wake_at_ms } = turn;
+        let Turn { at_ms, batch, after_commit, at_once, summons, read_tip, receipts, wake_at_ms } =
+            turn;
         let proposal = (!batch.is_empty() || !after_commit.is_empty()).then(|| {
             self.proposals += 1;
-            self.held.push_back((self.proposals, after_commit));
+            self.held.push_back((self.proposals, at_ms, after_commit));
             Proposal { sequence: self.proposals, batch, receipts }
         });
         Cleared { outputs: at_once, proposal, summons, read_tip, wake_at_ms }
@@ -49,8 +50,13 @@ impl Gate {
 
     /// Lets out, in order, what the proposals up to `sequence` had to say.
     pub fn on_committed(&mut self, sequence: u64) -> impl Iterator<Item = Output> {
-        let committed = self.held.partition_point(|(held, _)| *held <= sequence);
-        self.held.drain(..committed).flat_map(|(_, outputs)| outputs)
+        let committed = self.held.partition_point(|(held, ..)| *held <= sequence);
+        self.held.drain(..committed).flat_map(|(.., outputs)| outputs)
+    }
+
+    /// When the oldest turn that is not committed was taken.
+    pub fn waits_since_ms(&self) -> Option<u64> {
+        self.held.front().map(|&(_, at_ms, _)| at_ms)
     }
 
     pub fn last_proposal(&self) -> u64 {

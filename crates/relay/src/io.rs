@@ -89,7 +89,7 @@ pub enum Input {
     Shown(Vec<(OutPoint, Preimage)>),
     /// What its replica has applied by now. A few times a second, so that it can free memory.
     Applied(StateView),
-    /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.
+    /// Inputs have been queueing. Nothing new starts in this turn, so that what has begun can end.
     Overloaded,
 }
 
@@ -109,6 +109,7 @@ pub enum Output {
 /// Only a [`Gate`](crate::Gate) opens it.
 #[derive(Default)]
 pub struct Turn {
+    pub(crate) at_ms: u64,
     pub(crate) batch: Batch,
     /// These wait until `batch`, even an empty one, is committed (R7).
     pub(crate) after_commit: Vec<Output>,

@@ -3,18 +3,22 @@
 //! What has begun never waits here. Its messages then stay quick under any load, so that phones do
 //! not take a busy relay for a dead one and begin again.
 
+mod delay;
 mod lobby;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::{ConnectionId, Height};
 
+use self::delay::Delay;
 use self::lobby::Lobby;
-use crate::Relay;
 use crate::relay::Timer;
+use crate::{Gate, Relay};
 
 /// The deadline of new payments.
 pub(crate) const LAST: Height = Height::MAX;
+/// The deadline of what has begun, which no overload holds up.
+const BEGUN: Height = 0;
 /// What starting costs in the end, at the very least: an update, and each payment in it. The real
 /// cost shows only a round trip later, and these bound what can be started before that.
 const UPDATE_US: u64 = 200;
@@ -46,16 +50,23 @@ pub(crate) struct Pace {
     called: Option<Place>,
     /// Nothing starts before this.
     free_at_us: u64,
+    /// Nor in this turn, however long it takes.
+    is_overloaded: bool,
+    /// A new leader's pause ends.
+    ready_at_us: u64,
+    delay: Delay,
     turn_locks: usize,
 }
 
 impl Pace {
     pub fn on_overload(&mut self, now_ms: u64) {
         self.free_at_us = self.free_at_us.max(now_ms * 1000 + OVERLOAD_PAUSE_US);
+        self.is_overloaded = true;
     }
 
     pub fn on_ready(&mut self, now_ms: u64) {
-        self.free_at_us = now_ms * 1000 + TAKEOVER_PAUSE_US;
+        self.ready_at_us = now_ms * 1000 + TAKEOVER_PAUSE_US;
+        self.free_at_us = self.ready_at_us;
     }
 
     /// The nearest deadline that waits.
@@ -87,12 +98,20 @@ impl Pace {
     }
 
     fn call_next(&mut self, now_ms: u64) -> Option<Place> {
-        self.is_free(now_ms).then_some(())?;
+        let first = *self.line.first()?;
         let overdue =
             self.claims.values().next().filter(|(since_ms, _)| since_ms + OVERDUE_MS <= now_ms);
-        self.called = overdue.map(|&(_, place)| place).or(self.line.first().copied());
+        self.called = match first {
+            (BEGUN, ..) => (self.ready_at_us <= now_ms * 1000).then_some(first),
+            _ => self.is_free(now_ms).then(|| overdue.map_or(first, |&(_, place)| place)),
+        };
         self.leave(self.called);
         self.called
+    }
+
+    fn next_call_ms(&self) -> Option<u64> {
+        let &(deadline, ..) = self.line.first()?;
+        Some(if deadline == BEGUN { self.ready_at_us } else { self.free_at_us }.div_ceil(1000))
     }
 
     fn charge(&mut self, cost_us: u64, now_ms: u64) {
@@ -100,11 +119,23 @@ impl Pace {
     }
 
     fn is_free(&self, now_ms: u64) -> bool {
-        self.free_at_us <= now_ms * 1000
+        !self.is_overloaded && self.free_at_us <= now_ms * 1000
     }
 }
 
 impl Relay {
+    /// Call it as a commit comes, before `gate` hears of it.
+    pub fn time_commit(&mut self, now_ms: u64, gate: &Gate) {
+        if let Some(turn_ms) = gate.waits_since_ms() {
+            self.pace.delay.on_committed(turn_ms, now_ms);
+        }
+    }
+
+    /// What the relay's own slowness would add to a claim that began now.
+    pub(crate) fn delay_blocks(&self) -> Height {
+        self.pace.delay.blocks(self.now_ms, self.settings.directory.block_ms)
+    }
+
     /// The next session to look over in this turn.
     pub(crate) fn next_session(&mut self) -> Option<ConnectionId> {
         self.pace.called = None;
@@ -142,9 +173,9 @@ impl Relay {
 
     /// Ends the turn's count. Tells whether the line waits for nothing but the next turn.
     pub(crate) fn rest(&mut self) -> bool {
-        self.pace.turn_locks = 0;
+        (self.pace.turn_locks, self.pace.is_overloaded) = (0, false);
         self.dismiss_late_callers();
-        !self.pace.line.is_empty() && self.is_due(self.pace.free_at_us.div_ceil(1000), Timer::Line)
+        self.pace.next_call_ms().is_some_and(|at_ms| self.is_due(at_ms, Timer::Line))
     }
 }
 

@@ -267,7 +267,7 @@ impl Relay {
 
     fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {
         self.send_broadcasts();
-        let mut turn = std::mem::take(&mut self.turn);
+        let mut turn = Turn { at_ms: self.now_ms, ..std::mem::take(&mut self.turn) };
         let send = |connection| move |bytes| Output::Send { connection, bytes };
         for &connection in talkers {
             let frames = self.sessions.get_mut(&connection).and_then(Session::take_frames);

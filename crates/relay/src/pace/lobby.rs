@@ -5,15 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use tallyfern_wire::{ConnectionId, PhoneId};
+use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
-use super::{LAST, Place};
+use super::{BEGUN, LAST, Place};
 use crate::relay::Timer;
 use crate::{Output, Relay};
 
 /// After this the phone may have lost coverage unheard. One that has not dials again.
 const WAIT_MS: u64 = 3000;
 const GREETING_US: u64 = 200;
+/// Every short claim is of a payment that expires within this.
+const CLOSING_BLOCKS: Height = 150;
 
 /// There are no more than connections.
 pub(super) type Lobby = BTreeMap<ConnectionId, Caller>;
@@ -30,13 +32,25 @@ impl Relay {
     /// tower, and is how tools find the leader.
     pub(crate) fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
         let deadline = self.mail.first_expiry(&phone).unwrap_or(LAST);
-        if self.pace.is_next(deadline, self.now_ms) || self.members.get(&phone).is_none() {
+        if self.members.get(&phone).is_none() {
             return self.on_hello(connection, phone, &hello);
         }
+        if self.pace.is_next(deadline, self.now_ms) {
+            self.pace.charge(GREETING_US, self.now_ms);
+            return self.on_hello(connection, phone, &hello);
+        }
+        let is_near = deadline <= self.height() + CLOSING_BLOCKS;
+        let deadline = if is_near && self.is_in_mid_claim(&phone) { BEGUN } else { deadline };
         let (place, until_ms) =
             (self.pace.join(deadline, connection, self.now_ms), self.now_ms + WAIT_MS);
         self.pace.lobby.insert(connection, Caller { phone, hello, place, until_ms });
         self.is_due(until_ms, Timer::Line);
+    }
+
+    /// Such a phone has most likely taken a slow relay for a dead one. Its wait would end in a close.
+    fn is_in_mid_claim(&self, phone: &PhoneId) -> bool {
+        let channel = self.channels.current(phone).and_then(|tag| self.open_channel(&tag));
+        channel.is_some_and(|it| it.live_states().any(|live| !live.state.claims.is_empty()))
     }
 
     /// Tells whether the connection was a caller's.
