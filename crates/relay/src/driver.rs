@@ -45,6 +45,8 @@ const MAX_UNCOMMITTED_TURNS: usize = 256;
 const OVERLOAD_AFTER: Duration = Duration::from_millis(30);
 /// And after a turn that took this long, as a relay that is short of CPU is slow to queue inputs too.
 const SLOW_TURN: Duration = Duration::from_millis(50);
+/// Some work starts this often all the same, as turns may be slow for a cause that lasts.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u32 = 5;
 const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
@@ -317,7 +319,7 @@ impl Driver {
             remains,
         };
         self.desk.begin_term();
-        let (mut wake_at_ms, mut behind_since, mut was_slow) = (None, None, false);
+        let (mut wake_at_ms, mut behind_since, mut slow_since) = (None, None, None::<Instant>);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
         let mut looks = tokio::time::interval(Duration::from_millis(LOOK_MS));
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -366,7 +368,8 @@ impl Driver {
             events.extend(iter::from_fn(|| self.net_events.try_recv().ok()).take(TURN_EVENTS));
             let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
             behind_since = is_behind.then(|| behind_since.unwrap_or(started));
-            if was_slow
+            slow_since.take_if(|since| since.elapsed() >= LONGEST_HOLD);
+            if slow_since.is_some()
                 || behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
                 || term.gate.uncommitted() >= MAX_UNCOMMITTED_TURNS / 2
             {
@@ -384,7 +387,8 @@ impl Driver {
                 self.desk.on_proposed(sequence, receipts);
             }
             self.desk.look_for_halt(&term.relay, term.gate.last_proposal());
-            (wake_at_ms, was_slow) = (turn.wake_at_ms, started.elapsed() >= SLOW_TURN);
+            slow_since = (started.elapsed() >= SLOW_TURN).then(|| slow_since.unwrap_or(started));
+            wake_at_ms = turn.wake_at_ms;
             let has_more = is_behind || term.is_catching_up;
             if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {
                 beat.take();

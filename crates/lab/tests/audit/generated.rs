@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use tallyfern_lab::generate::{self, FaultKind, LinkOptions, Options};
 use tallyfern_lab::script::{Disk, Event, Line, Link, Node, Pay, Reader, Target, World};
+use tallyfern_wire::deadlines::cutoff;
 
 fn bytes(options: &Options) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -162,5 +163,23 @@ fn extreme_options_give_a_sound_script_or_a_clear_refusal() {
         let mut out = Vec::new();
         let error = generate::write(&options, &mut out).unwrap_err().to_string();
         assert!(error.contains(name) && out.is_empty(), "{error}");
+    }
+}
+
+#[test]
+fn the_payee_of_a_short_expiry_sleeps_through_it() {
+    let (world, lines) = script(&Options { cycle_s: 120, expiring_share: 0.5, ..minute() });
+    let mut cutoffs_t = HashMap::new();
+    for line in &lines {
+        match line.event {
+            Event::Pay(Pay { to, expiry: Some(expiry), .. }) => {
+                let cutoff_t = line.t + i64::from(cutoff(expiry)) * world.block_ms as i64;
+                cutoffs_t.insert(to, cutoff_t);
+            }
+            Event::Wake { phone, .. } => {
+                assert!(cutoffs_t.get(&phone).is_none_or(|&t| t < line.t), "{line:?}");
+            }
+            _ => {}
+        }
     }
 }

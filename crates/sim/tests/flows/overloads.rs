@@ -1,4 +1,4 @@
-//! An overloaded relay greets no more phones than it can serve.
+//! An overloaded relay begins no more than it can finish.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -8,9 +8,10 @@ use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::tower::ToTower;
 
-use crate::{LONG, hold, shown};
+use crate::{LONG, closers, hold, shown};
 
 /// Three phones of one relay wake while it is overloaded: one with no mail, and then two with ever
 /// more urgent mail. Gives the order in which it answers them.
@@ -67,9 +68,10 @@ fn phones_that_are_sent_away_dial_again() {
     assert_eq!(answers_after_overload(8000).len(), 3);
 }
 
-#[test]
-fn a_tool_that_looks_for_the_leader_is_answered_all_the_same() {
+/// Whether a hello of phone 0, or the same from a stranger, is answered in an overloaded turn.
+fn is_answered(is_stranger: bool, late_ms: u64) -> bool {
     let mut world = World::new(Shape::default());
+    let state = world.replica_state(world.leader(0).unwrap());
     let hello = Rc::new(RefCell::new(Vec::new()));
     let seen = hello.clone();
     world.tap(move |frame, _| {
@@ -79,12 +81,110 @@ fn a_tool_that_looks_for_the_leader_is_answered_all_the_same() {
         Action::Pass
     });
     crate::visit(&mut world, 0);
-    let state = world.replica_state(world.leader(0).unwrap());
     let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
-    let (connection, peer) = (ConnectionId(1), Secret([9; 32]).link_key().public());
+    let seed = if is_stranger { Secret([9; 32]) } else { world.env.shape.seed_of(Party::Phone(0)) };
+    let (connection, peer) = (ConnectionId(1), seed.link_key().public());
     relay.handle(0, Input::Overloaded);
-    relay.handle(0, Input::Accepted { connection, peer, hello: hello.take() });
+    relay.handle(late_ms, Input::Accepted { connection, peer, hello: hello.take() });
     let mut gate = Gate::default();
-    gate.pass(relay.poll(0));
-    assert!(gate.on_committed(1).any(|it| matches!(it, Output::Send { .. })));
+    gate.pass(relay.poll(late_ms));
+    gate.on_committed(1).any(|it| matches!(it, Output::Send { .. }))
+}
+
+#[test]
+fn a_tool_that_looks_for_the_leader_is_answered_all_the_same() {
+    assert!(is_answered(true, 0));
+}
+
+#[test]
+fn an_idle_phone_is_not_greeted_however_long_an_overloaded_turn_takes() {
+    assert!(!is_answered(false, 0) && !is_answered(false, 500));
+}
+
+#[test]
+fn a_payee_that_dials_again_in_mid_claim_does_not_wait() {
+    let mut world = World::new(Shape { relays: 1, ..Shape::default() });
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    world.wake(1);
+    assert!(world.run_until(5000, |it| it.hosted_channel(1).pending_changes().is_some()));
+    world.sleep(1);
+    // Its payment keeps the relay taking turns, as above.
+    world.wake(0);
+    world.run_for(500);
+    world.env.weather.overloads = 1.0;
+    world.pay(0, 0, 1, LONG).unwrap();
+    world.run_for(200);
+    world.wake(1);
+    world.run_to_height(expiry);
+    assert_eq!((closers(&world), shown!(world, 1, Received)), (vec![], 1));
+    world.env.weather.overloads = 0.0;
+    world.finish();
+}
+
+/// The relay's commits take this long. It gets there in steps, which call no election.
+fn slow_commits(world: &mut World, relay: u16, longest_ms: u64) {
+    let leader = world.leader(relay).unwrap();
+    for delay_ms in (0..=longest_ms).step_by(100) {
+        for follower in world.env.shape.replicas_of(relay).filter(|&it| it != leader) {
+            world.delay(follower, leader, delay_ms);
+        }
+        world.run_for(200);
+    }
+}
+
+/// Phone 1 has two payments, and a slow relay has locked them in the last block of the first.
+fn locked_at_the_cutoff() -> World {
+    let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    slow_commits(&mut world, 0, 1200);
+    world.run_to_height(cutoff(expiry));
+    world.wake(1);
+    assert!(world.run_until(10_000, |it| it.hosted_channel(1).drafted_state().is_some()));
+    world
+}
+
+fn read_late(world: &mut World, delay_ms: u64) {
+    let leader = world.leader(0).unwrap();
+    for from in [Party::Phone(1), Party::Tower(0), Party::Tower(1), Party::Tower(2)] {
+        world.delay(from, leader, delay_ms);
+    }
+}
+
+#[test]
+fn a_slow_relay_begins_no_claim_that_would_end_in_a_close() {
+    let mut world = locked_at_the_cutoff();
+    read_late(&mut world, 3500);
+    world.run_for(60_000);
+    assert_eq!(closers(&world), []);
+    read_late(&mut world, 0);
+    slow_commits(&mut world, 0, 0);
+    world.drain();
+    assert_eq!((shown!(world, 0, Refunded), shown!(world, 1, Received)), (1, 1));
+}
+
+#[test]
+fn a_relay_that_speeds_up_in_time_still_pays_at_the_cutoff() {
+    let mut world = locked_at_the_cutoff();
+    slow_commits(&mut world, 0, 0);
+    assert!(world.run_until(30_000, |it| shown!(it, 1, Received) == 2));
+    world.finish();
+}
+
+/// A dial is given up after 3 s, and its answer waits for a commit.
+#[test]
+#[should_panic(expected = "a trunk is closed")]
+fn a_relay_that_takes_seconds_to_answer_keeps_its_trunks() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    let expiry = hold(&mut world, 0, 1, Expiry::After(60));
+    world.wake(1);
+    assert!(world.run_until(5000, |it| it.hosted_channel(1).drafted_state().is_some()));
+    world.sleep(1);
+    slow_commits(&mut world, 1, 3200);
+    let leaders = [0, 1].map(|relay| world.leader(relay).unwrap());
+    world.partition(&[&leaders[..1], &leaders[1..]]);
+    world.run_for(1500);
+    world.heal();
+    world.run_to_height(expiry);
+    assert!(!closers(&world).contains(&leaders[0]), "a trunk is closed");
 }
