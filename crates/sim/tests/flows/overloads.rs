@@ -123,10 +123,11 @@ fn a_payee_that_dials_again_in_mid_claim_does_not_wait() {
 
 /// The relay's commits take this long. It gets there in steps, which call no election.
 fn slow_commits(world: &mut World, relay: u16, longest_ms: u64) {
-    let leader = world.leader(relay).unwrap();
+    let replicas = Vec::from_iter(world.env.shape.replicas_of(relay));
     for delay_ms in (0..=longest_ms).step_by(100) {
-        for follower in world.env.shape.replicas_of(relay).filter(|&it| it != leader) {
-            world.delay(follower, leader, delay_ms);
+        for &from in &replicas {
+            let others = replicas.iter().filter(|&&to| to != from);
+            others.for_each(|&to| world.delay(from, to, delay_ms / 2));
         }
         world.run_for(200);
     }
@@ -186,5 +187,5 @@ fn a_relay_that_takes_seconds_to_answer_keeps_its_trunks() {
     world.run_for(1500);
     world.heal();
     world.run_to_height(expiry);
-    assert!(!closers(&world).contains(&leaders[0]), "a trunk is closed");
+    assert_eq!(closers(&world), [], "a trunk is closed");
 }
