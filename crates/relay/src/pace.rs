@@ -19,11 +19,15 @@ use crate::{Gate, Relay};
 pub(crate) const LAST: Height = Height::MAX;
 /// The deadline of what has begun, which no overload holds up.
 const BEGUN: Height = 0;
-/// What starting costs in the end, at the very least: an update, and each payment in it. The real
-/// cost shows only a round trip later, and these bound what can be started before that.
-const UPDATE_US: u64 = 200;
+/// What starting costs in the end, at the very least: a greeting or an update, and each payment. The
+/// real cost shows only a round trip later, and these bound what can be started before that.
+const START_US: u64 = 200;
 const PAYMENT_US: u64 = 20;
 const BURST_US: u64 = 20_000;
+/// A start counts twice as much for each such time of overload, and half for each without. Otherwise
+/// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
+const DOUBLING_MS: u64 = 250;
+const MAX_DOUBLINGS: u64 = 6;
 const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
@@ -52,6 +56,8 @@ pub(crate) struct Pace {
     free_at_us: u64,
     /// Nor in this turn, however long it takes.
     is_overloaded: bool,
+    strain_ms: u64,
+    turn_ended_ms: u64,
     /// A new leader's pause ends.
     ready_at_us: u64,
     delay: Delay,
@@ -114,7 +120,18 @@ impl Pace {
         Some(if deadline == BEGUN { self.ready_at_us } else { self.free_at_us }.div_ceil(1000))
     }
 
-    fn charge(&mut self, cost_us: u64, now_ms: u64) {
+    fn end_turn(&mut self, now_ms: u64) {
+        // The relay may have been idle for most of a longer time, or stalled.
+        let passed_ms = now_ms.saturating_sub(self.turn_ended_ms).min(DOUBLING_MS);
+        self.strain_ms = match std::mem::take(&mut self.is_overloaded) {
+            true => (self.strain_ms + passed_ms).min(MAX_DOUBLINGS * DOUBLING_MS),
+            false => self.strain_ms.saturating_sub(passed_ms),
+        };
+        (self.turn_locks, self.turn_ended_ms) = (0, now_ms);
+    }
+
+    fn charge(&mut self, payments: usize, now_ms: u64) {
+        let cost_us = (START_US << (self.strain_ms / DOUBLING_MS)) + PAYMENT_US * payments as u64;
         self.free_at_us = self.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US)) + cost_us;
     }
 
@@ -161,7 +178,7 @@ impl Relay {
         if pace.called.is_some_and(|(called, ..)| deadline <= called)
             || pace.is_next(deadline, now_ms)
         {
-            pace.charge(UPDATE_US + PAYMENT_US * payments as u64, now_ms);
+            pace.charge(payments, now_ms);
             return true;
         }
         if place.is_none_or(|(waiting, ..)| deadline < waiting) {
@@ -173,7 +190,7 @@ impl Relay {
 
     /// Ends the turn's count. Tells whether the line waits for nothing but the next turn.
     pub(crate) fn rest(&mut self) -> bool {
-        (self.pace.turn_locks, self.pace.is_overloaded) = (0, false);
+        self.pace.end_turn(self.now_ms);
         self.dismiss_late_callers();
         self.pace.next_call_ms().is_some_and(|at_ms| self.is_due(at_ms, Timer::Line))
     }
@@ -182,6 +199,24 @@ impl Relay {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_long_overload_work_starts_a_little_at_a_time() {
+        let mut pace = Pace::default();
+        let mut starts_after = |turns_ms: std::ops::Range<u64>, is_overloaded: bool| {
+            for now_ms in turns_ms.clone().step_by(100) {
+                is_overloaded.then(|| pace.on_overload(now_ms));
+                pace.end_turn(now_ms);
+            }
+            let now_ms = turns_ms.end;
+            let start = || pace.is_free(now_ms).then(|| pace.charge(0, now_ms));
+            std::iter::from_fn(start).count()
+        };
+        assert_eq!(starts_after(1000..1100, false), 101);
+        assert_eq!(starts_after(1100..1200, true), 101);
+        assert_eq!(starts_after(1200..3000, true), 2);
+        assert_eq!(starts_after(3000..4500, false), 101);
+    }
 
     #[test]
     fn a_late_deadline_waits_behind_nearer_ones_but_not_for_ever() {

@@ -13,7 +13,6 @@ use crate::{Output, Relay};
 
 /// After this the phone may have lost coverage unheard. One that has not dials again.
 const WAIT_MS: u64 = 3000;
-const GREETING_US: u64 = 200;
 /// Every short claim is of a payment that expires within this.
 const CLOSING_BLOCKS: Height = 150;
 
@@ -36,7 +35,7 @@ impl Relay {
             return self.on_hello(connection, phone, &hello);
         }
         if self.pace.is_next(deadline, self.now_ms) {
-            self.pace.charge(GREETING_US, self.now_ms);
+            self.pace.charge(0, self.now_ms);
             return self.on_hello(connection, phone, &hello);
         }
         let is_near = deadline <= self.height() + CLOSING_BLOCKS;
@@ -58,7 +57,7 @@ impl Relay {
         let Some(Caller { phone, hello, .. }) = self.pace.lobby.remove(&connection) else {
             return false;
         };
-        self.pace.charge(GREETING_US, self.now_ms);
+        self.pace.charge(0, self.now_ms);
         self.on_hello(connection, phone, &hello);
         true
     }
