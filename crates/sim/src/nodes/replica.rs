@@ -174,6 +174,7 @@ impl ReplicaNode {
             env.find(self.me, "promise 2", format_args!("term {number} commits a lost write"));
         }
         let term = self.term.as_mut().expect("only a leader commits");
+        term.relay.time_commit(env.now_ms() - self.started_ms, &term.gate);
         term.gate.on_committed(sequence).for_each(|output| perform(env, self.me, output));
     }
 
