@@ -6,10 +6,10 @@ use std::rc::Rc;
 use tallyfern_relay::{Gate, Input, Output, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::ConnectionId;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::{ConnectionId, Height};
 
 use crate::{LONG, closers, hold, shown};
 
@@ -133,13 +133,13 @@ fn slow_commits(world: &mut World, relay: u16, longest_ms: u64) {
     }
 }
 
-/// Phone 1 has two payments, and a slow relay has locked them in the last block of the first.
-fn locked_at_the_cutoff() -> World {
+/// Phone 1 has two payments, and a slow relay has locked them so many blocks before the first's cutoff.
+fn locked_before_the_cutoff(blocks: Height) -> World {
     let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);
     let expiry = hold(&mut world, 0, 1, Expiry::After(40));
     slow_commits(&mut world, 0, 1200);
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(cutoff(expiry) - blocks);
     world.wake(1);
     assert!(world.run_until(10_000, |it| it.hosted_channel(1).drafted_state().is_some()));
     world
@@ -154,19 +154,21 @@ fn read_late(world: &mut World, delay_ms: u64) {
 
 #[test]
 fn a_slow_relay_begins_no_claim_that_would_end_in_a_close() {
-    let mut world = locked_at_the_cutoff();
+    let mut world = locked_before_the_cutoff(0);
     read_late(&mut world, 3500);
     world.run_for(60_000);
     assert_eq!(closers(&world), []);
     read_late(&mut world, 0);
     slow_commits(&mut world, 0, 0);
-    world.drain();
+    world.wake(0);
+    world.run_for(30_000);
     assert_eq!((shown!(world, 0, Refunded), shown!(world, 1, Received)), (1, 1));
 }
 
 #[test]
-fn a_relay_that_speeds_up_in_time_still_pays_at_the_cutoff() {
-    let mut world = locked_at_the_cutoff();
+fn a_relay_that_speeds_up_in_time_pays_what_it_had_put_off() {
+    let mut world = locked_before_the_cutoff(2);
+    assert_eq!(world.hosted_channel(1).drafted_state().unwrap().claimed_hashes().count(), 1);
     slow_commits(&mut world, 0, 0);
     assert!(world.run_until(30_000, |it| shown!(it, 1, Received) == 2));
     world.finish();
