@@ -67,6 +67,11 @@ impl DailyCount {
         if height < self.since + DAY_BLOCKS { self.count } else { 0 }
     }
 
+    /// Blocks since the first.
+    pub fn age(self, height: Height) -> Height {
+        height.saturating_sub(self.since)
+    }
+
     pub fn add(&mut self, height: Height) {
         let count = self.at(height);
         *self = Self { count: count + 1, since: if count == 0 { height } else { self.since } };

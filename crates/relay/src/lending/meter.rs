@@ -4,7 +4,7 @@ use tallyfern_channel::Channel;
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_channel::tx::{host_cost, reserve, splice_cost};
 use tallyfern_wire::channel::{ChannelKind, SPLICE_FEE};
-use tallyfern_wire::{Amount, PhoneId, Tag};
+use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
 use super::losses::{Account, Tenure};
 use crate::Relay;
@@ -13,8 +13,10 @@ use crate::liquidity::MIN_TOP_UP;
 /// The default bound is this part of the funds and the loans. Closing every channel costs far less.
 const LOSS_PART: Amount = 32;
 const LEAST_BOUND: Amount = 100_000;
-/// In a day, once half of the bound is gone. One phone in a loop must not use up the bound of all.
+/// In a day, with no wait. One phone in a loop must not use up the bound of all.
 const MOST_IDLE_CLOSES: u32 = 4;
+/// From the first of them until the next channel. Each further close doubles it.
+const IDLE_WAIT_BLOCKS: Height = 30;
 /// In a day. Each further one needs twice as much waiting as the last, from the least top-up on.
 const MOST_LATE_SPLICES: u32 = 3;
 
@@ -55,10 +57,12 @@ impl Relay {
 
     pub(crate) fn check_opening(&self, phone: PhoneId) -> Result<(), &'static str> {
         let (account, height) = (self.account(phone), self.height());
-        if account.idle_closes.at(height) >= MOST_IDLE_CLOSES
-            && self.loans.losses.of_last_day(height) > self.loss_bound() / 2
-        {
-            Err("this phone has closed too many unused channels here today")
+        let must_wait = |doublings| {
+            let blocks = IDLE_WAIT_BLOCKS.saturating_mul(Height::saturating_pow(2, doublings));
+            account.idle_closes.age(height) < blocks
+        };
+        if account.idle_closes.at(height).checked_sub(MOST_IDLE_CLOSES).is_some_and(must_wait) {
+            Err("this phone has closed too many unused channels here today, and must wait")
         } else if self.is_past_loss_bound() && !account.tenure.is_established(height) {
             Err("the relay takes no new phones today")
         } else {

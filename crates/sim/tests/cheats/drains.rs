@@ -399,19 +399,24 @@ fn a_payee_that_sleeps_for_three_hours_in_a_lapsed_top_up_keeps_its_channel() {
 }
 
 #[test]
-fn one_phone_that_closes_in_a_loop_leaves_half_of_the_bound_to_others() {
+fn one_phone_that_closes_in_a_loop_waits_ever_longer() {
     let mut world = metered(shape(1));
     let (mut phone, mut closes) = (Handset::new(&mut world, 500, 0), 0);
-    while let Some(channel) = phone.open(&mut world, 0, 0) {
-        let commitment = Job::new(&channel).commitment(world.ledger());
-        world.env.chain.ledger.submit(commitment).unwrap();
+    // Twenty hours, in which it tries until it is refused and then each hour.
+    for _ in 0..20 {
+        while let Some(channel) = phone.open(&mut world, 0, 0) {
+            let commitment = Job::new(&channel).commitment(world.ledger());
+            world.env.chain.ledger.submit(commitment).unwrap();
+            phone.hang_up(&mut world);
+            pass_blocks(&mut world, 4);
+            closes += 1;
+            assert!(closes <= 15, "it is not held back");
+        }
         phone.hang_up(&mut world);
-        pass_blocks(&mut world, 4);
-        closes += 1;
-        assert!(closes < 400, "it is never refused");
+        world.mine(DEFAULT_EXPIRY_BLOCKS / 24);
+        pass_blocks(&mut world, 2);
     }
-    let others = churn_at(&mut world, 0, 0..400);
-    assert!(others + 3 >= closes, "it had {closes} channels, and left {others}");
+    assert_eq!(closes, 15);
 }
 
 /// No other relay serves.
