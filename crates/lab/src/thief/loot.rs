@@ -24,6 +24,7 @@ pub struct Loot {
     has_revoked: bool,
     /// The phone revoked it with an update's last message, which the relay may never have got.
     unanswered: Option<LiveState>,
+    is_hasty: bool,
     best: Option<LiveState>,
 }
 
@@ -38,8 +39,14 @@ impl Loot {
             unacknowledged: VecDeque::new(),
             has_revoked: false,
             unanswered: None,
+            is_hasty: false,
             best: None,
         }
+    }
+
+    /// It also takes a state whose revocation may have been lost, which nobody need be able to punish.
+    pub fn hasty(side: Side, channel: &Channel) -> Self {
+        Self { is_hasty: true, ..Self::new(side, channel) }
     }
 
     /// For a side that publishes the channel's present state, to see what its locks bring.
@@ -64,7 +71,8 @@ impl Loot {
         }
         // A relay signs only once the update before is complete. It sends a draft sooner.
         let signed = channel.publishable().state.number;
-        let is_passed = |it: &mut LiveState| signed > it.state.number + 1;
+        let last = if self.is_hasty { channel.newest_state().number } else { signed };
+        let is_passed = |it: &mut LiveState| last > it.state.number + 1;
         if let Some(revoked) = self.unanswered.take_if(is_passed) {
             self.consider(revoked);
         }

@@ -220,7 +220,8 @@ impl Phone {
         let is_newest = |it: &&Channel| age(it) == age(&env.history.channels[&it.terms().tag()].1);
         let Some(channel) = self.wallet.channel().filter(is_newest) else { return };
         self.loot.take_if(|loot| loot.host.terms() != channel.terms());
-        let loot = self.loot.get_or_insert_with(|| Sides::from_fn(|side| Loot::new(side, channel)));
+        let loot =
+            self.loot.get_or_insert_with(|| Sides::from_fn(|side| Loot::hasty(side, channel)));
         loot.host.observe(channel);
         loot.guest.observe(channel);
     }

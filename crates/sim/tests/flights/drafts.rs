@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tallyfern_lab::thief::Loot;
 use tallyfern_relay::Relay;
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -446,13 +448,16 @@ fn a_second_draft_of_a_signed_state_gets_no_answer() {
 fn a_scripted_cheat_takes_only_a_state_whose_revocation_has_arrived() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
-    let best = |world: &World| world.phone(PAYEE).loot.as_ref().unwrap().guest.best();
-    world.wake(PAYEE);
-    lose(&mut world, UP, is_reveal);
-    world.sleep(PAYEE);
-    assert_eq!(world.wallet(PAYEE).channel().unwrap().newest_state().number, 2);
-    assert!(world.hosted_channel(PAYEE).their_secret(0).is_none());
-    assert_eq!(best(&world), None, "the relay cannot punish it");
-    visit(&mut world, PAYEE);
-    assert!(best(&world).is_some_and(|it| world.hosted_channel(PAYEE).their_secret(it).is_some()));
+    let mut loot = Loot::new(Side::Guest, world.wallet(PAYEE).channel().unwrap());
+    let mut watch_until = |world: &mut World, state| {
+        world.wake(PAYEE);
+        wait(world, |world| {
+            let channel = world.wallet(PAYEE).channel().unwrap();
+            loot.observe(channel);
+            (channel.state().number, channel.newest_state().number) == (state, 2)
+        });
+        (loot.best(), world.hosted_channel(PAYEE).their_secret(0).is_some())
+    };
+    assert_eq!(watch_until(&mut world, 1), (None, false), "the relay cannot punish it");
+    assert_eq!(watch_until(&mut world, 2), (Some(0), true));
 }
