@@ -43,17 +43,15 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K17 | Partly | 837, 841 | None |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
-| K6 | Open | | None |
+| K6 | Partly | 1060 | `takes_seconds_to_answer_keeps_its_trunks` |
 | outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
-| Four unused channels in a day | Open | 980, 984 | `closes_unused_channels_still_gets_another` |
-| A short relay's close over an expired top-up | Open | 808, 984 | `a_payee_whose_payment_has_expired` |
 | A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
 | K19 | Partly | 429, 565, 847, 898, 1025 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
-| relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
+| relay-1 9 | Partly | 584, 646, 647, 816, 748, 1061 | `a_made_up_letter_that_lasts_does_not`, `sleeps_for_three_hours_in_a_lapsed_top_up` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
 | New: a denied claim that lapses | Partly: after a breach, a restore or a reorg | 993, 1002 | `denied_claims` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
@@ -120,4 +118,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md); storage 1 at full size: [1045](1045-a-tower-past-100-million.md) |
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
+| needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
