@@ -20,3 +20,6 @@ The padded one made its lock too late for any safe reveal, so it ended with "it 
 A test with a relay next door and far from the towers drew no reveal even from the old wallet, and was dropped.
 
 **Cost.** No format and no round trip. One more question near a cutoff, if the last took over 0.67 s. Slow towers now count as a slow link there.
+
+**Slow seeds.** These miss 30 s already. Of 300 each, before and after 1000 to 1003: 45 and 51 from 1000097000000, 59 and 58 from 1000097000300, and (after 1000 alone) 27 and 26 from 2000097000000.
+One more question changes the rest of a run. In the six new failures of the first set, the payee neither timed its link nor refused a lock while it waited, and five had a splice.
