@@ -162,5 +162,5 @@ fn make_key(file: &Path) -> io::Result<()> {
         Err(raced) if raced.error.kind() == io::ErrorKind::AlreadyExists => {}
         Err(failure) => return Err(failure.error),
     }
-    fs::File::open(folder)?.sync_all()
+    tallyfern_disk::sync_path(&folder)
 }

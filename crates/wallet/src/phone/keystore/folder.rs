@@ -100,7 +100,7 @@ impl FolderKeystore {
         file.write_all_at(&[first, vec![0; PAGE_BYTES]].concat(), 0)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        File::open(&self.0)?.sync_all()
+        tallyfern_disk::sync_path(&self.0)
     }
 }
 
