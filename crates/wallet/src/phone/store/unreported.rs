@@ -36,7 +36,14 @@ pub struct Report {
 impl Report {
     /// Exit at once after it, without dropping even this.
     pub fn make(&self) -> io::Result<()> {
-        self.writes().try_for_each(|(lock, id)| lock.write_all_at(&id.to_le_bytes(), 0))
+        for (at, (lock, id)) in self.writes().enumerate() {
+            lock.write_all_at(&id.to_le_bytes(), 0)?;
+            // A power cut loses the mark's writes, and the file's lock then stands for them.
+            if (1..self.locks.len()).contains(&at) {
+                lock.sync_data()?;
+            }
+        }
+        Ok(())
     }
 
     fn writes(&self) -> impl Iterator<Item = (&File, u64)> {
@@ -110,11 +117,17 @@ impl Store {
             lock.rewind().and_then(|()| lock.read_exact(&mut id)).ok()?;
             Some(u64::from_le_bytes(id))
         };
-        if let Some(id) = self.held_locks(mark).filter_map(read).last().filter(|&id| id != BEGUN) {
-            self.mark_reported(id)?;
+        let ids: Vec<_> = self.held_locks(mark).filter_map(read).collect();
+        // After a power cut, the mark's lock may have an earlier id.
+        let is_made = ids.last() != Some(&BEGUN);
+        if is_made {
+            ids.iter().try_for_each(|&id| self.mark_reported(id))?;
         }
-        // In this order, so that a crash leaves the one that counts.
-        at(&self.path, || Ok(self.held_locks(mark).try_for_each(|lock| lock.set_len(0))?))
+        // In this order, so that no crash leaves an unfinished report's id alone.
+        let clear = |lock: &File| {
+            lock.set_len(0).and_then(|()| if is_made { Ok(()) } else { lock.sync_data() })
+        };
+        at(&self.path, || Ok(self.held_locks(mark).try_for_each(clear)?))
     }
 
     fn held_locks<'a>(&'a self, mark: Option<&'a LockedMark>) -> impl Iterator<Item = &'a File> {
@@ -154,12 +167,24 @@ mod tests {
         assert_eq!(new, [all]);
     }
 
+    fn marks_lock(rig: &Rig) -> std::path::PathBuf {
+        let files = std::fs::read_dir(rig.dir.path()).unwrap().map(|it| it.unwrap().path());
+        files.filter(|it| it.extension().is_some_and(|it| it == "lock")).last().unwrap()
+    }
+
+    /// A power cut leaves the mark's lock as it last was on the disk.
+    #[test]
+    fn a_report_outlasts_the_loss_of_its_unsynced_writes() {
+        for earlier in [&[][..], &7_u64.to_le_bytes()] {
+            let cut = |rig: &Rig| std::fs::write(marks_lock(rig), earlier).unwrap();
+            assert!(is_new_after(usize::MAX, cut), "{earlier:?}");
+        }
+    }
+
     #[test]
     fn a_report_outlasts_the_mark() {
         let lose_mark = |rig: &Rig| {
-            let files = std::fs::read_dir(rig.dir.path()).unwrap().map(|it| it.unwrap().path());
-            let lock = files.filter(|it| it.extension().is_some_and(|it| it == "lock")).last();
-            let lock = lock.unwrap();
+            let lock = marks_lock(rig);
             [lock.with_extension(""), lock].iter().try_for_each(std::fs::remove_file).unwrap();
         };
         assert!(is_new_after(usize::MAX, lose_mark));
