@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, Generation, MAX_BACKUP_CHANNELS};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::phone::Rejection;
@@ -284,7 +285,18 @@ impl Wallet {
         };
         let sent = self.outgoing.finished().filter(is_shown).map(|it| (it.line, it.face.hash));
         let got = self.incoming.finished().filter(|it| it.stage != IncomingStage::Elsewhere);
-        for (line, hash) in sent.chain(got.map(|it| (it.line, it.face.hash))) {
+        // `due_from_close` takes a shown claim of the phone's own commitment for one that it has won.
+        let is_own = |home: &Home| {
+            let commitment = home.report().and_then(|report| report.ending?.commitment);
+            !home.is_restored() && commitment.is_some_and(|it| it.by == Side::Guest)
+        };
+        let got = got.filter(|it| {
+            it.settled
+                || it.stage != IncomingStage::Lapsed
+                || !self.account.line(it.line).is_some_and(|it| is_own(it) && !it.is_closed())
+        });
+        let got: Vec<_> = got.collect();
+        for (line, hash) in sent.chain(got.into_iter().map(|it| (it.line, it.face.hash))) {
             if self.account.line(line).is_some_and(|home| !home.is_usable()) {
                 self.account.edit_line(line).shown.insert(hash);
             }

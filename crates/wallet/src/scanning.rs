@@ -81,7 +81,14 @@ impl Wallet {
     }
 
     pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
-        self.keep_payouts(page.clone(), found);
+        // A close that the wallet knows whole finds its own payouts, and the books count them then.
+        let is_followed = |index| {
+            let mut homes = self.account.homes().filter(|it| it.index == index);
+            homes.any(|it| it.phase.is_closing() && !it.is_restored() && !it.was_undone())
+        };
+        let (indexes, found): (Vec<_>, _) =
+            page.clone().zip(found).filter(|&(index, _)| !is_followed(index)).unzip();
+        self.keep_payouts(indexes, found);
         if !page.is_empty() && page == self.page_to_scan() {
             let account = self.account.edit();
             let ends =

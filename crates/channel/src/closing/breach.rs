@@ -94,7 +94,12 @@ impl Resolver<'_> {
             return self.wait_for_them(self.scripts.penalty_wait().first_tip(height));
         };
         if secrets_shown(&spend.tx, vault).is_empty() {
-            self.wins(outline.publisher, outline.value(VAULT));
+            // A phone sweeps to one output. The rest of a split is in holds, and is no fee.
+            let won = match (outline.publisher, &spend.tx.output[..]) {
+                (Side::Guest, [balance, _, ..]) => balance.value.to_sat(),
+                _ => outline.value(VAULT),
+            };
+            self.wins(outline.publisher, won);
         } else {
             self.penalized(outline.publisher, outline.value(VAULT));
             self.set_every_fate(Fate::Penalized { height: spend.height });

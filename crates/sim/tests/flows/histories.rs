@@ -2,17 +2,18 @@
 
 use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Noted, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{
     self, Cancelled, ChainFee, Deposited, Elsewhere, Left, Reversed, Withdrawing, Withdrawn,
 };
-use tallyfern_wallet::{Event, Opening};
+use tallyfern_wallet::{Event, Expiry, Opening};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
-use crate::{AMOUNT, BALANCE, LONG, shown, visit};
+use crate::{AMOUNT, BALANCE, LONG, hold, run_until_dropped, shown, visit};
 
 const PHONE: usize = 1;
 
@@ -292,4 +293,144 @@ fn a_close_that_a_reorg_undoes_for_a_while_is_not_counted_beside_the_next_channe
     let is_too_rich = |it: &World| it.wallet(PHONE).holdings().total() > total;
     assert!(!world.run_until(30_000, is_too_rich), "{:?}", world.wallet(PHONE).holdings());
     assert_eq!(lines(&world), before);
+}
+
+/// The phone's first step that revokes a state is lost, and it publishes the next one.
+fn close_in_mid_update(world: &mut World) {
+    world.wake(PHONE);
+    run_until_dropped(world, |frame| {
+        let revokes = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.revocation.is_some());
+        frame.from == Party::Phone(PHONE) && frame.messages().iter().any(revokes)
+    });
+    world.vanish(PHONE);
+    publish(world);
+}
+
+fn publish(world: &mut World) {
+    let commitment = Job::new(world.wallet(PHONE).channel().unwrap()).commitment(world.ledger());
+    world.close(PHONE).unwrap();
+    assert!(world.confirm_instead(commitment));
+    world.wake(PHONE);
+    world.run_to_height(world.height() + 10);
+}
+
+#[test]
+fn a_payment_that_is_received_through_its_payees_close_is_in_the_balance() {
+    let mut closes = 0;
+    for frames in 1.. {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, PHONE, LONG);
+        world.cut_after(PHONE, frames);
+        world.wake(PHONE);
+        world.run_for(900);
+        world.vanish(PHONE);
+        if world.wallet(PHONE).balance().channel > BALANCE {
+            break;
+        }
+        publish(&mut world);
+        let (holdings, received) = (world.wallet(PHONE).holdings(), shown!(world, PHONE, Received));
+        let due = BALANCE + AMOUNT * received as u64;
+        assert!(holdings.total().abs_diff(due) <= SPLICE_FEE, "cut at {frames}: {holdings:?}");
+        closes += received;
+    }
+    assert!(closes > 0);
+}
+
+#[test]
+fn a_refund_that_only_the_published_state_has_is_in_the_balance() {
+    let mut closes = 0;
+    for frames in 1.. {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        let expiry = hold(&mut world, PHONE, 0, Expiry::After(35));
+        world.run_to_height(expiry - 20);
+        world.cut_after(PHONE, frames);
+        world.wake(PHONE);
+        world.run_for(900);
+        world.vanish(PHONE);
+        if world.wallet(PHONE).balance().channel == BALANCE {
+            break;
+        }
+        publish(&mut world);
+        let holdings = world.wallet(PHONE).holdings();
+        assert_eq!(holdings.total() + holdings.sending, BALANCE, "cut at {frames}: {holdings:?}");
+        closes += shown!(world, PHONE, Refunded);
+    }
+    assert!(closes > 0);
+}
+
+#[test]
+fn a_payment_that_only_the_published_state_holds_is_not_in_the_balance() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.pay(PHONE, 0, AMOUNT, LONG).unwrap();
+    world.wake(0);
+    close_in_mid_update(&mut world);
+    assert_eq!(shown!(world, PHONE, Delivered), 1);
+    let fee = world.wallet(PHONE).fee(AMOUNT);
+    assert_eq!(world.wallet(PHONE).holdings().total(), BALANCE - AMOUNT - fee);
+}
+
+/// With a relay that has never answered, a restored wallet scans at each wake.
+#[test]
+fn a_scan_does_not_take_a_later_closes_refund_for_the_restores() {
+    let mut world = World::new(Shape { phones: 2, relays: 3, ..Shape::default() });
+    world.kill_relay(2);
+    world.restore_from_seed(PHONE);
+    world.wake(PHONE);
+    assert!(world.run_until(120_000, |it| it.wallet(PHONE).balance().spendable > AMOUNT));
+    world.pay(PHONE, 0, AMOUNT, Expiry::After(35)).unwrap();
+    world.run_for(3000);
+    world.close(PHONE).unwrap();
+    while shown!(world, PHONE, Refunded) == 0 {
+        assert!(world.height() < 300, "it is never refunded");
+        world.wake(PHONE);
+        world.run_for(2500);
+        world.sleep(PHONE);
+        world.mine(5);
+    }
+    let is_true = |it: &(_, i64)| it.1 == 0 || it.1 == BALANCE.cast_signed();
+    assert!(lines(&world).iter().all(is_true), "{:?}", lines(&world));
+}
+
+#[test]
+fn a_restored_old_file_does_not_list_a_later_payment_as_a_fee() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let image = world.image(PHONE);
+    hold(&mut world, PHONE, 0, Expiry::After(60));
+    world.wake(0);
+    publish(&mut world);
+    world.run_to_height(world.height() + 60);
+    world.mine(200);
+    world.run_for(10_000);
+    world.sleep(PHONE);
+    world.run_image(PHONE, image);
+    world.take_over(PHONE);
+    world.wake(PHONE);
+    world.run_for(30_000);
+    let fees: Vec<_> = world.env.phone_stores[PHONE].transfers.values().map(|it| it.fee).collect();
+    assert!(fees.iter().all(|&fee| fee < AMOUNT), "{fees:?}");
+}
+
+/// The reveal is lost, and the phone sleeps until the lock has timed out. A hold keeps the close open.
+#[test]
+fn a_payment_that_lapses_in_its_payees_close_is_not_in_the_balance() {
+    let mut world = World::new(Shape { phones: 3, ..Shape::default() });
+    hold(&mut world, PHONE, 2, LONG);
+    let expiry = hold(&mut world, 0, PHONE, Expiry::After(60));
+    world.wake(PHONE);
+    run_until_dropped(&mut world, |frame| {
+        frame.from == Party::Phone(PHONE)
+            && frame
+                .messages()
+                .iter()
+                .any(|it| matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
+    });
+    world.vanish(PHONE);
+    let commitment = Job::new(world.wallet(PHONE).channel().unwrap()).commitment(world.ledger());
+    world.close(PHONE).unwrap();
+    assert!(world.confirm_instead(commitment));
+    world.run_to_height(expiry + 30);
+    world.wake(PHONE);
+    assert!(world.run_until(30_000, |it| shown!(it, PHONE, Lapsed) == 1));
+    let holdings = world.wallet(PHONE).holdings();
+    assert!(holdings.total() + holdings.sending <= BALANCE, "a lapsed payment is counted");
 }

@@ -75,7 +75,7 @@ impl CloseSight {
         let is_counted = |it: &&Incoming| it.settled || it.stage == IncomingStage::Received;
         let got = wallet.incoming.iter().filter(|it| it.line == home.line).filter(is_counted);
         let open: i64 = sent.chain(got.map(|it| it.face.amount.cast_signed())).sum();
-        let due = if home.is_closed() { 0 } else { home.closing_balance() };
+        let due = if home.is_closed() { 0 } else { wallet.due_from_close(home) };
         // A payout that the wallet has found before the report shows it is no less the close's.
         let money = (wallet.paid_by_close(home) + report.chain_fees).max(due);
         Some(Self {

@@ -2,12 +2,13 @@
 
 use serde::Serialize;
 use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{Amount, RelayId};
 
 use crate::account::{Home, OwnCoin, Wish};
-use crate::{ReadOnly, Wallet};
+use crate::{Incoming, IncomingStage, ReadOnly, Wallet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -137,7 +138,36 @@ impl Wallet {
         // A restored wallet can find a payout before it has read the close.
         let found = self.plain_money(|own| own.channel == Some(home.index));
         let paid = self.paid_by_close(home).max(found) + report.chain_fees;
-        home.closing_balance().saturating_sub(paid)
+        self.due_from_close(home).saturating_sub(paid)
+    }
+
+    /// The balance and the won claims of the published state, which may be one ahead of the last
+    /// complete one. A pending payment that is not settled is left out, as it is shown apart.
+    pub(super) fn due_from_close(&self, home: &Home) -> Amount {
+        let last = home.channel.state();
+        let commitment = home.report().and_then(|report| report.ending?.commitment);
+        let published = home.states().filter(|it| commitment.is_some_and(|c| c.state == it.number));
+        let published = published.min_by_key(|it| it.balances.guest);
+        let state = published.unwrap_or(last);
+        let unsettled = || self.incoming.iter().filter(|it| it.line == home.line && !it.settled);
+        let is_locked = |got: &Incoming| state.claimed_hashes().any(|it| *it == got.face.hash);
+        let apart = unsettled().filter(|it| it.stage == IncomingStage::Pending && !is_locked(it));
+        let gain = state.balances.guest.saturating_sub(last.balances.guest);
+        let apart = gain.min(apart.map(|it| it.face.amount).sum());
+        // From the phone's own commitment, a claim is paid only after the penalty window.
+        let is_delayed = published.is_some() && commitment.is_some_and(|it| it.by == Side::Guest);
+        let won = |lock: &ClaimLock| {
+            let open = || unsettled().filter(|it| lock.hashes.contains(&it.face.hash));
+            let was_claimed = |hash| {
+                home.shown.contains(hash)
+                    || self.incoming.get(hash).is_some_and(|it| it.line == home.line)
+            };
+            if is_delayed && open().next().is_none() && lock.hashes.iter().any(was_claimed) {
+                return lock.amount;
+            }
+            open().filter(|it| it.stage == IncomingStage::Received).map(|it| it.face.amount).sum()
+        };
+        state.balances.guest - apart + state.claims.iter().map(won).sum::<Amount>()
     }
 
     /// A withdrawal that has not confirmed, with its fee. One that is signed can outrun a close.
@@ -170,14 +200,5 @@ impl Wallet {
     /// Whether the relay holds payments that it has yet to show.
     pub(super) fn has_unshown_letters(&self) -> bool {
         self.session().is_some_and(|session| session.inbox.has_more())
-    }
-}
-
-impl Home {
-    /// The published state may be one ahead, and have more of the balance in holds.
-    pub(super) fn closing_balance(&self) -> Amount {
-        let published = self.report().and_then(|report| report.ending?.commitment);
-        let states = self.states().filter(|it| published.is_some_and(|p| p.state == it.number));
-        states.map(|it| it.balances.guest).fold(self.channel.state().balances.guest, Amount::min)
     }
 }
