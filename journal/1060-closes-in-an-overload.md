@@ -17,9 +17,10 @@ The driver's part of the second row has no test of its own. The trunks whose clo
 | scale, seed | channels closed before | after | delivered a second before | after |
 | --- | --- | --- | --- | --- |
 | 0.1, 2: both runs at once on the one core | 18 | 0 | 59 | 103 |
+| 0.15, 1: the same | 17 | 0 | 56 | 117 |
 | 0.3, 0: one after the other, with phones up to 9 s late | 24 | 1 | 257 | 274 |
 
-One run each, at loads of 60 to 250. Both are far past what the core can carry, and most payments were late before and after.
+One run each, at loads of 35 to 250. All are far past what the core can carry, and most payments were late before and after.
 
 **What failed.** Without the third fix, the first of those runs closed 19 channels against 16. Claims that had begun while the relay was quick met round trips of 6 to 9 s.
 
