@@ -118,7 +118,7 @@ impl Relay {
     }
 
     /// The signed splices of `old` that may yet confirm.
-    fn splices_of(&self, phone: PhoneId, old: Tag) -> impl Iterator<Item = Tag> {
+    pub(crate) fn splices_of(&self, phone: PhoneId, old: Tag) -> impl Iterator<Item = Tag> {
         self.attempts_of(phone)
             .filter(move |(_, it)| it.replaces == Some(old) && it.can_confirm(self.height()))
             .map(|(tag, _)| tag)

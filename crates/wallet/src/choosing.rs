@@ -42,6 +42,8 @@ pub(crate) struct Search {
     has_met_silence: bool,
     /// While the relay answers: up to when that has been counted, and when it is counted next.
     fruitless_ms: Option<(u64, u64)>,
+    /// While letters that do not move hold a deposit's splice up: when that is counted next.
+    idle_ms: Option<u64>,
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
@@ -144,7 +146,7 @@ impl Wallet {
         let since_ms = &mut self.covered().search.since_ms;
         *since_ms = since_ms.or(starts).filter(|_| can_ask);
         let is_late = since_ms.map(|ms| ms + PATIENCE_MS).is_some_and(|ms| self.is_due(ms))
-            || (can_ask && self.account.unanswered_ms >= PATIENCE_MS);
+            || (can_ask && self.account.waited_ms >= PATIENCE_MS);
         let is_shunned = self.shunned_until_ms(relay) > now_ms;
         if !is_wanted || !(is_late || is_shunned || self.serving_relays().all(|it| it != relay)) {
             return;
@@ -158,11 +160,13 @@ impl Wallet {
     fn watch_silence(&mut self, can_ask: bool) {
         let is_answered = self.session().is_some() && !self.is_visiting();
         let account = &self.account;
-        let is_served = account.home.is_some()
-            || account.next.is_some()
-            || !(account.stays || account.opening.is_some());
-        if is_answered && is_served && account.unanswered_ms > 0 {
-            self.account.edit().unanswered_ms = 0;
+        let is_waiting = match &account.home {
+            _ if account.next.is_some() => true,
+            Some(home) => home.is_usable() && self.has_coins_to_deposit(),
+            None => account.stays || account.opening.is_some(),
+        };
+        if is_answered && !is_waiting {
+            self.set_waited_ms(0);
         }
         let is_silent = can_ask && !is_answered && !self.other_relays().is_empty();
         let (now_ms, search) = (self.now_ms, &mut self.covered().search);
@@ -179,14 +183,33 @@ impl Wallet {
         *fruitless_ms = fruitless_ms.or(Some(first)).filter(|_| is_asked);
         let Some((counted_ms, due_ms)) = *fruitless_ms else { return };
         if self.is_due(due_ms) {
-            self.account.edit().unanswered_ms += due_ms - counted_ms;
+            self.account.edit().waited_ms += due_ms - counted_ms;
             self.covered().search.fruitless_ms = Some((now_ms, now_ms + COUNT_MS));
             self.is_due(now_ms + COUNT_MS);
         }
     }
 
+    /// Every wake may be shorter than their turn, so the time since the last update is stored.
+    pub(crate) fn count_idle_letters(&mut self, are_idle: bool) {
+        let next_ms = self.now_ms + COUNT_MS;
+        let idle_ms = &mut self.covered().search.idle_ms;
+        *idle_ms = idle_ms.or(Some(next_ms)).filter(|_| are_idle);
+        if (*idle_ms).is_some_and(|at_ms| self.is_due(at_ms)) {
+            self.account.edit().waited_ms += COUNT_MS;
+            self.covered().search.idle_ms = Some(next_ms);
+            self.is_due(next_ms);
+        }
+    }
+
+    /// Writes only a change.
+    pub(crate) fn set_waited_ms(&mut self, waited_ms: u64) {
+        if self.account.waited_ms != waited_ms {
+            self.account.edit().waited_ms = waited_ms;
+        }
+    }
+
     fn restart_patience(&mut self) {
-        self.account.edit().unanswered_ms = 0;
+        self.account.edit().waited_ms = 0;
         let search = &mut self.covered().search;
         (search.since_ms, search.counted_ms, search.fruitless_ms) = (None, None, None);
     }
@@ -204,7 +227,7 @@ impl Wallet {
         let Some(counted_ms) = &mut self.covered().search.counted_ms else { return };
         let gap_ms = now_ms.saturating_sub(std::mem::replace(counted_ms, now_ms));
         if self.session().is_none() {
-            self.account.edit().unanswered_ms += gap_ms.min(MAX_GAP_MS);
+            self.account.edit().waited_ms += gap_ms.min(MAX_GAP_MS);
         }
     }
 

@@ -155,7 +155,10 @@ impl Wallet {
         let has_letters =
             self.session().is_some_and(|it| !it.inbox.is_empty() || it.inbox.has_more());
         let until_ms = self.covered().since_ms + LETTERS_FIRST_MS;
-        has_letters && self.slow_round_trip_ms().is_some() && !self.is_due(until_ms)
+        let go_first = has_letters && self.slow_round_trip_ms().is_some() && !self.is_due(until_ms);
+        let is_idle = self.account.usable_home().is_some_and(|it| it.channel.is_at_rest());
+        self.count_idle_letters(go_first && is_idle && self.account.waited_ms < LETTERS_FIRST_MS);
+        go_first && !(is_idle && self.account.waited_ms >= LETTERS_FIRST_MS)
     }
 
     /// Revokes the spliced channel, and moves to the new one once towers have that (R12).

@@ -1,6 +1,6 @@
 //! Spending coins with no relay's help: paying them out, and cancelling a funding that is stuck.
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_channel::tx::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE, coin_script};
 use tallyfern_wire::channel;
@@ -19,24 +19,20 @@ const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// Only a close gets rid of a splice, and it costs the phone a penalty window.
 const STUCK_SPLICE_BLOCKS: Height = 30;
 
-/// The blocks in a row that had room for the awaited funding, and left it out.
+/// Finds the blocks that had room for the awaited funding, and left it out.
 #[derive(Default)]
 pub(crate) struct Calm {
     /// The funding, and the tip.
     last_look: Option<(Txid, Height)>,
-    blocks: Height,
 }
 
 impl Calm {
-    /// A look says little of blocks that came while the phone could not offer the funding, or of
-    /// those that a reorg has put in the place of its own.
+    /// Those since the last look. A look says little of blocks that came while the phone could not
+    /// offer the funding, or of those that a reorg has put in the place of its own.
     fn count(&mut self, funding: Txid, tip: Height, has_room: bool) -> Height {
-        self.blocks = match self.last_look.filter(|&(txid, _)| has_room && txid == funding) {
-            Some((_, last)) => self.blocks + tip.saturating_sub(last).min(SETTLE_BLOCKS),
-            None => 0,
-        };
-        self.last_look = has_room.then_some((funding, tip));
-        self.blocks
+        let last = std::mem::replace(&mut self.last_look, has_room.then_some((funding, tip)));
+        let last = last.filter(|&(txid, _)| has_room && txid == funding);
+        last.map_or(0, |(_, last)| tip.saturating_sub(last).min(SETTLE_BLOCKS))
     }
 }
 
@@ -153,10 +149,7 @@ impl Wallet {
         let outputs = tx.output.iter().zip(0..);
         let change = outputs.filter(|(it, _)| Some(&it.script_pubkey) == script.as_ref());
         let change: Vec<_> = change
-            .map(|(it, vout)| Coin {
-                outpoint: bitcoin::OutPoint { txid, vout },
-                amount: it.value.to_sat(),
-            })
+            .map(|(it, vout)| Coin { outpoint: OutPoint { txid, vout }, amount: it.value.to_sat() })
             .collect();
         let paid: Amount = tx.output.iter().map(|output| output.value.to_sat()).sum();
         let is_spent = |coin: &Coin| spent.iter().any(|own| own.coin.outpoint == coin.outpoint);
@@ -260,6 +253,19 @@ impl Wallet {
         }
     }
 
+    /// A wake may be far shorter than the patience, so the sum is stored. Only a look that finds
+    /// room for the funding gives it.
+    fn count_missed_blocks(&mut self, funding: Txid, inputs: &[OutPoint], facts: &Facts) -> Height {
+        let is_spent = inputs.iter().any(|input| facts.spends.contains_key(input));
+        let is_asked = inputs.iter().all(|input| facts.status(input).is_some());
+        let has_room = facts.has_room() && is_asked && !is_spent;
+        let missed = self.covered().chain.calm.count(funding, facts.tip, has_room);
+        let block_ms = self.setup.directory.block_ms.max(1);
+        let waited_ms = self.account.waited_ms.saturating_add(u64::from(missed) * block_ms);
+        self.set_waited_ms(if is_spent { 0 } else { waited_ms });
+        if has_room { (waited_ms / block_ms).try_into().unwrap_or(Height::MAX) } else { 0 }
+    }
+
     /// A relay can sign with a coin that does not exist, and make it later. So the channel is
     /// forgotten only once one of the phone's own coins in it has gone elsewhere.
     pub(crate) fn cancel_stuck_funding(&mut self, facts: &Facts) {
@@ -267,9 +273,7 @@ impl Wallet {
             return;
         };
         let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
-        let is_waiting = |input| facts.status(input).is_some() && !facts.spends.contains_key(input);
-        let has_room = facts.has_room() && inputs.iter().all(is_waiting);
-        let blocks = self.covered().chain.calm.count(txid, facts.tip, has_room);
+        let blocks = self.count_missed_blocks(txid, &inputs, facts);
         if self.account.home.is_some() {
             let is_closing =
                 self.account.wish == Some(Wish::Close) || self.account.usable_home().is_none();

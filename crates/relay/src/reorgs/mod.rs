@@ -10,6 +10,7 @@ use tallyfern_wire::{Height, Tag};
 pub(crate) use self::amends::Amends;
 pub(crate) use self::recent::Recent;
 use crate::Relay;
+use crate::blocks::Due;
 use crate::channels::Phase;
 
 impl Relay {
@@ -101,7 +102,10 @@ impl Relay {
             self.on_amends_void(txid);
             let spenders = outputs_of(tx).flat_map(|outpoint| self.channels.watchers(outpoint));
             let attempts = spenders.filter(|tag| self.funding(tag).is_some());
-            attempts.collect::<Vec<_>>().into_iter().for_each(|tag| self.abandon(tag));
+            for tag in attempts.collect::<Vec<_>>() {
+                self.abandon(tag);
+                self.chain.due.insert((height, Due::Funding(tag)));
+            }
             let used = self.channel_at(funding_of(txid)).filter(|tag| self.funding(tag).is_none());
             used.into_iter().for_each(|tag| self.end_void_channel(tag, tx));
         }

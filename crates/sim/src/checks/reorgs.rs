@@ -71,7 +71,11 @@ impl World {
             history.undone.contains_key(&input.txid)
                 || rivals.any(|it| spends_it(&history.broadcasts[it]))
         };
+        let is_gone = |coin: OutPoint| {
+            self.ledger().height_of(coin.txid).is_none_or(|height| height > close.height)
+        };
         (self.was_unfunded(channel) && self.was_given_up(channel, Some(close)))
+            || self.undone_splice_coins(channel).any(is_gone)
             || (!close.party.is_server() && self.undone_splice_coins(channel).next().is_some())
             || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
     }

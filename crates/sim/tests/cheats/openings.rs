@@ -165,6 +165,39 @@ fn a_splice_that_never_confirms_ends_in_a_close_and_a_channel_with_another_relay
     assert_opens_elsewhere(&mut world);
 }
 
+/// Each is a new process, as with the commands, and sees two blocks.
+fn wake_briefly_until(world: &mut World, wakes: u32, is_done: impl Fn(&World) -> bool) {
+    for _ in 0..wakes {
+        world.restart_phone(PAYER);
+        world.wake(PAYER);
+        if world.run_until(5000, &is_done) {
+            return;
+        }
+        world.sleep(PAYER);
+        pass_blocks(world, 2);
+    }
+    panic!("it is frozen");
+}
+
+#[test]
+fn a_funding_that_never_confirms_is_cancelled_though_every_wake_is_short() {
+    let mut world = stuck(2);
+    wake_briefly_until(&mut world, 8, |world| world.wallet(PAYER).chain_fees() > 0);
+    assert_opens_elsewhere(&mut world);
+}
+
+#[test]
+fn a_splice_that_never_confirms_ends_in_a_close_though_every_wake_is_short() {
+    let mut world = World::new(shape(2));
+    world.wake(PAYER);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Invitation));
+    fund_with_no_coin(&mut world);
+    let signed_at = world.height();
+    wake_briefly_until(&mut world, 20, |world| world.wallet(PAYER).close_report().is_some());
+    assert!(world.height() > signed_at + 30, "it has closed early");
+}
+
 #[test]
 fn a_withdrawal_from_coins_is_paid_once_however_often_the_wallet_restarts() {
     let mut world = World::without_channels(shape(1));

@@ -118,6 +118,24 @@ fn every_part_resumes_after_a_sleep_that_follows_any_flight() {
     });
 }
 
+/// Its payee sleeps, so no outcome can stand in for the word.
+#[test]
+fn a_payment_beside_a_claim_is_shown_as_saved_in_the_wake_after_any_cut() {
+    for awake_ms in (0..700).step_by(25) {
+        let mut world = new_world(shape());
+        hold(&mut world, OTHER, HERO, LONG);
+        world.wake(HERO);
+        world.run_for(10);
+        world.pay(HERO, OTHER, AMOUNT, DAY).unwrap();
+        world.run_for(awake_ms);
+        world.sleep(HERO);
+        world.run_for(1000);
+        world.wake(HERO);
+        world.run_for(3000);
+        assert_eq!(shown!(world, HERO, Saved), 1, "cut at {awake_ms} ms");
+    }
+}
+
 #[test]
 fn every_part_resumes_after_any_flight_is_lost_with_its_connection() {
     at_every_step(1, 5, |world, part, frames| {

@@ -319,6 +319,22 @@ fn a_letter_that_cannot_be_claimed_holds_a_deposit_up_only_for_a_while() {
 }
 
 #[test]
+fn a_letter_that_cannot_be_claimed_does_not_hold_a_deposit_up_in_every_wake() {
+    let mut world = world();
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.kill(Party::Replica(0, 0), Death::PowerCut);
+    world.deposit(PAYEE, 100_000).unwrap();
+    world.env.shape.phone_rtt_ms = 3000;
+    for _ in 0..4 {
+        world.restart_phone(PAYEE);
+        world.wake(PAYEE);
+        world.run_for(29_000);
+        world.sleep(PAYEE);
+    }
+    assert_eq!(shown!(world, PAYEE, Spliced), 1);
+}
+
+#[test]
 fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
     // With a fixed expiry it is offered at once, and asks no tower first.
     lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200), &[11, 13, 15, 17]);

@@ -79,8 +79,9 @@ pub(crate) struct Account {
     pub last_height: Option<LastHeight>,
     pub silences: Silences,
     pub bustle: Bustle,
-    /// For how long, over all wakes, the chain has answered and the relay that is to give a channel has not.
-    pub unanswered_ms: u64,
+    /// For how long, over all wakes, the wallet has waited in vain for its next channel: for a relay to
+    /// give one, for letters to let a deposit's splice begin, or for blocks with room to take `next`.
+    pub waited_ms: u64,
 }
 
 impl Account {
@@ -116,7 +117,7 @@ impl Account {
             last_height: None,
             silences: Silences::default(),
             bustle: Bustle::default(),
-            unanswered_ms: 0,
+            waited_ms: 0,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_channel::State;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::payment::{Note, Notice};
@@ -164,13 +165,23 @@ impl Wallet {
         let live = self.channel().and_then(|channel| {
             channel.live_states().map(|live| &live.state).filter(|live| live.number <= state).last()
         });
-        let Some(live) = live else { return };
-        let saved = self.outgoing.select(|sent| {
+        let saved = live.map(|live| self.unsaved_in(live)).unwrap_or_default();
+        saved.iter().for_each(|hash| self.mark_saved(hash));
+    }
+
+    /// The relay signs an update only once it has stored the last, and its word on that may be lost.
+    pub(crate) fn save_holds_of(&mut self, revoked: &State) {
+        let mut saved = self.unsaved_in(revoked);
+        saved.retain(|hash| self.channel().is_some_and(|it| it.state().lock(hash).is_some()));
+        saved.iter().for_each(|hash| self.mark_saved(hash));
+    }
+
+    fn unsaved_in(&self, state: &State) -> Vec<PaymentHash> {
+        self.outgoing.select(|sent| {
             sent.stage == OutgoingStage::Queued
                 && sent.outcome.is_none()
-                && live.lock(&sent.face.hash).is_some()
-        });
-        saved.iter().for_each(|hash| self.mark_saved(hash));
+                && state.lock(&sent.face.hash).is_some()
+        })
     }
 
     pub(super) fn mark_saved(&mut self, hash: &PaymentHash) {

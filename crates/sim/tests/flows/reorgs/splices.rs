@@ -3,6 +3,7 @@
 use bitcoin::Transaction;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, cutoff};
@@ -320,4 +321,55 @@ fn a_restore_in_mid_splice_refunds_no_hold_that_its_payee_wakes_in_time_for() {
             world.finish();
         }
     }
+}
+
+/// The payee's top-up takes a coin that its relay has just made, and a reorg then replaces that.
+fn top_up_from_a_void_coin(amount: u64, pieces: &[u64], depth: Height) -> World {
+    let phone_balance = BALANCE + amount;
+    let mut world =
+        harsh_world(Shape { relays: 1, phone_room: 0, phone_balance, ..Shape::default() });
+    world.pay(0, 1, amount, LONG).unwrap();
+    visit(&mut world, 0);
+    pass_blocks(&mut world, 3);
+    world.env.chain.is_mining = false;
+    let key = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key();
+    let coin = world.ledger().coins(&key.public()).into_iter().max_by_key(|it| it.amount).unwrap();
+    let (outpoint, amount) = (coin.outpoint, coin.amount);
+    let coin = tallyfern_wire::channel::Coin { outpoint, amount, key: key.public() };
+    let parent = tallyfern_channel::tx::recoin(&coin, &key, pieces, 1, 0).unwrap();
+    assert!(world.confirm_instead(parent.clone()));
+    world.mine(depth);
+    world.run_for(500);
+    let (splice, parent) = (sign_splice(&mut world, 1), parent.compute_txid());
+    assert!(splice.input.iter().any(|it| it.previous_output.txid == parent));
+    // It differs from the parent even if that has no pieces.
+    undo(&mut world, parent);
+    assert!(world.confirm_instead(tallyfern_channel::tx::recoin(&coin, &key, &[], 2, 0).unwrap()));
+    world.env.chain.is_mining = true;
+    world
+}
+
+#[track_caller]
+fn assert_paid_on_waking(world: &mut World) {
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1), "it is frozen");
+}
+
+#[test]
+fn a_splice_whose_coin_a_reorg_has_voided_does_not_keep_its_payee_waiting() {
+    for (depth, sleep) in [(1, 0), (1, 110), (8, 0)] {
+        let mut world = top_up_from_a_void_coin(AMOUNT, &[36_000], depth);
+        pass_blocks(&mut world, sleep);
+        assert_paid_on_waking(&mut world);
+        assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_splice_whose_coin_a_reorg_has_voided_is_called_off_with_another_of_its_coins() {
+    let mut world = top_up_from_a_void_coin(4_500_000, &[], 1);
+    assert_paid_on_waking(&mut world);
+    assert_eq!(closers(&world), []);
+    world.finish();
 }
