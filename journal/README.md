@@ -45,6 +45,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Partly | 1060 | `takes_seconds_to_answer_keeps_its_trunks` |
 | outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
+| A splice with a void coin | Partly | 1140 | `has_voided_does_not_keep_its_payee_waiting` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
@@ -115,6 +116,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | K30, in 0.6.0 | a restored payee after its own breach: [980](980-a-restored-payee-after-its-own-breach.md) |
 | the last unreviewed fixes | what held: [982](982-review-of-the-last-unreviewed-fixes.md); a lost event: [983](983-a-reveal-whose-event-was-lost.md); tests for open bugs: [984](984-tests-for-eight-open-bugs.md) |
 | the wallet's wrong answers, in 0.6.1 | a report in two writes: [1020](1020-a-report-in-two-writes.md); a close counted twice: [1021](1021-a-close-counted-beside-its-next-channel.md); a late child's fee: [1022](1022-a-late-childs-fee.md); queued past its expiry: [1023](1023-queued-past-its-expiry.md); receipts on a slow link: [1024](1024-receipts-on-a-slow-link.md); what stays: [1025](1025-wrong-answers-that-stay.md); what a close owes: [1026](1026-what-a-close-still-owes.md); a scan ahead of a close: [1027](1027-a-scan-ahead-of-a-close.md); a report and a power cut: [1028](1028-a-report-and-a-power-cut.md) |
+| frozen channels | a void coin: [1140](1140-a-splice-with-a-void-coin.md); waits that began anew: [1141](1141-waits-that-began-anew.md); a lost word: [1142](1142-a-lost-word-of-a-saved-payment.md) |
 | the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md); storage 1 at full size: [1045](1045-a-tower-past-100-million.md) |
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
