@@ -307,20 +307,30 @@ class Probes:
     def gap(self) -> None:
         """Each `pay` has no id.
 
-        It is killed at its last line, or as it writes its lock file, and is given again.
+        It is killed at its last line, or as it writes its lock file, and is given again. The last
+        50 are killed at the write that counts: that of their id into their mark's lock.
         """
         payer, payee = self.user("hasty", 0), self.user("till", 1)
         lock = self.file(payer.file).with_suffix(".wallet-lock")
-        for n in range(150):
+        payer.call("pay", payee.invoice, 10, "--memo", "before the gap")
+        locks = (self.rig.dir / "home").rglob("*.lock")
+        [mark] = [it for it in locks if it.read_bytes() == lock.read_bytes()]
+        for n in range(200):
             args = ("pay", payee.invoice, 10, "--memo", f"gap {n}")
             with self.rig.spawn(
                 "wallet", *args, "--wallet", payer.file, "--json", stdout=subprocess.PIPE
             ) as child:
                 assert child.stdout
-                any(f'"kind":"{"queued" if n % 3 else "saved"}"' in line for line in child.stdout)
-                deadline = time.monotonic() + (1 if n % 3 else 0)
+                is_aimed = n % 3 or n >= 150
+                any(f'"kind":"{"queued" if is_aimed else "saved"}"' in it for it in child.stdout)
+                deadline = time.monotonic() + (1 if is_aimed else 0)
                 while not os.stat(lock).st_size and time.monotonic() < deadline:
                     pass
+                if n >= 150:
+                    with mark.open("rb") as file:
+                        while not any(os.pread(file.fileno(), 8, 0)):
+                            if time.monotonic() > deadline:
+                                break
                 os.kill(child.pid, signal.SIGKILL)
             if child.returncode < 0:
                 again = first(payer.call(*args), "queued")
