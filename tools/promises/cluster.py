@@ -95,11 +95,11 @@ class Rig:
         if code:
             raise RuntimeError(f"{args}: {output[-400:]}")
 
-    def build_shim(self) -> Path:
-        shim = self.dir / "shim.so"
-        subprocess.run(
-            ["cc", "-O1", "-shared", "-fPIC", "-o", shim, POWERCUT / "shim.c"], check=True
-        )
+    def build_shim(self, source: Path = POWERCUT / "shim.c") -> Path:
+        shim = self.dir / f"{source.stem}.so"
+        with self.lock:
+            if not shim.exists():
+                subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", shim, source], check=True)
         return shim
 
     def thread(self, target: Callable[..., object], *args: object) -> threading.Thread:
@@ -226,6 +226,19 @@ class Cluster:
             with contextlib.suppress(OSError):
                 self.height = chain.tip(self.chain)
             time.sleep(0.05)
+
+    def outwait_dead_chain(self) -> bool:
+        """Whether the chain was refusing connections, and has come back."""
+        deadline, was_dead = self.rig.now() + HEAL_S, False
+        while self.rig.now() < deadline:
+            try:
+                chain.tip(self.chain)
+            except OSError as error:
+                was_dead |= isinstance(error, ConnectionRefusedError)
+                time.sleep(0.1)
+            else:
+                return was_dead
+        return False
 
     def adopt(self, with_shim: bool = False) -> None:
         """With the power-cut rig's shim, a disk can fill, and lose what was not synced."""

@@ -526,6 +526,36 @@ class FleetJudge:
         window: int = min((expiry - 15 - made) // 4, self.world["penalty_window"])
         return expiry - 17 - max(5, window)
 
+    def lost_its_coin(self, close: Line) -> bool:
+        """Whether a reorg can have taken a coin from this phone's top-up, for good.
+
+        Another top-up of its relay began before, in the undone blocks, and a close then beat it.
+        """
+
+        def top_up_time(phone: int, since: float, until: float) -> float:
+            held = sum(pay["amount"] for pay in self.of_phone[phone, "pay"] if pay["t"] < until)
+            wakes = [w["start"] for w in self.wakes[phone] if since < w["start"] < until]
+            return float(wakes[0]) if wakes and held > self.world["phone_inbound"] else math.inf
+
+        for reorg in self.of_phone[None, "reorg"]:
+            since = reorg["t"] - (reorg["depth"] + 1) * self.world["block_ms"]
+            began = top_up_time(close["phone"], since, reorg["t"])
+            receipts = self.of_phone[close["phone"], "received"]
+            is_stuck = not any(reorg["t"] < e["t"] < close["t"] for e in receipts)
+            if (
+                began < math.inf
+                and is_stuck
+                and any(
+                    reorg["t"] < rival["t"] < close["t"]
+                    and self.relays_of(rival["phone"]) & self.relays_of(close["phone"])
+                    and top_up_time(rival["phone"], since, reorg["t"]) < began
+                    for rival in self.of_kind["published"]
+                    if "phone" in rival
+                )
+            ):
+                return True
+        return False
+
     def check_closes(self) -> None:
         v, window = self.verdict, self.world["penalty_window"]
         base = self.of_kind["start"][0]["base_height"]
@@ -597,9 +627,9 @@ class FleetJudge:
                     for pay, s in terms
                 )
                 was_awake = any(w["start"] < e["t"] for w in self.wakes[phone])
-                unasked[phone] = v.check(
-                    "P8", is_due and was_awake, "a close with no cause", str(e)
-                )
+                unasked[phone] = is_due and was_awake
+                has_cause = unasked[phone] or self.lost_its_coin(e)
+                v.check("P8", has_cause, "a close with no cause", str(e))
         for relay in (
             relay for relay in range(self.world["relays"]) if self.outages[f"relay-{relay}"]
         ):

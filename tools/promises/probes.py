@@ -19,6 +19,7 @@ from typing import Any
 
 import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig, send
+from judge_wallets import GAP
 from wallets import Line, User, first, new_record
 
 BLOCK_MS = 500
@@ -307,30 +308,20 @@ class Probes:
     def gap(self) -> None:
         """Each `pay` has no id.
 
-        It is killed at its last line, or as it writes its lock file, and is given again. The last
-        50 are killed at the write that counts: that of their id into their mark's lock.
+        It is killed at its last line, or as it writes its lock file, and is given again.
         """
         payer, payee = self.user("hasty", 0), self.user("till", 1)
         lock = self.file(payer.file).with_suffix(".wallet-lock")
-        payer.call("pay", payee.invoice, 10, "--memo", "before the gap")
-        locks = (self.rig.dir / "home").rglob("*.lock")
-        [mark] = [it for it in locks if it.read_bytes() == lock.read_bytes()]
-        for n in range(200):
+        for n in range(150):
             args = ("pay", payee.invoice, 10, "--memo", f"gap {n}")
             with self.rig.spawn(
                 "wallet", *args, "--wallet", payer.file, "--json", stdout=subprocess.PIPE
             ) as child:
                 assert child.stdout
-                is_aimed = n % 3 or n >= 150
-                any(f'"kind":"{"queued" if is_aimed else "saved"}"' in it for it in child.stdout)
-                deadline = time.monotonic() + (1 if is_aimed else 0)
+                any(f'"kind":"{"queued" if n % 3 else "saved"}"' in line for line in child.stdout)
+                deadline = time.monotonic() + (1 if n % 3 else 0)
                 while not os.stat(lock).st_size and time.monotonic() < deadline:
                     pass
-                if n >= 150:
-                    with mark.open("rb") as file:
-                        while not any(os.pread(file.fileno(), 8, 0)):
-                            if time.monotonic() > deadline:
-                                break
                 os.kill(child.pid, signal.SIGKILL)
             if child.returncode < 0:
                 again = first(payer.call(*args), "queued")
@@ -339,9 +330,29 @@ class Probes:
                     not again,
                     "an order was paid twice",
                     f"`pay` number {n} ended with signal 9, and its repeat is a new order: {again}",
-                    "a command with no id was killed between its last line and its exit",
+                    GAP,
                 )
         payee.call("sync")
+
+    def exact_gap(self) -> None:
+        """No signal from outside is sure to come between two system calls. These kills are.
+
+        Only the last, after the whole report and before the exit, has an excuse.
+        """
+        payer, payee = self.user("exact", 0), self.user("exact-till", 1)
+
+        def kill(step: str, number: int, excuse: str = "") -> bool:
+            args = ("pay", payee.invoice, 10, "--memo", f"{step} {number}")
+            if payer.call(*args, kill_at=(step, number))["code"] >= 0:
+                return False
+            again = first(payer.call(*args), "queued")
+            what = f"`pay` was killed at {step} {number}, and its repeat is a new order: {again}"
+            self.see("P15", not again, "an order was paid twice", what, excuse)
+            return True
+
+        writes = next(n for n in itertools.count() if not kill("NOTE", n + 1))
+        if not writes or not kill("EXIT", 1, GAP):
+            raise RuntimeError("a kill missed the report")
 
     def closed_holds(self) -> None:
         """Payers close with a hold that is signed but not saved, and one with a hold that is
@@ -561,6 +572,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
             probes.limits,
             probes.formats,
             probes.gap,
+            probes.exact_gap,
             probes.closed_holds,
             probes.damaged_tables,
             probes.old_disks,

@@ -21,9 +21,11 @@ from pathlib import Path
 from typing import Any
 
 import breaches
+import cut_short
 import first_start
 import fleet
 import probes
+import replaced
 import selftest
 import wallets
 from cluster import Rig
@@ -33,11 +35,12 @@ from ordeals import ORDEALS
 from verdict import Verdict
 
 WAVES = [
-    ["day", "cutoff", "probes", "leaving", "undone-leave"],
+    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced"],
     ["wallets", "operator", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
-    ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start"],
+    ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
+    ["slow-towers", "cut-short", "slow-leader"],
 ]
 NEED_OLD = ("upgrade", "old-channels")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
@@ -46,7 +49,7 @@ PARTS = DEFAULT_PARTS + EXTRA_PARTS
 PLAYERS = dict.fromkeys(["probes", "leaving", "requests", "undone-leave"], probes.play)
 PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
-PLAYERS |= {"first-start": first_start.play}
+PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
 
 
 def judge(part: str, record: dict[str, Any]) -> Verdict:

@@ -328,6 +328,61 @@ def leader_loses(name: str, seed: int, others: list[str]) -> list[Line]:
     return s.end(57)
 
 
+def slow_leader(seed: int) -> list[Line]:
+    """Relay 0's leader hears the chain 3 to 4 s late: too late to trust, and too soon to miss."""
+    s = Script("slow-leader", seed, phones=40, relays=2, towers=3, links="frames")
+    for phone in range(40):
+        s.stay(0, 55, phone)
+        payee = (phone + s.rng.randrange(1, 40)) % 40
+        s.pay(s.rng.uniform(8, 22), phone, payee, s.rng.randint(1, 5000), expiry=300)
+    s.at(3, "delay", to="chain", ms=s.rng.randint(3000, 4000), **{"from": "relay-0.leader"})
+    return s.end(56)
+
+
+def slow_towers(seed: int) -> list[Line]:
+    """Sleepers are breached, while every tower hears the chain over 3 s late."""
+    s = Script(
+        "slow-towers", seed, phones=20, relays=2, towers=3, penalty_window=30, links="frames"
+    )
+    for victim, payer in zip(s.phones_at(0), s.phones_at(1), strict=True):
+        for phone in (victim, payer):
+            s.stay(0, 7, phone)
+        for t in (0.5, 3):
+            s.pay(t, payer, victim, s.rng.randint(1000, 90_000))
+    for tower in range(3):
+        s.at(8, "delay", to="chain", ms=s.rng.randint(3100, 4000), **{"from": f"tower-{tower}"})
+    s.at(14, "breach", relay=0, channels=10)
+    return s.end(80)
+
+
+def void_splice(seed: int) -> list[Line]:
+    """A relay funds phone 2's top-up with the change of phone 0's, which then never exists.
+
+    A reorg undoes that, the chain forgets its mempool, and phone 0's commitment takes its place.
+    """
+    s = Script(
+        "void-splice",
+        seed,
+        phones=6,
+        relays=2,
+        towers=3,
+        penalty_window=30,
+        phone_inbound=20_000,
+        rtt_ms=50,
+        links="frames",
+    )
+    for phone, wake in ((0, 4.3), (2, 6.3)):
+        s.pay(-0.001, phone + 1, phone, 100_000, expiry=150)
+        s.stay(wake, 0.9, phone)
+    s.at(7.4, "reorg", depth=1)
+    s.down(7.6, 0.1, "chain")
+    s.at(8.3, "close", phone=0)
+    for wake in (20, 62):
+        s.stay(wake, 40, 2)
+    s.pay(63, 2, 5, 500, expiry=300)
+    return s.end(103)
+
+
 def letters(seed: int) -> list[Line]:
     """Shops have letters from a relay that is dead or cut off, and among them sound ones.
 
@@ -469,6 +524,9 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "stalls": stalls,
     "busy": busy,
     "poor-relay": poor_relay,
+    "slow-leader": slow_leader,
+    "slow-towers": slow_towers,
+    "void-splice": void_splice,
     "leader-chain": lambda seed: leader_loses("leader-chain", seed, ["chain"]),
     "leader-peer": lambda seed: leader_loses("leader-peer", seed, ["relay-1.leader"]),
     "leader-towers": lambda seed: leader_loses(

@@ -211,6 +211,13 @@ def listed_deposit(r: Record) -> Line:
     )
 
 
+def close_on_phone_2(record: Record, reorg_t: int = 7400, close_t: int = 14_000) -> None:
+    """Its relay closes before the reorg, or before the rival has won."""
+    pick(record["script"], op="reorg")["t"] = reorg_t
+    close = {"ev": "published", "phone": 2, "by": "relay", "revoked": False, "txid": "planted"}
+    record["history"].append(close | {"t": close_t, "height": 4, "state": 0})
+
+
 LIES: list[Lie] = [
     ("breach", "P1", "two outcomes", lambda r: add(r, event(r, "delivered"), ev="refunded")),
     ("breach", "P1", "no outcome", lambda r: r["history"].remove(event(r, "delivered"))),
@@ -390,6 +397,12 @@ LIES: list[Lie] = [
     ),
     (
         "wallets",
+        "P20",
+        "a restore failed",
+        lambda r: pick(r["moves"], kind="restore", code=0).update(code=1),
+    ),
+    (
+        "wallets",
         "P21",
         "a handover failed or lost history",
         lambda r: pick(r["moves"], kind="handover", code=0)["before"].append("lost"),
@@ -409,6 +422,8 @@ LIES: list[Lie] = [
         ),
     ),
     ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
+    ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, reorg_t=100_000)),
+    ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, close_t=8000)),
     ("reveals", "P3", "paid past the cutoff", deliver_unrevealed),
     ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 16_500, 19_900)),
     ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 0, 12_000)),

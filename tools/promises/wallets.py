@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 import chain
@@ -21,6 +22,8 @@ Harm = (
 )  # "kill" or "pause", after so many seconds or at a line of that kind.
 BALANCE = 20_000_000
 MEDIUM_LIFE = 400  # For those whose channels close, so that a run can outlast their holds.
+KILLER = Path(__file__).with_name("kill_at.c")
+RESTORE_TRIES = 6
 OPEN = ("queued", "saved", "pending", "withdrawing")
 
 
@@ -81,6 +84,7 @@ class User:
         text: str = "",
         tag: str = "",
         is_kept: bool = True,
+        kill_at: tuple[str, int] | None = None,
     ) -> Line:
         if is_kept and self.binary != self.rig.binary:
             self.upgrade()
@@ -95,6 +99,10 @@ class User:
             "start": self.rig.now(),
             "height": self.cluster.height,
         }
+        env = {}
+        if kill_at:
+            env["LD_PRELOAD"] = str(self.rig.build_shim(KILLER))
+            env[f"KILL_AT_{kill_at[0]}"] = str(kill_at[1])
         child = self.rig.spawn(
             "wallet",
             *args,
@@ -102,6 +110,7 @@ class User:
             "--wallet",
             call["file"],
             binary=self.binary,
+            env=env,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -289,7 +298,15 @@ class User:
 
     def restore(self, payee: "User") -> None:
         old, self.file, self.repeatable = self.file, self.next_file(), []
-        call = self.insist("restore", text=self.words, harm=self.harm(4), tries=6)
+        harm, tries = self.harm(4), RESTORE_TRIES
+        while (call := self.insist("restore", text=self.words, harm=harm))["code"]:
+            harm = None
+            # No restore can succeed with a dead chain, so such a try does not count.
+            if "no answer from the chain" in call["errors"] and self.cluster.outwait_dead_chain():
+                continue
+            if not (tries := tries - 1):
+                break
+            time.sleep(1)
         self.record["moves"].append(
             {"kind": "restore", "user": self.name, "code": call["code"], "errors": call["errors"]}
         )
