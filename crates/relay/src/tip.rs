@@ -22,8 +22,10 @@ pub(crate) struct TipReads {
     /// The relay has every block that existed at this time.
     whole_at_ms: Option<u64>,
     highest_read: Height,
-    /// When it last read a block of a backlog.
+    /// When it last read a block of a backlog, over a link that was good enough for reads.
     caught_up_ms: Option<u64>,
+    /// The last read failed, or its answer was too old to use.
+    has_failed: bool,
     /// How many blocks it has seen come since it began to lead, and when the last came.
     new_blocks: (Height, u64),
 }
@@ -33,8 +35,18 @@ impl TipReads {
         self.is_wanted = true;
     }
 
+    /// A slow link brings blocks in backlogs too, and never a fresh height.
     pub fn on_backlog(&mut self, now_ms: u64) {
-        self.caught_up_ms = Some(now_ms);
+        if self.has_failed {
+            self.want();
+        } else {
+            self.caught_up_ms = Some(now_ms);
+        }
+    }
+
+    fn on_answer(&mut self, asked_ms: u64, now_ms: u64, tip: Option<Height>) {
+        self.has_failed = tip.is_none() || now_ms > asked_ms + FRESH_MS;
+        self.ahead = tip.map(|tip| (asked_ms, tip)).or(self.ahead);
     }
 
     pub fn on_new_block(&mut self, now_ms: u64) {
@@ -83,8 +95,8 @@ impl Relay {
 
     pub(crate) fn on_tip(&mut self, asked_ms: u64, tip: Option<Height>) {
         let height = self.height();
-        if let Some(tip) = tip {
-            self.chain.tip.ahead = Some((asked_ms, tip));
+        self.chain.tip.on_answer(asked_ms, self.now_ms, tip);
+        if tip.is_some() {
             self.chain.tip.on_height(height);
         }
         if self.chain.tip.asked_ms.take_if(|it| *it == asked_ms).is_some() {
@@ -109,5 +121,28 @@ impl Relay {
             self.releases.on_tip_asked();
             self.is_due(self.now_ms + READ_MS, Timer::Tip);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A block of a backlog comes each second, and the reads end as `has_answer` says.
+    fn hears_chain_after_10_s(reads: &mut TipReads, from_ms: u64, has_answer: bool) -> bool {
+        for now_ms in (from_ms..).step_by(1000).take(10) {
+            reads.on_answer(now_ms - 100, now_ms, has_answer.then_some(1000));
+            reads.on_backlog(now_ms);
+        }
+        reads.hears_chain(from_ms + 10_000)
+    }
+
+    #[test]
+    fn a_backlog_counts_as_the_chain_only_while_reads_are_answered() {
+        let mut reads = TipReads::default();
+        assert!(hears_chain_after_10_s(&mut reads, 1000, true));
+        assert!(!hears_chain_after_10_s(&mut reads, 11_000, false));
+        assert!(reads.is_wanted, "it would never learn that the link is back");
+        assert!(hears_chain_after_10_s(&mut reads, 21_000, true));
     }
 }
