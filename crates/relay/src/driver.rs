@@ -1,5 +1,6 @@
 //! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
 
+mod hangs;
 mod lookout;
 mod refill;
 
@@ -245,8 +246,8 @@ impl Driver {
                 self.switchboard.hold_dials(TAKEOVER_PATIENCE);
                 // This thread tells the phones meanwhile.
                 let (settings, now_ms) = (self.settings.clone(), self.now_ms());
-                let mut relay =
-                    spawn_blocking(move || Relay::load(settings, &state, now_ms)).await??;
+                let load = spawn_blocking(move || Relay::load(settings, &state, now_ms));
+                let mut relay = hangs::pulsing(&self.replica, load).await??;
                 relay.take_over(self.replica.observer().standing().first_term, Secret::random());
 
                 // Freeing the relay takes a while, and its phones should be on their way by then.
@@ -268,6 +269,7 @@ impl Driver {
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut last_cursor, mut sentry) = (None, None);
         loop {
+            self.replica.pulse();
             let is_idle = sentry.is_none();
             let block = async {
                 let Some((sentry, blocks)): &mut Option<(Sentry, mpsc::Receiver<_>)> = &mut sentry
@@ -291,6 +293,7 @@ impl Driver {
                     }
                 }
                 () = event_loop::doze_until(Instant::now().into_std() + FOLLOWER_BEAT), if is_idle => {}
+                () = tokio::time::sleep(hangs::PULSE_EVERY), if !is_idle => {}
                 _ = looks.tick() => {
                     let state = self.replica.applied();
                     let cursor = Sentry::committed_cursor(&state)?;
@@ -319,11 +322,14 @@ impl Driver {
             remains,
         };
         self.desk.begin_term();
+        let _guard =
+            hangs::hang_up_after(number, self.replica.observer(), self.switchboard.clone());
         let (mut wake_at_ms, mut behind_since, mut slow_since) = (None, None, None::<Instant>);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
         let mut looks = tokio::time::interval(Duration::from_millis(LOOK_MS));
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
+            self.replica.pulse();
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
             let is_due = beat.is_due();
             let has_room = is_due && term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;

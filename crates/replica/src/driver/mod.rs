@@ -8,6 +8,7 @@ mod links;
 mod rereading;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ enum Command {
 pub struct Replica {
     commands: UnboundedSender<Command>,
     notes: broadcast::Sender<Note>,
+    has_pulsed: Arc<AtomicBool>,
     observer: Observer,
     thread: Option<JoinHandle<Result<(), Error>>>,
 }
@@ -94,7 +96,8 @@ impl Replica {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let notes = broadcast::Sender::new(MAX_QUEUED_EVENTS);
-        let to_owner = (events, notes.clone());
+        let has_pulsed = Arc::<AtomicBool>::default();
+        let to_owner = (events, notes.clone(), has_pulsed.clone());
         let (started, has_started) = oneshot::channel();
         let (stands, standing) = watch::channel(Standing::default());
         let (own_store, span) = (store.clone(), tracing::Span::current());
@@ -120,8 +123,13 @@ impl Replica {
             };
             result.inspect_err(|error| tracing::error!("replica stopped: {error}"))
         })?;
-        let replica =
-            Self { commands, notes, observer: Observer { store, standing }, thread: Some(thread) };
+        let replica = Self {
+            commands,
+            notes,
+            has_pulsed,
+            observer: Observer { store, standing },
+            thread: Some(thread),
+        };
         match has_started.await {
             Ok(()) => Ok((replica, receiver)),
             Err(_) => Err(replica.stop().expect_err("only an error ends a start")),
@@ -132,6 +140,11 @@ impl Replica {
     pub fn propose(&self, term: u64, sequence: u64, batch: Batch) {
         // If the replica has failed, the end of its events says so.
         let _ = self.commands.send(Command::Propose { term, sequence, batch });
+    }
+
+    /// Cheap enough for each turn of a loop. See [`Machine::pulse`].
+    pub fn pulse(&self) {
+        self.has_pulsed.store(true, Relaxed);
     }
 
     /// For an owner whose read has met this damage. The replica gives up the lead at once, and stops
@@ -196,7 +209,7 @@ async fn run(
     (store, mut disk): (Arc<dyn Store>, Disk),
     started: oneshot::Sender<()>,
     mut commands: UnboundedReceiver<Command>,
-    (events, notes): (Sender<Event>, broadcast::Sender<Note>),
+    (events, notes, has_pulsed): (Sender<Event>, broadcast::Sender<Note>, Arc<AtomicBool>),
     standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
@@ -223,6 +236,9 @@ async fn run(
                 permit.send(machine.next_event().expect("there is one"));
             }
             _ = ticks.tick() => {
+                if has_pulsed.swap(false, Relaxed) {
+                    machine.pulse();
+                }
                 machine.tick();
                 if let Ok(cause) = disk.damage.try_recv() {
                     note_damage(&mut machine, &mut damage, cause);

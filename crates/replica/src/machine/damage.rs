@@ -83,7 +83,8 @@ impl Machine {
     }
 
     pub(super) fn defers_to_sound_replicas(&self) -> bool {
-        self.damage.is_some() && self.node.raft.election_elapsed < STANDS_AFTER_TICKS
+        (self.damage.is_some() || self.is_owner_hung())
+            && self.node.raft.election_elapsed < STANDS_AFTER_TICKS
     }
 
     fn health_if_caught_up(&self, peer: usize) -> Option<Health> {

@@ -78,6 +78,7 @@ impl Machine {
         let is_over = |it: &mut Leadership| raft.state != StateRole::Leader || raft.term != it.term;
         if let Some(Leadership { term, .. }) = self.leadership.take_if(is_over) {
             tracing::info!(term, "replica no longer leads");
+            self.ended_term = term;
             // An owner that has yet to hear of this term need never hear of it.
             if self.events.pop_back_if(|last| matches!(last, Event::Leading { .. })).is_none() {
                 self.events.push_back(Event::Deposed);

@@ -3,6 +3,7 @@
 mod damage;
 mod distance;
 mod election;
+mod fitness;
 mod leading;
 mod log;
 mod message;
@@ -25,6 +26,7 @@ use damage::Damage;
 use distance::Distance;
 pub use election::TICK;
 use election::{ELECTION_TICKS, HEARTBEAT_TICKS, timeout_ticks};
+use fitness::Fitness;
 use leading::Leadership;
 use log::Log;
 use message::{Body, ChunkId, Envelope};
@@ -101,6 +103,7 @@ pub struct Machine {
     damage: Option<Damage>,
     leadership: Option<Leadership>,
     first_term: Option<u64>,
+    ended_term: u64,
     /// The chunk that continues the snapshot being received.
     next_chunk: Option<ChunkId>,
     /// Every replica holds the log up to here, as far as the leader knows.
@@ -113,6 +116,7 @@ pub struct Machine {
     applied_written_tick: u64,
     spare: Spare,
     watch: Watch,
+    fitness: Fitness,
     write_started_tick: Option<u64>,
     current_sync: Option<Sync>,
     next_sync: Option<Sync>,
@@ -169,6 +173,7 @@ impl Machine {
             damage: None,
             leadership: None,
             first_term: None,
+            ended_term: 0,
             next_chunk: None,
             settled_index: 0,
             ticks: 0,
@@ -177,6 +182,7 @@ impl Machine {
             applied_written_tick: 0,
             spare: Spare::default(),
             watch: Watch::default(),
+            fitness: Fitness::default(),
             write_started_tick: None,
             current_sync: None,
             next_sync: None,
@@ -190,6 +196,7 @@ impl Machine {
         self.ticks += 1;
         self.chores_due = true;
         self.tick_raft();
+        self.tick_fitness();
         self.tick_recovery();
         self.tick_damage();
         self.tick_transfers();
@@ -250,6 +257,7 @@ impl Machine {
         self.advance()?;
         self.submit_backlog();
         self.advance()?;
+        self.time_own_disk();
         self.report_progress();
         self.finish_recovery_if_due();
         let write = self.next_write()?;

@@ -18,8 +18,10 @@ pub struct Standing {
     pub is_damaged: bool,
     /// It has given up a damaged store, and is recovering.
     pub is_refilling: bool,
-    /// It has recovered, knows a leader, and its disk responds.
+    /// It has recovered, knows a leader, and its disk and its owner respond.
     pub is_ready: bool,
+    /// The last term that it has led to its end, whether or not its owner has heard that.
+    pub ended_term: u64,
     /// On a leader: the replicas that take its log as it grows, itself included.
     pub in_step: usize,
 }
@@ -38,7 +40,11 @@ impl Machine {
             is_recovering: self.is_recovering(),
             is_damaged: self.damage.is_some(),
             is_refilling: self.health() == Health::Refilling,
-            is_ready: !self.is_recovering() && raft.leader_id != raft::INVALID_ID && !is_stuck,
+            is_ready: !self.is_recovering()
+                && raft.leader_id != raft::INVALID_ID
+                && !is_stuck
+                && !self.is_owner_hung(),
+            ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
         }
     }

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub conditions: Conditions,
     /// Whether frames are lost, by sender and receiver.
     pub cut: [[bool; 3]; 3],
+    /// What each sync of a replica takes on top.
+    pub slowness_ms: [u64; 3],
     pub stores: [Arc<MemoryStore>; 3],
     pub processes: [Option<Process>; 3],
     /// By arrival time and order of sending: sender, receiver and bytes.
@@ -77,6 +79,7 @@ impl Cluster {
             now_ms: 0,
             conditions: CALM,
             cut: Default::default(),
+            slowness_ms: [0; 3],
             stores: Default::default(),
             processes: Default::default(),
             network: BTreeMap::new(),
@@ -199,8 +202,11 @@ impl Cluster {
         let output = process.machine.poll().unwrap();
         if let Some(write) = output.write {
             let (least_ms, most_ms) = self.conditions.write_ms;
-            let write_ms =
-                if write.sync { self.random.random_range(least_ms..=most_ms) } else { 1 };
+            let write_ms = if write.sync {
+                self.random.random_range(least_ms..=most_ms) + self.slowness_ms[index]
+            } else {
+                1
+            };
             process.write = Some((self.now_ms + write_ms, write));
         }
         output.frames.into_iter().for_each(|(to, frame)| self.send(index, to, frame));

@@ -6,6 +6,7 @@ mod bursts;
 mod cluster;
 mod damage;
 mod elections;
+mod sick_leaders;
 mod sites;
 
 use std::hash::Hasher;

@@ -1,0 +1,142 @@
+//! A leader with a slow disk or a hung owner makes way, and only if that is of use.
+
+use tallyfern_replica::Standing;
+
+use crate::cluster::Cluster;
+use crate::{commits_within, serving};
+
+/// About one proposal a second, which is quick to simulate and keeps a slow disk busy.
+const LIGHT_LOAD: f64 = 0.001;
+
+fn lightly_loaded(seed: u64) -> (Cluster, usize, u64) {
+    let (mut cluster, leader) = serving(seed);
+    cluster.conditions.load = LIGHT_LOAD;
+    let term = cluster.newest_term();
+    (cluster, leader, term)
+}
+
+#[test]
+fn a_leader_whose_disk_alone_is_slow_hands_over_once() {
+    for (seed, slowness_ms) in (0..).zip([1000, 1500, 2400, 3000, 4500]) {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        cluster.slowness_ms[leader] = slowness_ms;
+        assert!(
+            cluster.reaches(20_000, |it| it.newest_term() > term),
+            "{slowness_ms} ms: it stays"
+        );
+        cluster.run_for(30_000);
+        assert!(cluster.leader() != Some(leader) && cluster.newest_term() == term + 1);
+    }
+}
+
+#[test]
+fn slow_disks_move_no_leader_if_another_would_wait_as_long() {
+    let cases = [[2400, 2400, 2400], [700, 700, 700], [2400, 1700, 1700], [2400, 2400, 0]];
+    for (seed, slowness_ms) in (0..).zip(cases.into_iter().chain([[0, 2400, 0], [200, 0, 0]])) {
+        for load in [LIGHT_LOAD / 4.0, 4.0 * LIGHT_LOAD] {
+            let (mut cluster, leader, term) = lightly_loaded(seed);
+            cluster.conditions.load = load;
+            cluster.slowness_ms = slowness_ms;
+            cluster.slowness_ms.rotate_right(leader);
+            cluster.run_for(60_000);
+            assert_eq!(cluster.newest_term(), term, "{slowness_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn disks_that_all_stall_by_chance_move_no_leader() {
+    for seed in 0..5 {
+        let (mut cluster, _, term) = lightly_loaded(seed);
+        cluster.conditions.write_ms = (1, 2000);
+        cluster.run_for(120_000);
+        assert_eq!(cluster.newest_term(), term, "seed {seed}");
+    }
+}
+
+#[test]
+fn slowness_that_goes_with_the_lead_moves_it_ever_more_rarely() {
+    let (mut cluster, _, _) = lightly_loaded(0);
+    let mut changes_in = |seconds| {
+        let term = cluster.newest_term();
+        for _ in 0..seconds {
+            cluster.slowness_ms =
+                [0, 1, 2].map(|it| 2000 * u64::from(cluster.believes_it_leads(it)));
+            cluster.run_for(1000);
+        }
+        cluster.newest_term() - term
+    };
+    let (first, second) = (changes_in(240), changes_in(240));
+    assert!(first <= 12 && second <= 3, "{first} and {second}");
+}
+
+/// All owners but the hung ones give signs of life.
+fn run_with_hung(cluster: &mut Cluster, hung: &[usize], seconds: u64) {
+    for _ in 0..seconds {
+        let alive = cluster.processes.iter_mut().enumerate().filter(|(it, _)| !hung.contains(it));
+        alive.flat_map(|(_, process)| process).for_each(|it| it.machine.pulse());
+        cluster.run_for(1000);
+    }
+}
+
+fn standing(cluster: &Cluster, index: usize) -> Standing {
+    cluster.processes[index].as_ref().unwrap().machine.standing()
+}
+
+#[test]
+fn a_leader_whose_owner_hangs_makes_way_and_is_not_elected_again() {
+    let (mut cluster, hung, term) = lightly_loaded(0);
+    run_with_hung(&mut cluster, &[], 20);
+    run_with_hung(&mut cluster, &[hung], 14);
+    assert_eq!(cluster.newest_term(), term);
+    run_with_hung(&mut cluster, &[hung], 3);
+    let heir = cluster.leader().filter(|&it| it != hung).expect("it stays");
+    assert!(standing(&cluster, hung).ended_term == term && !standing(&cluster, hung).is_ready);
+
+    cluster.crash(heir);
+    cluster.close_links(heir);
+    run_with_hung(&mut cluster, &[hung], 10);
+    assert_eq!((cluster.leader(), cluster.newest_term()), (Some(3 - hung - heir), term + 2));
+    run_with_hung(&mut cluster, &[], 1);
+    assert!(standing(&cluster, hung).is_ready);
+}
+
+#[test]
+fn a_replica_whose_owner_hangs_still_passes_on_the_log_that_it_alone_has() {
+    let (mut cluster, leader) = serving(0);
+    let (hung, behind) = ((leader + 1) % 3, (leader + 2) % 3);
+    run_with_hung(&mut cluster, &[], 1);
+    cluster.isolate(behind);
+    assert!(commits_within(&mut cluster, 1000));
+    cluster.conditions.load = LIGHT_LOAD;
+    run_with_hung(&mut cluster, &[hung], 17);
+    cluster.crash(leader);
+    cluster.cut = Default::default();
+    run_with_hung(&mut cluster, &[hung], 10);
+    assert_eq!(cluster.leader(), Some(behind));
+}
+
+#[test]
+fn work_that_takes_every_leader_too_long_is_given_time_in_the_end() {
+    let (mut cluster, _, _) = lightly_loaded(0);
+    let is_finished = (0..7).any(|_| {
+        run_with_hung(&mut cluster, &[], 3);
+        let (leader, term) = (cluster.leader().unwrap(), cluster.newest_term());
+        run_with_hung(&mut cluster, &[leader], 25);
+        cluster.newest_term() == term
+    });
+    assert!(is_finished);
+}
+
+#[test]
+fn a_stall_of_every_process_is_no_hang_of_an_owner() {
+    let (mut cluster, _, term) = lightly_loaded(0);
+    run_with_hung(&mut cluster, &[], 1);
+    cluster
+        .processes
+        .iter_mut()
+        .flatten()
+        .for_each(|it| it.paused_until_ms = cluster.now_ms + 20_000);
+    cluster.run_for(22_000);
+    assert_eq!(cluster.newest_term(), term);
+}
