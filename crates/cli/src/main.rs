@@ -5,6 +5,7 @@ mod demo;
 mod groups;
 mod lab;
 mod local;
+mod log_queue;
 mod node;
 mod operator;
 mod process;
@@ -130,6 +131,7 @@ impl Command {
 fn abort_at_panics() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        process::end_soon(std::process::abort);
         report(panic);
         std::process::abort();
     }));

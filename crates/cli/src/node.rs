@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use tracing::level_filters::LevelFilter;
 
 use crate::process::{self, LogFormat};
 
@@ -50,9 +49,10 @@ fn block_on(
 
 /// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
 fn serve(options: &Options, node: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
-    process::start_logging_as(options.log_format, LevelFilter::INFO);
+    process::start_node_logging(options.log_format)?;
     process::raise_open_file_limit()?;
-    match (node(), options.log_format) {
+    let outcome = node().inspect_err(|_| process::end_soon(|| std::process::exit(1)));
+    match (outcome, options.log_format) {
         (Err(error), LogFormat::Json) => {
             tracing::error!(error = format!("{error:#}"), "the node has stopped");
             Ok(ExitCode::FAILURE)

@@ -2,12 +2,17 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::MakeWriter;
+
+use crate::log_queue::LogQueue;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -20,17 +25,40 @@ pub enum LogFormat {
 const ALWAYS_LOGGED: [&str; 2] =
     ["tallyfern_replica::machine::recovery=info", "tallyfern_relay::remains=info"];
 
+/// How long a process that must end may take to say why.
+const LAST_WORDS: Duration = Duration::from_secs(5);
+
 /// Logs to standard error at `level`, unless `RUST_LOG` says otherwise.
 pub fn start_logging(level: LevelFilter) {
-    start_logging_as(LogFormat::Text, level);
+    log_to(io::stderr, LogFormat::Text, level);
 }
 
-pub fn start_logging_as(format: LogFormat, level: LevelFilter) {
+/// The same for a node, which goes on though nobody reads it.
+pub fn start_node_logging(format: LogFormat) -> anyhow::Result<()> {
+    let queue = LogQueue::start(io::stderr()).context("cannot start threads")?;
+    log_to(queue, format, LevelFilter::INFO);
+    Ok(())
+}
+
+/// Calls `end` if the process is still there soon, as standard error may block for ever.
+pub fn end_soon(end: fn() -> !) {
+    let wait = move || {
+        thread::sleep(LAST_WORDS);
+        end()
+    };
+    thread::Builder::new().spawn(wait).ok();
+}
+
+fn log_to(
+    writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+    format: LogFormat,
+    level: LevelFilter,
+) {
     let wanted = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
     let always = ALWAYS_LOGGED.map(|directive| directive.parse().expect("it is well formed"));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(always.into_iter().fold(wanted, EnvFilter::add_directive))
-        .with_writer(io::stderr)
+        .with_writer(writer)
         .with_ansi(io::stderr().is_terminal())
         // Its report of a closed standard error would panic.
         .log_internal_errors(false);

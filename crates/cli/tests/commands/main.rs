@@ -16,6 +16,7 @@ mod history;
 mod installing;
 mod keys;
 mod leaving;
+mod logs;
 mod marks;
 mod names;
 mod old_disks;

@@ -14,7 +14,7 @@ const BALANCE: u64 = 1_000_000;
 /// More than a close's sweeps and a deposit cost.
 const CHAIN_FEES: u64 = 3000;
 
-fn on_some_host(shell: &Shell, relative: &str) -> PathBuf {
+pub fn on_some_host(shell: &Shell, relative: &str) -> PathBuf {
     let hosts = std::fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
     hosts.map(|host| host.unwrap().path().join(relative)).find(|path| path.exists()).unwrap()
 }
