@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 
 use crate::{AMOUNT, closers, shown};
@@ -259,4 +259,31 @@ fn towers_that_are_silent_only_to_the_leader_do_not_stop_its_payments() {
     (0..2).for_each(|phone| world.wake(phone));
     world.pay(1, 0, AMOUNT, Expiry::After(100)).unwrap();
     assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
+}
+
+/// It cannot tell that from a night in which no phone wakes.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_leader_that_only_phones_cannot_reach_hands_over() {
+    let mut world = world();
+    world.partition(&[&[world.leader(0).unwrap()], &[Party::Phone(0)]]);
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
+}
+
+/// R5: until then nobody would punish a state that still has the hold.
+#[test]
+fn a_refund_is_shown_only_once_the_towers_are_back() {
+    let mut world = world();
+    world.wake(1);
+    world.pay(1, 0, AMOUNT, Expiry::After(100)).unwrap();
+    assert!(world.run_until(20_000, |it| shown!(it, 1, Saved) == 1));
+    TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+    let expired = world.env.height() + 110;
+    assert!(world.run_until(1_000_000, |it| it.env.height() >= expired));
+    assert_eq!(shown!(world, 1, Refunded), 0);
+    TOWERS.into_iter().for_each(|tower| world.start(tower, Disk::Kept));
+    assert!(world.run_until(60_000, |it| shown!(it, 1, Refunded) == 1));
+    world.finish();
 }
