@@ -80,7 +80,7 @@ impl Wallet {
         got.iter().for_each(|hash| self.leave_unproved(hash));
     }
 
-    fn is_abandoned(&self, home: &Home) -> bool {
+    pub(crate) fn is_abandoned(&self, home: &Home) -> bool {
         self.setup.directory.status(home.ticket.relay) == RelayStatus::Abandoned
     }
 
@@ -97,7 +97,7 @@ impl Wallet {
     fn has_last_word(&self, line: Line) -> bool {
         self.account.ended.iter().filter(|home| home.line == line).any(|home| {
             self.is_given_up(home)
-                && self.coverage.as_ref().is_some_and(|it| !it.visits.contains(&home.ticket.relay))
+                && !self.has_yet_to_visit(home.ticket.relay)
                 && !(self.is_here(line) && self.session().is_some())
         })
     }

@@ -31,6 +31,7 @@ mod recovery;
 mod reorgs;
 mod repeats;
 mod scanning;
+mod seeking;
 mod session;
 mod signing;
 mod towers;

@@ -134,14 +134,15 @@ impl Wallet {
         }
         if self.is_visiting() {
             let until_ms = self.covered().link.began_ms().map(|ms| ms + PASSING_MS);
+            let allowed = if self.is_last_courtesy() { 0 } else { GIVE_UP_AFTER };
             if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
-                || (self.covered().link.failures() > GIVE_UP_AFTER && self.session().is_none())
+                || (self.covered().link.failures() > allowed && self.session().is_none())
             {
                 self.end_visit();
             }
         }
         if self.covered().link.may_be_gone() {
-            self.seek_directory();
+            self.make_put_off_visits();
         }
         let (now_ms, usual) = (self.now_ms, self.account.round_trip);
         if !self.covered().link.due_ms(usual).is_some_and(|at_ms| self.is_due(at_ms)) {

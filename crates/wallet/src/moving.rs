@@ -7,7 +7,7 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::directory::SignedDirectory;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::phone::ToRelay;
@@ -79,10 +79,16 @@ impl Wallet {
     }
 
     pub(crate) fn on_directory(&mut self, signed: &SignedDirectory) -> Result<(), Violation> {
-        let known = &self.setup.directory;
         let newer = signed
-            .verified(Some(&known.authority))
+            .verified(Some(&self.setup.directory.authority))
             .or(Err(Violation("a directory is not signed")))?;
+        self.take_directory(newer)
+    }
+
+    /// One that is no later changes nothing. Its signature must have been checked.
+    pub(crate) fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
+        let known = &self.setup.directory;
+        require(newer.authority == known.authority, "a directory belongs to another network")?;
         if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
             // Nothing would have handed the records of the missing groups on.
             require(newer.has_groups_of(known), "a directory has other tower groups")?;
@@ -123,26 +129,6 @@ impl Wallet {
             && seen.fee_rate <= USUAL_FEE_RATE
             && self.account.ended.iter().all(is_over);
         self.unspent_coins().filter(|_| can_open)
-    }
-
-    /// A relay that was retired while the phone slept is not there to say so. So a phone with no
-    /// channel at a silent relay visits another, once in each coverage, for its directory.
-    pub(crate) fn seek_directory(&mut self) {
-        let account = &self.account;
-        let has_none = account.home.is_none() && account.recovery.is_none();
-        if has_none || account.opening.is_some() {
-            self.visit_for_directory();
-        }
-    }
-
-    pub(crate) fn visit_for_directory(&mut self) {
-        if self.account.next.is_none()
-            && !std::mem::replace(&mut self.covered().has_sought_directory, true)
-            && let Some(relay) = self.draw_other_relay()
-        {
-            self.covered().visits.insert(relay);
-            self.redial();
-        }
     }
 
     /// Printed invoices name earlier relays, so every relay is told where the phone is now. That

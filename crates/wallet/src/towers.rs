@@ -183,10 +183,9 @@ impl Wallet {
         if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {
             return;
         }
-        // They may all have been retired, and the relay is not going to say so.
         let is_claiming = errand.claim.is_some() || !self.home().channel.state().claims.is_empty();
         if !is_claiming && is_overdue && self.has_called_all_in_vain() {
-            self.visit_for_directory();
+            self.seek_other_towers();
         }
         if is_overdue {
             self.towers().routing.owe_since(now_ms);
@@ -203,7 +202,7 @@ impl Wallet {
 
     /// The directory has opened or retired a group.
     pub(crate) fn on_regrouping(&mut self) {
-        self.towers().routing.start_over();
+        self.coverage.iter_mut().for_each(|it| it.towers.routing.start_over());
         let directory = self.setup.directory.clone();
         let is_gone = |group: &GroupId| directory.group_status(*group).is_retired();
         if self.account.home.as_ref().is_some_and(|home| home.places.keys().any(is_gone)) {

@@ -35,6 +35,30 @@ impl Wallet {
 
     pub(crate) fn plan_visits(&mut self) {
         self.covered().visits = self.awaited_relays();
+        self.covered().put_off_visits.clear();
+    }
+
+    /// An earlier relay that is switched off can use up every short wake, and so can the current one.
+    /// So after a wake that has not reached the current one, either may come first.
+    pub(crate) fn put_visits_off_at_times(&mut self) {
+        if self.is_visiting() && self.draw().0[0].is_multiple_of(2) {
+            let coverage = self.covered();
+            coverage.put_off_visits = std::mem::take(&mut coverage.visits);
+        }
+    }
+
+    /// The current relay is silent, so the phone will never be idle there.
+    pub(crate) fn make_put_off_visits(&mut self) {
+        if !self.covered().put_off_visits.is_empty() {
+            self.plan_visits();
+            self.redial();
+        }
+    }
+
+    /// Whether this coverage has yet to give `relay` its chance.
+    pub(crate) fn has_yet_to_visit(&self, relay: RelayId) -> bool {
+        let coverage = self.coverage.as_ref();
+        coverage.is_none_or(|it| it.visits.contains(&relay) || it.put_off_visits.contains(&relay))
     }
 
     /// A payment of an ended channel may finish with its relay out of earshot. That relay keeps the
@@ -78,6 +102,7 @@ impl Wallet {
         if self.is_due(at_ms) && is_idle {
             let coverage = self.covered();
             (coverage.visits, coverage.revisit) = (relays, Revisit { at_ms: None, pause_ms });
+            coverage.put_off_visits.clear();
             self.redial();
         }
     }
@@ -90,12 +115,20 @@ impl Wallet {
 
     /// Whether an earlier relay waits for the phone's word, and has not been tried since.
     pub(crate) fn owes_first_visit(&self) -> bool {
-        self.account.owed_visits.keys().any(|&relay| relay != self.account.relay)
+        let mut put_off = self.coverage.iter().flat_map(|it| &it.put_off_visits);
+        let is_put_off = put_off.any(|relay| self.awaited_relays().contains(relay));
+        (is_put_off || self.account.owed_visits.keys().any(|&relay| relay != self.account.relay))
             && !self.has_revisited()
     }
 
     pub(crate) fn has_revisited(&self) -> bool {
         self.coverage.as_ref().is_some_and(|coverage| coverage.revisit.pause_ms > 0)
+    }
+
+    /// Whether the visit is for the sake of a relay that has ended, and has probably been switched off.
+    pub(crate) fn is_last_courtesy(&self) -> bool {
+        let relay = self.dialled_relay();
+        self.setup.directory.status(relay).has_ended() && !self.awaited_relays().contains(&relay)
     }
 
     pub(crate) fn is_visiting(&self) -> bool {

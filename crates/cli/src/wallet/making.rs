@@ -39,6 +39,15 @@ pub fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Dire
     Ok(Directory::read(network.directory.as_ref().unwrap_or(&usual), network.authority.as_ref())?)
 }
 
+/// For a wallet that exists already.
+fn take_named_directory(phone: &mut Phone, network: &Network) -> anyhow::Result<()> {
+    let Some(path) = &network.directory else { return Ok(()) };
+    let directory = Directory::read(path, network.authority.as_ref())?;
+    let is_ours = phone.take_directory(&directory)?;
+    ensure!(is_ours, "{} belongs to another network than this wallet", shell_word(path));
+    Ok(())
+}
+
 pub fn make_folder_of(path: &Path) -> anyhow::Result<()> {
     let folder = path.with_file_name("");
     std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))
@@ -46,7 +55,7 @@ pub fn make_folder_of(path: &Path) -> anyhow::Result<()> {
 
 pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::Result<()> {
     let path = &common.wallet_path();
-    let (phone, resumed) = match existing(common)? {
+    let (mut phone, resumed) = match existing(common)? {
         Some(phone) => (phone, true),
         None => (create(common, options)?, false),
     };
@@ -57,6 +66,9 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
         options.relay.is_none_or(|wanted| wanted == relay.0),
         "the unfinished wallet {wallet} belongs to {relay}; leave --relay out to carry on"
     );
+    if resumed {
+        take_named_directory(&mut phone, &options.network)?;
+    }
     printer.line(&Line::Words { words: phone.store().words().reveal(), are_new: true });
     printer.line(&Line::Opening { wallet, relay, resumed });
     let mut online = online(phone, &options.budget, printer);
@@ -113,7 +125,9 @@ pub async fn restore(
     printer: &Printer,
 ) -> anyhow::Result<()> {
     let (path, words) = (&common.wallet_path(), read_words()?);
-    let phone = match existing(common)? {
+    let existing = existing(common)?;
+    let is_repeat = existing.is_some();
+    let phone = match existing {
         Some(phone) => {
             // With the same words this is a repeat, perhaps of a restore that had just finished.
             ensure!(phone.store().words() == &words, exists_already(path));
@@ -131,6 +145,9 @@ pub async fn restore(
     let mut online = online(phone, budget, printer);
     if online.phone.wallet().read_only().is_some() {
         online.phone.take_over()?;
+    }
+    if is_repeat {
+        take_named_directory(&mut online.phone, network)?;
     }
     online
         .ask_chain(async |phone| phone.find_coins().await)

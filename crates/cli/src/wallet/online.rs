@@ -84,7 +84,9 @@ impl Online<'_> {
         };
         let is_over = |phone: &Phone| {
             let is_lasting = |outage: &Outage| outage.duration() > NO_COVERAGE_AFTER;
-            let moves_on = needs == Needs::RelayAndChain && phone.wallet().is_outwaiting_relay();
+            let wallet = phone.wallet();
+            let moves_on = needs == Needs::RelayAndChain
+                && (wallet.is_outwaiting_relay() || wallet.may_leave_silent_relay());
             let awaited = if moves_on { Needs::Chain } else { needs };
             is_done(phone)
                 || is_halted(phone, needs)

@@ -3,11 +3,13 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
-use tallyfern_wallet::phone::Words;
+use tallyfern_wallet::phone::{Store, Words};
 use tallyfern_wire::crypto::SignKey;
 
 use crate::rig::{Rehearsal, Shell, eventually};
+use crate::theft::key_of;
 
 const QUICK: &str = "--replicas 1 --block-ms 200 --penalty-window 40";
 
@@ -235,4 +237,68 @@ fn a_restored_wallet_has_not_left_until_its_relay_has_answered() {
         left.map(|it| it.1).sum::<i64>() < -990_000
     };
     assert!(comes_within(60, &shell, "new", has_left), "the leave was forgotten");
+}
+
+#[test]
+fn one_command_is_enough_after_the_only_relay_is_replaced() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{QUICK} --relays 1"));
+    std::fs::copy(shell.path("tallyfern-data/directory.toml"), shell.path("old.toml")).unwrap();
+    let invoices = ["bob", "gone"].map(|name| {
+        shell.ok(&format!("wallet new -w {name} --wait 90"));
+        shell.invoice(name)
+    });
+    shell.ok("wallet leave -w gone --wait 90");
+    shell.ok("relays add");
+    shell.ok("wallet new -w alice --relay 1 --wait 90");
+    for invoice in &invoices {
+        shell.ok(&format!("wallet pay -w alice {invoice} 2500 --expiry 5000 --wait 90"));
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for step in ["drain 0", "retire 0 --force", "stop 0"] {
+        eventually(|| {
+            runtime.block_on(async { shell.control().mine(10).await }).unwrap();
+            shell.feed(&format!("relays {step}"), "")
+        });
+    }
+    for name in ["bob", "gone"] {
+        shell.ok(&format!("wallet sync -w {name} --wait 90"));
+        assert_eq!(shell.statuses(name), ["received"], "{name}");
+    }
+    shell.ok("wallet new -w late --directory old.toml --wait 90");
+}
+
+#[test]
+fn a_repeated_restore_takes_the_directory_that_it_is_given() {
+    let shell = Shell::new();
+    let up = shell.up(&format!("{QUICK} --relays 1"));
+    shell.ok("wallet new -w bob --wait 90");
+    shell.ok("relays add");
+    assert!(up.stop(Signal::TERM).success());
+    let restore = "wallet restore -w bob --wait 1 --directory tallyfern-data/directory.toml";
+    assert!(shell.feed(restore, &shell.ok("wallet words -w bob")).is_err());
+    let store = Store::open(&shell.wallet_file("bob"), &key_of(&shell)).unwrap();
+    assert_eq!(store.wallet().unwrap().directory().relays.len(), 2, "the option is ignored");
+    drop(store);
+
+    let other = Shell::new();
+    let _up = other.up(&format!("{QUICK} --relays 1"));
+    std::fs::copy(other.path("tallyfern-data/directory.toml"), shell.path("other.toml")).unwrap();
+    let said = shell
+        .feed("wallet restore -w bob --directory other.toml", &shell.ok("wallet words -w bob"));
+    assert!(said.unwrap_err().contains("belongs to another network"));
+}
+
+#[test]
+fn a_leave_that_waits_for_a_hold_does_not_keep_a_wallet_at_an_abandoned_relay() {
+    let shell = Shell::new();
+    let _up = shell.up(QUICK);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w bob {} 500 --wait 90", shell.invoice("alice")));
+    shell.ok("wallet new -w carol --relay 0 --wait 90");
+    assert!(shell.feed("wallet leave -w bob --wait 1", "").is_err());
+    shell.ok(&format!("wallet pay -w carol {bob} 2500 --wait 90"));
+    shell.ok("relays abandon 1 --force --wait 90");
+    let is_paid = |_: &Value| shell.statuses("bob").iter().any(|it| it == "received");
+    assert!(comes_within(12, &shell, "bob", is_paid), "it stays at its abandoned relay");
 }

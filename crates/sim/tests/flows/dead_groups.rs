@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
@@ -173,9 +173,14 @@ fn a_payee_that_reaches_no_tower_does_not_leave_its_relay_in_mid_claim() {
     world.rewrite((phone, Party::Replica(1, 0)), |all| {
         all.retain(|it| !matches!(it, ToRelay::Upload(_) | ToRelay::TakePlaces { .. }))
     });
+    let has_dialled = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = has_dialled.clone();
+    world.tap(move |frame, _| {
+        seen.set(seen.get() || (frame.from, frame.to) == (phone, Party::Replica(0, 0)));
+        Action::Pass
+    });
     world.wake(PAYEE);
-    let is_away = |world: &World| world.env.connection(phone, Party::Replica(0, 0)).is_some();
-    assert!(world.run_until(120_000, is_away), "it asks nobody for a directory");
+    assert!(world.run_until(120_000, |_| has_dialled.get()), "it asks nobody for a directory");
     let claims = &world.wallet(PAYEE).channel().unwrap().state().claims;
     assert!(claims.is_empty(), "it has left in mid-claim");
 }

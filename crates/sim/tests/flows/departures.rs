@@ -1,4 +1,5 @@
-//! A relay that its phones have left keeps nothing of them, and so can be stopped.
+//! A relay that its phones have left keeps nothing of them, and so can be stopped. Those that slept
+//! through that find another.
 
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wire::RelayId;
@@ -137,4 +138,117 @@ fn a_retired_relay_voids_a_trunk_that_only_it_has_signed() {
     world.kill_relay(2);
     bury_all(&mut world);
     assert!(world.env.relay_stores[1].kept_channels().all(|it| it.peer() != Some(2)));
+}
+
+/// Has the relay end, and its machines drop all that comes.
+fn switch_off(world: &mut World, relays: std::ops::Range<u16>, status: RelayStatus) {
+    relays.clone().for_each(|relay| world.set_status(relay, status));
+    world.restart_towers();
+    world.run_to_height(world.height() + 40);
+    let off: Vec<_> = relays.map(|relay| Party::Replica(relay, 0)).collect();
+    world.tap(move |it, _| if off.contains(&it.to) { Action::Drop } else { Action::Pass });
+}
+
+/// Gives the phone wakes of `wake_ms`, and starts it again for each.
+fn assert_is_paid(world: &mut World, wake_ms: u64, wakes: u32) {
+    for _ in 0..wakes {
+        world.restart_phone(1);
+        world.wake(1);
+        world.run_for(wake_ms);
+        world.sleep(1);
+        world.run_for(2000);
+        if shown!(world, 1, Received) == 1 {
+            return assert_eq!(world.env.history.findings, []);
+        }
+    }
+    panic!("the payee is stranded, with wakes of {wake_ms} ms");
+}
+
+/// With a payment for phone 1 from phone 0, which has moved to a relay that phone 1 does not know.
+fn replace_both_relays(world: &mut World, status: RelayStatus) {
+    let added = RelayId(world.add_relay());
+    (0..2).for_each(|relay| world.set_status(relay, RelayStatus::Draining));
+    world.wake(0);
+    let has_moved = |it: &World| it.wallet(0).relay() == added && it.wallet(0).is_synced();
+    assert!(world.run_until(200_000, has_moved));
+    hold(world, 0, 1, LONG);
+    switch_off(world, 0..2, status);
+}
+
+#[test]
+fn a_sleeper_is_paid_after_all_its_relays_are_replaced_however_short_its_wakes() {
+    for status in [RelayStatus::Retired, RelayStatus::Abandoned] {
+        for (wake_ms, wakes) in [(30_000, 1), (1000, 40)] {
+            let mut world = World::new(Shape::default());
+            replace_both_relays(&mut world, status);
+            assert_is_paid(&mut world, wake_ms, wakes);
+            world.wake(1);
+            assert!(world.run_until(4000, |it| it.wallet(1).is_synced()), "a sync is held up");
+        }
+    }
+}
+
+#[test]
+fn a_sleeper_is_paid_in_short_wakes_though_it_awaits_word_from_a_relay_that_is_off() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 1, 2, LONG);
+    replace_both_relays(&mut world, RelayStatus::Retired);
+    assert_is_paid(&mut world, 1000, 80);
+}
+
+#[test]
+fn a_restore_with_an_old_directory_finds_the_new_relay() {
+    let mut world = World::new(Shape::default());
+    let old = world.env.directory.clone();
+    replace_both_relays(&mut world, RelayStatus::Retired);
+    world.restore_from_seed(1);
+    world.env.phone_stores[1].directory = old;
+    world.restart_phone(1);
+    world.wake(1);
+    let is_restored = |it: &World| shown!(it, 1, Restored) == 1;
+    assert!(world.run_until(60_000, is_restored), "the restore never ends");
+    assert_eq!(world.wallet(1).relay(), RelayId(2));
+}
+
+#[test]
+fn a_sleeper_that_reaches_no_tower_finds_the_one_relay_that_is_left_in_one_wake() {
+    for seed in 0..4 {
+        let mut world = World::new(Shape { seed, relays: 5, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        switch_off(&mut world, 1..5, RelayStatus::Retired);
+        world.tap(|it, _| {
+            let is_direct = it.from == PHONE && matches!(it.to, Party::Tower(_));
+            if is_direct { Action::Drop } else { Action::Pass }
+        });
+        assert_is_paid(&mut world, 30_000, 1);
+    }
+}
+
+/// The phone closes, and is lost before it can sweep. The relay's disks have that very state.
+#[test]
+#[should_panic(expected = "the restored wallet lacks its balance")]
+fn a_phone_that_is_lost_while_it_leaves_an_abandoned_relay_is_restored_with_its_balance() {
+    let mut world = World::new(Shape::default());
+    world.set_status(1, RelayStatus::Abandoned);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| world.wallet(1).relay() == RelayId(0)));
+    world.restore_from_seed(1);
+    world.wake(1);
+    world.run_to_height(world.height() + 4 * u32::from(world.env.shape.penalty_window));
+    assert_eq!(shown!(world, 1, Restored), 1);
+    let balance = world.wallet(1).balance();
+    let is_whole = balance.spendable + balance.on_chain > world.env.shape.phone_balance - AMOUNT;
+    assert!(is_whole, "the restored wallet lacks its balance");
+}
+
+#[test]
+fn a_running_abandoned_relay_holds_up_no_sync_of_a_restored_wallet() {
+    let mut world = World::new(Shape::default());
+    world.set_status(1, RelayStatus::Abandoned);
+    world.restore_from_seed(0);
+    world.wake(0);
+    assert!(world.run_until(200_000, |world| world.wallet(0).is_synced()));
+    world.sleep(0);
+    world.wake(0);
+    assert!(world.run_until(3000, |world| world.wallet(0).is_synced()), "the sync is held up");
 }

@@ -117,6 +117,8 @@ impl Phone {
             (Status::Closed, _) if must_collect && wallet.account.next.is_none() => {
                 Some(Errand::Reopen)
             }
+            // The leave goes on from the next relay.
+            (Status::Closed, _) if self.must_move() => Some(Errand::Reopen),
             _ => None,
         }
     }

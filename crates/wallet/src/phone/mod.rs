@@ -188,6 +188,14 @@ impl Phone {
         self.wallet.directory()
     }
 
+    /// Takes a later directory, for a phone that knows no server that still runs. It must have been
+    /// verified. Tells whether it is of this wallet's network.
+    pub fn take_directory(&mut self, directory: &Directory) -> Result<bool, Error> {
+        self.wallet.check_writer()?;
+        let is_ours = self.wallet.take_directory(directory).is_ok();
+        self.finish_turn().map(|()| is_ours)
+    }
+
     /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.
     pub fn open_channel(&mut self, opening: Opening) -> Result<(), Error> {
         self.wallet.open(opening)?;

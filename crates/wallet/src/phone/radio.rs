@@ -38,7 +38,7 @@ impl Outage {
 #[derive(Clone, Copy)]
 struct Link {
     id: LinkId,
-    /// `None` for a tower.
+    /// `None` for a tower, and for a call that only asks for the directory.
     relay: Option<RelayId>,
     is_answered: bool,
 }
@@ -65,6 +65,7 @@ impl Radio {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
                 let relay = wallet.setup.directory.relay_with_key(&peer_key);
+                let relay = relay.filter(|_| !wallet.is_seeking_link(link));
                 let link = Link { id: link, relay, is_answered: false };
                 self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
             }
