@@ -27,6 +27,7 @@ import fleet
 import probes
 import replaced
 import selftest
+import sick_leaders
 import wallets
 from cluster import Rig
 from judge_fleet import FleetJudge
@@ -40,7 +41,7 @@ WAVES = [
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
-    ["slow-towers", "cut-short", "slow-leader"],
+    ["slow-towers", "cut-short", "slow-leader", "leader-disk", "leader-log"],
 ]
 NEED_OLD = ("upgrade", "old-channels")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
@@ -49,6 +50,7 @@ PARTS = DEFAULT_PARTS + EXTRA_PARTS
 PLAYERS = dict.fromkeys(["probes", "leaving", "requests", "undone-leave"], probes.play)
 PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
+PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
 
 

@@ -1,10 +1,11 @@
-# Exact kills, five more parts and two rules of the promise check
+# Exact kills, more parts and two rules of the promise check
 
 The faults are those that testers found in 0.6.0.
 
 | part | on 0.6.0 |
 | --- | --- |
 | `cut-short` | P22: six deposits follow an old `leave`, and 16 shops' money is left behind. P20: two restores revive a `leave`. P9: three balances lack a receipt |
+| `leader-disk`, `leader-log` | P3: seven, and all, of twelve payees wait over 30 s. A first draft of `leader-disk` had no top-up, and held with waits of 17 s |
 | `replaced` | P3, P26: none of three sleepers finds the new relay |
 | `slow-leader` | P3: 28 payments wait until the link mends |
 | `slow-towers` | P4: none of ten breaches is punished |
@@ -21,6 +22,6 @@ excuse that one. 0.6.0 also pays twice at its last write. The 150 stay.
 - P8 did not know the close over a top-up's void coin, which "Who closes" lists. It takes one only if two top-ups of one relay began in the blocks of a reorg, a close then beat the first,
   and the second phone has received nothing since. Two planted lies test that.
 
-**Not done.** `tallyfern-check` knows no close that a reorg causes, and calls that one needless. `void-splice` rests on its timing: on a starved machine it may void nothing. No part has a leader with a slow disk or an unread log.
+**Not done.** `tallyfern-check` knows no close that a reorg causes, and calls that one needless. `void-splice` rests on its timing: on a starved machine it may void nothing.
 
 **Cost.** A sixth wave, of under two minutes.
