@@ -207,4 +207,91 @@ mod tests {
         let refusal = DiskStore::open(folder.path()).err().expect("writes are dropped in silence");
         assert!(format!("{refusal:#}").contains("it is damaged"));
     }
+
+    /// The journal of a store that has made `writes`, and where the last of them begins.
+    fn journal_after(folder: &Path, writes: Vec<Writes>) -> (Vec<u8>, usize) {
+        let read = || {
+            let mut bytes = std::fs::read(folder.join(FOLDER).join("0.jnl")).unwrap();
+            bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+            bytes
+        };
+        drop(DiskStore::open(folder).unwrap());
+        // Opened again, fjall has cut off the room that was never written.
+        let (store, mut start) = (DiskStore::open(folder).unwrap(), 0);
+        for writes in writes {
+            start = read().len();
+            store.write(writes);
+        }
+        (read(), start)
+    }
+
+    /// Each value is a copy of a true receipt, or of its end, or is so long that the length which the
+    /// compressor writes for it looks like padding.
+    #[test]
+    fn no_bytes_in_a_torn_write_pass_for_a_receipt() {
+        let (first, second) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (bytes, start) =
+            journal_after(first.path(), vec![[(journal::receipt_key(), None)].into()]);
+        let (receipt, key) = (&bytes[start..], journal::receipt_key());
+        let noise = |bytes| Vec::from_iter(rand::random_iter::<u8>().take(bytes));
+        let ends = [32, 100, 4095, 4096].map(|bytes| key[key.len() - bytes..].to_vec());
+        let copies = [receipt.to_vec(), receipt.repeat(3), [&noise(2000), receipt].concat()];
+        let long = [[&vec![key[0]; 1 << 21], receipt].concat()];
+        let longest_key = |place| [vec![b'z', place], vec![key[0]; 80]].concat();
+        let values = ends.into_iter().chain(copies).chain(long);
+        let writes = (0..).map(longest_key).zip(values.map(Some)).collect();
+        let (bytes, start) = journal_after(second.path(), vec![writes]);
+        let check = |bytes: &[u8]| {
+            std::fs::write(first.path().join("0.jnl"), bytes).unwrap();
+            journal::check_whole(first.path())
+        };
+        // Whatever passes for a receipt has its text, and every write has the same framing.
+        let text = &key[key.len() - 30..];
+        let after_text = |&end: &usize| bytes[..end].ends_with(text);
+        let ends = (start..bytes.len()).filter(after_text).flat_map(|end| end..end + 20);
+        for end in ends.chain((start..bytes.len()).step_by(97)).filter(|&end| end <= bytes.len()) {
+            check(&bytes[..end]).expect("a kill stops the chain");
+        }
+        for sector in (start / 512 * 512..bytes.len()).step_by(512) {
+            let mut torn = bytes.clone();
+            torn[sector.max(start)..bytes.len().min(sector + 512)].fill(0);
+            check(&torn).expect("a power cut stops the chain");
+        }
+        // The compressor looks less and less often as it goes through noise.
+        let after_noise = [&noise(4_000_000), receipt, &noise(100)].concat();
+        let (bytes, _) =
+            journal_after(second.path(), vec![[(b"z".into(), Some(after_noise))].into()]);
+        check(&bytes[..bytes.len() - 1]).expect("a kill stops the chain");
+    }
+
+    /// fjall's checksum leaves it out. A write with too high a number would hide all later ones.
+    #[test]
+    fn a_flipped_sequence_number_hides_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |value| Writes::from([(b"z".to_vec(), Some(vec![value]))]);
+        let (bytes, last) = journal_after(folder.path(), (1..=4).map(write).collect());
+        let write_bytes = bytes.len() - last;
+        let numbers = [last - 2 * write_bytes, last - write_bytes, last].map(|start| start + 5);
+        for (at, bit) in numbers.into_iter().flat_map(|at| [0, 1, 2, 16, 63].map(|it| (at, it))) {
+            let mut flipped = bytes.clone();
+            flipped[at + bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(folder.path().join(FOLDER).join("0.jnl"), flipped).unwrap();
+            match DiskStore::open(folder.path()) {
+                Ok(store) => assert_eq!(store.get(b"z"), Some(vec![4]), "a write is hidden"),
+                Err(error) => assert!(format!("{error:#}").contains("it is damaged")),
+            }
+        }
+    }
+
+    #[test]
+    fn a_torn_write_hides_no_earlier_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = || Writes::from([(b"z".to_vec(), Some(vec![1; 2000]))]);
+        let writes = vec![write(), [(journal::receipt_key(), None)].into(), write()];
+        let (mut bytes, last) = journal_after(folder.path(), writes);
+        bytes.truncate(last + 1000);
+        bytes[..512].fill(0);
+        std::fs::write(folder.path().join(FOLDER).join("0.jnl"), bytes).unwrap();
+        assert!(DiskStore::open(folder.path()).is_err(), "writes are dropped in silence");
+    }
 }

@@ -12,56 +12,55 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use fjall::Database;
+use fjall::{Database, SeqNo};
+use tallyfern_disk::{JournalWrite, whole_writes};
 
 const SECTOR: [u8; 512] = [0; 512];
-const RECEIPT_END: &[u8] = b"all before this is on the disk";
-/// So that the end of a receipt shares no sector with the write before it.
+/// So that a receipt's mark shares no sector with the write before it.
 const RECEIPT_PADDING_BYTES: usize = 4096;
-/// More than fjall writes on either side of a key, and less than that and another write.
-const FRAMING_BYTES: usize = 64;
+/// A mark is a run of one byte, and a text. Strangers choose what blocks hold, but no such run can
+/// reach the journal: fjall compresses each value of 4 KiB or more, and no record's key has 512 bytes.
+const MARK_RUN_BYTES: usize = 4096 + 512;
+/// Not 0xff, in which the compressor writes long lengths. Repeated, this one would stand for a match
+/// that the last match could have taken in.
+const MARK_BYTE: u8 = 7;
+const MARK_TEXT: &[u8] = b"all before this is on the disk";
+/// More than fjall writes before a key, and less than any write.
+const FRAMING_BYTES: usize = 40;
+/// fjall panics if it counts on from there.
+const SEQUENCE_LIMIT: SeqNo = 1 << 63;
 
 /// No record has this key. A receipt is a write that deletes it.
 pub(super) fn receipt_key() -> Vec<u8> {
-    [&[0xff; RECEIPT_PADDING_BYTES], RECEIPT_END].concat()
+    [&[MARK_BYTE; RECEIPT_PADDING_BYTES + MARK_RUN_BYTES], MARK_TEXT].concat()
 }
 
-/// Refuses journals of which fjall would drop a write that was not torn, and changes none.
+/// Refuses journals of which fjall would drop or hide a write that was not torn, and changes none.
 pub(super) fn check_whole(folder: &Path) -> anyhow::Result<()> {
     let journals = journals(folder)?;
+    let mut least = 0;
     for path in &journals {
-        let mut bytes = fs::read(path)?;
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
-        let is_newest = Some(path) == journals.last();
-        let durable = if is_newest { bytes_before_receipt(&bytes) } else { bytes.len() };
-        if durable > 0 {
-            let kept = bytes_kept(&bytes, &folder.with_extension("trial"))?;
-            ensure!(kept >= durable, "it is damaged: {} past byte {kept}", path.display());
+        let (bytes, mut kept) = (fs::read(path)?, 0);
+        let damage = |kept| format!("it is damaged: {} past byte {kept}", path.display());
+        for JournalWrite { sequence, end } in whole_writes(&bytes) {
+            ensure!((least..SEQUENCE_LIMIT).contains(&sequence), damage(kept));
+            (least, kept) = (sequence + 1, end);
         }
+        // The rest is room that was never written.
+        let mut sectors = bytes[kept..].chunks(SECTOR.len());
+        let written = sectors.rposition(|it| !SECTOR.starts_with(it)).map_or(0, |last| last + 1);
+        let lost = &bytes[kept..bytes.len().min(kept + written * SECTOR.len())];
+        let is_torn = Some(path) == journals.last() && !has_later_receipt(lost);
+        ensure!(lost.is_empty() || is_torn, damage(kept));
     }
     Ok(())
 }
 
-/// A little less than that, and 0 if the journal ends in no receipt.
-fn bytes_before_receipt(journal: &[u8]) -> usize {
-    let tail = journal.len().saturating_sub(RECEIPT_END.len() + FRAMING_BYTES);
-    let found = journal[tail..].windows(RECEIPT_END.len()).position(|it| it == RECEIPT_END);
-    found.map_or(0, |at| (tail + at).saturating_sub(RECEIPT_PADDING_BYTES + FRAMING_BYTES))
-}
-
-/// fjall cuts a journal off as it reads it, so it is given a copy, in an empty store.
-fn bytes_kept(journal: &[u8], trial: &Path) -> anyhow::Result<usize> {
-    if trial.exists() {
-        fs::remove_dir_all(trial)?;
-    }
-    let (open, copy) = (|| Database::builder(trial).open(), trial.join("0.jnl"));
-    drop(open()?);
-    fs::write(&copy, journal)?;
-    let read = open_dropping_torn_write(trial, open).map(drop);
-    let kept = fs::metadata(copy)?.len();
-    fs::remove_dir_all(trial)?;
-    read.map_err(|error| super::disk::explain(error.into()))?;
-    Ok(kept.try_into()?)
+/// Other than one that `writes` begin with.
+fn has_later_receipt(writes: &[u8]) -> bool {
+    let mark = &receipt_key()[RECEIPT_PADDING_BYTES..];
+    let later = writes.get(FRAMING_BYTES + RECEIPT_PADDING_BYTES..).unwrap_or_default();
+    later.windows(mark.len()).any(|it| it.ends_with(MARK_TEXT) && it == mark)
 }
 
 /// A journal that is damaged in any other way stays as it was found.

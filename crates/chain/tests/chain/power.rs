@@ -56,6 +56,7 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     // The power fails in the block's write, so the write that follows its fsync is never made.
     let mut after = fs::read(journal("whole")).unwrap();
     let receipt = last_write_start(&after);
+    let acknowledged = after[..written_bytes(&after)].to_vec();
     after[receipt..].fill(0);
     fs::write(journal("whole"), &after).unwrap();
 
@@ -82,12 +83,14 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     }
     assert!(refusals.is_empty(), "of {} torn writes: {refusals:#?}", written.len());
 
-    // A changed byte is no tear: that block was acknowledged.
+    // A changed byte is no tear, whether or not the block's receipt follows.
     let at = written[written.len() - 2].0 * PAGE;
-    change_copy("changed", &[!after[at]], at);
-    let found = fs::read(journal("changed")).unwrap();
-    assert!(Server::start(config("changed")).await.is_err());
-    assert!(fs::read(journal("changed")).unwrap() == found);
+    for (name, end) in [("changed", acknowledged.len()), ("changed-with-no-receipt", receipt)] {
+        change_copy(name, &[&[!after[at]], &acknowledged[at + 1..end]].concat(), at);
+        let found = fs::read(journal(name)).unwrap();
+        assert!(Server::start(config(name)).await.is_err());
+        assert!(fs::read(journal(name)).unwrap() == found);
+    }
 }
 
 /// fjall makes this file first, and cannot make it twice.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tallyfern_replica::store::DiskStore;
+use tallyfern_replica::store::{DiskStore, Store};
 use tallyfern_replica::{Config, Error, Replica, StateView};
 
 use crate::folders::{journals, offset_of, spoil};
@@ -93,4 +93,33 @@ async fn an_only_replica_keeps_an_old_journal_that_breaks_off_before_its_end() {
     let kept = std::fs::read(journal).unwrap();
     assert_eq!(kept.len(), whole.len());
     assert_eq!(kept.iter().zip(&whole).filter(|(kept, whole)| kept != whole).count(), 1);
+}
+
+/// fjall's checksum leaves the number out, but a write that is out of its order leaves a second mark.
+#[test]
+fn a_flipped_sequence_number_in_an_old_journal_hides_no_write() {
+    let group = Group::stopped(1);
+    let database = fjall::Database::builder(group.path(0)).open().unwrap();
+    let keyspace = database.keyspace("replica", Default::default).unwrap();
+    let mark = |number: u8| [0, 0, 0, 0, 0, 0, 0, 0, number];
+    for number in 1..=4 {
+        let mut writes = database.batch();
+        writes.insert(&keyspace, "latest", [number]);
+        writes.remove(&keyspace, mark(number - 1));
+        writes.insert(&keyspace, mark(number), []);
+        writes.commit().unwrap();
+    }
+    drop((keyspace, database));
+    drop(DiskStore::open(&group.path(0)).unwrap());
+    let [path] = &journals(&group.path(0))[..] else { panic!("one journal") };
+    let whole = std::fs::read(path).unwrap();
+    for (write, bit) in (0..4).flat_map(|write| [0, 1, 2, 16].map(|bit| (write, bit))) {
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 4 * write + 5 + bit / 8] ^= 1 << (bit % 8);
+        std::fs::write(path, flipped).unwrap();
+        match DiskStore::open(&group.path(0)) {
+            Ok(store) => assert_eq!(store.view().get(b"latest").unwrap().unwrap()[..], [4]),
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+        }
+    }
 }

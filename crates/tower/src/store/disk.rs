@@ -222,6 +222,35 @@ mod tests {
         }
     }
 
+    /// fjall's checksum leaves the number out, but a write that is out of its order leaves a second stamp.
+    #[test]
+    fn a_flipped_sequence_number_in_an_old_journal_hides_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = fjall::Database::builder(folder.path()).open().unwrap();
+        let [bulk, index] = KEYSPACES.map(|it| database.keyspace(it, Default::default).unwrap());
+        for stamp in 1..=4u64 {
+            let mut writes = database.batch();
+            writes.insert(&bulk, "Platest", [stamp as u8]);
+            writes.insert(&bulk, [STAMP_PREFIX], stamp.to_be_bytes());
+            writes.remove(&index, stamp_key(stamp - 1));
+            writes.insert(&index, stamp_key(stamp), []);
+            writes.commit().unwrap();
+        }
+        drop((bulk, index, database));
+        drop(DiskStore::open(folder.path()).unwrap());
+        let path = folder.path().join("0.jnl");
+        let whole = fs::read(&path).unwrap();
+        for (write, bit) in (0..4).flat_map(|write| [0, 1, 2, 16].map(|bit| (write, bit))) {
+            let mut flipped = whole.clone();
+            flipped[whole.len() / 4 * write + 5 + bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, flipped).unwrap();
+            match DiskStore::open(folder.path()) {
+                Ok(store) => assert_eq!(store.get(b"Platest").unwrap(), Some(vec![4])),
+                Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
+            }
+        }
+    }
+
     #[test]
     fn writes_go_on_during_a_long_compaction_and_none_hangs_if_the_disk_then_fails() {
         let folder = tempfile::tempdir().unwrap();
