@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{GroupId, TowerId};
 
+use crate::Node;
+
 /// What this leader has seen.
 #[derive(Default)]
 pub(super) struct Emptied {
@@ -19,6 +21,10 @@ impl Emptied {
         self.groups.iter().copied().collect()
     }
 
+    pub fn is_orphan(&self, witness: Node) -> bool {
+        matches!(witness, Node::Tower(tower) if self.orphans.contains(&tower))
+    }
+
     /// `is_up` tells of the towers that have answered on a link which still stands.
     pub fn on_greeting(
         &mut self,
@@ -27,6 +33,7 @@ impl Emptied {
         is_up: impl Fn(TowerId) -> bool,
     ) {
         let Some(group) = directory.tower(tower).map(|it| it.group) else { return };
+        self.orphans.remove(&tower);
         self.orphans.extend(is_empty.then_some(tower));
         let members = || directory.group(group).map(|it| it.id);
         if members().all(|it| self.orphans.contains(&it)) {

@@ -36,6 +36,8 @@ pub(super) struct Witnesses {
     /// Towers that have shown no edition. They get one though nothing has changed, or a later leader
     /// would take towers that were replaced in turn for a group that has lost everything.
     blank: BTreeSet<Node>,
+    /// Towers whose edition has an orphan's seal, by which a later leader learns what this one saw.
+    sealed_as_orphans: BTreeSet<Node>,
     pub emptied: Emptied,
     next_edition_ms: u64,
     wait: Option<Wait>,
@@ -66,6 +68,7 @@ impl Witnesses {
             ungreeted: BTreeSet::new(),
             answered: BTreeMap::new(),
             blank: BTreeSet::new(),
+            sealed_as_orphans: BTreeSet::new(),
             emptied: Emptied::default(),
             next_edition_ms: 0,
             wait: None,
@@ -122,6 +125,17 @@ impl Witnesses {
         self.editions.get(&()).and_then(|it| it.handed.get(&witness)).copied().unwrap_or(0)
     }
 
+    fn note_seal(&mut self, witness: Node, is_orphans: bool) {
+        self.sealed_as_orphans.remove(&witness);
+        self.sealed_as_orphans.extend(is_orphans.then_some(witness));
+    }
+
+    fn lacks_its_edition(&self, witness: Node) -> bool {
+        self.handed(witness) < self.latest()
+            || self.blank.contains(&witness)
+            || self.sealed_as_orphans.contains(&witness) != self.emptied.is_orphan(witness)
+    }
+
     fn change(&mut self, change: impl FnOnce(&mut Editions)) {
         let mut editions = self.editions.get(&()).cloned().unwrap_or_default();
         change(&mut editions);
@@ -130,8 +144,9 @@ impl Witnesses {
 }
 
 impl Relay {
-    fn edition_for(&self, witness: Node, number: u64) -> Edition {
-        let seal = self.settings.seed.derive("edition seal", &[&codec::encode(&(witness, number))]);
+    fn edition_for(&self, witness: Node, number: u64, is_orphan: bool) -> Edition {
+        let purpose = if is_orphan { "orphan's edition seal" } else { "edition seal" };
+        let seal = self.settings.seed.derive(purpose, &[&codec::encode(&(witness, number))]);
         Edition { number, seal: seal.0 }
     }
 
@@ -170,7 +185,11 @@ impl Relay {
 
     fn on_answer(&mut self, witness: Node, connection: ConnectionId, edition: Option<Edition>) {
         let handed = self.rollback.witnesses.handed(witness);
-        let edition = edition.filter(|it| *it == self.edition_for(witness, it.number));
+        let is_sealed =
+            |it: &Edition, is_orphan| *it == self.edition_for(witness, it.number, is_orphan);
+        let was_orphan = edition.is_some_and(|it| is_sealed(&it, true));
+        let edition = edition.filter(|it| was_orphan || is_sealed(it, false));
+        self.rollback.witnesses.note_seal(witness, was_orphan);
         if edition.is_some_and(|it| it.number > handed) {
             self.halt(format!("{witness} has its seal on a later edition of its records"));
         }
@@ -182,7 +201,7 @@ impl Relay {
             let Witnesses { answered, blank, emptied, .. } = &mut self.rollback.witnesses;
             blank.extend((edition.is_none() && handed > 0).then_some(witness));
             // A new relay's first edition may never have left, and it has no records to lose by then.
-            let is_empty = edition.is_none() && handed > 1;
+            let is_empty = was_orphan || (edition.is_none() && handed > 1);
             let is_up =
                 |it| answered.get(&Node::Tower(it)).is_some_and(|it| self.servers.contains_key(it));
             emptied.on_greeting(&self.settings.directory, (tower, is_empty), is_up);
@@ -233,8 +252,7 @@ impl Relay {
         let witnesses = &self.rollback.witnesses;
         let (latest, at_ms) = (witnesses.latest(), witnesses.next_edition_ms);
         let is_behind = |(witness, link): &(&Node, &ConnectionId)| {
-            (witnesses.handed(**witness) < latest || witnesses.blank.contains(witness))
-                && self.servers.contains_key(link)
+            witnesses.lacks_its_edition(**witness) && self.servers.contains_key(link)
         };
         let behind: Vec<_> =
             witnesses.answered.iter().filter(is_behind).map(|(&it, &link)| (it, link)).collect();
@@ -247,7 +265,9 @@ impl Relay {
         behind.iter().for_each(|(to, _)| _ = witnesses.blank.remove(to));
         witnesses.change(|it| it.handed.extend(behind.iter().map(|&(to, _)| (to, latest))));
         for (witness, connection) in behind {
-            let edition = self.edition_for(witness, latest);
+            let is_orphan = self.rollback.witnesses.emptied.is_orphan(witness);
+            self.rollback.witnesses.note_seal(witness, is_orphan);
+            let edition = self.edition_for(witness, latest, is_orphan);
             match witness {
                 Node::Relay(relay) => self.tell_peer(relay, ToPeer::Keep(edition)),
                 Node::Tower(_) => {

@@ -441,6 +441,67 @@ fn a_group_that_has_lost_all_its_records_is_noticed() {
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
+#[test]
+fn a_group_that_has_lost_all_its_records_is_noticed_across_a_change_of_leader() {
+    let mut world = with_later_delivery(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    world.run_for(START_MS);
+    towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    for tower in towers(&world) {
+        replace_leader(&mut world);
+        world.start(tower, Disk::Empty);
+        world.run_for(START_MS);
+    }
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
+    replace_leader(&mut world);
+    assert_eq!(world.leader_status(0).groups_emptied, [], "the report cannot be cleared");
+}
+
+/// Each comes back alone, and meets its mates only under the next leader.
+#[test]
+fn towers_that_have_refilled_since_they_were_alone_raise_no_alarm() {
+    let mut world = with_later_delivery(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    world.run_for(START_MS);
+    for emptied in towers(&world) {
+        towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+        world.start(emptied, Disk::Empty);
+        world.run_for(START_MS);
+        replace_leader(&mut world);
+        towers(&world).filter(|&it| it != emptied).for_each(|it| world.start(it, Disk::Kept));
+        world.run_for(START_MS);
+        assert_eq!(world.leader_status(0).groups_emptied, []);
+    }
+    replace_leader(&mut world);
+    assert!(world.tower_statuses().all(|it| it.records > 0));
+    assert_eq!(world.leader_status(0).groups_emptied, []);
+}
+
+/// An idle relay of 0.6.0 leaves the same disks behind, as it hands new towers no edition.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn towers_that_were_replaced_in_turn_unseen_raise_no_alarm() {
+    let mut world = with_later_delivery(Shape { relays: 1, replicas: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    let relay = world.leader(0).unwrap();
+    world.kill(relay, Death::Crash);
+    for tower in towers(&world) {
+        world.kill(tower, Death::Crash);
+        world.start(tower, Disk::Empty);
+        world.run_for(START_MS);
+    }
+    world.start(relay, Disk::Kept);
+    world.run_for(START_MS);
+    assert!(world.tower_statuses().all(|it| it.records > 0));
+    assert_eq!(world.leader_status(0).groups_emptied, [], "a false alarm");
+}
+
+fn replace_leader(world: &mut World) {
+    let leader = world.leader(0).unwrap();
+    world.kill(leader, Death::Crash);
+    world.run_for(START_MS);
+    world.start(leader, Disk::Kept);
+    world.run_for(START_MS);
+}
+
 /// The relay is idle throughout, so no change of its own brings the new disks an edition.
 #[test]
 fn towers_that_are_replaced_in_turn_or_restarted_together_raise_no_alarm() {
