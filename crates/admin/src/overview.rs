@@ -188,8 +188,10 @@ impl RelayView {
         let (running, unlisted): (Vec<&Peer>, Vec<_>) =
             leader.peers.iter().partition(|it| network.relays.iter().any(|of| of.id == it.relay));
         let unlisted = unlisted.into_iter().filter(|it| it.should_serve);
-        let unlisted =
-            unlisted.map(|it| format!("knows {}, which this list of nodes lacks", it.relay));
+        let towers = leader.towers.iter().map(ToString::to_string);
+        let towers = towers.filter(|name| network.report(name).is_none());
+        let unlisted = unlisted.map(|it| it.relay.to_string()).chain(towers);
+        let unlisted = unlisted.map(|it| format!("knows {it}, which this list of nodes lacks"));
         let cut_off = running.into_iter().filter(|peer| !peer.is_linked && peer.owed > 0);
         let cut_off =
             cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));

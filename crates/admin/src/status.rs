@@ -149,6 +149,9 @@ pub struct LeaderStatus {
     pub wakes_unpaid: u64,
     pub liquidity: Liquidity,
     pub peers: Vec<Peer>,
+    /// Those that should run, by its directory.
+    #[serde(default)]
+    pub towers: Vec<TowerId>,
     /// The towers that it has no link to, or that have long owed an answer and said nothing.
     pub towers_unreached: Vec<TowerId>,
     /// The groups in which that leaves no quorum.

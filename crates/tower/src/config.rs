@@ -45,6 +45,12 @@ pub struct Config {
 }
 
 impl Config {
+    /// What each of so many relays may store, if all together may store `disk_bytes`.
+    pub fn relay_quota_bytes(&self, disk_bytes: u64, relays: u64) -> u64 {
+        let share = (disk_bytes / relays * RELAY_SHARES).min(disk_bytes / relays.min(2));
+        self.max_relay_mib.map_or(share, |mib| u64::from(mib.get()) << 20)
+    }
+
     /// With the default limits.
     pub fn new(
         id: TowerId,
@@ -90,11 +96,9 @@ impl Config {
             .with_context(|| format!("cannot use the data folder {}", self.data_dir.display()))?;
         let bytes = |mib: Option<NonZeroU32>| mib.map(|mib| u64::from(mib.get()) << 20);
         let disk_bytes = bytes(self.max_disk_mib).unwrap_or(file_system_bytes / 2);
-        let relays = directory.relays.len() as u64;
-        let relay_share = (disk_bytes / relays * RELAY_SHARES).min(disk_bytes / relays.min(2));
         let quotas = Quotas {
             disk_bytes,
-            relay_bytes: bytes(self.max_relay_mib).unwrap_or(relay_share),
+            relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
         let block_txs = self.block_txs.map_or(Params::default().block_txs, NonZeroU32::get);

@@ -1,6 +1,7 @@
 //! `deploy` with a `deployment.toml` that lacks the latest changes.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use tallyfern_net::own_loopback;
@@ -93,6 +94,12 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     is_refused(ours, "has another directory 1");
     shell.ok(&line("fetch", ours));
     assert!(shell.ok(&line("fetch", ours)).contains("No host"));
+    let folders = ["config", "systemd"].map(|it| hosts.iter().map(move |host| (host, it)));
+    for (host, name) in folders.into_iter().flatten() {
+        let files = files_in(&shell.path(&format!("{ours}/hosts/{host}/{name}")));
+        let is_discarded = |it: &PathBuf| it.to_string_lossy().contains("relay-2");
+        assert_eq!(files.into_iter().find(is_discarded), None, "`apply` would install it");
+    }
     shell.ok("deploy add-relay --key signing.key");
     applies(ours);
 

@@ -149,6 +149,7 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     fs::create_dir(shell.path("support")).unwrap();
     fs::copy(shell.path("tallyfern-data/nodes.toml"), shell.path("support/nodes.toml")).unwrap();
     shell.ok("deploy add-relay --key signing.key");
+    shell.ok("deploy add-group --key signing.key");
     shell.ok("deploy apply");
     eventually(|| shell.feed("status", ""));
 
@@ -158,6 +159,59 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     };
     let (code, said) = ask("status");
     assert!(code == Some(1) && said.contains("knows relay-1"), "{said}");
+    assert!(said.contains("knows tower-3") && !said.contains("knows tower-2"), "{said}");
     let (code, said) = ask("payment 0123456789abcdef");
     assert!(code == Some(2) && !said.contains("has been stopped"), "{said}");
+}
+
+#[test]
+fn a_chain_that_has_lost_its_disk_is_not_started_beside_running_nodes() {
+    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
+    let disk = |host| shell.path(&format!("tallyfern-data/hosts/{}/chain", shell.host(host)));
+    let disk = (2..=5).map(disk).find(|it| it.exists()).unwrap();
+    eventually(|| {
+        let status: serde_json::Value =
+            serde_json::from_str(&shell.feed("status --json", "")?).unwrap();
+        let height = status["groups"][0]["towers"][0]["status"]["height"].as_u64();
+        height.filter(|&it| it > 0).ok_or_else(|| format!("no tower has a block: {status}"))
+    });
+    shell.ok("deploy stop chain --force");
+    fs::rename(&disk, shell.path("chain's disk")).unwrap();
+    for command in ["apply", "start", "restart chain"] {
+        shell.fails(&format!("deploy {command}"), 1, "has no data of the chain");
+    }
+    fs::rename(shell.path("chain's disk"), &disk).unwrap();
+    shell.ok("deploy apply");
+}
+
+/// It is the only relay's, which has used 60% of it.
+struct FillingTower;
+
+impl tallyfern_admin::Source for FillingTower {
+    async fn status(&self) -> anyhow::Result<tallyfern_admin::Role> {
+        Ok(serde_json::from_value(serde_json::json!({
+            "role": "tower", "id": 0, "group": 0, "directory_serial": 0, "height": 1,
+            "is_fresh": true, "is_writable": true, "is_refilled": true, "open_cases": 0,
+            "records": 1, "record_bytes": 60 << 20, "fullest_relay_bytes": 60 << 20,
+            "quota_bytes": 100 << 20, "relay_quota_bytes": 100 << 20,
+            "breaches": tallyfern_admin::Breaches::default(),
+        }))?)
+    }
+}
+
+#[test]
+fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
+    let shell = crate::rig::Shell::new();
+    let hosts = [0, 1, 2].map(|_| tallyfern_net::own_loopback().to_string());
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --rehearsal --relays 1");
+    let config = |host| shell.path(&format!("tallyfern-data/hosts/{host}/config/tower-0.toml"));
+    let config = hosts.iter().map(config).find(|it| it.exists()).unwrap();
+    let config: tallyfern_tower::Config = tallyfern_wire::config::read_toml(&config).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let folder = shell.path("");
+    let _tower = runtime.block_on(tallyfern_admin::serve(config.admin, &folder, FillingTower));
+    shell.fails("deploy add-relay --key signing.key", 1, "max_relay_mib");
+    fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_relay_mib = 90").unwrap();
+    shell.ok("deploy add-relay --key signing.key");
 }

@@ -14,7 +14,7 @@ impl Relay {
     pub fn status(&self) -> LeaderStatus {
         let (gauges, tip) = (&self.gauges, self.height());
         let peers: Vec<_> = self.other_relays().map(|relay| self.peer_status(relay)).collect();
-        let towers = self.settings.directory.running_towers().map(|tower| tower.id);
+        let towers = || self.settings.directory.running_towers().map(|tower| tower.id);
         let groups_unreached = self.groups_unreached();
         let mut serving = self.settings.directory.serving_groups();
         let reaches_no_group =
@@ -50,7 +50,10 @@ impl Relay {
                 is_past_loss_bound: self.is_past_loss_bound(),
             },
             peers,
-            towers_unreached: towers.filter(|&it| !self.towers.reaches(it, self.now_ms)).collect(),
+            towers: towers().collect(),
+            towers_unreached: towers()
+                .filter(|&it| !self.towers.reaches(it, self.now_ms))
+                .collect(),
             breaches: gauges.breaches.summary(),
             own_breaches: gauges.own_breaches.summary(),
             old_disks: self.rollback.proof().map(String::from),

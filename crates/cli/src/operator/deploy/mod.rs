@@ -153,7 +153,9 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
             format!("{name} is no longer a host.")
         }
         Command::AddRelay { on, key } => {
-            let relay = deployment.add_relay(on, &deployment.signing_key(&key.path)?)?;
+            let key = deployment.signing_key(&key.path)?;
+            block_on(deployment.check_room_for_relay())?;
+            let relay = deployment.add_relay(on, &key)?;
             let hosts: Vec<_> =
                 deployment.shape().replicas_of(relay).map(|it| deployment.host(it)).collect();
             format!("Added {relay} on {}.", hosts.join(", "))

@@ -89,6 +89,7 @@ impl Deployment {
         ["config", "systemd"].iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
         replace_file(&folder.0.join(EVIDENCE[1]), sealed, SECRET)?;
         replace_file(&folder.directory(), signed_directory, PUBLIC)?;
+        self.remove_unknown_nodes(&folder)?;
         for node in self.shape().nodes() {
             if self.host(node) != host || self.is_removed(node) {
                 [folder.config(node), unit_path(&folder, node)]
@@ -102,7 +103,22 @@ impl Deployment {
         Ok(())
     }
 
-    fn config_of(&self, node: Node) -> anyhow::Result<String> {
+    /// Those of a plan that `fetch` has discarded. `apply` installs every unit that it finds.
+    fn remove_unknown_nodes(&self, host: &Folder) -> anyhow::Result<()> {
+        let known = Vec::from_iter(self.shape().nodes().iter().map(Node::to_string));
+        for entry in fs::read_dir(host.0.join("systemd"))? {
+            let unit = entry?.path();
+            let name = unit.file_name().and_then(|it| it.to_str()?.strip_prefix("tallyfern-"));
+            let node = name.and_then(|it| it.strip_suffix(".service"));
+            if let Some(node) = node.filter(|&node| !known.iter().any(|it| it == node)) {
+                remove(&host.0.join(format!("config/{node}.toml")))?;
+                remove(&unit)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn config_of(&self, node: Node) -> anyhow::Result<String> {
         let planned = config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
         self.with_settings(node, &planned)
     }

@@ -16,6 +16,8 @@ use crate::cluster::Stage;
 use crate::script::Node;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
+/// A file that the chain's first start makes on its host.
+const CHAIN_STORE: &str = "chain/ledger/version";
 
 /// One command's work on the hosts. Each call can be repeated after a failure.
 pub struct Operation<'a> {
@@ -62,6 +64,7 @@ impl Operation<'_> {
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
         let hosts = deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any);
         self.check_not_outdated(hosts.clone()).await?;
+        self.check_chains_disk(nodes).await?;
         for host in hosts {
             self.install(host)?;
         }
@@ -101,6 +104,7 @@ impl Operation<'_> {
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
         self.check_not_outdated(self.hosts_of(nodes)).await?;
+        self.check_chains_disk(nodes).await?;
         let overview = self.deployment.network().overview().await;
         for &node in nodes {
             match overview.report(&node.to_string()).is_some_and(|it| it.status.is_some()) {
@@ -145,6 +149,7 @@ impl Operation<'_> {
     /// One at a time, each only while all others of its relay or group are sound.
     pub async fn restart(&self, nodes: &[Node]) -> anyhow::Result<()> {
         self.check_not_outdated(self.hosts_of(nodes)).await?;
+        self.check_chains_disk(nodes).await?;
         self.roll(nodes).await
     }
 
@@ -172,6 +177,31 @@ impl Operation<'_> {
     ) -> anyhow::Result<()> {
         hosts.into_iter().try_for_each(|it| self.deployment.check_against_host(it, &self.shell))?;
         self.deployment.check_against_nodes().await
+    }
+
+    /// The chain has nobody to copy from. Started empty, it would undo every channel.
+    async fn check_chains_disk(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        if !nodes.contains(&Node::Chain) {
+            return Ok(());
+        }
+        let (site, host) = (&self.deployment.state.site, self.deployment.host(Node::Chain));
+        let overview = self.deployment.network().overview().await;
+        let height = overview.reports().filter_map(|it| Some(it.status.as_ref()?.height())).max();
+        let Some(height @ 1..) = height.filter(|_| overview.chain.status.is_none()) else {
+            return Ok(());
+        };
+        let has_data = if site.is_rehearsal {
+            self.deployment.host_folder(host).0.join(CHAIN_STORE).exists()
+        } else {
+            let [text] = self.shell.read(host, site.root.trim_end_matches('/'), [CHAIN_STORE])?;
+            !text.trim().is_empty()
+        };
+        anyhow::ensure!(
+            has_data,
+            "{host} has no data of the chain, and other nodes are at block {height}. Put its disk \
+             back: an empty chain has none of their channels or coins"
+        );
+        Ok(())
     }
 
     fn hosts_of(&self, nodes: &[Node]) -> BTreeSet<&str> {
