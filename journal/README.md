@@ -33,11 +33,11 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
-| A group's lost records | Partly | 783, 1043 | `towers_that_are_wiped_in_turn` |
+| A group's lost records | Partly | 783, 1043, 1232 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
-| storage 9 | Partly: damage that takes the last receipt too | 512, 852, 984, 1040 | None |
+| storage 9 | Partly: damage that takes the last receipt too, or lowers the first write's number | 512, 852, 984, 1040, 1230, 1231 | None |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
 | Long writes in a large store | Open | 1045 | None |
 | K27 | Partly: keys, and time for each source | 1041 | `configs_hold_no_seed` |
@@ -124,5 +124,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
+| the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
 | needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
