@@ -13,18 +13,24 @@ const PHONE: Party = Party::Phone(PAYEE);
 
 #[test]
 fn a_paid_claim_that_its_relay_denies_does_not_lapse_by_a_second_lock() {
-    deny_and_offer_again(false);
+    deny_and_offer_again(false, false);
+}
+
+/// The letter waits in the inbox for as long as the first claim is pending.
+#[test]
+fn a_paid_claim_that_is_offered_again_and_then_denied_does_not_lapse_by_a_second_lock() {
+    deny_and_offer_again(false, true);
 }
 
 /// A penalty pays a claim whether or not its relay has had the preimage.
 #[test]
 #[should_panic(expected = "a paid payment is shown as lapsed")]
 fn a_paid_claim_that_is_denied_after_a_breach_does_not_lapse_by_a_second_lock() {
-    deny_and_offer_again(true);
+    deny_and_offer_again(true, false);
 }
 
 /// The payee keeps what its first claim paid, and the payer has paid.
-fn deny_and_offer_again(is_breach: bool) {
+fn deny_and_offer_again(is_breach: bool, is_letter_first: bool) {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
     let told = overhear(&mut world, (RELAY, PHONE));
@@ -49,7 +55,9 @@ fn deny_and_offer_again(is_breach: bool) {
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
     world.run_for(1000);
-    for message in [ToPhone::Unclaimed(hash), letter] {
+    let mut messages = [ToPhone::Unclaimed(hash), letter];
+    messages.rotate_left(is_letter_first.into());
+    for message in messages {
         assert!(say(&mut world.env, RELAY, PHONE, &message));
         world.run_for(200);
     }

@@ -105,6 +105,11 @@ impl Inbox {
         std::mem::take(&mut self.new)
     }
 
+    /// The early letters whose payments have ended.
+    pub fn freed(&self, incoming: &IncomingPayments) -> impl Iterator<Item = PaymentHash> {
+        self.early.keys().copied().filter(|hash| incoming.get(hash).is_none())
+    }
+
     /// Opens the early letters whose payments have ended, and gives the refusals.
     #[must_use]
     pub(super) fn sort(&mut self, incoming: &IncomingPayments, seed: &Secret) -> Vec<ToRelay> {
