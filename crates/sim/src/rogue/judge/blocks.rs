@@ -25,6 +25,9 @@ const DUST: Amount = 400;
 
 /// The most that the reserve pays for a split: a budget, less the holds' seal.
 const SPLIT_BUDGET: Amount = BUDGET - 86;
+/// A split pays the usual rate for its size. Each hold's share of that is rounded up.
+const SPLIT_FEE: Amount = 180;
+const HOLD_FEE: Amount = 43 + 1;
 
 pub(super) struct Blocks {
     all: Vec<Confirmed>,
@@ -55,7 +58,10 @@ fn from_holds(tx: &Transaction, fee: Amount) -> Amount {
     let is_signed_by_both = matches!(&tx.input[..], [vault] if vault.witness.iter().filter(|it| it.len() == 64).count() == 2);
     let has_holds = tx.output.iter().skip(2).any(|it| it.script_pubkey.is_p2wsh());
     let is_split = is_signed_by_both && has_holds && !is_commitment(tx);
-    if is_split { fee.saturating_sub(SPLIT_BUDGET) } else { 0 }
+    // A phone that signs more than its size is worth has been cheated.
+    let holds = tx.output.len().saturating_sub(2) as Amount;
+    let due = fee.min(SPLIT_FEE + holds * HOLD_FEE);
+    if is_split { due.saturating_sub(SPLIT_BUDGET) } else { 0 }
 }
 
 impl Blocks {
@@ -160,6 +166,9 @@ mod tests {
         world.turn_thief(Party::Replica(0, 0), vec![Job::new(&channel)], Miner::Neutral);
         world.run_to_height(world.height() + 12);
         let keys = BTreeSet::from([channel.terms().keys.guest]);
-        assert_eq!(Blocks::read(&world).fees_of(0, &keys), held);
+        let blocks = Blocks::read(&world);
+        assert_eq!(blocks.fees_of(0, &keys), held);
+        let split = blocks.all.iter().find(|it| it.from_holds > 0).unwrap();
+        assert!(from_holds(&split.tx, 1_000_000) < 2 * held, "any fee that was signed is excused");
     }
 }
