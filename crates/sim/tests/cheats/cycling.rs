@@ -524,6 +524,47 @@ fn a_payee_cannot_cycle_its_relays_commitment_out_in_a_flood() {
     cycle_commitments_out(Mempool::Keeps);
 }
 
+#[test]
+fn control_trunk_locks_that_would_overfill_the_blocks_time_out_together() {
+    time_out_five_blocks_of_locks(0);
+}
+
+#[test]
+#[should_panic(expected = "locks stand at their expiry")]
+fn overdue_trunk_locks_that_overfill_the_blocks_time_out_by_their_expiry() {
+    time_out_five_blocks_of_locks(1);
+}
+
+/// The relay has no leader for the first `late` blocks in which it could offer their timeouts.
+fn time_out_five_blocks_of_locks(late: Height) {
+    const LOCKS: u32 = 40;
+    let mut world = World::new(tallyfern_sim::Shape { block_txs: LOCKS / 5, ..shape(2) });
+    let expiry = world.height() + NEAR;
+    for _ in 0..LOCKS {
+        world.pay(PAYER, PAYEE, 1000, tallyfern_wallet::Expiry::At(expiry)).unwrap();
+    }
+    visit(&mut world, PAYER);
+    world.wake(PAYEE);
+    let trunk = |world: &World| crate::trunks::trunk(world, 1);
+    wait(&mut world, |world| trunk(world).state().locks.len() == LOCKS as usize);
+    world.sleep(PAYEE);
+    let channel = trunk(&world);
+    world.kill_relay(1);
+    world.run_to_height(tallyfern_wire::deadlines::trunk_timeout(expiry) - 1);
+    world.kill_relay(0);
+    world.env.chain.is_mining = false;
+    world.mine(1 + late);
+    world.start_relay(0);
+    wait(&mut world, |world| world.leader(0).is_some());
+    while world.height() < expiry {
+        world.run_for(2000);
+        world.mine(1);
+    }
+    let locks = (0..LOCKS).map(|at| output_of(&world, &channel, 3 + at).unwrap());
+    let left = locks.filter(|&it| spender(&world, it).is_none()).count();
+    assert_eq!(left, 0, "locks stand at their expiry");
+}
+
 /// Only the channel itself defends here.
 mod on_a_ledger_that_forgets {
     use super::*;

@@ -295,6 +295,32 @@ fn draw_padded(world: &mut World, locks: &[usize], after: Height, window: u16) -
     has_revealed.then(|| forger.state().channel.clone())
 }
 
+/// The budget would pay for the honest payment's claim in this flood.
+fn claim_padded_in_a_flood(hashes: usize) {
+    let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
+    let mut world = World::new(Shape { block_txs: 8, tower_quotas, ..shape(1) });
+    let channel = draw_padded(&mut world, &[hashes], 30, 0).expect("it reveals");
+    world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
+    world.flood(30, 45.0);
+    world.run_to_height(world.height() + 45);
+    let coins = world.ledger().coins(&channel.terms().keys.guest);
+    let gained = coins.iter().map(|it| it.amount).sum::<u64>() - START;
+    assert!(gained > 0, "it has not claimed");
+    assert!(gained >= AMOUNT, "it has paid for the padding, and kept {gained} of {AMOUNT}");
+}
+
+#[test]
+fn control_a_flood_that_the_budget_meets_costs_a_payee_nothing() {
+    claim_padded_in_a_flood(1);
+}
+
+/// Seed 97200011.
+#[test]
+#[should_panic(expected = "it has paid for the padding, and kept 142347 of")]
+fn a_payee_does_not_pay_for_its_relays_padding_in_a_flood() {
+    claim_padded_in_a_flood(44);
+}
+
 fn reveals_padded(hashes: usize, after: Height) -> bool {
     draw_padded(&mut world(), &[hashes], after, 0).is_some()
 }
