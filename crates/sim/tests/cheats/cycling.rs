@@ -541,7 +541,7 @@ fn time_out_five_blocks_of_locks(late: Height) {
     let mut world = World::new(tallyfern_sim::Shape { block_txs: LOCKS / 5, ..shape(2) });
     let expiry = world.height() + NEAR;
     for _ in 0..LOCKS {
-        world.pay(PAYER, PAYEE, 1000, tallyfern_wallet::Expiry::At(expiry)).unwrap();
+        world.pay(PAYER, PAYEE, 10_000, tallyfern_wallet::Expiry::At(expiry)).unwrap();
     }
     visit(&mut world, PAYER);
     world.wake(PAYEE);
