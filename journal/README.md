@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K8, wallet-1 5 | Open; partly | 408, 920 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | A slow payee that is alone, and the cost of its fix | Partly | 803, 940, 1000 | `is_paid_too_late_to_claim_alone`, `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924, 992 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
+| New: a payee pays for padding in a flood | Open | 1182 | `pay_for_its_relays_padding` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730, 1080 | `shams_that_cost_more_than` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860, 1081, 1083 | `in_a_channel_of_an_older_kind_cannot_cycle`, `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798, 1084 | `stalled_claims_that_overfill` |
@@ -26,6 +27,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | P9, a lock's dear rung | Open | 905, 975 | `costs_no_victim_two_dear_rungs` |
 | K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve`, `strangers_get_no_more_room` |
 | relay-2 6 | Partly: a relay's own tiny locks, and older trunks | 740, 750, 1084 | `by_publishing_its_tiny_locks` |
+| New: lone timeouts overfill the blocks | Open | 1081, 1183 | `overdue_trunk_locks_that_overfill` |
 | K2, K31 | Partly; no fix | 426, 475, 610, 924 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 713, 744, 885 | `a_replica_that_lagged_does_not_lead_an_emptied`, `does_not_vouch_for_old`, `a_payees_relay_cannot_deny` |
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
@@ -121,6 +123,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | frozen channels | a void coin: [1140](1140-a-splice-with-a-void-coin.md); waits that began anew: [1141](1141-waits-that-began-anew.md); a lost word: [1142](1142-a-lost-word-of-a-saved-payment.md) |
 | the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md); storage 1 at full size: [1045](1045-a-tower-past-100-million.md) |
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
+| review of the fixes against cheats | what held: [1180](1180-review-of-reveals-and-cheats.md); a letter before its denial: [1181](1181-a-letter-before-its-denial.md); padding: [1182](1182-a-payee-pays-for-padding.md); lone timeouts: [1183](1183-lone-timeouts-overfill.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
