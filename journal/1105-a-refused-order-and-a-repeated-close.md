@@ -9,3 +9,9 @@ Found by the tester of the clients, on real processes.
 **Fix.** Only an order that is new and has been stored does. A kill between the two errs towards closing nothing.
 
 **Test.** `an_order_that_pays_nothing_does_not_make_a_repeated_close_a_new_one`. Its first draft asked only for an open channel, and passed without the fix.
+
+## The first fix was incomplete
+
+The tester of the wallet's fixes found that the repeat of an old `deposit --faucet` still did it. And a withdrawal that was killed between the two writes never forgot the close, however often it was repeated.
+
+Now a faucet's order does so only if it is new, and a withdrawal whenever it is under way. **Test.** `the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one`; the withdrawal's case has only the tester's script.

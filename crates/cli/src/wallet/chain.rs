@@ -2,7 +2,7 @@
 
 use anyhow::{anyhow, bail, ensure};
 use tallyfern_wallet::ReadOnly;
-use tallyfern_wallet::phone::{Address, Intent, Phone, Status, TransferStatus};
+use tallyfern_wallet::phone::{Address, Intent, Obstacle, Phone, Status, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
@@ -19,9 +19,13 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     end_leave(&mut online).await?;
     if let Some(amount) = faucet {
-        let id = online.order_id(None, &Intent::faucet(amount))?;
+        let intent = Intent::faucet(amount);
+        let is_repeat = online.phone.is_unreported(&intent)?;
+        let id = online.order_id(None, &intent)?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
-        online.phone.forget_past_close()?;
+        if !is_repeat {
+            online.phone.forget_past_close()?;
+        }
     }
     online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();
@@ -97,7 +101,9 @@ pub async fn withdraw(
     let status = online.phone.withdraw_as(id, amount, to)?.status;
     if is_repeat {
         online.printer.line(&Line::Repeated { id, status: status.name(), what: "Withdrawal" });
-    } else {
+    }
+    // A close ends every withdrawal, so one that is under way is the next channel's.
+    if status == TransferStatus::Withdrawing {
         online.phone.forget_past_close()?;
     }
     let is_over = |phone: &Phone| {
@@ -129,8 +135,8 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     online.refuse_read_only()?;
     online.finish().await;
     over.map_err(unfinished("leaving"))?;
-    if let Some(obstacle) = online.phone.wallet().lasting_obstacle() {
-        return Err(unfinished("leaving")(obstacle.to_string()));
+    if let Some(relay) = online.phone.wallet().unanswered_relay() {
+        return Err(unfinished("leaving")(Obstacle::Unanswered(relay).to_string()));
     }
     if online.phone.is_leaving() && online.phone.awaits_payout() {
         return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));

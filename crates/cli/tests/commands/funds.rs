@@ -168,3 +168,24 @@ async fn an_order_that_pays_nothing_does_not_make_a_repeated_close_a_new_one() {
     let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
     assert!(closes == 1, "the next channel was closed too");
 }
+
+#[tokio::test]
+async fn the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    shell.alice_and_bob();
+    shell.control().set_block_ms(None).await.unwrap();
+    shell.feed("wallet deposit -w alice --faucet 5000 --wait 2", "").unwrap_err();
+    eventually(|| {
+        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
+        let balance = shell.balance("alice");
+        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
+    });
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.sync_until("alice", |it| it["spendable"].as_u64() > Some(990_000) && it["closing"] == 0);
+
+    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
+    shell.ok("wallet close -w alice --wait 90");
+    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(closes == 1, "the next channel was closed too");
+}

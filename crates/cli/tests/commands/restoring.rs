@@ -157,3 +157,21 @@ fn an_id_that_was_paid_before_a_restore_is_not_paid_again() {
     shell.feed(&pay("alice2"), "").ok();
     assert!(shell.balance("alice2")["sending"] == 0, "it is paid twice");
 }
+
+#[test]
+fn an_old_or_empty_channel_does_not_stand_for_a_silent_relays_answer() {
+    let shell = Rehearsal::start("--replicas 1 --block-ms 200 --penalty-window 40");
+    shell.alice_and_bob();
+    let (to, words) =
+        (shell.ok("wallet deposit -w alice --offline"), shell.ok("wallet words -w bob"));
+    shell.copy_wallet("bob", "old");
+    shell.ok(&format!("wallet withdraw -w bob 1000 {} --wait 90", to.trim()));
+    shell.ok("deploy stop relay-1 --force");
+
+    // The first opens an empty channel elsewhere, which the second finds.
+    for file in ["old", "new"] {
+        let said = shell.feed(&format!("wallet restore -w {file} --wait 30"), &words);
+        assert!(said.is_err(), "{file} is restored with no money: {said:?}");
+        shell.fails(&format!("wallet leave -w {file} {} --wait 90", to.trim()), 1, "relay-1");
+    }
+}

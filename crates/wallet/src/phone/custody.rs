@@ -60,11 +60,21 @@ impl Wallet {
             || (status == Status::Reopening && ended.last().is_none_or(Home::is_restored))
     }
 
-    /// One that may have the channel of a restored wallet that has found none.
+    /// One that may have the channel of a restored wallet that has found no money.
     pub fn silent_relay(&self) -> Option<RelayId> {
+        // A file's own channel may be long gone, and an empty one an earlier restore's stopgap.
+        let is_found = |home: &Home| {
+            let state = home.channel.state();
+            let is_empty = state.balances.guest == 0 && state.locks.is_empty();
+            home.is_restored() && home.has_had_backup && !is_empty
+        };
+        self.unanswered_relay().filter(|_| !self.account.ended.iter().any(is_found))
+    }
+
+    /// One that has not answered since the restore. Whatever was found, it may have more.
+    pub fn unanswered_relay(&self) -> Option<RelayId> {
         let is_up = |relay: &RelayId| !self.directory().status(*relay).has_ended();
-        let is_found = self.account.ended.iter().any(Home::is_restored);
-        self.account.unasked.keys().copied().find(is_up).filter(|_| !is_found)
+        self.account.unasked.keys().copied().find(is_up)
     }
 
     /// Whether a close that this wallet has resolved on has yet to confirm.

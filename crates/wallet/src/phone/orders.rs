@@ -67,6 +67,11 @@ impl Phone {
         }
     }
 
+    /// Whether an identical order has been given, and its success never reported.
+    pub fn is_unreported(&self, intent: &Intent) -> Result<bool, Error> {
+        Ok(self.store.unreported(intent)?.is_some())
+    }
+
     /// The order to close the present channel, if this wallet has one that it can use.
     pub fn close_intent(&self) -> Option<Intent> {
         let home = self.wallet.account.home.as_ref().filter(|_| self.wallet.read_only().is_none());
