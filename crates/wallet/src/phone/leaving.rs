@@ -71,6 +71,7 @@ impl Phone {
         self.wallet.status() == Status::Closed
             && self.wallet.account.wish.is_none()
             && self.wallet.has_read_chain()
+            && !self.wallet.is_canvassing()
             && self.next_errand().is_none()
     }
 
@@ -110,7 +111,7 @@ impl Phone {
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
             (Status::Closed | Status::NoChannel, _)
-                if !self.awaits_payout() && wallet.silent_relay().is_none() =>
+                if !self.awaits_payout() && wallet.unanswered_relay().is_none() =>
             {
                 Some(Errand::Finish)
             }

@@ -20,8 +20,8 @@ pub const SCHEMA: &str = "
     ) STRICT;";
 /// Far more than can be unfinished at once. Beyond it the oldest are forgotten.
 const MAX_UNREPORTED: u32 = 100_000;
-/// In the place of an id, which is never 0: the report is not made yet.
-const BEGUN: u64 = 0;
+/// In the place of an id: the report is not made yet. A power cut can leave zeros, so it is not 0.
+const BEGUN: u64 = u64::MAX;
 
 /// Says that an order's success has been reported, in one write that a process can make its last.
 /// A commit takes milliseconds, and one that was killed in them would have its order made again.
@@ -172,10 +172,10 @@ mod tests {
         files.filter(|it| it.extension().is_some_and(|it| it == "lock")).last().unwrap()
     }
 
-    /// A power cut leaves the mark's lock as it last was on the disk.
+    /// A power cut leaves the mark's lock as it last was on the disk, or with its size and no data.
     #[test]
     fn a_report_outlasts_the_loss_of_its_unsynced_writes() {
-        for earlier in [&[][..], &7_u64.to_le_bytes()] {
+        for earlier in [&[][..], &7_u64.to_le_bytes(), &[0; 8]] {
             let cut = |rig: &Rig| std::fs::write(marks_lock(rig), earlier).unwrap();
             assert!(is_new_after(usize::MAX, cut), "{earlier:?}");
         }
