@@ -13,7 +13,6 @@ Bug: found by the tester of the clients
 **Cost.** One sync for each order with no id. A power cut between that sync and the exit, after the result is printed, makes the repeat a new order. So does a kill there, if the power fails before the kernel writes back.
 
 The promise check's probe kills as the file's lock grows, which is now before that sync. So those 150 kills no longer aim at the gap that is left. [Exact kills](1220-exact-kills-and-more-parts.md) do.
-The promise check's probe kills as the file's lock grows, which is now before that sync. So those 150 kills no longer aim at the gap that is left. [Exact kills](1220-exact-kills-and-five-more-parts.md) do.
 
 ## The fix was incomplete
 
