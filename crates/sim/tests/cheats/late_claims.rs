@@ -440,7 +440,7 @@ impl Link {
 /// It may publish some blocks after the reveal. `None` unless the payee reveals.
 fn claims_held_back_lock(
     link: Link,
-    hashes: usize,
+    (hashes, earlier): (usize, Height),
     left_ms: u64,
     publishes: Option<Height>,
 ) -> Option<bool> {
@@ -448,8 +448,8 @@ fn claims_held_back_lock(
     let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
     let expiry = hold(&mut world, 60);
     let timeout = claim_timeout(expiry);
-    // The lock is made just late enough for the shortest window, but for the blocks of its padding.
-    let blocks = 30 + sending_blocks(hashes);
+    // The lock is made just late enough for the shortest window, or so many blocks earlier.
+    let blocks = 30 + earlier;
     world.run_to_height(timeout - blocks);
     let timeout_ms = world.now_ms() + u64::from(blocks) * 2000;
     world.run_for(14_000 - link.dial_ms());
@@ -482,12 +482,13 @@ fn assert_held_back_lock_is_claimed(link: Link) {
 }
 
 fn assert_padded_lock_is_claimed(link: Link, hashes: usize) {
-    let is_revealed = |&left_ms: &u64| claims_held_back_lock(link, hashes, left_ms, None).is_some();
+    let lock = (hashes, sending_blocks(hashes));
+    let is_revealed = |&left_ms: &u64| claims_held_back_lock(link, lock, left_ms, None).is_some();
     let earliest_ms = 46_000 + 2000 * u64::from(sending_blocks(hashes));
     let last_ms = (14_000..earliest_ms).step_by(700).find(is_revealed).expect("it never reveals");
     for left_ms in (last_ms..).step_by(700).take(4) {
         for publishes in [None, Some(0), Some(3), Some(4), Some(7), Some(8)] {
-            let claims = claims_held_back_lock(link, hashes, left_ms, publishes);
+            let claims = claims_held_back_lock(link, lock, left_ms, publishes);
             assert_ne!(claims, Some(false), "it is robbed: {left_ms} ms, {publishes:?}");
         }
     }
@@ -527,4 +528,13 @@ fn early_pongs_do_not_rob_a_payee_at_2_seconds() {
 #[test]
 fn early_pongs_do_not_rob_a_payee_of_a_padded_lock() {
     assert_padded_lock_is_claimed(Link::EarlyPongs(3000), 108);
+}
+
+/// This lock has no blocks to spare for its padding, so the payee may well never reveal.
+#[test]
+fn early_pongs_do_not_rob_a_payee_of_a_padded_lock_that_is_made_late() {
+    for left_ms in (36_000..46_000).step_by(1400) {
+        let claims = claims_held_back_lock(Link::EarlyPongs(3000), (108, 0), left_ms, None);
+        assert_ne!(claims, Some(false), "it is robbed: {left_ms} ms");
+    }
 }
