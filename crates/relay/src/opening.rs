@@ -185,6 +185,7 @@ impl Relay {
             move |coins| splice_cost(terms.kind, balances.host + fee, room, coins + guest_coins)
         };
         let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
+        let room = room.or_else(|| self.room_of_lost_top_up(self.sessions[&connection].phone, old));
         let room = room.unwrap_or(balances.host);
         // With no coin to be had, a splice that the phone needs is paid for out of its room,
         // or else the reserve.

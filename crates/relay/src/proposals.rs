@@ -105,7 +105,11 @@ impl Relay {
         let (mut funds, room) = (state.balances.guest, state.balances.host);
         let (locks, next_number) = (state.locks.len(), state.number + 1);
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
-        let may_claim = is_decided || self.may_claim_behind(connection, state);
+        // A cancellation races the payee's deadline. With holds it takes a round trip more unless
+        // the phone has guessed the update, so nothing rides on it.
+        let is_alone = claim_end == Some(ClaimEnd::Cancelled)
+            && (locks > 0 || !session.agenda.offers.is_empty());
+        let may_claim = !is_alone && (is_decided || self.may_claim_behind(connection, state));
         if self.is_gathering(connection) {
             return;
         }
@@ -121,7 +125,7 @@ impl Relay {
         let presigned = self.session(connection).agenda.presigned.take();
         // A phone guesses no claim locks.
         let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
-        if splice != Splice::Wanted {
+        if splice != Splice::Wanted && !is_alone {
             changes.repaid = self.take_repayments(connection, tag, &mut funds);
             if is_funded {
                 self.admit_offers(connection, tag, funds, &mut changes);

@@ -7,7 +7,7 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RevocationSecret, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, PhoneId, RevocationSecret, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
@@ -67,6 +67,7 @@ impl Relay {
             session.tag.filter(|tag| self.can_splice(tag)).and_then(|tag| self.channels.get(&tag));
         if record.is_some_and(|it| it.channel.is_at_rest())
             && (session.splice == Splice::Wanted || self.tops_up_ahead(connection))
+            && !self.gathers_urgent_letter(connection)
         {
             self.session(connection).splice = Splice::Invited;
             self.session(connection).tell(&ToPhone::Invitation);
@@ -122,6 +123,15 @@ impl Relay {
         self.attempts_of(phone)
             .filter(move |(_, it)| it.replaces == Some(old) && it.can_confirm(self.height()))
             .map(|(tag, _)| tag)
+    }
+
+    /// The room of a top-up that was cut short, while letters still need it. None is shown or
+    /// released until the channel is free again.
+    pub(crate) fn room_of_lost_top_up(&self, phone: PhoneId, old: Tag) -> Option<Amount> {
+        let room = |tag| Some(self.channels.get(&tag)?.channel.state().balances.host);
+        let (now, signed) = (room(old)?, self.splices_of(phone, old).filter_map(room).max()?);
+        let is_needed = signed > now && self.waiting_for(phone) > now;
+        (is_needed && self.can_spare(signed - now)).then_some(signed)
     }
 
     /// R12: once every splice has met a conflicting spend, the old channel goes on.

@@ -59,11 +59,12 @@ impl Wallet {
     /// `None` if the next update must wait, or leaves no hold.
     fn expected_changes(&self, offered: &BTreeSet<PaymentHash>, home: &Home) -> Option<Changes> {
         let (state, mut expected) = (home.channel.state(), Changes::default());
-        if !state.claims.is_empty() {
-            expected.claim_end = Some(match home.claims {
-                Claims::Refused => ClaimEnd::Cancelled,
-                _ => home.has_revealed().then_some(ClaimEnd::Settled)?,
-            });
+        if !state.claims.is_empty() && home.claims == Claims::Refused {
+            // Nothing rides on a cancellation.
+            expected.claim_end = Some(ClaimEnd::Cancelled);
+            return (!state.locks.is_empty()).then_some(expected);
+        } else if !state.claims.is_empty() {
+            expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
         }
         for sent in self.outgoing.iter() {
             match (state.lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {

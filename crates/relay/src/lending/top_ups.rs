@@ -58,7 +58,7 @@ impl Relay {
         self.loans.top_ups.get(&phone).filter(is_due).map(|it| it.had)
     }
 
-    pub(super) fn waiting_for(&self, phone: PhoneId) -> Amount {
+    pub(crate) fn waiting_for(&self, phone: PhoneId) -> Amount {
         let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting());
         waiting.map(|mail| mail.letter.face.amount).fold(0, Amount::saturating_add)
     }

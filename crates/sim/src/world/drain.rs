@@ -56,6 +56,8 @@ impl World {
         self.mine_until_settled();
         for _ in 0..BURIAL_ROUNDS {
             if self.has_spent_channels() {
+                // A relay counts a spliced channel's blocks from when it hears that its phone has left.
+                self.run_for(self.env.shape.phone_rtt_ms);
                 self.mine(BURIAL_BLOCKS);
                 self.run_for(200);
                 self.run_in_slices(RECOVERY_MS, Self::is_tip_read);

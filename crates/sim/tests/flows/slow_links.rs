@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::channel::Open;
 use tallyfern_wire::codec;
 use tallyfern_wire::deadlines::{claim_timeout, cutoff, payee_deadline};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -464,6 +465,16 @@ fn a_slow_payees_first_batch_waits_for_the_locks_of_a_distant_relay() {
 /// With a hold in the channel, an update that the phone has not guessed takes a round trip more.
 #[test]
 fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
+    let revokes = |it: &ToPhone| matches!(it, ToPhone::Step(it) if it.revocation.is_some());
+    let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
+        frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(revokes)
+    });
+    world.run_to_height(cutoff(expiry) + 1);
+    assert_cancels_in_time(world, expiry);
+}
+
+/// Gives the claim's expiry.
+fn cut_off_in_mid_claim_with_a_hold(is_lost: impl Fn(&Frame) -> bool + 'static) -> (World, u32) {
     let mut world = world();
     hold(&mut world, PAYEE, PAYER, LONG);
     let expiry = world.height() + 40;
@@ -482,12 +493,12 @@ fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
     world.sleep(PAYER);
     world.remove_taps();
     world.wake(PAYEE);
-    let revokes = |it: &ToPhone| matches!(it, ToPhone::Step(it) if it.revocation.is_some());
-    crate::run_until_dropped(&mut world, move |frame| {
-        frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(revokes)
-    });
+    crate::run_until_dropped(&mut world, is_lost);
     world.vanish(PAYEE);
-    world.run_to_height(cutoff(expiry) + 1);
+    (world, expiry)
+}
+
+fn assert_cancels_in_time(mut world: World, expiry: u32) {
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     world.run_to_height(expiry);
@@ -558,4 +569,129 @@ fn a_pause_of_the_towers_after_a_long_dial_cancels_no_claim() {
         }
     });
     collect_after_a_long_dial(world, 14_000);
+}
+
+/// The payee has made a payment, and slept before its towers had the record of that update.
+fn owing_a_record(phone_room: u64) -> World {
+    let mut world = World::new(Shape { phones: 2, phone_room, ..Shape::default() });
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.tap(|frame, _| {
+        if frame.to == Party::Phone(PAYEE) && frame.from.relay().is_some() {
+            let mut messages: Vec<ToPhone> = frame.messages();
+            messages.retain(|it| !matches!(it, ToPhone::Letter(_) | ToPhone::Invitation));
+            frame.set_messages(&messages);
+        }
+        Action::Pass
+    });
+    world.pay(PAYEE, PAYER, AMOUNT, LONG).unwrap();
+    world.wake(PAYEE);
+    crate::run_until_dropped(&mut world, |frame| {
+        frame.from == Party::Phone(PAYEE)
+            && frame.messages().iter().any(|it| matches!(it, ToRelay::Upload(_)))
+    });
+    world.sleep(PAYEE);
+    world.remove_taps();
+    world
+}
+
+/// The record is overdue before the dial ends, so it sets out directly.
+#[test]
+fn a_record_that_is_owed_at_a_slow_wake_costs_a_top_up_no_round_trip() {
+    let mut world = owing_a_record(0);
+    world.env.shape.phone_rtt_ms = 3000;
+    let wait_ms = wait_ms(&mut world, 1);
+    assert!(wait_ms <= 8 * 3000 + 4100 + SERVERS_MS, "{wait_ms} ms");
+    world.env.shape.phone_rtt_ms = 100;
+    world.finish();
+}
+
+/// An offer that the relay turns down, or puts off, would spoil the phone's guess of the update.
+#[test]
+fn a_slow_payee_with_an_outbox_cancels_a_claim_at_its_cutoff_with_no_close() {
+    let signs = |it: &ToRelay| matches!(it, ToRelay::Step(it) if it.commitment.is_some());
+    let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
+        frame.from == Party::Phone(PAYEE) && !frame.is_hello && frame.messages().iter().any(signs)
+    });
+    world.run_to_height(cutoff(expiry));
+    (0..4).for_each(|_| _ = world.pay(PAYEE, PAYER, AMOUNT, Expiry::At(expiry + 200)).unwrap());
+    assert_cancels_in_time(world, expiry);
+}
+
+/// Both letters come in mid-session. The splice would use up the small one's last blocks.
+#[test]
+fn an_urgent_payment_that_fits_goes_before_the_top_up_that_another_needs() {
+    let mut world = World::new(Shape { phones: 2, phone_room: AMOUNT, ..Shape::default() });
+    let fast_ms = std::mem::replace(&mut world.env.shape.phone_rtt_ms, 2000);
+    world.wake(PAYEE);
+    world.run_for(20_000);
+    let expiry = world.height() + 41;
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(expiry)).unwrap();
+    world.pay(PAYER, PAYEE, 10 * AMOUNT, Expiry::At(expiry + 100)).unwrap();
+    world.wake(PAYER);
+    world.run_to_height(expiry);
+    assert_eq!(shown!(world, PAYEE, Received), 2, "one is refunded");
+    world.env.shape.phone_rtt_ms = fast_ms;
+    world.finish();
+}
+
+/// The relay's signatures on the top-up are lost, so the phone asks for another splice.
+#[test]
+fn a_top_up_that_is_cut_short_is_made_good_by_one_splice() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.wake(PAYEE);
+    let funds = |it: &ToPhone| matches!(it, ToPhone::Open(it) if matches!(**it, Open::Fund { .. }));
+    crate::run_until_dropped(&mut world, move |frame| {
+        frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(funds)
+    });
+    world.vanish(PAYEE);
+    wait_ms(&mut world, 1);
+    assert_eq!(shown!(world, PAYEE, Spliced), 1);
+    world.finish();
+}
+
+/// A rescue would not go through the relay, so its way to the towers must not count.
+#[test]
+fn a_payee_near_its_cutoff_is_paid_though_its_relay_is_far_from_the_towers() {
+    let mut world = world();
+    let expiry = world.height() + 60;
+    hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
+    world.run_to_height(cutoff(expiry) - 4);
+    world.env.shape.phone_rtt_ms = 800;
+    for tower in (0..3).map(Party::Tower) {
+        world.delay(Party::Replica(1, 0), tower, 950);
+        world.delay(tower, Party::Replica(1, 0), 950);
+    }
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(crate::closers(&world), [], "the channel is closed");
+    assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
+}
+
+/// An answer that waited behind the releases would make the link seem slower than it is.
+#[test]
+fn near_the_cutoff_a_narrow_link_is_timed_before_a_backlog_fills_it() {
+    let mut world = world();
+    let expiry = world.height() + 70;
+    (0..30).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, Expiry::At(expiry)).unwrap());
+    visit(&mut world, PAYER);
+    world.run_to_height(cutoff(expiry) - 18);
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (3000, Some(8));
+    let asked_ms = Rc::new(Cell::new(None));
+    world.tap(move |frame, env| {
+        if frame.from == Party::Phone(PAYEE) && frame.to.relay().is_some() && !frame.is_hello {
+            for message in frame.messages() {
+                match message {
+                    ToRelay::Ask(_) => asked_ms.set(asked_ms.get().or(Some(env.now_ms()))),
+                    ToRelay::Release(_) => {
+                        let is_ahead = asked_ms.get().is_some_and(|ms| ms < env.now_ms());
+                        assert!(is_ahead, "no question is ahead of the releases");
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Action::Pass
+    });
+    wait_ms(&mut world, 30);
 }

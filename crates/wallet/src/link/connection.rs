@@ -185,7 +185,7 @@ impl Connection {
         {
             self.session.say(&ToRelay::ShowAtMost(letters));
         }
-        let mut frames: Vec<_> = self.session.take_frames().collect();
+        let mut frames = self.session.take_frames(now_ms);
         if !frames.is_empty() {
             let upload_ms = self.transfer_ms(frames.iter().map(|frame| frame.len() as u64).sum());
             self.uploaded_ms = self.uploaded_ms.max(now_ms) + upload_ms;
@@ -204,7 +204,8 @@ impl Connection {
     }
 
     pub fn next_look_ms(&self) -> u64 {
-        self.dead_at_ms.unwrap_or(self.ping_at_ms)
+        let look_ms = self.dead_at_ms.unwrap_or(self.ping_at_ms);
+        self.session.paused_until_ms().map_or(look_ms, |ms| ms.min(look_ms))
     }
 
     pub fn check(&self) -> Result<(), Broken> {

@@ -33,6 +33,7 @@ impl Wallet {
         if is_first {
             // It is empty, unless the tower has a later directory.
             codec::decode(bytes).into_iter().for_each(|signed| _ = self.on_directory(&signed));
+            self.on_tower_heard();
             return self.end_silence(tower);
         }
         for answer in frame::messages::<FromTower>(bytes).unwrap_or_default() {

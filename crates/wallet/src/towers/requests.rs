@@ -159,6 +159,13 @@ impl Requests {
         claims.clone().next().is_some() && claims.all(|it| it.sent.route.is_direct())
     }
 
+    /// The direct request for `errand`, unless this session's relay has had one too.
+    pub fn awaited_only_directly(&self, errand: Errand) -> Option<Sent> {
+        let mut all = self.open.values().filter(|it| it.sent.errand == errand);
+        let is_only_direct = all.clone().all(|it| it.sent.route.is_direct());
+        all.find(|it| is_only_direct && it.is_awaited()).map(|it| it.sent)
+    }
+
     /// The relay has turned from this request to the one that it had in reserve.
     pub fn call_reserve(&mut self, number: u32) {
         let wait = self.open.get(&number).filter(|it| it.is_awaited()).map(|it| it.wait);
@@ -208,6 +215,11 @@ impl Requests {
         let has_quorum = towers.len() >= directory.quorum(sent.group);
         if heights.is_some() || (has_quorum && sent.errand.is_upload()) {
             self.forget(number);
+            // A late quorum for the same penalty records would take the route back to its own.
+            let is_done = sent.errand.is_upload() && sent.errand.claim.is_none();
+            self.open.retain(|_, it| {
+                !(is_done && (it.sent.errand, it.sent.group) == (sent.errand, sent.group))
+            });
             return (Progress::Quorum { towers, heights }, findings);
         }
         // A relay passes on no answer after a quorum's.
