@@ -134,6 +134,7 @@ impl Wallet {
     pub(crate) fn consult_towers(&mut self) {
         self.follow_route();
         self.copy_claim_to_relay();
+        self.copy_penalties_to_relay();
     }
 
     /// A claim record that has gone directly takes the relay too, which is one round trip in place
