@@ -206,3 +206,22 @@ fn a_payment_that_its_channels_close_has_saved_is_not_queued_past_its_expiry() {
     world.finish();
     assert_eq!(shown!(world, PAYER, Refunded), 1);
 }
+
+/// A tower counts as fresh for 3 s, and a life counts from the quorum's lowest height.
+#[test]
+#[should_panic(expected = "it expires early")]
+fn a_short_life_is_whole_though_one_tower_has_just_lost_the_chain() {
+    const LIFE: Height = 45;
+    let mut world = world();
+    world.run_to_height(world.height() + 1);
+    world.run_for(1500);
+    world.delay(Party::Chain, Party::Tower(0), 10_000);
+    world.run_to_height(world.height() + 1);
+    world.run_for(100);
+    world.wake(PAYER);
+    world.run_for(400);
+    let asked = world.height() + LIFE;
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(LIFE)).unwrap();
+    assert!(world.run_until(1500, |world| shown!(world, PAYER, Saved) == 1));
+    assert_eq!(last_expiry(&world, PAYER), asked, "it expires early");
+}
