@@ -17,3 +17,8 @@ Of 400 from 2000097000000, 37 failed, none counting from *saved*. Fourteen runs 
 
 Seed 1000002000182, on 0.6.0. The simulator's drain was wrong. It mined its 440 blocks in under a second, while a phone's `Switch` was on its way, and a relay counts 100 blocks from that.
 The drain now lets a round trip pass before each burial. The check is unchanged. That was read from the trace: the seed has run differently since, and none of those 3,200 shows it.
+
+## A tower that has just lost the chain
+
+Found by the tester of the core, and left by 1001. A life counts from the quorum's lowest height, so it can be two blocks short. The higher one was rejected on paper:
+one lying tower could then lengthen a life by four blocks, where 1% is promised. `a_short_life_is_whole` is an expected failure.

@@ -51,6 +51,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
 | A splice with a void coin | Partly | 1140 | `has_voided_does_not_keep_its_payee_waiting` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
+| A tower that has just lost the chain | Open | 1001, 1204 | `a_short_life_is_whole` |
 | A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
@@ -110,6 +111,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md); the review: [942](942-review-of-a-reveal-counts-the-link.md); early pongs: [943](943-early-pongs.md); a long dial: [944](944-one-long-dial.md) |
 | reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); a kept child: [1003](1003-a-child-only-for-a-claim-that-is-out.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
+| slow payees, in 0.6.1 | timing the link: [1200](1200-timing-a-link-cost-payments.md); a cancellation: [1201](1201-a-cancellation-that-was-not-guessed.md); an owed record: [1202](1202-an-owed-record-at-a-slow-wake.md); top-ups: [1203](1203-two-faults-of-top-ups.md); the slow seeds: [1204](1204-slow-seeds-by-cause.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
 | a test that met a change-over | [858](858-a-test-that-met-a-change-over.md) |
