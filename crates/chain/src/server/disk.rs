@@ -294,4 +294,42 @@ mod tests {
         std::fs::write(folder.path().join(FOLDER).join("0.jnl"), bytes).unwrap();
         assert!(DiskStore::open(folder.path()).is_err(), "writes are dropped in silence");
     }
+
+    /// The disk then has what a power cut in that write could have left.
+    #[test]
+    #[should_panic(expected = "the write is dropped in silence")]
+    fn damage_that_takes_the_last_receipt_too_drops_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = [(b"z".to_vec(), Some(vec![1; 2000]))].into();
+        let writes = vec![write, [(journal::receipt_key(), None)].into()];
+        let (mut bytes, receipt) = journal_after(folder.path(), writes);
+        bytes[receipt - 1000..].fill(0);
+        std::fs::write(folder.path().join(FOLDER).join("0.jnl"), bytes).unwrap();
+        let is_lost = DiskStore::open(folder.path()).is_ok_and(|it| it.get(b"z").is_none());
+        assert!(!is_lost, "the write is dropped in silence");
+    }
+
+    /// Earlier writes are in a table, and their journal is gone.
+    #[test]
+    #[should_panic(expected = "the write is skipped")]
+    fn a_lowered_number_does_not_hide_the_oldest_journals_first_write() {
+        for is_lowered in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let write = |value| Writes::from([(b"z".to_vec(), Some(vec![value]))]);
+            let mut store = DiskStore::open(folder.path()).unwrap();
+            store.commit(write(1));
+            store.view.records.rotate_memtable_and_wait().unwrap();
+            drop(store);
+            let (mut bytes, last) = journal_after(folder.path(), vec![write(2)]);
+            if is_lowered {
+                bytes[last + 5..][..8].fill(0);
+            }
+            std::fs::write(folder.path().join(FOLDER).join("0.jnl"), &bytes[last..]).unwrap();
+            let found = DiskStore::open(folder.path()).map(|it| it.get(b"z"));
+            match is_lowered {
+                false => assert_eq!(found.unwrap(), Some(vec![2])),
+                true => assert!(!found.is_ok_and(|it| it != Some(vec![2])), "the write is skipped"),
+            }
+        }
+    }
 }

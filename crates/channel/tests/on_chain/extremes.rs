@@ -170,6 +170,64 @@ fn a_towers_penalty_secures_both_balances_with_holds_and_four_claim_locks() {
     assert_penalties_secure_both_balances(true);
 }
 
+/// Its signatures fix one payout for each input, and whoever sends it can have the rest.
+#[test]
+#[should_panic(expected = "86 of the balances are not secured")]
+fn a_penalty_of_an_older_release_secures_both_balances_with_holds_and_four_claim_locks() {
+    let (kind, holds, claims) = (ChannelKind::SoloClaimPhone, (1, 1), (4, 1, 1));
+    let corner = Corner { kind, window: 20, holds, claims, timeout: 1, is_guest_empty: true };
+    let (mut ledger, channel, state) = corner.open();
+    let tower = channel.tower(&mut ledger, &state, Penalty, &channel.old_penalty_record(&state));
+    ledger.mine(1);
+    let penalty = tower.plan(&ledger).offers.remove(0);
+    let payouts = penalty.output.iter().take(penalty.input.len()).map(|it| it.value.to_sat());
+    let short = BALANCES.saturating_sub(payouts.sum());
+    assert!(short == 0, "{short} of the balances are not secured");
+}
+
+/// No later release takes such holds. The relay is gone, and they are far from their expiry.
+#[test]
+#[should_panic(expected = "its balance is still in the vault")]
+fn a_phone_gets_its_balance_from_under_the_tiny_holds_of_an_older_release() {
+    for amount in [50, 10] {
+        let (mut ledger, channel) = open(ChannelKind::SoloClaimPhone);
+        let holds = (0..400).map(|it| lock(it, amount, 1000, Guest)).collect();
+        let phone = channel.node(Guest, &channel.state(1_000_000, holds, vec![])).publishing();
+        for _ in 0..4 * WINDOW {
+            let packages = phone.resolve(&ledger).packages;
+            packages.into_iter().for_each(|it| _ = ledger.submit_package(it));
+            ledger.mine(1);
+        }
+        let is_paid = channel.on_chain(&ledger, Guest) > 990_000;
+        assert!(is_paid || amount == 10, "holds of {amount} pay for their split");
+        assert!(is_paid, "its balance is still in the vault");
+    }
+}
+
+/// What the guest's 400 locks of 1 take from the host, in a close by the guest.
+fn hosts_cost_of_its_guests_locks(kind: ChannelKind) -> Amount {
+    let [empty, full] = [0, 400].map(|count| {
+        let (mut ledger, channel) = open(kind);
+        let locks = (0..count).map(|it| lock(it, 1, 10, Guest)).collect();
+        let state = channel.state(4_000_000 - Amount::from(count), locks, vec![]);
+        let (host, guest) = (channel.node(Host, &state), channel.node(Guest, &state).publishing());
+        finish(&mut ledger, [&host, &guest]);
+        channel.on_chain(&ledger, Host)
+    });
+    empty.saturating_sub(full)
+}
+
+#[test]
+fn control_a_trunks_host_pays_nothing_for_its_guests_locks() {
+    assert_eq!(hosts_cost_of_its_guests_locks(TRUNK), 0);
+}
+
+#[test]
+#[should_panic(expected = "the host has paid for them")]
+fn the_host_of_an_older_trunk_pays_nothing_for_its_guests_locks() {
+    assert_eq!(hosts_cost_of_its_guests_locks(HOST_PAID_TRUNK), 0, "the host has paid for them");
+}
+
 #[test]
 fn control_a_full_trunk_ends_without_a_fee_coin() {
     for (publisher, expiry) in [(Host, 30), (Guest, MAX_EXPIRY_BLOCKS / 10)] {

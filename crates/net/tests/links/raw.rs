@@ -50,8 +50,13 @@ pub async fn start_raw(address: &str, prologue: &[u8]) -> (TcpStream, snow::Hand
 
 /// From an address that no other client has.
 pub async fn connect_from_afar(address: &str) -> TcpStream {
+    connect_from(2, address).await
+}
+
+/// From the loopback address that ends in `host`.
+pub async fn connect_from(host: u8, address: &str) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
     socket.connect(address.parse().unwrap()).await.unwrap()
 }
 

@@ -128,3 +128,37 @@ async fn seats_that_were_taken_by_datagram_count_for_their_address() {
     let _phone = start_on(connect_from_afar(&server.address).await, &PREAMBLE).await;
     assert_eq!(turned_out(&mut server).await, held[3]);
 }
+
+/// A client has taken all 32 seats from these hosts of the loopback network. The phone's is 1.
+async fn assert_a_phone_is_seated_beside(hosts: std::ops::Range<u8>) {
+    let limits = Limits { max_connections: 32, ..FOUR_PHONES };
+    let (mut server, mut held) = (Node::relay(&free_address(), limits).await, Vec::new());
+    for host in hosts.cycle().take(32) {
+        let stream = connect_from(host, &server.address).await;
+        held.push(RawPeer::connect_on(stream, &mut server).await);
+    }
+    let (mut phone, _) = start_on(connect_from(1, &server.address).await, &PREAMBLE).await;
+    tokio::select! {
+        _ = turned_out(&mut server) => {}
+        answer = phone.read_u32() => {
+            assert_ne!(answer.unwrap().to_be_bytes()[3], 5, "the phone is told `Busy`");
+        }
+    }
+}
+
+#[tokio::test]
+async fn control_a_full_listener_seats_a_phone_beside_a_client_with_15_addresses() {
+    assert_a_phone_is_seated_beside(2..17).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the phone is told `Busy`")]
+async fn a_full_listener_seats_a_phone_beside_a_client_with_16_addresses() {
+    assert_a_phone_is_seated_beside(2..18).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the phone is told `Busy`")]
+async fn a_full_listener_seats_a_phone_beside_a_client_at_its_own_address() {
+    assert_a_phone_is_seated_beside(1..2).await;
+}

@@ -526,17 +526,24 @@ fn a_payee_cannot_cycle_its_relays_commitment_out_in_a_flood() {
 
 #[test]
 fn control_trunk_locks_that_would_overfill_the_blocks_time_out_together() {
-    time_out_five_blocks_of_locks(0);
+    time_out_five_blocks_of_locks(0, false);
 }
 
 #[test]
 #[should_panic(expected = "locks stand at their expiry")]
 fn overdue_trunk_locks_that_overfill_the_blocks_time_out_by_their_expiry() {
-    time_out_five_blocks_of_locks(1);
+    time_out_five_blocks_of_locks(1, false);
 }
 
-/// The relay has no leader for the first `late` blocks in which it could offer their timeouts.
-fn time_out_five_blocks_of_locks(late: Height) {
+#[test]
+#[should_panic(expected = "locks stand at their expiry")]
+fn trunk_locks_time_out_by_their_expiry_though_their_peer_takes_one_late() {
+    time_out_five_blocks_of_locks(0, true);
+}
+
+/// The relay has no leader for the first `late` blocks in which it could offer their timeouts. The peer may
+/// replace the first offer by the success of one lock.
+fn time_out_five_blocks_of_locks(late: Height, takes_one: bool) {
     const LOCKS: u32 = 40;
     let mut world = World::new(tallyfern_sim::Shape { block_txs: LOCKS / 5, ..shape(2) });
     let expiry = world.height() + NEAR;
@@ -556,8 +563,18 @@ fn time_out_five_blocks_of_locks(late: Height) {
     world.mine(1 + late);
     world.start_relay(0);
     wait(&mut world, |world| world.leader(0).is_some());
+    let mut taker = takes_one.then(|| Cycler::new(&mut world, Eviction::Never));
     while world.height() < expiry {
         world.run_for(2000);
+        let preimage = payment_secret(&world, PAYER, 0).preimage();
+        let place = channel.state().locks.iter().position(|it| it.hash == preimage.hash());
+        let lock = output_of(&world, &channel, 3 + place.unwrap() as u32);
+        if let Some(lock) = lock.filter(|&it| in_mempool(&world, it).is_some())
+            && let Some(taker) = taker.take()
+        {
+            let take = own_take(&world, &channel, lock, preimage);
+            taker.submit(&mut world, Some(&take)).unwrap();
+        }
         world.mine(1);
     }
     let locks = (0..LOCKS).map(|at| output_of(&world, &channel, 3 + at).unwrap());
@@ -681,6 +698,12 @@ mod on_a_ledger_that_forgets {
     #[test]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_a_block_has_no_leader() {
         (1..=3).for_each(|blocks_left| take_neighbours(1, Some((blocks_left, 1))));
+    }
+
+    #[test]
+    #[should_panic(expected = "the peer has gained")]
+    fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_two_blocks_have_no_leader() {
+        (2..=3).for_each(|blocks_left| take_neighbours(1, Some((blocks_left, 2))));
     }
 
     /// The peer has a large lock and eight of 1. In each block it replaces their joint timeout with the

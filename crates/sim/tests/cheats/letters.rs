@@ -410,6 +410,25 @@ fn a_payee_whose_unused_top_up_was_taken_back_is_still_paid_in_time() {
     assert!(world.run_until(30_000, |world| count_received(world) == 1));
 }
 
+/// The relay cannot tell it from a merchant that will need the room again.
+#[test]
+#[should_panic(expected = "the room stays in its channel")]
+fn room_that_a_sleeper_has_used_and_paid_back_returns_to_its_relay() {
+    let mut world = topped_up_and_asleep();
+    let before = purse(&world);
+    world.wake(PAYEE);
+    wait(&mut world, |world| count_received(world) == 1);
+    world.wake(PAYER);
+    world.run_for(5000);
+    world.pay(PAYEE, PAYER, 3_000_000, Expiry::After(FAR)).unwrap();
+    wait(&mut world, |world| shows(world, PAYEE, |it| matches!(it, Event::Delivered { .. })));
+    world.run_for(2000);
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.sleep(phone));
+    world.mine(2 * 3600);
+    pass_blocks(&mut world, 50);
+    assert!(purse(&world) > before + 2_000_000, "the room stays in its channel");
+}
+
 /// Payees have no room, and each relay has 10,000,000.
 fn world_of_merchants(phones: usize) -> World {
     let (relay_funds, trunk_balance) = (Some(10_000_000), 5_000_000);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::peer::ToPeer;
 
 use crate::{AMOUNT, closers, shown};
 
@@ -208,6 +210,35 @@ fn a_peer_that_is_linked_but_silent_to_the_leader_is_handed_over() {
     world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
     let leaders = new_leaders(&mut world, 0, 60_000);
     assert!(shown!(world, 1, Received) == 1 || !leaders.is_empty(), "the leader stays");
+}
+
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_peer_that_says_only_something_else_now_and_then_is_handed_over() {
+    let mut world = world();
+    let [leader, peer] = [0, 1].map(|relay| world.leader(relay).unwrap());
+    world.rewrite((peer, leader), |all| all.retain(|it| matches!(it, ToPeer::WantForwardings(_))));
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
+    for _ in 0..6 {
+        say(&mut world.env, peer, leader, &ToPeer::WantForwardings(0));
+        world.run_for(10_000);
+    }
+    let has_moved = world.leader(0) != Some(leader);
+    assert!(shown!(world, 1, Received) == 1 || has_moved, "the leader stays");
+}
+
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_peer_that_is_silent_only_about_claims_is_handed_over() {
+    let mut world = world();
+    let [leader, peer] = [0, 1].map(|relay| world.leader(relay).unwrap());
+    world.rewrite((peer, leader), |all| all.retain(|it| !matches!(it, ToPeer::Verdict(..))));
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    let leaders = new_leaders(&mut world, 0, 60_000);
+    assert_eq!(shown!(world, 1, Delivered), 1);
+    assert!(shown!(world, 0, Received) == 1 || !leaders.is_empty(), "the leader stays");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
-use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Setup, Wallet};
+use tallyfern_wallet::{Direction, Event, Expiry, Order, OutgoingStage, Setup, Wallet};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
@@ -492,4 +492,58 @@ fn a_restore_that_its_relay_has_not_answered_does_not_look_finished() {
     let wallet = world.wallet(1);
     let obstacle = wallet.lasting_obstacle().expect("it says that all is well");
     assert!(obstacle.to_string().starts_with("relay-1 has not answered"), "{obstacle}");
+}
+
+/// The first restore has opened a channel at the other relay, and that has been paid.
+fn paid_in_a_stopgap() -> World {
+    let mut world = restored_without_its_relay();
+    pay_with_id(&mut world, (0, 1), 100, 2 * AMOUNT);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Received) == 1));
+    world
+}
+
+fn pay_with_id(world: &mut World, (from, to): (usize, usize), id: u64, amount: u64) {
+    let invoice = world.wallet(to).invoice();
+    let order = Order { id, invoice, amount, memo: String::new(), expiry: Expiry::After(1000) };
+    world.with_wallet(from, |wallet| wallet.pay(order)).unwrap();
+    visit(world, from);
+    world.wake(1);
+}
+
+#[test]
+#[should_panic(expected = "it says that all is well")]
+fn a_second_restore_that_finds_only_a_stopgap_does_not_look_finished() {
+    let mut world = paid_in_a_stopgap();
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 1));
+    world.wallet(1).lasting_obstacle().expect("it says that all is well");
+}
+
+/// The lost phone's payment is held at the relay that is down, so the restored one takes its id again.
+#[test]
+#[should_panic(expected = "2 payments have one id")]
+fn two_payments_around_a_restore_do_not_share_an_id_in_the_events() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    pay_with_id(&mut world, (1, 0), 7, 1000);
+    world.sleep(1);
+    world.kill_relay(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(200_000, |world| world.wallet(1).channel().is_some()));
+    world.run_to_height(world.height() + 10);
+    pay_with_id(&mut world, (0, 1), 100, 2 * AMOUNT);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Received) == 1));
+    pay_with_id(&mut world, (1, 0), 7, 2000);
+    world.start_relay(1);
+    world.run_for(10_000);
+    for _ in 0..4 {
+        (0..2).for_each(|phone| world.wake(phone));
+        world.run_for(30_000);
+        (0..2).for_each(|phone| world.sleep(phone));
+    }
+    let is_its_end =
+        |it: &&Event| matches!(it, Event::Delivered { id: 7, .. } | Event::Refunded { id: 7, .. });
+    let ends = world.events(1).filter(is_its_end).count();
+    assert!(ends == 1, "{ends} payments have one id");
 }

@@ -302,3 +302,40 @@ fn two_sound_replicas_serve_after_one_of_them_has_restarted() {
     let is_paid = world.run_until(30_000, |world| shown!(world, 1, Received) == 1);
     assert!(is_paid, "the relay serves nobody");
 }
+
+/// A payer wakes at 8 kbit/s after so many of its payments have been delivered.
+fn assert_outcomes_are_heard_in_time(payments: usize) {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    (0..payments).for_each(|_| _ = world.pay(0, 1, 100, LONG).unwrap());
+    (0..2).for_each(|phone| visit(&mut world, phone));
+    assert_eq!(shown!(world, 1, Received), payments);
+    world.env.shape.phone_kbit_s = Some(8);
+    world.wake(0);
+    world.run_for(30_000);
+    assert_eq!(shown!(world, 0, Delivered), payments, "outcomes that it has heard in 30 s");
+}
+
+#[test]
+fn control_a_payer_on_a_narrow_link_hears_50_outcomes_in_time() {
+    assert_outcomes_are_heard_in_time(50);
+}
+
+#[test]
+#[should_panic(expected = "outcomes that it has heard in 30 s")]
+fn a_payer_on_a_narrow_link_hears_500_outcomes_in_time() {
+    assert_outcomes_are_heard_in_time(500);
+}
+
+/// Half as many fit here, though not on real sockets.
+#[test]
+#[should_panic(expected = "payments that it has received in 30 s")]
+fn a_backlog_of_120_is_paid_in_time_on_a_narrow_link() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    (0..120).for_each(|_| _ = world.pay(0, 1, 100, Expiry::After(1000)).unwrap());
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Saved), 120);
+    world.env.shape.phone_kbit_s = Some(8);
+    world.wake(1);
+    world.run_for(30_000);
+    assert_eq!(shown!(world, 1, Received), 120, "payments that it has received in 30 s");
+}

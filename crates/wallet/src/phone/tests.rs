@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::{FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, Preimage, RefundToken, TowerId};
+use tallyfern_wire::{Amount, GroupId, Preimage, RefundToken, TowerId};
 use tempfile::TempDir;
 
 use super::*;
@@ -271,4 +271,41 @@ fn a_leave_that_is_refused_after_a_failed_write_is_not_stored() {
     phone.leave(phone.wallet().address()).unwrap_err();
     drop(phone);
     assert!(!Phone::open(&dir.path().join("w"), &KEY, keystore(dir.path())).unwrap().is_leaving());
+}
+
+/// What a restored wallet finds of a payout at that channel's key, while its relay is silent.
+async fn found_of_a_payout(channel: u32) -> Amount {
+    let rig = Rig::new();
+    let config = tallyfern_chain::Config::new("127.0.0.1:0", rig.dir.path().join("chain"));
+    let config = tallyfern_chain::Config { block_ms: 50, ..config };
+    let server = tallyfern_chain::Server::start(config).await.unwrap();
+    let chain = server.address().to_string();
+    let directory = Directory { chain, ..rig.phone.wallet().directory().clone() };
+    let words = "legal winner thank year wave sausage worth useful legal winner thank yellow";
+    let (words, path) = (words.parse::<Words>().unwrap(), rig.dir.path().join("restored"));
+    let mut phone =
+        Phone::restore(&path, &KEY, keystore(rig.dir.path()), directory, &words).unwrap();
+    let key = phone.wallet.payout_keys([channel].into_iter())[0];
+    phone.chain.faucet(vec![(key, 50_000)]).await.unwrap();
+    while phone.chain.coins(&key).await.unwrap().is_empty() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let has_begun = |it: &Phone| it.wallet.account.generation > 0;
+    assert!(phone.run_until(Duration::from_secs(60), drop, has_begun).await.unwrap());
+    // As once another relay has answered, and it has outwaited this one.
+    phone.wallet.start_scan();
+    phone.find_coins().await.unwrap();
+    server.stop().await;
+    phone.wallet.account.coins.iter().map(|it| it.coin.amount).sum()
+}
+
+#[tokio::test]
+async fn control_a_restore_finds_a_payout_that_is_1000_channels_away() {
+    assert_eq!(found_of_a_payout(1000).await, 50_000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the payout is missed")]
+async fn a_restore_finds_a_payout_that_is_1200_channels_away() {
+    assert_eq!(found_of_a_payout(1200).await, 50_000, "the payout is missed");
 }

@@ -181,6 +181,14 @@ mod tests {
         }
     }
 
+    /// The disk then has what a kill before the last write leaves.
+    #[test]
+    #[should_panic(expected = "a new order is taken for a repeat")]
+    fn a_report_outlasts_the_loss_of_its_last_write_alone() {
+        let cut = |rig: &Rig| std::fs::write(marks_lock(rig), BEGUN.to_le_bytes()).unwrap();
+        assert!(is_new_after(usize::MAX, cut), "a new order is taken for a repeat");
+    }
+
     #[test]
     fn a_report_outlasts_the_mark() {
         let lose_mark = |rig: &Rig| {
