@@ -12,4 +12,6 @@ Bug: a cost of [1081](1081-a-joint-timeout-and-a-new-leader.md), open, found by 
 
 **Not chosen.** A cap on the locks that go alone first. A peer would undo 1081 by adding locks.
 
+**Decision.** 1081 stays. The old bug took nine locks and a change of leader, and the new one takes thousands of locks.
+
 **Tests.** `overdue_trunk_locks_that_overfill`, expected to fail, and `would_overfill_the_blocks`.

@@ -4,7 +4,7 @@ Bug: the simulator, seed 1000097001118
 
 **How it showed.** A payee at 3 s woke in mid-claim, cancelled, and lost its channel 1.6 s before its revocation arrived.
 
-**Cause.** It guessed that its offers and outcomes would ride on the cancellation ([804](804-cancelling-a-claim-on-a-slow-link.md)). The relay may reject or put off any of them, and the update then takes a round trip more.
+**Cause.** It guessed that its offers and outcomes would ride on the cancellation ([804](804-cancelling-on-a-slow-link.md)). The relay may reject or put off any of them, and the update then takes a round trip more.
 
 **Fix.** If there are holds or offers, a cancellation goes alone, and the phone guesses just that.
 

@@ -10,4 +10,4 @@ Found by the tester of the servers' fixes, on a real process: with one bit chang
 
 **Tests.** `a_flipped_sequence_number_hides_no_write`. For replicas and towers, `a_flipped_sequence_number_in_an_old_journal_hides_no_write`, which needed no fix.
 
-**Left.** The first write of the oldest journal has none before it. If its number is lowered to that of a table's, and it is in no table yet, fjall skips it. That is by reading, and has no test.
+**Left.** The first write of the oldest journal has none before it. If its number is lowered to that of a table's, and it is in no table yet, fjall skips it. `a_lowered_number_does_not_hide` is an expected failure.

@@ -1,6 +1,6 @@
 # The journal
 
-Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, and from 700 on of 0.6.0. Both are indexed here. An id such as
+Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, from 700 on of 0.6.0, and from 1000 on of 0.6.1. All those are indexed here. An id such as
 *relay-1 3* is a review of 0.4.0 and a number in it. *Kn* is one of that release's known faults, and *Pn* a promise of `tools/promises`.
 
 ## Still open
@@ -14,54 +14,54 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924, 992 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | New: a payee pays for padding in a flood | Open | 1182 | `pay_for_its_relays_padding` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730, 1080 | `shams_that_cost_more_than` |
-| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860, 1081, 1083 | `in_a_channel_of_an_older_kind_cannot_cycle`, `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860, 1081, 1083 | `when_two_blocks_have_no_leader`, `in_a_channel_of_an_older_kind_cannot_cycle`, `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798, 1084 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
-| K15 | Open | 905 | `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
+| K15 | Open | 905, 1020, 1028 | `the_loss_of_its_last_write_alone`, `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | No backup from an abandoned relay | Open | 1121 | `lost_while_it_leaves_an_abandoned_relay` |
 | Going back to 0.5.0 | Open | 1109 | `keeps_an_older_release_away` |
-| transactions 6, in records from before 0.6.0 | No fix | 722 | None |
+| transactions 6, in records from before 0.6.0 | No fix | 722 | `a_penalty_of_an_older_release_secures` |
 | P9, a lock's dear rung | Open | 905, 975 | `costs_no_victim_two_dear_rungs` |
 | K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve`, `strangers_get_no_more_room` |
-| relay-2 6 | Partly: a relay's own tiny locks, and older trunks | 740, 750, 1084 | `by_publishing_its_tiny_locks` |
-| New: lone timeouts overfill the blocks | Open | 1081, 1183 | `overdue_trunk_locks_that_overfill` |
+| relay-2 6 | Partly: a relay's own tiny locks, and older trunks | 740, 750, 1084 | `by_publishing_its_tiny_locks`, `the_host_of_an_older_trunk_pays` |
+| New: lone timeouts overfill the blocks | Open | 1081, 1183 | `overdue_trunk_locks_that_overfill`, `though_their_peer_takes_one_late` |
 | K2, K31 | Partly; no fix | 426, 475, 610, 924 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 713, 744, 885 | `a_replica_that_lagged_does_not_lead_an_emptied`, `does_not_vouch_for_old`, `a_payees_relay_cannot_deny` |
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
-| outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader` |
+| outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
 | A group's lost records | Partly | 783, 1043, 1232 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
-| storage 9 | Partly: damage that takes the last receipt too, or lowers the first write's number | 512, 852, 984, 1040, 1230, 1231 | None |
+| storage 9 | Partly: damage that takes the last receipt too, or lowers the first write's number | 512, 852, 984, 1040, 1230, 1231 | `takes_the_last_receipt_too`, `a_lowered_number_does_not_hide` |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
 | Long writes in a large store | Open | 1045 | None |
-| K27 | Partly: keys, and time for each source | 1041 | `configs_hold_no_seed` |
+| K27 | Partly: keys, and time for each source | 1041, 1233 | `configs_hold_no_seed`, `a_full_listener_seats_a_phone` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
-| K17 | Partly | 837, 841 | None |
+| K17 | Partly | 837, 841, 1104 | `a_restore_finds_a_payout_that_is`, `finds_only_a_stopgap` |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
-| relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
+| relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | `the_tiny_holds_of_an_older_release` |
 | K6 | Partly | 1060 | `takes_seconds_to_answer_keeps_its_trunks` |
-| outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
+| outages 2 | Partly | 795, 905 | `a_payer_on_a_narrow_link_hears` |
 | A splice with a void coin | Partly | 1140 | `has_voided_does_not_keep_its_payee_waiting` |
-| K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
+| K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `a_backlog_of_120_is_paid`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | A tower that has just lost the chain | Open | 1001, 1204 | `a_short_life_is_whole` |
 | A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
 | K19 | Partly | 429, 565, 847, 898, 1025 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
-| relay-1 9 | Partly | 584, 646, 647, 816, 748, 1061 | `a_made_up_letter_that_lasts_does_not`, `sleeps_for_three_hours_in_a_lapsed_top_up` |
+| relay-1 9 | Partly | 584, 646, 647, 816, 748, 1061 | `a_made_up_letter_that_lasts_does_not`, `sleeps_for_three_hours_in_a_lapsed_top_up`, `has_used_and_paid_back` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
 | New: a denied claim that lapses | Partly: after a breach, a restore or a reorg | 993, 1002 | `denied_claims` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
-| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync`, `do_not_share_an_id_in_the_events` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
 | outages 4 | Partly | 650, 781, 853, 960, 980 | None |
@@ -126,9 +126,11 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the servers' known bugs | storage 9: [1040](1040-a-receipt-for-each-block.md); K27's bounds: [1041](1041-room-at-the-largest-sources-cost.md); silent servers: [1042](1042-linked-but-silent.md); a group's lost records: [1043](1043-a-group-that-lost-its-disks.md); what stays at the chain: [1044](1044-three-limits-of-the-chain.md); storage 1 at full size: [1045](1045-a-tower-past-100-million.md) |
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | review of the fixes against cheats | what held: [1180](1180-review-of-reveals-and-cheats.md); a letter before its denial: [1181](1181-a-letter-before-its-denial.md); padding: [1182](1182-a-payee-pays-for-padding.md); lone timeouts: [1183](1183-lone-timeouts-overfill.md) |
-| the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md) |
+| the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md); a first wallet's folders: [1110](1110-a-first-wallets-folders.md) |
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
 | needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
+| the promise check, in 0.6.1 | [1220](1220-exact-kills-and-more-parts.md) |
+| tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
