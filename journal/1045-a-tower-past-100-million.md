@@ -1,6 +1,6 @@
 # A tower past 100 million records
 
-Asked for by [504](504-compactions-fall-behind.md), whose fix had not been run at full size. One run, on two cores of a machine at a load of 40 to 80, built with little optimization.
+Asked for by [504](504-compactions-fall-behind.md), whose fix had not been run at full size. It found the long writes below. One run, on two cores of a machine at a load of 40 to 80, built with little optimization.
 
 **The first try failed** at 3.5 million with `Full`. The example sent half its records under another relay's tickets, of which a tower takes only a day's share. Both examples now use their link's relay.
 Uploads on those cores came to 15,000 a second, too few for 100 million in the time, and today's records of 160 bytes would have passed the 15 GB that were free for it.
