@@ -189,3 +189,26 @@ async fn the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one()
     let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
     assert!(closes == 1, "the next channel was closed too");
 }
+
+#[tokio::test]
+async fn a_deposit_that_needed_a_repeat_makes_the_next_close_a_new_one() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    shell.alice_and_bob();
+    shell.control().set_block_ms(None).await.unwrap();
+    eventually(|| {
+        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
+        let balance = shell.balance("alice");
+        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
+    });
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
+
+    shell.control().set_block_ms(None).await.unwrap();
+    shell.feed("wallet deposit -w alice --faucet 5000 --wait 2", "").unwrap_err();
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
+    shell.ok("wallet close -w alice --wait 90");
+    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(closes == 2, "it succeeds, and closes nothing");
+}
