@@ -15,3 +15,8 @@ Found by the tester of the clients, on real processes.
 The tester of the wallet's fixes found that the repeat of an old `deposit --faucet` still did it. And a withdrawal that was killed between the two writes never forgot the close, however often it was repeated.
 
 Now a faucet's order does so only if it is new, and a withdrawal whenever it is under way. **Test.** `the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one`; the withdrawal's case has only the tester's script.
+
+## And the second went too far
+
+The next tester found that a faucet's order whose first try had failed never forgot the close, so a new `close` exited with 0 and closed nothing. What matters is which was given first, and the wallet
+already keeps unreported orders in that order. **Test.** `a_deposit_that_needed_a_repeat_makes_the_next_close_a_new_one`.

@@ -19,11 +19,9 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     end_leave(&mut online).await?;
     if let Some(amount) = faucet {
-        let intent = Intent::faucet(amount);
-        let is_repeat = online.phone.is_unreported(&intent)?;
-        let id = online.order_id(None, &intent)?;
+        let id = online.order_id(None, &Intent::faucet(amount))?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
-        if !is_repeat {
+        if online.phone.follows_past_close(id)? {
             online.phone.forget_past_close()?;
         }
     }

@@ -67,9 +67,10 @@ impl Phone {
         }
     }
 
-    /// Whether an identical order has been given, and its success never reported.
-    pub fn is_unreported(&self, intent: &Intent) -> Result<bool, Error> {
-        Ok(self.store.unreported(intent)?.is_some())
+    /// Whether this unreported order was first given after [`Self::unreported_close`].
+    pub fn follows_past_close(&self, id: u64) -> Result<bool, Error> {
+        let Some(close) = self.unreported_close()? else { return Ok(false) };
+        Ok(self.store.place_of(id)? > self.store.place_of(close)?)
     }
 
     /// The order to close the present channel, if this wallet has one that it can use.

@@ -74,6 +74,14 @@ impl Store {
         at(&self.path, || find_surely("WHERE intent = ?", find))
     }
 
+    /// Later orders have higher ones.
+    pub(in crate::phone) fn place_of(&self, id: u64) -> Result<Option<i64>, Error> {
+        let query = "SELECT place FROM unreported WHERE order_id = ?";
+        at(&self.path, || {
+            Ok(self.connection.query_row(query, [id], |row| row.get(0)).optional()?)
+        })
+    }
+
     pub(in crate::phone) fn keep_unreported(&self, intent: &Intent, id: u64) -> Result<(), Error> {
         at(&self.path, || {
             let keeping = self.begin()?;
