@@ -2,6 +2,7 @@
 
 Found by the simulator. Before 1200 to 1203, 490 of 2,800 slow seeds from 1000097000000 failed. One was a close (1201), and the rest missed 30 s. Of the first 400, 77 failed, 24 of them counting from *saved*.
 Of 400 from 2000097000000, 37 failed, none counting from *saved*. Fourteen runs were read. The others were not sorted.
+After them, 66 of those first 400 fail, 22 from *saved*, and 71 of 400 from 1000097001000, where 76 did. All are misses of 30 s. A run changes with any change, so that gain may be chance.
 
 | cause | seeds, by their last digits | round trips at 3 s, where 30 s are ten |
 | --- | --- | --- |
