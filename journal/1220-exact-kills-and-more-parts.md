@@ -22,6 +22,8 @@ excuse that one. 0.6.0 also pays twice at its last write. The 150 stay.
 - P8 did not know the close over a top-up's void coin, which "Who closes" lists. It takes one only if two top-ups of one relay began in the blocks of a reorg, a close then beat the first,
   and the second phone has received nothing since. Two planted lies test that.
 
-**Not done.** `tallyfern-check` knows no close that a reorg causes, and calls that one needless. `void-splice` rests on its timing: on a starved machine it may void nothing.
+A review kept the first change, and undid the second's effect: the promise's list allows no such close, so it now counts as broken, with only the docs for an excuse.
+
+**Not done.** `tallyfern-check` calls that close needless too. `void-splice` rests on its timing: on a starved machine it may void nothing.
 
 **Cost.** A sixth wave, of under two minutes.

@@ -627,9 +627,10 @@ class FleetJudge:
                     for pay, s in terms
                 )
                 was_awake = any(w["start"] < e["t"] for w in self.wakes[phone])
-                unasked[phone] = is_due and was_awake
-                has_cause = unasked[phone] or self.lost_its_coin(e)
-                v.check("P8", has_cause, "a close with no cause", str(e))
+                excuse = "a reorg took its top-up's coin" if self.lost_its_coin(e) else ""
+                unasked[phone] = v.check(
+                    "P8", is_due and was_awake, "a close with no cause", str(e), excuse
+                )
         for relay in (
             relay for relay in range(self.world["relays"]) if self.outages[f"relay-{relay}"]
         ):
