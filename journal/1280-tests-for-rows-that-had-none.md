@@ -26,6 +26,6 @@ From the list of known bugs. Most of these had only been read in the code. Each 
 | A link to the chain that a firewall forgets | The client's 20 s are on the real clock |
 | Outcomes after 60 days | It takes 2.6 million blocks |
 | Long writes in a large store; waits in a storm; slow handshakes | Each is a timing under load |
-| The wait of 47 s after a reorg | It was never traced |
+| The wait of 47 s after a reorg | Its cause is not proven |
 | In data of 0.4.0: a void channel's secret against the next channel, a hash in two locks, a refused update | Today's code cannot make that data |
 | A payee's seat in mid-claim; a tower's line for direct phones; the checkers' two blind spots | Not tried |
