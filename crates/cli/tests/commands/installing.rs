@@ -141,3 +141,19 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
         "{done}"
     );
 }
+
+#[test]
+fn a_disk_that_was_put_back_is_given_to_the_nodes_user() {
+    let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    // Only root can give files away, so this lists those that `chown` would reach.
+    let listing = r#"chown() { case $1 in -*R*) shift 2; find "$@" >> "$here/owned.log";; esac; }"#;
+    fs::write(shell.path("remote.sh"), REMOTE_SHELL.replace("chown() { :; }", listing)).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    let store = shell.path(&hosts[0]).join("chain/ledger");
+    fs::create_dir_all(&store).unwrap();
+    fs::write(store.join("version"), "1").unwrap();
+    shell.fails("deploy apply chain --ssh 'sh remote.sh'", 1, "exit status: 9");
+    let owned = shell.read("owned.log");
+    assert!(owned.contains("chain/ledger/version"), "{owned}");
+}

@@ -109,3 +109,55 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     shell.ok("deploy init hosts.txt --key other.key --data other --first-port 0");
     is_refused("other", "belongs to another network");
 }
+
+/// The hosts have `max_disk_mib = 77`, and a copy of the folder from before has `earlier`.
+fn with_a_later_setting(earlier: &str) -> Shell {
+    let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    set(&shell, "tallyfern-data", earlier);
+    copy(&shell, "tallyfern-data", "theirs");
+    set(&shell, "tallyfern-data", "max_disk_mib = 77");
+    shell.fails(APPLY, 1, INSTALLED);
+    shell
+}
+
+const APPLY: &str = "deploy apply --ssh 'sh remote.sh'";
+/// It installs, and then the remote shell starts no node.
+const INSTALLED: &str = "exit status: 9";
+
+fn set(shell: &Shell, data: &str, line: &str) {
+    fs::write(shell.path(data).join("settings.toml"), format!("[tower]\n{line}")).unwrap();
+}
+
+#[test]
+fn a_setting_leaves_the_hosts_only_if_the_operator_says_so() {
+    let (shell, apply) = (with_a_later_setting(""), format!("{APPLY} --data theirs"));
+    shell.fails(&apply, 1, "max_disk_mib = 77");
+    set(&shell, "theirs", "max_disk_mib = \"default\"");
+    shell.fails(&apply, 1, INSTALLED);
+    set(&shell, "theirs", "");
+    shell.fails(&apply, 1, INSTALLED);
+}
+
+#[test]
+fn no_plan_is_fetched_without_its_settings() {
+    let shell = with_a_later_setting("max_disk_mib = 5");
+    shell.ok("deploy add-relay --key signing.key");
+    shell.fails(APPLY, 1, INSTALLED);
+    let fetch = "deploy fetch --data theirs --ssh 'sh remote.sh'";
+    shell.fails(fetch, 1, "max_disk_mib = 77");
+    set(&shell, "theirs", "max_disk_mib = 77");
+    assert!(shell.ok(fetch).contains("Took the plan"));
+    shell.fails(&format!("{APPLY} --data theirs"), 1, INSTALLED);
+}
+
+/// With no change to the plan, nothing tells an old value from a new one.
+#[test]
+#[should_panic(expected = "the old value is back")]
+fn an_old_value_of_a_setting_does_not_replace_a_later_one() {
+    let shell = with_a_later_setting("max_disk_mib = 5");
+    let said = shell.feed(&format!("{APPLY} --data theirs"), "").unwrap_err();
+    assert!(!said.contains(INSTALLED), "the old value is back");
+}

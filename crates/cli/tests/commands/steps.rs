@@ -210,7 +210,9 @@ fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
     let config: tallyfern_tower::Config = tallyfern_wire::config::read_toml(&config).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let folder = shell.path("");
+    shell.fails("deploy add-relay --key signing.key", 1, "no tower of group-0 answers");
     let _tower = runtime.block_on(tallyfern_admin::serve(config.admin, &folder, FillingTower));
+    shell.fails("deploy add-relay --key signing.key", 1, "has 60 MiB at tower-0");
     shell.fails("deploy add-relay --key signing.key", 1, "max_relay_mib");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_relay_mib = 90").unwrap();
     shell.ok("deploy add-relay --key signing.key");

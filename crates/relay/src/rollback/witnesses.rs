@@ -197,14 +197,24 @@ impl Relay {
         answered.insert(witness, connection);
         let is_new = editions.get(&()).is_none_or(|it| it.handed.is_empty());
         wait.iter_mut().for_each(|wait| wait.is_vouched_for |= edition.is_some() || is_new);
-        if let Node::Tower(tower) = witness {
+        // A halted relay hands out no editions, so their lack tells it nothing.
+        if let Node::Tower(tower) = witness
+            && !self.rollback.is_old()
+        {
+            let directory = &self.settings.directory;
+            // A new relay's first edition may never have left, and it has no records to lose by then.
+            // A tower that was added has only what its mates have given it.
+            let had_records = directory.tower(tower).is_some_and(|it| {
+                directory
+                    .group(it.group)
+                    .any(|it| self.rollback.witnesses.handed(Node::Tower(it.id)) > 1)
+            });
             let Witnesses { answered, blank, emptied, .. } = &mut self.rollback.witnesses;
             blank.extend((edition.is_none() && handed > 0).then_some(witness));
-            // A new relay's first edition may never have left, and it has no records to lose by then.
-            let is_empty = was_orphan || (edition.is_none() && handed > 1);
+            let is_empty = was_orphan || (edition.is_none() && had_records);
             let is_up =
                 |it| answered.get(&Node::Tower(it)).is_some_and(|it| self.servers.contains_key(it));
-            emptied.on_greeting(&self.settings.directory, (tower, is_empty), is_up);
+            emptied.on_greeting(directory, (tower, is_empty), is_up);
         }
     }
 

@@ -456,6 +456,44 @@ fn a_group_that_has_lost_all_its_records_is_noticed_across_a_change_of_leader() 
     assert_eq!(world.leader_status(0).groups_emptied, [], "the report cannot be cleared");
 }
 
+/// To the relay, a tower that has never run is like one that was just added.
+#[test]
+fn a_new_tower_does_not_hide_that_its_group_has_lost_all_its_records() {
+    let mut world = World::without_channels(Shape { relays: 1, ..Shape::default() });
+    world.kill(Party::Tower(2), Death::Crash);
+    [0, 1].into_iter().for_each(|phone| world.open(phone));
+    assert!(world.run_until(600_000, |it| it.wallet(0).is_synced() && it.wallet(1).is_synced()));
+    [0, 1].into_iter().for_each(|phone| world.sleep(phone));
+    hold(&mut world, 0, 1, SHORT);
+    world.run_for(START_MS);
+    visit(&mut world, 1);
+    world.run_for(START_MS);
+    [0, 1].into_iter().for_each(|it| world.kill(Party::Tower(it), Death::Crash));
+    for tower in [0, 2, 1] {
+        world.start(Party::Tower(tower), Disk::Empty);
+        world.run_for(START_MS);
+    }
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
+}
+
+#[test]
+fn a_halted_relay_raises_no_alarm_over_towers_that_were_replaced_in_turn() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    roll_back(&mut world, Disk::Old);
+    assert!(stored(&world).status().old_disks.is_some());
+    for tower in towers(&world) {
+        world.kill(tower, Death::Crash);
+        world.start(tower, Disk::Empty);
+        world.run_for(START_MS);
+    }
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.run_for(START_MS);
+    assert!(world.tower_statuses().all(|it| it.records > 0));
+    assert_eq!(world.leader_status(0).groups_emptied, [], "a false alarm");
+}
+
 /// Each comes back alone, and meets its mates only under the next leader.
 #[test]
 fn towers_that_have_refilled_since_they_were_alone_raise_no_alarm() {

@@ -10,6 +10,7 @@ use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::Directory;
 
 use super::outdated::EVIDENCE;
+use super::settings::{DEFAULT, PLANNED_SETTING};
 use super::{Deployment, PlanCopy, make_folder};
 use crate::cluster::Folder;
 use crate::cluster::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
@@ -119,25 +120,40 @@ impl Deployment {
     }
 
     pub(super) fn config_of(&self, node: Node) -> anyhow::Result<String> {
-        let planned = config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
-        self.with_settings(node, &planned)
+        self.with_settings(node, &self.planned_config(node)?)
+    }
+
+    pub(super) fn planned_config(&self, node: Node) -> anyhow::Result<String> {
+        config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)
+    }
+
+    pub(super) fn settings_path(&self) -> PathBuf {
+        self.folder.0.join("settings.toml")
+    }
+
+    pub(super) fn settings_of(&self, node: Node) -> anyhow::Result<toml::Table> {
+        let path = self.settings_path();
+        if !path.exists() {
+            return Ok(toml::Table::new());
+        }
+        let settings: Settings = tallyfern_wire::config::read_toml(&path)?;
+        Ok(match node {
+            Node::Chain => settings.chain,
+            Node::Tower(_) => settings.tower,
+            Node::Replica(..) => settings.relay,
+        })
     }
 
     /// Adds the operator's optional keys, from `settings.toml`.
     fn with_settings(&self, node: Node, planned: &str) -> anyhow::Result<String> {
-        let path = self.folder.0.join("settings.toml");
-        if !path.exists() {
+        let (path, mut own) = (self.settings_path(), self.settings_of(node)?);
+        own.retain(|_, value| value.as_str() != Some(DEFAULT));
+        if own.is_empty() {
             return Ok(planned.into());
         }
-        let mut settings: Settings = tallyfern_wire::config::read_toml(&path)?;
         let mut config: toml::Table = planned.parse()?;
-        let own = match node {
-            Node::Chain => &mut settings.chain,
-            Node::Tower(_) => &mut settings.tower,
-            Node::Replica(..) => &mut settings.relay,
-        };
-        for (key, value) in std::mem::take(own) {
-            let is_free = config.insert(key.clone(), value).is_none() || key == "max_mempool_mib";
+        for (key, value) in own {
+            let is_free = config.insert(key.clone(), value).is_none() || key == PLANNED_SETTING;
             ensure!(is_free && key != "control", "{}: `{key}` cannot be set", path.display());
         }
         let checked = match node {

@@ -15,6 +15,8 @@ mv incoming/deployment.sealed .
 id tallyfern >/dev/null 2>&1 || useradd --system --no-create-home --shell /usr/sbin/nologin tallyfern
 mkdir -p config systemd data chain
 chown tallyfern data chain
+# A disk that was put back has another owner. A running node's files come and go, which is no failure.
+chown -fR tallyfern data/ chain/ || true
 chmod 700 data chain
 chown -R tallyfern incoming/config
 

@@ -11,6 +11,7 @@ mod rehearsal;
 mod remote;
 mod running;
 mod sealed;
+mod settings;
 
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;

@@ -67,8 +67,12 @@ impl Deployment {
             return Ok(None);
         };
         let kept = self.folder.0.join("deployment-outdated.toml");
-        replace_file(&kept, &toml::to_string(&self.state)?, SECRET)?;
-        self.state = state;
+        let outdated = std::mem::replace(&mut self.state, state);
+        if let Err(error) = self.check_settings_are_current(shell) {
+            self.state = outdated;
+            return Err(error);
+        }
+        replace_file(&kept, &toml::to_string(&outdated)?, SECRET)?;
         replace_file(&self.signed_path(), &signed_directory, PUBLIC)?;
         self.write_state().map(|()| Some(host))
     }

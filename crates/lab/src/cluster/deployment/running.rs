@@ -64,6 +64,7 @@ impl Operation<'_> {
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
         let hosts = deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any);
         self.check_not_outdated(hosts.clone()).await?;
+        hosts.clone().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
         self.check_chains_disk(nodes).await?;
         for host in hosts {
             self.install(host)?;
