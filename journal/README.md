@@ -35,7 +35,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
-| A group's lost records | Partly | 783, 1043, 1232 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
+| A group's lost records | Partly | 783, 1043, 1232, 1301 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
+| An old value of a setting | Partly | 1300 | `an_old_value_of_a_setting` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
@@ -130,6 +131,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
+| the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md) |
 | needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
 | the promise check, in 0.6.1 | its new parts and rules: [1220](1220-exact-kills-and-more-parts.md); its runs: [1221](1221-promise-check-runs.md) |
 | a headline and an upgrade, before 0.6.1 | [1111](1111-a-headline-and-an-upgrade.md) |
