@@ -8,10 +8,10 @@ mod lobby;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::{ConnectionId, Height};
+use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
 use self::delay::Delay;
-use self::lobby::Lobby;
+use self::lobby::{Lobby, Waits};
 use crate::relay::Timer;
 use crate::{Gate, Relay};
 
@@ -35,6 +35,9 @@ const TAKEOVER_PAUSE_US: u64 = 60_000;
 /// A claim that has waited this long is next, or a stream of older letters would keep a merchant's
 /// fresh ones waiting for ever (promise 3).
 const OVERDUE_MS: u64 = 8000;
+/// An overdue hello gets only one start in so many. In a long overload all are overdue, and greetings
+/// would leave no time for claims.
+const STARTS_PER_OVERDUE_HELLO: u64 = 4;
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
 /// A state with no locks counts as this many.
@@ -48,7 +51,11 @@ pub(crate) struct Pace {
     line: BTreeSet<Place>,
     /// The places that have a deadline, by arrival, and since when each waits.
     claims: BTreeMap<u64, (u64, Place)>,
+    /// The same for hellos, whose waits add up over a phone's dials.
+    hellos: BTreeMap<(u64, ConnectionId), (u64, Place)>,
+    starts_since_overdue_hello: u64,
     lobby: Lobby,
+    waits: Waits,
     arrivals: u64,
     /// The one that has just left the head of the line.
     called: Option<Place>,
@@ -85,14 +92,40 @@ impl Pace {
     }
 
     pub fn leave(&mut self, place: Option<Place>) {
-        if let Some(place @ (_, arrival, _)) = place {
+        if let Some(place @ (_, arrival, connection)) = place {
             self.line.remove(&place);
             self.claims.remove(&arrival);
+            self.hellos.remove(&(arrival, connection));
         }
     }
 
     fn is_next(&self, deadline: Height, now_ms: u64) -> bool {
-        self.line.first().is_none_or(|&(first, ..)| deadline < first) && self.is_free(now_ms)
+        self.line.first().is_none_or(|&(first, ..)| deadline < first)
+            && self.is_free(now_ms)
+            && self.overdue_hello(now_ms).is_none()
+    }
+
+    fn overdue_hello(&self, now_ms: u64) -> Option<Place> {
+        let &(since_ms, place) = self.hellos.values().next()?;
+        let has_turn = self.starts_since_overdue_hello >= STARTS_PER_OVERDUE_HELLO;
+        (has_turn && since_ms + OVERDUE_MS <= now_ms).then_some(place)
+    }
+
+    /// A phone that dials again takes up its old wait.
+    fn join_as_caller(
+        &mut self,
+        phone: PhoneId,
+        deadline: Height,
+        connection: ConnectionId,
+        now_ms: u64,
+    ) -> Place {
+        self.arrivals += 1;
+        let (arrival, since_ms) = self.waits.resume(phone, self.arrivals, now_ms);
+        let place = (deadline, arrival, connection);
+        self.line.insert(place);
+        self.hellos
+            .extend((deadline != LAST).then_some(((arrival, connection), (since_ms, place))));
+        place
     }
 
     fn join(&mut self, deadline: Height, connection: ConnectionId, now_ms: u64) -> Place {
@@ -109,7 +142,14 @@ impl Pace {
             self.claims.values().next().filter(|(since_ms, _)| since_ms + OVERDUE_MS <= now_ms);
         self.called = match first {
             (BEGUN, ..) => (self.ready_at_us <= now_ms * 1000).then_some(first),
-            _ => self.is_free(now_ms).then(|| overdue.map_or(first, |&(_, place)| place)),
+            _ if !self.is_free(now_ms) => None,
+            _ => match self.overdue_hello(now_ms) {
+                Some(hello) => {
+                    self.starts_since_overdue_hello = 0;
+                    Some(hello)
+                }
+                None => Some(overdue.map_or(first, |&(_, place)| place)),
+            },
         };
         self.leave(self.called);
         self.called
@@ -131,6 +171,7 @@ impl Pace {
     }
 
     fn charge(&mut self, payments: usize, now_ms: u64) {
+        self.starts_since_overdue_hello += 1;
         let cost_us = (START_US << (self.strain_ms / DOUBLING_MS)) + PAYMENT_US * payments as u64;
         self.free_at_us = self.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US)) + cost_us;
     }
@@ -216,6 +257,22 @@ mod tests {
         assert_eq!(starts_after(1100..1200, true), 101);
         assert_eq!(starts_after(1200..3000, true), 2);
         assert_eq!(starts_after(3000..4500, false), 101);
+    }
+
+    #[test]
+    fn overdue_hellos_leave_most_starts_to_nearer_deadlines() {
+        let mut pace = Pace::default();
+        for number in 0..100 {
+            let phone = tallyfern_wire::crypto::Secret([number; 32]).link_key().public();
+            pace.join_as_caller(phone, 5000, ConnectionId(number.into()), 0);
+            pace.join(100, ConnectionId(100 + u64::from(number)), OVERDUE_MS);
+        }
+        let called = std::iter::from_fn(|| {
+            let (deadline, ..) = pace.call_next(OVERDUE_MS)?;
+            pace.charge(0, OVERDUE_MS);
+            Some(deadline)
+        });
+        assert_eq!(called.skip(4).take(40).filter(|&deadline| deadline == 5000).count(), 10);
     }
 
     #[test]

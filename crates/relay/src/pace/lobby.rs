@@ -3,7 +3,7 @@
 //! A greeting costs nearly as much as a claim. If an overloaded relay gave one to every phone that
 //! woke, it would have no time left to pay any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
@@ -13,6 +13,8 @@ use crate::{Output, Relay};
 
 /// After this the phone may have lost coverage unheard. One that has not dials again.
 const WAIT_MS: u64 = 3000;
+/// A phone that is still awake has dialled again within this of its last hello.
+const REDIAL_MS: u64 = 15_000;
 /// Every short claim is of a payment that expires within this.
 const CLOSING_BLOCKS: Height = 150;
 
@@ -26,6 +28,41 @@ pub(super) struct Caller {
     until_ms: u64,
 }
 
+/// The members that have called lately, and have not been greeted.
+#[derive(Default)]
+pub(super) struct Waits {
+    by_phone: BTreeMap<PhoneId, Wait>,
+    by_last_call: BTreeSet<(u64, PhoneId)>,
+}
+
+struct Wait {
+    arrival: u64,
+    since_ms: u64,
+    last_call_ms: u64,
+}
+
+impl Waits {
+    /// Gives the number and the time of the phone's first arrival.
+    pub fn resume(&mut self, phone: PhoneId, arrival: u64, now_ms: u64) -> (u64, u64) {
+        while let Some(&(call_ms, gone)) = self.by_last_call.first()
+            && call_ms + REDIAL_MS <= now_ms
+        {
+            self.end(gone);
+        }
+        let (arrival, since_ms) =
+            self.end(phone).map_or((arrival, now_ms), |it| (it.arrival, it.since_ms));
+        self.by_phone.insert(phone, Wait { arrival, since_ms, last_call_ms: now_ms });
+        self.by_last_call.insert((now_ms, phone));
+        (arrival, since_ms)
+    }
+
+    fn end(&mut self, phone: PhoneId) -> Option<Wait> {
+        let wait = self.by_phone.remove(&phone)?;
+        self.by_last_call.remove(&(wait.last_call_ms, phone));
+        Some(wait)
+    }
+}
+
 impl Relay {
     /// The hello is taken at once, unless more urgent work waits. A stranger's costs no record and no
     /// tower, and is how tools find the leader.
@@ -35,13 +72,12 @@ impl Relay {
             return self.on_hello(connection, phone, &hello);
         }
         if self.pace.is_next(deadline, self.now_ms) {
-            self.pace.charge(0, self.now_ms);
-            return self.on_hello(connection, phone, &hello);
+            return self.let_in(connection, phone, &hello);
         }
         let is_near = deadline <= self.height() + CLOSING_BLOCKS;
         let deadline = if is_near && self.is_in_mid_claim(&phone) { BEGUN } else { deadline };
-        let (place, until_ms) =
-            (self.pace.join(deadline, connection, self.now_ms), self.now_ms + WAIT_MS);
+        let place = self.pace.join_as_caller(phone, deadline, connection, self.now_ms);
+        let until_ms = self.now_ms + WAIT_MS;
         self.pace.lobby.insert(connection, Caller { phone, hello, place, until_ms });
         self.is_due(until_ms, Timer::Line);
     }
@@ -57,9 +93,14 @@ impl Relay {
         let Some(Caller { phone, hello, .. }) = self.pace.lobby.remove(&connection) else {
             return false;
         };
-        self.pace.charge(0, self.now_ms);
-        self.on_hello(connection, phone, &hello);
+        self.let_in(connection, phone, &hello);
         true
+    }
+
+    fn let_in(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
+        self.pace.waits.end(phone);
+        self.pace.charge(0, self.now_ms);
+        self.on_hello(connection, phone, hello);
     }
 
     pub(crate) fn leave_lobby(&mut self, connection: ConnectionId) {

@@ -8,8 +8,9 @@ use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::phone::Hello;
 use tallyfern_wire::tower::ToTower;
-use tallyfern_wire::{ConnectionId, Height};
+use tallyfern_wire::{ConnectionId, Height, codec};
 
 use crate::{LONG, closers, hold, shown};
 
@@ -99,6 +100,40 @@ fn a_tool_that_looks_for_the_leader_is_answered_all_the_same() {
 #[test]
 fn an_idle_phone_is_not_greeted_however_long_an_overloaded_turn_takes() {
     assert!(!is_answered(false, 0) && !is_answered(false, 500));
+}
+
+#[test]
+fn a_payee_that_is_sent_away_is_not_kept_out_for_ever_by_more_urgent_ones() {
+    let mut world = World::new(Shape { relays: 1, phones: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    hold(&mut world, 0, 2, Expiry::After(60));
+    let state = world.replica_state(world.leader(0).unwrap());
+    let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+    let (mut gate, mut dials) = (Gate::default(), 0);
+    let mut dial = |relay: &mut Relay, phone, now_ms| {
+        dials += 1;
+        let peer = world.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+        let hello = codec::encode(&Hello { attempt: 1_000_000 + dials, ..Hello::default() });
+        relay.handle(now_ms, Input::Accepted { connection: ConnectionId(dials), peer, hello });
+        ConnectionId(dials)
+    };
+    let mut waiting = None;
+    let is_greeted = (0..30_000).step_by(100).any(|now_ms| {
+        // One turn in 3 s starts work, as with the driver. Phone 2 stands for a crowd.
+        if now_ms % 3000 != 2900 {
+            relay.handle(now_ms, Input::Overloaded);
+        }
+        dial(&mut relay, 2, now_ms);
+        let own = *waiting.get_or_insert_with(|| dial(&mut relay, 1, now_ms));
+        let mut outputs = gate.pass(relay.poll(now_ms)).outputs;
+        outputs.extend(gate.on_committed(gate.last_proposal()));
+        if outputs.iter().any(|it| matches!(it, Output::Close { connection } if *connection == own))
+        {
+            waiting = None;
+        }
+        outputs.iter().any(|it| matches!(it, Output::Send { connection, .. } if *connection == own))
+    });
+    assert!(is_greeted);
 }
 
 #[test]
