@@ -8,6 +8,7 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
@@ -320,9 +321,14 @@ fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
     let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
     let shape = Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) };
     let mut world = World::new(Shape { phones: 4, phone_balance: 100_000_000, ..shape });
+    // Only an empty channel is closed early.
+    let balance = |world: &World| world.wallet(PAYEE).channel().unwrap().state().balances.guest;
+    world.withdraw(PAYEE, balance(&world) - SPLICE_FEE).unwrap();
+    world.wake(PAYEE);
+    wait(&mut world, |world| balance(world) == 0);
+    world.sleep(PAYEE);
     lure(&mut world, &[7_000_000]);
     let first = own_channel(&world, PAYEE);
-    world.mine(DEFAULT_EXPIRY_BLOCKS / 12);
     assert!(world.run_until(120_000, |world| is_spent(world, &first)));
     world.wake(PAYEE);
     world.run_for(100_000);
@@ -330,6 +336,7 @@ fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
 
     // It sleeps for five minutes in the top-up for a true payment.
     let next = world.wallet(PAYEE).channel().unwrap().clone();
+    assert_eq!((next.state().number, next.state().balances.guest), (0, 0));
     world.pay(3, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
     visit(&mut world, 3);
     world.wake(PAYEE);
