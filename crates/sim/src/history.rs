@@ -56,6 +56,8 @@ pub struct History {
     pub commitments: Vec<Noted<Transaction>>,
     /// The transactions that reorgs have undone, with the height at which each first confirmed.
     pub undone: BTreeMap<bitcoin::Txid, Height>,
+    /// The commitments that were, when first broadcast, a relay's only way to end a splice with a void coin.
+    pub void_splice_closes: BTreeSet<(Party, bitcoin::Txid)>,
     /// The tip at the last reorg.
     pub last_reorg: Option<Height>,
     /// All that anybody has offered to the chain.

@@ -153,9 +153,18 @@ impl RelayStore {
 
     /// Whether it still offers a transaction that a reorg has undone, or amends for one.
     pub fn has_undone(&self) -> bool {
-        self.scan(Prefix::RecentTransactions as u8).any(|(_, value)| {
-            let start = postcard::take_from_bytes::<(bitcoin::Transaction, Standing)>(&value[1..]);
-            matches!(start.expect("a record starts with these").0.1, Standing::Undone)
+        self.recent().any(|(_, standing)| matches!(standing, Standing::Undone))
+    }
+
+    /// Whether it has given up a transaction that a reorg has undone.
+    pub(crate) fn has_given_up(&self, txid: bitcoin::Txid) -> bool {
+        self.recent()
+            .any(|(tx, it)| matches!(it, Standing::Void { .. }) && tx.compute_txid() == txid)
+    }
+
+    fn recent(&self) -> impl Iterator<Item = (bitcoin::Transaction, Standing)> {
+        self.scan(Prefix::RecentTransactions as u8).map(|(_, value)| {
+            postcard::take_from_bytes(&value[1..]).expect("a record starts with these").0
         })
     }
 

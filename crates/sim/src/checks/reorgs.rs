@@ -4,9 +4,37 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::Channel;
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
-use tallyfern_wire::chain::is_commitment;
+use tallyfern_wire::chain::{OutputStatus, is_commitment};
 
-use crate::{Noted, Party, World};
+use crate::{Env, Noted, Party, World};
+
+impl Env {
+    /// Whether the channel waits for a splice now, and only `close` can end that: the relay has given
+    /// up a coin of each such splice, and has no other coin in it.
+    pub(crate) fn is_only_end_of_splice(&self, relay: u16, close: &Transaction) -> bool {
+        let (history, store) = (&self.history, &self.relay_stores[usize::from(relay)]);
+        let inputs =
+            |tx: &Transaction| Vec::from_iter(tx.input.iter().map(|it| it.previous_output));
+        let is_spent = |&input: &OutPoint| {
+            let status = self.chain.ledger.output(input);
+            matches!(status, OutputStatus::Spent(spend) if spend.height <= store.height())
+        };
+        let is_void = |coin: &OutPoint| {
+            history.undone.contains_key(&coin.txid)
+                && self.chain.ledger.height_of(coin.txid).is_none_or(|it| it > store.height())
+                && store.has_given_up(coin.txid)
+        };
+        let all = history.broadcasts.values().take_while(|_| history.chain_is_harsh);
+        let pending = all.filter(|tx| !is_commitment(tx)).map(inputs).filter(|inputs| {
+            inputs[0] == close.input[0].previous_output && !inputs.iter().any(is_spent)
+        });
+        let mut pending = pending.peekable();
+        pending.peek().is_some()
+            && pending.all(|inputs| {
+                inputs[1..].iter().any(is_void) && !store.coins().any(|it| inputs.contains(&it))
+            })
+    }
+}
 
 impl World {
     /// With the height at which each first confirmed.
@@ -71,11 +99,12 @@ impl World {
             history.undone.contains_key(&input.txid)
                 || rivals.any(|it| spends_it(&history.broadcasts[it]))
         };
-        let is_gone = |coin: OutPoint| {
-            self.ledger().height_of(coin.txid).is_none_or(|height| height > close.height)
-        };
         (self.was_unfunded(channel) && self.was_given_up(channel, Some(close)))
-            || self.undone_splice_coins(channel).any(is_gone)
+            || self
+                .env
+                .history
+                .void_splice_closes
+                .contains(&(close.party, close.what.compute_txid()))
             || (!close.party.is_server() && self.undone_splice_coins(channel).next().is_some())
             || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
     }

@@ -165,6 +165,9 @@ impl Env {
         for tx in new.iter().filter(|tx| is_commitment(tx)) {
             if !self.history.commitments.iter().any(|seen| seen.party == by && seen.what == *tx) {
                 self.history.commitments.push(self.noted(handset, tx.clone()));
+                if by.relay().is_some_and(|relay| self.is_only_end_of_splice(relay, tx)) {
+                    self.history.void_splice_closes.insert((by, tx.compute_txid()));
+                }
             }
         }
         self.check_broadcast(by, &new);

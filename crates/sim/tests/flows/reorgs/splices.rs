@@ -1,6 +1,7 @@
 //! Reorgs that undo a splice, or swap it with a close.
 
 use bitcoin::Transaction;
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
@@ -372,4 +373,18 @@ fn a_splice_whose_coin_a_reorg_has_voided_is_called_off_with_another_of_its_coin
     assert_paid_on_waking(&mut world);
     assert_eq!(closers(&world), []);
     world.finish();
+}
+
+#[test]
+fn the_checks_excuse_no_close_over_a_void_coin_that_another_coin_could_avoid() {
+    // Before the relay's other coin is spent, and after.
+    for blocks in [0, 8] {
+        let mut world = top_up_from_a_void_coin(4_500_000, &[], 1);
+        pass_blocks(&mut world, blocks);
+        let old =
+            world.env.relay_stores[0].channel(world.wallet(1).channel().unwrap().terms().tag());
+        let close = Job::new(&old.unwrap().channel).commitment(world.ledger());
+        world.env.broadcast(Party::Replica(0, 0), vec![close]).ok();
+        assert!(world.check().iter().any(|it| it.check == "unexpected close"), "after {blocks}");
+    }
 }
