@@ -28,6 +28,9 @@ const BURST_US: u64 = 20_000;
 /// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
 const DOUBLING_MS: u64 = 250;
 const MAX_DOUBLINGS: u64 = 6;
+/// Overload that has lasted this long is no single stall, and another wave may follow for a while.
+const STRAINED_MS: u64 = 2 * DOUBLING_MS;
+const WAVE_MS: u64 = 12_000;
 const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
@@ -64,6 +67,7 @@ pub(crate) struct Pace {
     /// Nor in this turn, however long it takes.
     is_overloaded: bool,
     strain_ms: u64,
+    strained_until_ms: u64,
     turn_ended_ms: u64,
     /// A new leader's pause ends.
     ready_at_us: u64,
@@ -85,6 +89,14 @@ impl Pace {
     /// The nearest deadline that waits.
     pub fn first_deadline(&self) -> Height {
         self.line.first().map_or(LAST, |&(deadline, ..)| deadline)
+    }
+
+    pub fn delay_ms(&self) -> u64 {
+        self.delay.peak_ms()
+    }
+
+    pub fn was_strained(&self, now_ms: u64) -> bool {
+        now_ms < self.strained_until_ms
     }
 
     pub fn count_proposal(&mut self, locks: usize) {
@@ -167,6 +179,9 @@ impl Pace {
             true => (self.strain_ms + passed_ms).min(MAX_DOUBLINGS * DOUBLING_MS),
             false => self.strain_ms.saturating_sub(passed_ms),
         };
+        if self.strain_ms >= STRAINED_MS {
+            self.strained_until_ms = now_ms + WAVE_MS;
+        }
         (self.turn_locks, self.turn_ended_ms) = (0, now_ms);
     }
 
@@ -257,6 +272,19 @@ mod tests {
         assert_eq!(starts_after(1100..1200, true), 101);
         assert_eq!(starts_after(1200..3000, true), 2);
         assert_eq!(starts_after(3000..4500, false), 101);
+    }
+
+    #[test]
+    fn one_stall_is_no_strain_and_a_lasting_overload_is_remembered() {
+        let mut pace = Pace::default();
+        let mut is_strained = |now_ms, is_overloaded: bool| {
+            is_overloaded.then(|| pace.on_overload(now_ms));
+            pace.end_turn(now_ms);
+            pace.was_strained(now_ms)
+        };
+        assert!(!is_strained(5000, true) && !is_strained(5300, false));
+        assert!(!is_strained(5600, true) && is_strained(5900, true));
+        assert!(is_strained(15_000, false) && !is_strained(20_000, false));
     }
 
     #[test]

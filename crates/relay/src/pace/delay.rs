@@ -15,6 +15,8 @@ pub(super) struct Delay {
     /// What the last timed turn took, and when it was committed.
     last: (u64, u64),
     forgotten_at_ms: u64,
+    /// The delay that `forgotten_at_ms` comes from.
+    peak_ms: u64,
 }
 
 impl Delay {
@@ -24,8 +26,16 @@ impl Delay {
         if turn_ms >= committed_ms {
             let took_ms = now_ms.saturating_sub(turn_ms).min(LONGEST_MS);
             self.last = (took_ms, now_ms);
-            self.forgotten_at_ms = self.forgotten_at_ms.max(now_ms + MEMORY * took_ms.min(last_ms));
+            let delay_ms = took_ms.min(last_ms);
+            if now_ms + MEMORY * delay_ms >= self.forgotten_at_ms {
+                (self.forgotten_at_ms, self.peak_ms) = (now_ms + MEMORY * delay_ms, delay_ms);
+            }
         }
+    }
+
+    /// It does not fade between commits, or a relay that is still slow would seem quick for a moment.
+    pub fn peak_ms(&self) -> u64 {
+        self.peak_ms
     }
 
     /// What it adds to a claim.

@@ -201,12 +201,48 @@ fn a_slow_relay_begins_no_claim_that_would_end_in_a_close() {
 }
 
 #[test]
+fn a_relay_that_is_still_slow_does_not_begin_what_it_had_put_off() {
+    let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    slow_commits(&mut world, 0, 1200);
+    world.run_to_height(cutoff(expiry) - 1);
+    world.wake(1);
+    if world.run_until(20_000, |it| it.hosted_channel(1).drafted_state().is_some()) {
+        read_late(&mut world, 2400);
+    }
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), []);
+}
+
+#[test]
 fn a_relay_that_speeds_up_in_time_pays_what_it_had_put_off() {
     let mut world = locked_before_the_cutoff(2);
     assert_eq!(world.hosted_channel(1).drafted_state().unwrap().claimed_hashes().count(), 1);
     slow_commits(&mut world, 0, 0);
     assert!(world.run_until(30_000, |it| shown!(it, 1, Received) == 2));
     world.finish();
+}
+
+/// How many of 100 payments reach a payee that wakes so many blocks before their cutoff.
+fn backlog_paid(rtt_ms: u64, blocks: Height) -> usize {
+    let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    let expiry = world.height() + 60;
+    for _ in 0..100 {
+        world.pay(0, 1, 100, Expiry::At(expiry)).unwrap();
+    }
+    crate::visit(&mut world, 0);
+    slow_commits(&mut world, 0, 700);
+    world.env.shape.phone_rtt_ms = rtt_ms;
+    world.run_to_height(cutoff(expiry) - blocks);
+    world.wake(1);
+    world.run_to_height(cutoff(expiry) + 8);
+    assert_eq!(closers(&world), []);
+    shown!(world, 1, Received)
+}
+
+#[test]
+fn a_relay_whose_replicas_are_far_apart_pays_a_slow_payees_backlog() {
+    assert_eq!([backlog_paid(700, 3), backlog_paid(1500, 9)], [100, 100]);
 }
 
 /// A dial is given up after 3 s, and its answer waits for a commit.
