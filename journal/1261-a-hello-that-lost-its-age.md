@@ -13,4 +13,7 @@ a long overload would do nothing but greet.
 
 **Cost.** In such an overload, up to a quarter of the starts go to less urgent payees. A phone with no mail still comes last, and a new leader knows no ages.
 
-**Not tried.** If every turn takes 50 ms for a lasting cause, only about two sessions start in 3 s. That is by reading, and no such cause is known but a lack of CPU.
+**On real processes.** The relay was stopped for 90 of each 100 ms under 10,135 payments, in a debug build, once before and once after. Neither closed a channel.
+Missed payments fell from 8 to 0. The longest wake that was paid rose from 7 to 26 s, and the median from 1.1 to 2.5 s.
+
+**Open.** If every turn takes 50 ms, only about two sessions start in 3 s, by reading. Both runs delivered under 20 a second, and how much of that is the hold was not traced.
