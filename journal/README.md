@@ -132,6 +132,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
 | the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md) |
+| the fixes of needless closes, tested | a margin counted twice: [1260](1260-a-margin-counted-twice.md); a starved hello: [1261](1261-a-hello-that-lost-its-age.md); two weakened checks: [1262](1262-two-weakened-checks.md) |
 | needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
 | the promise check, in 0.6.1 | its new parts and rules: [1220](1220-exact-kills-and-more-parts.md); its runs: [1221](1221-promise-check-runs.md) |
 | a headline and an upgrade, before 0.6.1 | [1111](1111-a-headline-and-an-upgrade.md) |
