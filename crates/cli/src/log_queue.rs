@@ -53,6 +53,13 @@ impl LogQueue {
         Ok(queue)
     }
 
+    /// Waits until all lines so far are written, which may be never.
+    pub fn drain(&self) {
+        let state = self.state();
+        let last = state.queued;
+        drop(self.has_written.wait_while(state, |it| it.written < last).expect(SOUND));
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect(SOUND)
     }

@@ -49,12 +49,17 @@ fn block_on(
 
 /// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
 fn serve(options: &Options, node: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
-    process::start_node_logging(options.log_format)?;
+    let log = process::start_node_logging(options.log_format)?;
     process::raise_open_file_limit()?;
-    let outcome = node().inspect_err(|_| process::end_soon(|| std::process::exit(1)));
+    let outcome = node().inspect_err(|_| {
+        process::end_soon(|| std::process::exit(1));
+        // A full queue would drop the last line.
+        log.drain();
+    });
     match (outcome, options.log_format) {
         (Err(error), LogFormat::Json) => {
             tracing::error!(error = format!("{error:#}"), "the node has stopped");
+            log.drain();
             Ok(ExitCode::FAILURE)
         }
         (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),

@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -34,10 +35,10 @@ pub fn start_logging(level: LevelFilter) {
 }
 
 /// The same for a node, which goes on though nobody reads it.
-pub fn start_node_logging(format: LogFormat) -> anyhow::Result<()> {
+pub fn start_node_logging(format: LogFormat) -> anyhow::Result<Arc<LogQueue>> {
     let queue = LogQueue::start(io::stderr()).context("cannot start threads")?;
-    log_to(queue, format, LevelFilter::INFO);
-    Ok(())
+    log_to(queue.clone(), format, LevelFilter::INFO);
+    Ok(queue)
 }
 
 /// Calls `end` if the process is still there soon, as standard error may block for ever.

@@ -1,9 +1,12 @@
 //! Nodes whose log nobody reads.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use crate::old_disks::on_some_host;
 use crate::rig::{Rehearsal, Shell, eventually};
@@ -14,15 +17,20 @@ struct Unread {
     _collector: UnixStream,
 }
 
+fn full_log() -> (OwnedFd, UnixStream) {
+    let (mut log, collector) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b".").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    (log.into(), collector)
+}
+
 impl Unread {
     fn start(shell: &Shell, name: &str) -> Self {
-        let (mut log, _collector) = UnixStream::pair().unwrap();
-        log.set_nonblocking(true).unwrap();
-        while log.write(b".").is_ok() {}
-        log.set_nonblocking(false).unwrap();
+        let (log, _collector) = full_log();
         let mut command = shell.command(name.split('-').next().unwrap());
         command.arg("--config").arg(on_some_host(shell, &format!("config/{name}.toml")));
-        let node = command.stdout(Stdio::null()).stderr(OwnedFd::from(log)).spawn().unwrap();
+        let node = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
         Self { node, _collector }
     }
 }
@@ -47,4 +55,21 @@ fn nodes_whose_logs_are_not_read_serve_and_end_if_they_fail() {
     shell.sync_until("bob", |it| it["spendable"] == 1_000_100);
     let ended = eventually(|| second.node.try_wait().unwrap().ok_or("it runs on".into()));
     assert_eq!(ended.code(), Some(1));
+}
+
+#[test]
+fn a_failed_node_says_why_to_a_reader_that_is_late() {
+    let (shell, taken) = (Shell::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = taken.local_addr().unwrap();
+    let config = format!("listen = '{address}'\ndata_dir = 'chain'\nblock_ms = 100\n");
+    std::fs::write(shell.path("chain.toml"), config).unwrap();
+    let (log, mut collector) = full_log();
+    let line = "chain --config chain.toml --log-format json";
+    let mut node = shell.command(line).stderr(log).spawn().unwrap();
+    // The fault itself: the reader is away for longer than a line's author waits.
+    thread::sleep(Duration::from_secs(1));
+    let mut text = String::new();
+    collector.read_to_string(&mut text).unwrap();
+    assert_eq!(node.wait().unwrap().code(), Some(1));
+    assert!(text.contains("the node has stopped"), "{}", text.trim_start_matches('.'));
 }
