@@ -23,6 +23,8 @@ const ASK_AFTER_MS: u64 = 2000;
 const ASK_EVERY_MS: u64 = 2000;
 /// A link that has come back for all may reach the leader this much later, as a dial must time out.
 const CONFIRM_MS: u64 = 5000;
+/// For how long an answer stands. Silent servers make the next one take 8 s.
+const ANSWER_MS: u64 = 10_000;
 /// Between one replica's hand-overs for the chain, which does not lie.
 const CHAIN_PAUSE_MS: u64 = 30_000;
 /// Between those for one peer or group. It doubles each time.
@@ -71,6 +73,8 @@ pub enum Errand {
         term: u64,
         heir: usize,
     },
+    /// The followers to which a slow disk may make it hand over.
+    NameHeirs(Vec<usize>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +100,7 @@ pub struct Lookout {
     /// The last term in which it has told a leader that it could help.
     offered_in: Option<u64>,
     pauses: BTreeMap<Need, Pause>,
+    named_heirs: Option<Vec<usize>>,
 }
 
 #[derive(Default)]
@@ -107,6 +112,8 @@ struct Lead {
     asks_at_ms: u64,
     /// Since when a follower has been the better leader, and has had this.
     hopes: BTreeMap<(Need, usize), u64>,
+    /// All that each follower lacks, and when it said so.
+    answers: BTreeMap<usize, (Needs, u64)>,
 }
 
 /// A follower's probes for one question: first what is wanted, and then, if that is of use, the rest.
@@ -138,11 +145,31 @@ impl Lookout {
             round: None,
             offered_in: None,
             pauses: BTreeMap::new(),
+            named_heirs: None,
         }
     }
 
-    /// On a leader, `leading` is its term and its [`Relay::lacks`].
-    pub fn look(&mut self, now_ms: u64, leading: Option<(u64, Needs)>) -> Vec<Errand> {
+    /// On a leader, `leading` is its term and its [`Relay::lacks`]. It `seeks_heir` if its disk is slow.
+    pub fn look(
+        &mut self,
+        now_ms: u64,
+        leading: Option<(u64, Needs)>,
+        seeks_heir: bool,
+    ) -> Vec<Errand> {
+        let mut errands = self.ask_or_hand_over(now_ms, leading, seeks_heir);
+        let heirs = self.lead.as_ref().map_or_else(Vec::new, |it| it.no_worse_followers(now_ms));
+        if self.named_heirs.replace(heirs.clone()).as_ref() != Some(&heirs) {
+            errands.push(Errand::NameHeirs(heirs));
+        }
+        errands
+    }
+
+    fn ask_or_hand_over(
+        &mut self,
+        now_ms: u64,
+        leading: Option<(u64, Needs)>,
+        seeks_heir: bool,
+    ) -> Vec<Errand> {
         let last = self.lead.take();
         let Some((term, lacks)) = leading else { return Vec::new() };
         let last = last.filter(|it| it.term == term);
@@ -152,7 +179,10 @@ impl Lookout {
         let since = |need| (need, lead.lacks.get(&need).copied().unwrap_or(now_ms));
         lead.lacks = lacks.iter().copied().map(since).collect();
         lead.hopes.retain(|(need, _), _| lacks.contains(need));
-        let wanted = lead.wanted(&self.pauses, now_ms);
+        let mut wanted = lead.wanted(&self.pauses, now_ms);
+        if seeks_heir {
+            wanted.extend(needs(&self.directory, self.own));
+        }
         if wanted.is_empty() || now_ms < lead.asks_at_ms {
             return Vec::new();
         }
@@ -227,6 +257,10 @@ impl Lookout {
 
     fn weigh(&mut self, now_ms: u64, follower: usize, term: u64, lacks: Option<Needs>) {
         let Some(lead) = self.lead.as_mut().filter(|it| it.term == term) else { return };
+        match &lacks {
+            Some(lacks) => lead.answers.insert(follower, (lacks.clone(), now_ms)),
+            None => lead.answers.remove(&follower),
+        };
         // Only a strict gain, so that no lasting fault sends the lead round in a circle.
         let lacks = lacks.filter(|theirs| harm(theirs.iter()) < harm(lead.lacks.keys()));
         let gains = lacks.map_or_else(Needs::new, |it| &lead.wanted(&self.pauses, now_ms) - &it);
@@ -244,6 +278,19 @@ impl Lead {
             |it: &Pause| may_go_early(it) || it.term == self.term || it.until_ms <= now_ms;
         let lasting = self.lacks.iter().filter(|(_, since_ms)| *since_ms + ASK_AFTER_MS <= now_ms);
         lasting.map(|(need, _)| *need).filter(|need| pauses.get(need).is_none_or(is_over)).collect()
+    }
+
+    /// Those that have just said that they lack no more than this leader has lacked for a while.
+    fn no_worse_followers(&self, now_ms: u64) -> Vec<usize> {
+        let lasting = self.lacks.iter().filter(|(_, since_ms)| *since_ms + ASK_AFTER_MS <= now_ms);
+        let own = harm(lasting.map(|(need, _)| need));
+        let is_no_worse =
+            |(lacks, at_ms): &(Needs, u64)| now_ms < at_ms + ANSWER_MS && harm(lacks.iter()) <= own;
+        self.answers
+            .iter()
+            .filter(|(_, it)| is_no_worse(it))
+            .map(|(&follower, _)| follower)
+            .collect()
     }
 
     /// The oldest hope for the most vital need. If that follower fails to take over, the other is next.

@@ -31,7 +31,7 @@ pub async fn run(
     let now_ms = || started.elapsed().as_millis() as u64;
     loop {
         let errands = tokio::select! {
-            _ = looks.tick() => lookout.look(now_ms(), leading.borrow().clone()),
+            _ = looks.tick() => lookout.look(now_ms(), leading.borrow().clone(), replica.seeks_heir()),
             Some((from, note)) = replica.next_note() => lookout.hear(now_ms(), from, &note),
             Some(read) = reads.join_next() => lookout.on_probed(Target::Chain, read.unwrap_or(false)),
             Some(event) = events.recv() => {
@@ -48,6 +48,7 @@ pub async fn run(
             match errand {
                 Errand::Tell { replica: to, note } => replica.tell(to, note),
                 Errand::HandOver { term, heir } => replica.hand_over(term, heir),
+                Errand::NameHeirs(heirs) => replica.name_heirs(heirs),
                 Errand::Read => {
                     // A new link, as a new leader would need one.
                     let chain = ChainClient::new(&chain_address);

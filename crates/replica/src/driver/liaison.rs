@@ -2,8 +2,10 @@
 
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
 
 use super::Command;
+use crate::Standing;
 
 /// A note, with the replica that it is from.
 pub(super) type Note = (usize, Vec<u8>);
@@ -12,14 +14,16 @@ pub(super) type Note = (usize, Vec<u8>);
 pub struct Liaison {
     commands: UnboundedSender<Command>,
     notes: broadcast::Receiver<Note>,
+    standing: watch::Receiver<Standing>,
 }
 
 impl Liaison {
     pub(super) fn new(
         commands: UnboundedSender<Command>,
         notes: broadcast::Receiver<Note>,
+        standing: watch::Receiver<Standing>,
     ) -> Self {
-        Self { commands, notes }
+        Self { commands, notes, standing }
     }
 
     /// See [`Machine::tell`](crate::Machine::tell).
@@ -30,6 +34,16 @@ impl Liaison {
     /// See [`Machine::hand_over`](crate::Machine::hand_over).
     pub fn hand_over(&self, term: u64, heir: usize) {
         let _ = self.commands.send(Command::HandOver { term, heir });
+    }
+
+    /// See [`Standing::seeks_heir`].
+    pub fn seeks_heir(&self) -> bool {
+        self.standing.borrow().seeks_heir
+    }
+
+    /// See [`Machine::name_heirs`](crate::Machine::name_heirs).
+    pub fn name_heirs(&self, heirs: Vec<usize>) {
+        let _ = self.commands.send(Command::NameHeirs(heirs));
     }
 
     pub async fn next_note(&mut self) -> Option<Note> {

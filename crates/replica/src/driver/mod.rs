@@ -46,6 +46,7 @@ enum Command {
     GiveWay(String),
     Tell { peer: usize, note: Vec<u8> },
     HandOver { term: u64, heir: usize },
+    NameHeirs(Vec<usize>),
     Stop,
 }
 
@@ -159,7 +160,7 @@ impl Replica {
     }
 
     pub fn liaison(&self) -> Liaison {
-        Liaison::new(self.commands.clone(), self.notes.subscribe())
+        Liaison::new(self.commands.clone(), self.notes.subscribe(), self.observer.standing.clone())
     }
 
     pub fn observer(&self) -> Observer {
@@ -280,6 +281,7 @@ async fn run(
                 }
                 Command::Tell { peer, note } => machine.tell(peer, note),
                 Command::HandOver { term, heir } => machine.hand_over(term, heir),
+                Command::NameHeirs(heirs) => machine.name_heirs(heirs),
                 Command::Stop => return Ok(()),
             }
         }

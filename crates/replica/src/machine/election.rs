@@ -16,7 +16,7 @@ pub(super) const ELECTION_TICKS: usize = 12;
 /// in step, so turns one tick apart could coincide.
 const TURN_TICKS: usize = 2;
 pub(super) const MAX_WRITE_TICKS: u64 = 100;
-const MAX_PATIENCE: u64 = 8;
+pub(super) const MAX_PATIENCE: u64 = 8;
 
 pub(super) fn timeout_ticks(index: usize) -> usize {
     ELECTION_TICKS + 1 + TURN_TICKS * index
@@ -49,7 +49,7 @@ impl Machine {
                 }
                 // Its heartbeats keep their pace.
                 raft.election_elapsed = raft.election_elapsed.saturating_sub(usize::from(!counts));
-                raft.tick();
+                self.tick_leader();
             }
             // Time spent on its own disk is not the silence of others.
             _ if is_syncing || !counts => {}

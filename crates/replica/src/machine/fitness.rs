@@ -56,6 +56,8 @@ pub(super) struct Fitness {
     disk_pause: (u64, u64),
     disk_backoff: Backoff,
     attempts: usize,
+    /// `None` for an owner that has never named any, to which all are alike.
+    heirs: Option<Vec<usize>>,
 }
 
 /// Of one entry, to the leader's disk and to those of both followers.
@@ -72,6 +74,16 @@ impl Machine {
         if std::mem::take(&mut self.fitness.has_resigned_for_owner) {
             self.fitness.owner_backoff.note_use(self.ticks);
         }
+    }
+
+    /// From now on a slow disk makes it hand over only to these. See [`crate::Standing::seeks_heir`].
+    pub fn name_heirs(&mut self, heirs: Vec<usize>) {
+        self.fitness.heirs = Some(heirs);
+    }
+
+    /// Early, so that the owner has its answer in time.
+    pub(super) fn seeks_heir(&self) -> bool {
+        self.fitness.lost_ticks > MAX_WRITE_TICKS / 4
     }
 
     /// Counted in ticks, so a stall of the whole process is none of the owner's.
@@ -124,20 +136,20 @@ impl Machine {
     }
 
     fn hand_over_for_disk(&mut self) {
-        let (term, others) = (self.node.raft.term, Vec::from_iter(self.others()));
-        let fitness = &mut self.fitness;
+        let heirs = self.fitness.heirs.clone().unwrap_or_else(|| self.others().collect());
+        let (term, fitness) = (self.node.raft.term, &mut self.fitness);
         let (last_term, until_tick) = fitness.disk_pause;
+        if heirs.is_empty() || last_term != term && self.ticks < until_tick {
+            fitness.lost_ticks = MAX_WRITE_TICKS;
+            return;
+        }
         if last_term != term {
-            if self.ticks < until_tick {
-                fitness.lost_ticks = MAX_WRITE_TICKS;
-                return;
-            }
             let pause = DISK_PAUSE_TICKS * fitness.disk_backoff.factor();
             fitness.disk_pause = (term, self.ticks + pause);
             fitness.disk_backoff.note_use(self.ticks);
         }
         // If one fails to take over, the other is next.
-        let heir = others[fitness.attempts % others.len()];
+        let heir = heirs[fitness.attempts % heirs.len()];
         (fitness.attempts, fitness.lost_ticks) = (fitness.attempts + 1, 0);
         tracing::warn!(
             "this leader's disk is the slowest by far, so it hands over to replica {heir}"

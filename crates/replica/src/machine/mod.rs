@@ -25,7 +25,7 @@ use tallyfern_wire::codec;
 use damage::Damage;
 use distance::Distance;
 pub use election::TICK;
-use election::{ELECTION_TICKS, HEARTBEAT_TICKS, timeout_ticks};
+use election::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PATIENCE, timeout_ticks};
 use fitness::Fitness;
 use leading::Leadership;
 use log::Log;
@@ -33,6 +33,7 @@ use message::{Body, ChunkId, Envelope};
 use recovery::Recovery;
 use spare::Spare;
 pub use standing::Standing;
+use succession::Succession;
 use watch::Watch;
 
 use crate::layout::Position;
@@ -117,6 +118,7 @@ pub struct Machine {
     spare: Spare,
     watch: Watch,
     fitness: Fitness,
+    succession: Option<Succession>,
     write_started_tick: Option<u64>,
     current_sync: Option<Sync>,
     next_sync: Option<Sync>,
@@ -183,6 +185,7 @@ impl Machine {
             spare: Spare::default(),
             watch: Watch::default(),
             fitness: Fitness::default(),
+            succession: None,
             write_started_tick: None,
             current_sync: None,
             next_sync: None,
@@ -296,7 +299,12 @@ impl Machine {
         let is_swamped = self.node.store().unwritten_bytes() > MAX_UNWRITTEN_BYTES;
         let is_admitted = self.recovery.as_ref().is_none_or(|it| it.admits(&message));
         if is_admitted && (message.entries.is_empty() || !is_swamped) {
+            let is_told_to_stand = message.msg_type == MessageType::MsgTimeoutNow;
             self.step(message);
+            // An heir has no rival, so it can wait for votes from slow disks.
+            if is_told_to_stand && self.node.raft.state == StateRole::Candidate {
+                self.patience = MAX_PATIENCE;
+            }
             if self.node.raft.leader_id == raft_id(peer) {
                 self.settled_index = settled_index;
                 self.first_term.get_or_insert(self.node.raft.term);

@@ -24,6 +24,8 @@ pub struct Standing {
     pub ended_term: u64,
     /// On a leader: the replicas that take its log as it grows, itself included.
     pub in_step: usize,
+    /// It leads, and its disk alone is slow. See [`Machine::name_heirs`].
+    pub seeks_heir: bool,
 }
 
 impl Machine {
@@ -46,6 +48,7 @@ impl Machine {
                 && !self.is_owner_hung(),
             ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
+            seeks_heir: self.seeks_heir(),
         }
     }
 }

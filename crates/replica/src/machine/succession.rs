@@ -2,8 +2,18 @@
 
 use raft::{ProgressState, StateRole};
 
+use super::election::MAX_WRITE_TICKS;
 use super::message::Body;
 use super::{Machine, raft_id};
+
+/// A hand-over under way.
+pub(super) struct Succession {
+    term: u64,
+    heir: u64,
+    /// Raft has told it to stand. It is silent then, until it has stored its own vote.
+    has_caught_up: bool,
+    until_tick: u64,
+}
 
 impl Machine {
     /// Sends a short note to the owner of `peer`. It may be lost, and is if that replica is not fit
@@ -19,13 +29,37 @@ impl Machine {
         self.peers.iter_mut().enumerate().find_map(|(index, it)| Some((index, it.note.take()?)))
     }
 
-    /// Proposals wait until `heir` leads, or for one election's time if it does not.
+    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand.
     pub fn hand_over(&mut self, term: u64, heir: usize) {
         let raft = &self.node.raft;
         let leads = raft.state == StateRole::Leader && raft.term == term;
         let progress = raft.prs().get(raft_id(heir)).map(|it| it.state);
         if leads && raft.lead_transferee.is_none() && progress == Some(ProgressState::Replicate) {
-            self.node.transfer_leader(raft_id(heir));
+            let (heir, until_tick) = (raft_id(heir), self.ticks + MAX_WRITE_TICKS);
+            self.node.transfer_leader(heir);
+            self.succession = Some(Succession { term, heir, has_caught_up: false, until_tick });
+        }
+    }
+
+    /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
+    /// an entry proposed after that would cost the heir its election.
+    pub(super) fn tick_leader(&mut self) {
+        let (raft, now) = (&mut self.node.raft, self.ticks);
+        self.succession = self.succession.take().and_then(|mut it| {
+            let progress = raft.prs().get(it.heir)?;
+            if !it.has_caught_up && progress.matched == raft.raft_log.last_index() {
+                (it.has_caught_up, it.until_tick) = (true, now + MAX_WRITE_TICKS);
+            }
+            let is_on = raft.term == it.term && raft.lead_transferee == Some(it.heir);
+            let is_linked = progress.state == ProgressState::Replicate;
+            (is_on && is_linked && now < it.until_tick).then_some(it)
+        });
+        let awaited = self.succession.as_ref().filter(|it| {
+            it.has_caught_up || raft.prs().get(it.heir).is_some_and(|it| it.recent_active)
+        });
+        raft.tick();
+        if let Some(Succession { heir, .. }) = awaited.filter(|_| raft.state == StateRole::Leader) {
+            raft.lead_transferee = Some(*heir);
         }
     }
 

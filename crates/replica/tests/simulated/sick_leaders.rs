@@ -1,6 +1,6 @@
 //! A leader with a slow disk or a hung owner makes way, and only if that is of use.
 
-use tallyfern_replica::Standing;
+use tallyfern_replica::{Machine, Standing};
 
 use crate::cluster::Cluster;
 use crate::{commits_within, serving};
@@ -68,6 +68,61 @@ fn slowness_that_goes_with_the_lead_moves_it_ever_more_rarely() {
     };
     let (first, second) = (changes_in(240), changes_in(240));
     assert!(first <= 12 && second <= 3, "{first} and {second}");
+}
+
+#[test]
+fn a_slow_disk_hands_over_only_to_an_heir_that_the_owner_names() {
+    for step in [1, 2] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        let heir = (leader + step) % 3;
+        machine(&mut cluster, leader).name_heirs(Vec::new());
+        assert!(!standing(&cluster, leader).seeks_heir);
+        cluster.slowness_ms[leader] = 2400;
+        cluster.run_for(30_000);
+        assert!(cluster.newest_term() == term && standing(&cluster, leader).seeks_heir);
+        machine(&mut cluster, leader).name_heirs(vec![heir]);
+        assert!(cluster.reaches(10_000, |it| it.newest_term() > term));
+        assert_eq!(cluster.leader(), Some(heir));
+    }
+}
+
+#[test]
+fn a_busy_heir_with_a_slow_disk_takes_over_at_the_first_try() {
+    let cases = [[400; 3], [600; 3], [800; 3], [2000; 3], [3500, 700, 700], [0, 800, 0]];
+    for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        let heir = (leader + 1) % 3;
+        machine(&mut cluster, leader).name_heirs(Vec::new());
+        cluster.conditions.load = 5.0 * LIGHT_LOAD;
+        cluster.slowness_ms = slowness_ms;
+        cluster.slowness_ms.rotate_right(leader);
+        cluster.run_for(3000 + 70 * seed);
+        machine(&mut cluster, leader).hand_over(term, heir);
+        assert!(cluster.reaches(30_000, |it| it.newest_term() > term), "{seed}: it stays");
+        assert_eq!((cluster.leader(), cluster.newest_term()), (Some(heir), term + 1), "{seed}");
+    }
+}
+
+#[test]
+fn a_leader_goes_on_if_its_heir_is_silent_or_its_disk_hangs() {
+    for (load, is_silent) in [(0.0, true), (0.05, true), (0.05, false)] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        let heir = (leader + 1) % 3;
+        cluster.conditions.load = load;
+        cluster.slowness_ms[heir] = if is_silent { 0 } else { 60_000 };
+        cluster.run_for(500);
+        if is_silent {
+            cluster.isolate(heir);
+        }
+        machine(&mut cluster, leader).hand_over(term, heir);
+        cluster.run_for(6000);
+        cluster.conditions.load = 0.05;
+        assert!(commits_within(&mut cluster, 500) && cluster.newest_term() == term);
+    }
+}
+
+fn machine(cluster: &mut Cluster, index: usize) -> &mut Machine {
+    &mut cluster.processes[index].as_mut().unwrap().machine
 }
 
 /// All owners but the hung ones give signs of life.

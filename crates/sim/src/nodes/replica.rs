@@ -200,7 +200,7 @@ impl ReplicaNode {
         let now_ms = env.now_ms() - self.started_ms;
         let leading = self.term.as_ref().map(|term| (term.number, term.relay.lacks(now_ms)));
         env.leader_statuses.extend(self.term.as_ref().map(|it| (self.me, it.relay.status())));
-        let errands = self.lookout.look(now_ms, leading);
+        let errands = self.lookout.look(now_ms, leading, self.machine.standing().seeks_heir);
         self.run_errands(env, errands);
     }
 
@@ -215,6 +215,7 @@ impl ReplicaNode {
             match errand {
                 Errand::Tell { replica, note } => self.machine.tell(replica, note),
                 Errand::HandOver { term, heir } => self.machine.hand_over(term, heir),
+                Errand::NameHeirs(heirs) => self.machine.name_heirs(heirs),
                 Errand::Read => env.call_chain(self.me, Call::Probe, tip_and_fee_rate),
                 Errand::Dial { node, addresses, hello, .. } => {
                     let own_key = env.directory.relays[usize::from(self.relay)].link_key;

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tallyfern_relay::{Errand, LOOK_MS, Lookout, Need, Node, Settings, Target};
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::RelayId;
 use tallyfern_wire::peer::ToPeer;
 
 use crate::{AMOUNT, closers, shown};
@@ -317,4 +319,44 @@ fn a_refund_is_shown_only_once_the_towers_are_back() {
     TOWERS.into_iter().for_each(|tower| world.start(tower, Disk::Kept));
     assert!(world.run_until(60_000, |it| shown!(it, 1, Refunded) == 1));
     world.finish();
+}
+
+/// What a leader with a slow disk names, if only its followers are cut off, each from these targets.
+fn heirs_named(world: &World, own_lacks: &[Need], cuts: [&[Target]; 2]) -> Vec<usize> {
+    let seed = world.env.shape.seed_of(Party::Replica(0, 0));
+    let settings = Settings::new(RelayId(0), seed, world.env.directory.clone());
+    let mut lookouts = [0, 1, 2].map(|index| Lookout::new(&settings, index, 3));
+    let mut named = None;
+    for now_ms in (0..5000).step_by(LOOK_MS as usize) {
+        let leading = Some((1, own_lacks.iter().copied().collect()));
+        let errands = lookouts[0].look(now_ms, leading, true);
+        let mut errands: Vec<_> = errands.into_iter().map(|errand| (0, errand)).collect();
+        while let Some((own, errand)) = errands.pop() {
+            let mut probe = |it| (own, lookouts[own].on_probed(it, !cuts[own - 1].contains(&it)));
+            let (next, more) = match errand {
+                Errand::Read => probe(Target::Chain),
+                Errand::Dial { node, .. } => probe(Target::Server(node)),
+                Errand::Tell { replica, note } => {
+                    (replica, lookouts[replica].hear(now_ms, own, &note))
+                }
+                Errand::NameHeirs(heirs) => {
+                    named = Some(heirs);
+                    continue;
+                }
+                Errand::HandOver { .. } => panic!("no follower lacks less"),
+            };
+            errands.extend(more.into_iter().map(|errand| (next, errand)));
+        }
+    }
+    named.expect("the replica would take any heir")
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_names_no_heir_that_lacks_more() {
+    let (world, peer) = (world(), Target::Server(Node::Relay(RelayId(1))));
+    assert_eq!(heirs_named(&world, &[], [&[], &[]]), [1, 2]);
+    assert_eq!(heirs_named(&world, &[], [&[Target::Chain], &[]]), [2]);
+    assert!(heirs_named(&world, &[], [&[peer], &[peer]]).is_empty());
+    let dead = [Need::Relay(RelayId(1))];
+    assert_eq!(heirs_named(&world, &dead, [&[peer], &[peer, Target::Chain]]), [1]);
 }
