@@ -30,6 +30,18 @@ fn a_leader_whose_disk_alone_is_slow_hands_over_once() {
 }
 
 #[test]
+#[should_panic(expected = "it stays")]
+fn a_leader_far_slower_than_two_slow_followers_hands_over_as_soon() {
+    for seed in 0..5 {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        cluster.conditions.load = 5.0 * LIGHT_LOAD;
+        cluster.slowness_ms = [3500, 700, 700];
+        cluster.slowness_ms.rotate_right(leader);
+        assert!(cluster.reaches(20_000, |it| it.newest_term() > term), "{seed}: it stays");
+    }
+}
+
+#[test]
 fn slow_disks_move_no_leader_if_another_would_wait_as_long() {
     let cases = [[2400, 2400, 2400], [700, 700, 700], [2400, 1700, 1700], [2400, 2400, 0]];
     for (seed, slowness_ms) in (0..).zip(cases.into_iter().chain([[0, 2400, 0], [200, 0, 0]])) {
