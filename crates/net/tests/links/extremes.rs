@@ -207,9 +207,12 @@ async fn visit(server: SocketAddr, seed: u64) -> (usize, usize) {
 #[tokio::test]
 async fn no_datagram_or_pipe_makes_a_listener_panic_or_use_a_nonce_twice() {
     static PANICS: AtomicUsize = AtomicUsize::new(0);
-    let usual = std::panic::take_hook();
+    let (usual, own) = (std::panic::take_hook(), std::thread::current().id());
     std::panic::set_hook(Box::new(move |panic| {
-        PANICS.fetch_add(1, SeqCst);
+        // The hook is the whole process's. Other tests' threads have their paths for names.
+        let thread = std::thread::current();
+        let is_others = thread.id() != own && thread.name().is_some_and(|it| it.contains("::"));
+        PANICS.fetch_add(usize::from(!is_others), SeqCst);
         usual(panic);
     }));
     let (board, mut events) = Switchboard::new();
