@@ -12,7 +12,7 @@ use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::scene::*;
-use crate::tools::in_mempool;
+use crate::tools::{in_mempool, public_claim};
 use crate::upgrades::solo_claims::aged;
 
 /// The relay drops the payee's upload, so no tower has the claim record and nobody else has the
@@ -209,4 +209,37 @@ fn flood_after_a_second_stage(world: World, fee_multiple: f64) {
     world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
     pass_blocks(&mut world, blocks);
     assert_paid_or_silent(&mut world, lock);
+}
+
+/// The payee's questions take 8 s to reach the chain. Its claim confirms well after the flood, and
+/// long before the lock's timeout.
+fn claim_after_a_flood_of(blocks: Height) {
+    let (mut world, channel, _) = claim_without_towers(115);
+    world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
+    world.delay(Party::Phone(PAYEE), Party::Chain, 8000);
+    world.wake(PAYEE);
+    world.env.chain.is_mining = true;
+    world.flood(blocks, 120.0);
+    let end = world.height() + blocks;
+    world.run_to_height(end + 25);
+    let claim = public_claim(&world, payment_secret(&world, PAYER, 0).preimage());
+    let confirmed = claim.and_then(|it| world.ledger().height_of(it.compute_txid()));
+    let lock = channel.live_states().find_map(|it| it.state.claims.first()).expect("it is locked");
+    let calm = end + 4..lock.timeout - 50;
+    assert!(calm.contains(&confirmed.expect("it claims")), "{confirmed:?}, {calm:?}");
+    let coins = world.ledger().coins(&channel.terms().keys.guest);
+    let lost = (START + AMOUNT).saturating_sub(coins.iter().map(|it| it.amount).sum());
+    assert!(lost == 0, "it has paid {lost} for a flood that was over");
+}
+
+#[test]
+fn control_a_flood_that_ends_before_a_lone_claim_is_priced_costs_nothing() {
+    claim_after_a_flood_of(12);
+}
+
+/// Seed 98202463.
+#[test]
+#[should_panic(expected = "it has paid 28192 for a flood that was over")]
+fn a_lone_payee_with_time_to_spare_does_not_pay_for_a_flood_that_is_over() {
+    claim_after_a_flood_of(13);
 }
