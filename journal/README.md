@@ -13,6 +13,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A slow payee that is alone, and the cost of its fix | Partly | 803, 940, 1000 | `is_paid_too_late_to_claim_alone`, `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924, 992 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | New: a payee pays for padding in a flood | Open | 1182 | `pay_for_its_relays_padding` |
+| New: a lone payee pays for a flood that is over | Open | 406, 1320 | `does_not_pay_for_a_flood_that_is_over` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730, 1080 | `shams_that_cost_more_than` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860, 1081, 1083 | `when_two_blocks_have_no_leader`, `in_a_channel_of_an_older_kind_cannot_cycle`, `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798, 1084 | `stalled_claims_that_overfill` |
@@ -138,4 +139,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the promise check, in 0.6.1 | its new parts and rules: [1220](1220-exact-kills-and-more-parts.md); its runs: [1221](1221-promise-check-runs.md) |
 | a headline and an upgrade, before 0.6.1 | [1111](1111-a-headline-and-an-upgrade.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md) |
+| two seeds in which a phone loses | [1320](1320-a-bid-that-outlived-its-flood.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
