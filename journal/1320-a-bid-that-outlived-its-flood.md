@@ -14,3 +14,6 @@ With no delay it pays just as much, within the flood, and the judge allows that.
 
 **Seed 98200419** of the same run is [1182](1182-a-payee-pays-for-padding.md): 40 payments of 1 beside two honest ones, a flood at 45, and a child of 55,392, also in 0.6.0.
 There a tower had already raised that success with its own child, and both were mined.
+
+**Seed 98205944** is the second case of [762](762-what-the-lost-phone-had-shown.md), by another way, and 0.6.0 shows the same. A payment was *received*, and the phone was restored. The relay published the revoked state
+with that lock, timed it out, and was punished. After a third restore its backup brought the payment back as *pending*, and it *lapsed*. The payee has the whole channel. That way has no script of its own.
