@@ -116,6 +116,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); a kept child: [1003](1003-a-child-only-for-a-claim-that-is-out.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
 | slow payees, in 0.6.1 | timing the link: [1200](1200-timing-a-link-cost-payments.md); a cancellation: [1201](1201-a-cancellation-that-was-not-guessed.md); an owed record: [1202](1202-an-owed-record-at-a-slow-wake.md); top-ups: [1203](1203-two-faults-of-top-ups.md); the slow seeds: [1204](1204-slow-seeds-by-cause.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
+| what the fixes of 0.6.1 cost | [1250](1250-what-the-fixes-of-0.6.1-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
 | a test that met a change-over | [858](858-a-test-that-met-a-change-over.md) |
 | sweeps before 0.6.0 | [857](857-sweeps-before-the-release.md) |
