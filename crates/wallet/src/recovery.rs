@@ -31,6 +31,8 @@ const CLOCK_ERA_BLOCKS: Height = 1024;
 const CLOCK_ERA_MOVES: u32 = 1 << 27;
 /// More than a phone keeps up, and few enough for the count to last until `MAX_HEIGHT`.
 const MOVES_IN_A_BLOCK: u32 = 10;
+/// Relays that have ended are silent in every restore, and must leave room for the wallet's own.
+const PLACES_FOR_ENDED: usize = MAX_PAST_RELAYS - 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -118,16 +120,16 @@ impl Wallet {
 
     fn finish_recovery(&mut self, known_at: Option<RelayId>) {
         let directory = self.setup.directory.clone();
-        let silent = self.account.unasked.keys().copied();
-        let silent: Vec<_> = silent.filter(|&relay| !directory.status(relay).has_ended()).collect();
+        let (ended, silent): (Vec<_>, Vec<_>) =
+            self.account.unasked.keys().partition(|&&relay| directory.status(relay).has_ended());
         let answered = self.serving_relays().find(|relay| !silent.contains(relay));
         let account = self.account.edit();
         (account.recovery, account.stays) = (None, known_at.is_some() || !silent.is_empty());
         account.relay = known_at.or(answered).unwrap_or(account.relay);
         // Any of them may be the one that printed invoices name.
-        for &relay in &silent {
-            if !account.past_relays.contains(&relay) && account.past_relays.len() < MAX_PAST_RELAYS
-            {
+        let guesses = ended.iter().rev().map(|&relay| (relay, PLACES_FOR_ENDED));
+        for (relay, places) in silent.iter().map(|&it| (it, MAX_PAST_RELAYS)).chain(guesses) {
+            if !account.past_relays.contains(&relay) && account.past_relays.len() < places {
                 account.past_relays.push(relay);
             }
         }

@@ -135,10 +135,20 @@ impl Wallet {
         };
         let can_move = match &account.home {
             Some(home) => !home.is_usable() || coverage.chain.suspicious,
-            None => account.stays || account.opening.is_some() || !account.ended.is_empty(),
+            None if account.stays || account.opening.is_some() => true,
+            None => !account.ended.is_empty() && self.is_sought_at_ended_relay(),
         };
         let has_choice = self.serving_relays().next().is_some();
         is_asking || (seeking.doubted_as.is_some() && can_move && has_choice)
+    }
+
+    /// Whether payers may still be led to a relay that has ended.
+    pub(crate) fn is_sought_at_ended_relay(&self) -> bool {
+        let has_ended = |&relay| self.setup.directory.status(relay).has_ended();
+        // A `leave` can call off the channel that was to tell of the move.
+        let is_untold =
+            !self.account.move_is_stored && self.account.past_relays.iter().any(has_ended);
+        has_ended(&self.account.relay) || is_untold
     }
 
     fn begin_round(&mut self, is_for_towers: bool) {

@@ -132,6 +132,7 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     let over = online.until(Needs::Chain, |it| !it.is_leaving() || it.has_sent_all()).await?;
     online.refuse_read_only()?;
     online.finish().await;
+    online.name_ended_relays();
     over.map_err(unfinished("leaving"))?;
     if let Some(relay) = online.phone.wallet().unanswered_relay() {
         return Err(unfinished("leaving")(Obstacle::Unanswered(relay).to_string()));

@@ -172,6 +172,14 @@ pub async fn restore(
     online.refuse_read_only()?;
     online.phone.go_offline().await;
     let balance = Line::balance(online.phone.wallet());
+    if !online.phone.wallet().has_found_money() && online.name_ended_relays() {
+        ensure!(
+            !online.phone.is_unused()?,
+            "nothing was found for these words, but a relay that is out of service may have their \
+             channel. The wallet is kept: run `restore` again once that relay is back. If a word \
+             was wrong, name another wallet with --wallet"
+        );
+    }
     ensure!(
         !online.phone.discard_if_unused()?,
         "these words have no channel and no coins on this network, so no wallet was made; \

@@ -242,6 +242,9 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     };
     online.refuse_read_only()?;
     online.finish().await;
+    if !online.phone.wallet().has_found_money() {
+        online.name_ended_relays();
+    }
     let obstacle = online.phone.wallet().lasting_obstacle();
     let synced = synced.and(obstacle.map_or(Ok(()), |it| Err(it.to_string())));
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))

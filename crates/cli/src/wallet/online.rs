@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
 use super::line::Line;
+use crate::terminal::warn;
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
@@ -53,6 +54,21 @@ impl Online<'_> {
         self.until(Needs::RelayAndChain, is_synced).await?.ok();
         self.deadline = deadline;
         self.refuse_read_only()
+    }
+
+    /// Says which relays a restore has gone on without. Tells whether there are any.
+    pub fn name_ended_relays(&self) -> bool {
+        let relays = self.phone.wallet().unanswered_ended_relays();
+        let names: Vec<_> = relays.map(|relay| relay.to_string()).collect();
+        if !names.is_empty() {
+            warn(format_args!(
+                "Out of service, and silent since the restore: {}. If this wallet had a channel \
+                 there that is not closed yet, its money comes only once that relay runs again. \
+                 Keep the words, and ask the operator.",
+                names.join(", ")
+            ));
+        }
+        !names.is_empty()
     }
 
     pub fn refuse_read_only(&self) -> anyhow::Result<()> {

@@ -302,3 +302,41 @@ fn a_leave_that_waits_for_a_hold_does_not_keep_a_wallet_at_an_abandoned_relay() 
     let is_paid = |_: &Value| shell.statuses("bob").iter().any(|it| it == "received");
     assert!(comes_within(12, &shell, "bob", is_paid), "it stays at its abandoned relay");
 }
+
+/// It has not closed Bob's channel. Gives his words.
+fn retire_a_relay_that_is_down(shell: &Shell) -> String {
+    shell.alice_and_bob();
+    shell.ok("deploy stop relay-1 --force");
+    for step in ["drain relay-1", "retire relay-1 --force"] {
+        shell.ok(&format!("deploy {step} --key signing.key"));
+    }
+    shell.ok("deploy apply relay-0");
+    shell.ok("wallet words -w bob")
+}
+
+#[test]
+fn a_restore_names_a_retired_relay_that_is_down_and_keeps_its_wallet() {
+    let shell = Rehearsal::start(QUICK);
+    let words = retire_a_relay_that_is_down(&shell);
+    let named = "silent since the restore: relay-1";
+    for _ in 0..2 {
+        let said = shell.feed("wallet restore -w new --wait 90", &words).unwrap_err();
+        assert!(said.contains(named) && shell.wallet_file("new").exists(), "{said}");
+    }
+    shell.fails("wallet sync -w new --wait 90", 0, named);
+    shell.fails("wallet leave -w new --wait 90", 0, named);
+
+    shell.ok("deploy start relay-1");
+    eventually(|| shell.feed("wallet restore -w new --wait 90", &words));
+    assert!(shell.balance("new")["spendable"].as_u64() > Some(990_000));
+}
+
+#[test]
+#[should_panic(expected = "the leave succeeds without the balance")]
+fn a_leave_does_not_succeed_while_a_retired_relay_has_the_balance() {
+    let shell = Rehearsal::start(QUICK);
+    let words = retire_a_relay_that_is_down(&shell);
+    shell.feed("wallet restore -w new --wait 90", &words).unwrap_err();
+    let left = shell.feed("wallet leave -w new --wait 90", "");
+    assert!(left.is_err(), "the leave succeeds without the balance");
+}

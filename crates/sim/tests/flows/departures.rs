@@ -2,6 +2,7 @@
 //! through that find another.
 
 use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::Opening;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
@@ -251,4 +252,64 @@ fn a_running_abandoned_relay_holds_up_no_sync_of_a_restored_wallet() {
     world.sleep(0);
     world.wake(0);
     assert!(world.run_until(3000, |world| world.wallet(0).is_synced()), "the sync is held up");
+}
+
+/// Phone 1 is lost with a payment held for it, and its relay is gone before it is restored.
+fn restored_after_its_relay_is_gone() -> World {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    switch_off(&mut world, 1..2, RelayStatus::Retired);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, |it| shown!(it, 1, Restored) == 1 && it.wallet(1).is_synced()));
+    world
+}
+
+#[test]
+fn held_payments_follow_a_restore_from_a_removed_relay_to_its_next_channel() {
+    let mut world = restored_after_its_relay_is_gone();
+    let opening = Opening { coins: Vec::new(), balance: 0, room: world.env.shape.phone_room };
+    world.with_wallet(1, |wallet| wallet.open(opening)).unwrap();
+    assert_is_paid(&mut world, 30_000, 1);
+}
+
+#[test]
+#[should_panic(expected = "the payee is stranded")]
+fn held_payments_follow_a_restore_from_a_removed_relay_with_no_deposit() {
+    assert_is_paid(&mut restored_after_its_relay_is_gone(), 30_000, 1);
+}
+
+#[test]
+fn a_restore_that_has_found_nothing_never_gives_up_on_a_retired_relay() {
+    let mut world = World::new(Shape::default());
+    world.tap(|it, _| if it.to == OLD_RELAY { Action::Drop } else { Action::Pass });
+    world.set_status(1, RelayStatus::Retired);
+    world.restore_from_seed(1);
+    for _ in 0..80 {
+        world.wake(1);
+        world.run_for(11_000);
+        world.sleep(1);
+    }
+    assert_eq!(world.wallet(1).balance().on_chain + world.wallet(1).balance().spendable, 0);
+    world.remove_taps();
+    world.wake(1);
+    let is_whole = |it: &World| it.wallet(1).balance().spendable > it.env.shape.phone_balance / 2;
+    assert!(world.run_until(120_000, is_whole), "the relay is not asked again");
+}
+
+#[test]
+fn a_wallet_that_has_left_does_not_wait_to_move_from_a_draining_relay_that_is_down() {
+    let mut world = World::new(Shape::default());
+    world.leave(1).unwrap();
+    world.wake(1);
+    assert!(world.run_until(60_000, |it| it.wallet(1).is_closed()));
+    world.sleep(1);
+    for (status, moves) in [(RelayStatus::Draining, false), (RelayStatus::Retired, true)] {
+        switch_off(&mut world, 1..2, status);
+        world.wake(1);
+        world.run_for(20_000);
+        assert_eq!(world.wallet(1).directory().status(RelayId(1)), status);
+        assert_eq!(world.wallet(1).may_leave_silent_relay(), moves, "{status:?}");
+        world.sleep(1);
+    }
 }

@@ -62,19 +62,31 @@ impl Wallet {
 
     /// One that may have the channel of a restored wallet that has found no money.
     pub fn silent_relay(&self) -> Option<RelayId> {
+        self.unanswered_relay().filter(|_| !self.has_found_money())
+    }
+
+    /// Whether a relay has sent a channel with money in this restore.
+    pub fn has_found_money(&self) -> bool {
         // A file's own channel may be long gone, and an empty one an earlier restore's stopgap.
         let is_found = |home: &Home| {
             let state = home.channel.state();
             let is_empty = state.balances.guest == 0 && state.locks.is_empty();
             home.is_restored() && home.has_had_backup && !is_empty
         };
-        self.unanswered_relay().filter(|_| !self.account.ended.iter().any(is_found))
+        self.account.ended.iter().any(is_found)
     }
 
     /// One that has not answered since the restore. Whatever was found, it may have more.
     pub fn unanswered_relay(&self) -> Option<RelayId> {
         let is_up = |relay: &RelayId| !self.directory().status(*relay).has_ended();
         self.account.unasked.keys().copied().find(is_up)
+    }
+
+    /// Those that are retired or abandoned, and have not answered since the restore. Nothing waits
+    /// for them, as they may be gone for good. But one that is only down may have the channel.
+    pub fn unanswered_ended_relays(&self) -> impl Iterator<Item = RelayId> {
+        let has_ended = |relay: &RelayId| self.directory().status(*relay).has_ended();
+        self.account.unasked.keys().copied().filter(has_ended)
     }
 
     /// Whether a close that this wallet has resolved on has yet to confirm.

@@ -127,11 +127,7 @@ impl Phone {
     /// A relay that has ended shows no payment, and only a channel tells the others where they go.
     fn must_move(&self) -> bool {
         let wallet = &self.wallet;
-        let has_ended = |&relay| wallet.directory().status(relay).has_ended();
-        // A `leave` can call off the channel that was to tell of the move.
-        let is_untold =
-            !wallet.account.move_is_stored && wallet.account.past_relays.iter().any(has_ended);
-        (has_ended(&wallet.relay()) || is_untold)
+        wallet.is_sought_at_ended_relay()
             && wallet.serving_relays().next().is_some()
             && wallet.account.next.is_none()
             && !self.errands.has_reopened

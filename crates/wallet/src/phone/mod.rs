@@ -133,11 +133,16 @@ impl Phone {
         Self::with_store(Store::create(path, key, &directory, words, &account)?, keystore)
     }
 
-    /// Removes the wallet's file, if it has never had a channel and has no coin or history. Tells whether.
-    pub fn discard_if_unused(self) -> Result<bool, Error> {
-        let is_unused = self.wallet.status() == Status::NoChannel
+    /// Whether the wallet has never had a channel, and has no coin or history.
+    pub fn is_unused(&self) -> Result<bool, Error> {
+        Ok(self.wallet.status() == Status::NoChannel
             && self.wallet.coins().next().is_none()
-            && self.store.history(None, 1)?.is_empty();
+            && self.store.history(None, 1)?.is_empty())
+    }
+
+    /// Removes the file of an unused wallet, unless a relay has yet to answer its restore. Tells whether.
+    pub fn discard_if_unused(self) -> Result<bool, Error> {
+        let is_unused = self.is_unused()? && self.wallet.account.unasked.is_empty();
         if is_unused { self.store.remove().map(|()| true) } else { Ok(false) }
     }
 
