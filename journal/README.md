@@ -48,6 +48,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K27 | Partly: keys, and time for each source | 1041, 1233 | `configs_hold_no_seed`, `a_full_listener_seats_a_phone` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841, 1104 | `a_restore_finds_a_payout_that_is`, `finds_only_a_stopgap` |
+| A restore whose relay has ended | Partly | 1310, 1311 | `while_a_retired_relay_has_the_balance`, `from_a_removed_relay_with_no_deposit` |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | `the_tiny_holds_of_an_older_release` |
 | K6 | Partly | 1060 | `takes_seconds_to_answer_keeps_its_trunks` |
@@ -133,6 +134,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md); a first wallet's folders: [1110](1110-a-first-wallets-folders.md) |
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
+| restores and retired relays | one that is down: [1310](1310-a-restore-with-a-retired-relay-down.md); held payments: [1311](1311-held-payments-at-a-removed-relay.md); a useless wait: [1312](1312-a-wait-for-a-move-that-never-came.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
 | the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md) |
 | the fixes of needless closes, tested | a margin counted twice: [1260](1260-a-margin-counted-twice.md); a starved hello: [1261](1261-a-hello-that-lost-its-age.md); two weakened checks: [1262](1262-two-weakened-checks.md) |
