@@ -17,3 +17,6 @@ Keeping the payment *pending* would hold its money back for 30 days wherever ano
 **Cost.** One more look-up for each letter. The file's schema is the same, and an older release ignores the key.
 
 **Left.** The second claim is still made if the first channel ended in a breach, by a wallet that was restored or has a channel that a reorg undid, and for a payment that ended before 0.6.1.
+
+**It caused a bug,** which the simulator found with seed 98112510. A phone published its own state from before a claim, whose reveal was lost. The claim counted as paid, so the honest offer was declined and refunded.
+An older commitment of the phone's own now proves nothing. The test, `own_breach_undid_is_made_again`, is that seed and not a script, so a later change can make it miss the case.

@@ -22,6 +22,12 @@ fn odd_seeds_keep_every_promise() {
     pass((1..60).step_by(2));
 }
 
+/// The phone publishes the state from before its claim, just as its reveal is lost.
+#[test]
+fn a_claim_that_its_payees_own_breach_undid_is_made_again() {
+    pass([98_112_510]);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_with_a_trace() {
     let reports = [0, 1, 2, 3].map(|seed| random::run(seed, false));

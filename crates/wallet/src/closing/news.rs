@@ -2,6 +2,7 @@
 
 use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::{Home, Line};
@@ -54,7 +55,11 @@ impl Wallet {
     fn is_paid_by_relay(&self, got: &Incoming) -> bool {
         let home = self.account.line(got.line).filter(|home| !home.is_restored());
         let ending = home.and_then(Home::report).and_then(|report| report.ending);
-        let is_live = |it: Published| it.standing == Standing::Live;
+        // An old commitment of the phone's own can be from before the claim, and pays nothing of it.
+        let is_own_and_old = |it: Published| {
+            it.by == Side::Guest && home.is_some_and(|home| it.state < home.channel.state().number)
+        };
+        let is_live = |it: Published| it.standing == Standing::Live && !is_own_and_old(it);
         got.settled && got.guarded && ending.is_some_and(|it| it.commitment.is_none_or(is_live))
     }
 }
