@@ -106,7 +106,7 @@ impl Relay {
         let (locks, next_number) = (state.locks.len(), state.number + 1);
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
         // A cancellation races the payee's deadline. With holds it takes a round trip more unless
-        // the phone has guessed the update, so nothing rides on it.
+        // the phone has guessed the update, so no claim, offer or repayment rides on it.
         let is_alone = claim_end == Some(ClaimEnd::Cancelled)
             && (locks > 0 || !session.agenda.offers.is_empty());
         let may_claim = !is_alone && (is_decided || self.may_claim_behind(connection, state));
@@ -125,11 +125,14 @@ impl Relay {
         let presigned = self.session(connection).agenda.presigned.take();
         // A phone guesses no claim locks.
         let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
-        if splice != Splice::Wanted && !is_alone {
-            changes.repaid = self.take_repayments(connection, tag, &mut funds);
-            if is_funded {
-                self.admit_offers(connection, tag, funds, &mut changes);
+        if splice != Splice::Wanted {
+            if !is_alone {
+                changes.repaid = self.take_repayments(connection, tag, &mut funds);
+                if is_funded {
+                    self.admit_offers(connection, tag, funds, &mut changes);
+                }
             }
+            // Outcomes follow the phone's guess, and 0.6.0 guesses them on a cancellation too.
             let is_due = changes != Changes::default() || !self.may_holds_wait(connection, room);
             if is_due && !self.is_greeting_full(connection, &changes) {
                 self.resolve_holds(connection, tag, presigned.as_deref(), &mut changes);

@@ -617,6 +617,39 @@ fn a_slow_payee_with_an_outbox_cancels_a_claim_at_its_cutoff_with_no_close() {
     assert_cancels_in_time(world, expiry);
 }
 
+/// The payee's one hold is delivered while it sleeps. Gives the claim's expiry.
+fn at_the_cutoff_in_mid_claim_with_an_outcome() -> (World, u32) {
+    let signs = |it: &ToRelay| matches!(it, ToRelay::Step(it) if it.commitment.is_some());
+    let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
+        frame.from == Party::Phone(PAYEE) && !frame.is_hello && frame.messages().iter().any(signs)
+    });
+    visit(&mut world, PAYER);
+    assert_eq!(shown!(world, PAYER, Received), 1);
+    world.run_to_height(cutoff(expiry));
+    (world, expiry)
+}
+
+#[test]
+fn a_slow_payee_with_an_outcome_cancels_with_no_close_though_it_guesses_as_0_6_0_does() {
+    for is_old in [false, true] {
+        let (mut world, expiry) = at_the_cutoff_in_mid_claim_with_an_outcome();
+        // 0.6.0 expects its last hold to end with the cancellation, so it signs no splits ahead.
+        world.tap(move |frame, _| {
+            if is_old
+                && frame.from == Party::Phone(PAYEE)
+                && frame.to.relay().is_some()
+                && !frame.is_hello
+            {
+                let mut messages: Vec<ToRelay> = frame.messages();
+                messages.retain(|it| !matches!(it, ToRelay::Presigned(_)));
+                frame.set_messages(&messages);
+            }
+            Action::Pass
+        });
+        assert_cancels_in_time(world, expiry);
+    }
+}
+
 /// Both letters come in mid-session. The splice would use up the small one's last blocks.
 #[test]
 fn an_urgent_payment_that_fits_goes_before_the_top_up_that_another_needs() {
