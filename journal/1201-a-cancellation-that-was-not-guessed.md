@@ -10,4 +10,4 @@ Bug: the simulator, seed 1000097001118
 
 **Test.** `a_slow_payee_with_an_outbox_cancels_a_claim_at_its_cutoff_with_no_close`.
 
-**Cost.** No format. What would have ridden on it waits one update. Between 0.6.0 and this release the guess is wrong whenever an offer or an outcome waits.
+**Cost.** No format. What would have ridden on it waits one update. Between 0.6.0 and this release the guess is wrong whenever an offer or an outcome waits; [1335](1335-an-old-wallets-cancellation.md) mends that for outcomes at a new relay.

@@ -115,7 +115,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md); the review: [942](942-review-of-a-reveal-counts-the-link.md); early pongs: [943](943-early-pongs.md); a long dial: [944](944-one-long-dial.md) |
 | reveals, in 0.6.1 | early pongs and a long dial: [1000](1000-a-round-trip-that-towers-prove.md); a stale height: [1001](1001-a-height-from-a-spent-answer.md); a denied claim: [1002](1002-a-denied-claim-is-not-made-again.md); a kept child: [1003](1003-a-child-only-for-a-claim-that-is-out.md); what stays open: [1004](1004-what-refusing-earlier-does-not-close.md) |
-| slow payees, in 0.6.1 | timing the link: [1200](1200-timing-a-link-cost-payments.md); a cancellation: [1201](1201-a-cancellation-that-was-not-guessed.md); an owed record: [1202](1202-an-owed-record-at-a-slow-wake.md); top-ups: [1203](1203-two-faults-of-top-ups.md); the slow seeds: [1204](1204-slow-seeds-by-cause.md) |
+| slow payees, in 0.6.1 | timing the link: [1200](1200-timing-a-link-cost-payments.md); a cancellation: [1201](1201-a-cancellation-that-was-not-guessed.md), and a 0.6.0 wallet's: [1335](1335-an-old-wallets-cancellation.md); an owed record: [1202](1202-an-owed-record-at-a-slow-wake.md); top-ups: [1203](1203-two-faults-of-top-ups.md); the slow seeds: [1204](1204-slow-seeds-by-cause.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | what the fixes of 0.6.1 cost | [1250](1250-what-the-fixes-of-0.6.1-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
