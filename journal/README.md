@@ -37,8 +37,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
-| A group's lost records | Partly | 783, 1043, 1232, 1301 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
-| An old value of a setting | Partly | 1300 | `an_old_value_of_a_setting` |
+| A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
+| An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting` |
+| Disks that root put back; `add-relay` with a tower down | Open | 1340 | None |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
@@ -136,7 +137,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
 | restores and retired relays | one that is down: [1310](1310-a-restore-with-a-retired-relay-down.md); held payments: [1311](1311-held-payments-at-a-removed-relay.md); a useless wait: [1312](1312-a-wait-for-a-move-that-never-came.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
-| the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md) |
+| the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md); what those left: [1340](1340-what-the-last-fixes-of-deploy-left.md) |
 | the fixes of needless closes, tested | a margin counted twice: [1260](1260-a-margin-counted-twice.md); a starved hello: [1261](1261-a-hello-that-lost-its-age.md); two weakened checks: [1262](1262-two-weakened-checks.md) |
 | needless closes | K6: [1060](1060-closes-in-an-overload.md); top-ups and unused channels: [1061](1061-a-lapsed-top-up-and-unused-channels.md); outages 4, in the lab: [1062](1062-two-faults-of-the-lab.md) |
 | the promise check, in 0.6.1 | its new parts and rules: [1220](1220-exact-kills-and-more-parts.md); its runs: [1221](1221-promise-check-runs.md) |
