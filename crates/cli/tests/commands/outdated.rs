@@ -153,6 +153,30 @@ fn no_plan_is_fetched_without_its_settings() {
     shell.fails(&format!("{APPLY} --data theirs"), 1, INSTALLED);
 }
 
+const FETCH: &str = "deploy fetch --data theirs --ssh 'sh remote.sh'";
+
+#[test]
+fn no_plan_is_fetched_with_a_setting_that_was_taken_back() {
+    let shell = with_a_later_setting("max_disk_mib = 5");
+    set(&shell, "tallyfern-data", "max_disk_mib = \"default\"");
+    shell.ok("deploy add-relay --key signing.key");
+    shell.fails(APPLY, 1, INSTALLED);
+    shell.fails(FETCH, 1, "has no `max_disk_mib`");
+    set(&shell, "theirs", "max_disk_mib = \"default\"");
+    assert!(shell.ok(FETCH).contains("Took the plan"));
+}
+
+#[test]
+fn a_host_that_lags_does_not_vouch_for_an_old_setting() {
+    let shell = with_a_later_setting("max_disk_mib = 77");
+    set(&shell, "tallyfern-data", "max_disk_mib = 100");
+    shell.ok("deploy add-relay --key signing.key");
+    shell.fails(&format!("{APPLY} tower-1"), 1, INSTALLED);
+    shell.fails(FETCH, 1, "max_disk_mib = 100");
+    set(&shell, "theirs", "max_disk_mib = 100");
+    assert!(shell.ok(FETCH).contains("Took the plan"));
+}
+
 /// With no change to the plan, nothing tells an old value from a new one.
 #[test]
 #[should_panic(expected = "the old value is back")]

@@ -477,6 +477,23 @@ fn a_new_tower_does_not_hide_that_its_group_has_lost_all_its_records() {
 }
 
 #[test]
+#[should_panic(expected = "a false alarm")]
+fn towers_that_a_relay_has_never_met_raise_no_alarm() {
+    let mut world = World::without_channels(Shape { relays: 1, ..Shape::default() });
+    [1, 2].into_iter().for_each(|it| world.kill(Party::Tower(it), Death::Crash));
+    [0, 1].into_iter().for_each(|phone| world.open(phone));
+    world.run_for(START_MS);
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.run_for(START_MS);
+    world.kill(Party::Tower(0), Death::Crash);
+    world.start(Party::Tower(0), Disk::Empty);
+    [1, 2].into_iter().for_each(|it| world.start(Party::Tower(it), Disk::Kept));
+    world.run_for(START_MS);
+    assert_eq!(world.leader_status(0).groups_emptied, [], "a false alarm");
+}
+
+#[test]
 fn a_halted_relay_raises_no_alarm_over_towers_that_were_replaced_in_turn() {
     let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
     world.run_for(START_MS);

@@ -77,6 +77,11 @@ impl Deployment {
         self.write_state().map(|()| Some(host))
     }
 
+    pub(super) fn has_this_plan(&self, host: &str, shell: &Shell) -> bool {
+        let copy = self.installed_on(host, shell).and_then(|it| self.copy_in(host, &it));
+        matches!(copy, Ok(Some(found)) if found.state.includes(&self.state))
+    }
+
     fn check_against(&self, host: &str, evidence: &Evidence) -> anyhow::Result<()> {
         if !evidence[0].trim().is_empty() {
             let unreadable = || format!("the {} of {host} is in the way", EVIDENCE[0]);

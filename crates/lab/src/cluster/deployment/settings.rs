@@ -34,25 +34,48 @@ impl Deployment {
     }
 
     /// Before `fetch` takes a plan. Hosts differ after an `apply` to only some, so one node
-    /// of a role that agrees is enough.
+    /// of a role that agrees is enough. Hosts that lack the plan count only if no other tells.
     pub(super) fn check_settings_are_current(&self, shell: &Shell) -> anyhow::Result<()> {
         let nodes = self.nodes();
         'roles: for family in nodes.chunk_by(|&one, &next| role(one) == role(next)) {
-            let (ours, mut lack) = (self.settings_of(family[0])?, None);
+            let mut found = Vec::new();
             for &node in family {
                 // `fetch` has told of the hosts that do not answer.
-                let Ok(Some(mut other)) = self.installed_settings(node, shell) else { continue };
-                other.retain(|key, value| ours.get(key) != Some(value));
-                if other.is_empty() {
-                    continue 'roles;
+                let Ok(Some(theirs)) = self.installed_settings(node, shell) else { continue };
+                match (self.has_this_plan(self.host(node), shell), self.difference(node, theirs)?) {
+                    (true, None) => continue 'roles,
+                    verdict => found.push(verdict),
                 }
-                lack = Some(self.lack_of(node, &other));
             }
-            if let Some(lack) = lack {
-                bail!("{lack}, and fetch again");
+            let best = found.into_iter().max_by_key(|(has_plan, it)| (*has_plan, it.is_none()));
+            if let Some((_, Some(difference))) = best {
+                bail!("{difference}, and fetch again");
             }
         }
         Ok(())
+    }
+
+    /// What to change in `settings.toml` so that it gives the node `theirs`.
+    fn difference(&self, node: Node, mut theirs: Table) -> anyhow::Result<Option<String>> {
+        let ours = self.settings_of(node)?;
+        let planned: Table = self.planned_config(node)?.parse()?;
+        let extra = ours.iter().find(|&(key, value)| {
+            let is_usual = value.as_str() == Some(DEFAULT) || planned.get(key) == Some(value);
+            !is_usual && !theirs.contains_key(key)
+        });
+        theirs.retain(|key, value| ours.get(key) != Some(value));
+        if !theirs.is_empty() {
+            return Ok(Some(self.lack_of(node, &theirs)));
+        }
+        Ok(extra.map(|(key, _)| {
+            format!(
+                "{node} on {} has no `{key}`, which {} sets. Nothing was changed. Take that out \
+                 of [{}]",
+                self.host(node),
+                self.settings_path().display(),
+                role(node)
+            )
+        }))
     }
 
     /// `None` if the host has no config for it, or a damaged one, which `apply` mends.
