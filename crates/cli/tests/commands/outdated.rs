@@ -185,3 +185,16 @@ fn an_old_value_of_a_setting_does_not_replace_a_later_one() {
     let said = shell.feed(&format!("{APPLY} --data theirs"), "").unwrap_err();
     assert!(!said.contains(INSTALLED), "the old value is back");
 }
+
+#[test]
+#[should_panic(expected = "the new host has no settings")]
+fn a_dead_hosts_successor_gets_the_settings_of_its_mates() {
+    let shell = with_a_later_setting("");
+    let hosts = shell.read("hosts.txt");
+    let host = hosts.lines().last().unwrap();
+    let apply = format!("{APPLY} --data theirs {host}");
+    shell.fails(&apply, 1, "max_disk_mib = 77");
+    fs::remove_dir_all(shell.path(host)).unwrap();
+    let said = shell.feed(&apply, "").unwrap_err();
+    assert!(!said.contains(INSTALLED), "the new host has no settings");
+}
