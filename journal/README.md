@@ -37,8 +37,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
-| A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen` |
-| An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting` |
+| A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
+| An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting`, `a_dead_hosts_successor` |
 | Disks that root put back; `add-relay` with a tower down | Open | 1340 | None |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
