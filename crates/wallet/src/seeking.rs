@@ -8,13 +8,17 @@ use std::collections::{BTreeMap, VecDeque};
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::directory::{RelayStatus, SignedDirectory};
 use tallyfern_wire::phone::{Hello, ToPhone};
-use tallyfern_wire::{RelayId, TowerId, codec, frame};
+use tallyfern_wire::{Height, RelayId, TowerId, codec, frame};
 
 use crate::{LinkId, Output, Wallet};
 
-/// Beside two round trips: a relay's silence before the first call, and a call's before the next.
-/// A failover takes less.
+/// A relay's silence before the first call, beside its dial. And a call's before the next, beside two
+/// round trips. A failover takes less.
 const SILENCE_MS: u64 = 2000;
+/// Two round trips of the slowest link, whatever the last one was like. A call would clog a narrow one.
+const SLOW_DIAL_MS: u64 = 6000;
+/// A claim with more left ends in time on any link.
+const NEAR_BLOCKS: Height = 30;
 /// A wake's silence is stored early, as the wake may end at any moment. Two round trips come on top
 /// of the first bound.
 const GLANCE_MS: (u64, u64) = (200, 800);
@@ -86,13 +90,23 @@ impl Wallet {
         if is_heard && self.account.waited_ms == SILENT_WAKE_MS {
             self.set_waited_ms(0);
         }
-        let has_failed = self.covered().link.failures() > 0;
-        let at_ms = since.1 + SILENCE_MS + if has_failed { 0 } else { 2 * self.round_trip_ms() };
-        if self.covered().seeking.follows_silence || (is_dialled && self.is_due(at_ms)) {
+        let was_cut = self.covered().link.was_cut();
+        let at_ms = since.1 + SILENCE_MS + if was_cut { 0 } else { SLOW_DIAL_MS };
+        let is_early = self.covered().seeking.follows_silence && !self.needs_link_for_claim();
+        if is_early || (is_dialled && self.is_due(at_ms)) {
             self.doubt_ended_relay();
             self.begin_round(false);
         }
         self.call_next_source();
+    }
+
+    /// The relay closes over a claim that is still open at its deadline, and the link may be narrow.
+    fn needs_link_for_claim(&self) -> bool {
+        let states = self.account.usable_home().into_iter().flat_map(|it| it.channel.live_states());
+        let is_near = |deadline: Height| {
+            self.covered_tip().is_none_or(|tip| tip < deadline && deadline - tip <= NEAR_BLOCKS)
+        };
+        states.flat_map(|live| &live.state.claims).any(|claim| is_near(claim.payee_deadline()))
     }
 
     /// They may all have been retired, and the relay is not going to say so.

@@ -1,6 +1,9 @@
 //! A channel closes in mid-claim. Each payment that has time left is paid all the same.
 
-use tallyfern_sim::{Party, PhoneStore, Shape, World};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
@@ -272,4 +275,44 @@ fn a_backlog_near_its_cutoff_is_paid_on_a_slow_link() {
 #[should_panic(expected = "the rest are refunded")]
 fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
     assert_eq!(paid_near_the_cutoff(1000, 3000), 1000, "the rest are refunded");
+}
+
+/// The simulator has no packets, so this counts the calls. At 8 kbit/s one of them costs the channel.
+fn assert_slow_dial_in_mid_claim_goes_alone(follows_silent_wake: bool) {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let expiry = hold(&mut world, 0, PAYEE, NEAR);
+    world.wake(PAYEE);
+    assert!(world.run_until(3000, |it| it.hosted_channel(PAYEE).pending_changes().is_some()));
+    world.vanish(PAYEE);
+    let fast_ms = std::mem::replace(&mut world.env.shape.phone_rtt_ms, 1700);
+    if follows_silent_wake {
+        world.wake(PAYEE);
+        world.run_for(1000);
+        world.vanish(PAYEE);
+    }
+    world.run_to_height(cutoff(expiry) - 1);
+    let calls = Rc::new(Cell::new(0));
+    let count = calls.clone();
+    world.tap(move |frame, _| {
+        let is_call = frame.is_hello && !matches!(frame.to, Party::Replica(1, _));
+        count.set(count.get() + usize::from(is_call && frame.from == Party::Phone(PAYEE)));
+        Action::Pass
+    });
+    world.wake(PAYEE);
+    world.run_for(3900);
+    assert_eq!(calls.get(), 0, "it calls others beside its relay");
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), []);
+    world.env.shape.phone_rtt_ms = fast_ms;
+    world.finish();
+}
+
+#[test]
+fn a_slow_dial_in_mid_claim_is_not_taken_for_silence() {
+    assert_slow_dial_in_mid_claim_goes_alone(false);
+}
+
+#[test]
+fn a_slow_dial_in_mid_claim_is_not_taken_for_silence_after_a_wake_in_vain() {
+    assert_slow_dial_in_mid_claim_goes_alone(true);
 }

@@ -57,6 +57,11 @@ impl RelayLink {
         self.failures
     }
 
+    /// Whether a dial or a connection has ended. One that is only overdue may be slow.
+    pub fn was_cut(&self) -> bool {
+        self.failures > self.silences
+    }
+
     pub fn on_welcome(&mut self) {
         self.failures = 0;
     }
