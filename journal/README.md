@@ -134,7 +134,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | review of the fixes against cheats | what held: [1180](1180-review-of-reveals-and-cheats.md); a letter before its denial: [1181](1181-a-letter-before-its-denial.md); padding: [1182](1182-a-payee-pays-for-padding.md); lone timeouts: [1183](1183-lone-timeouts-overfill.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md); a first wallet's folders: [1110](1110-a-first-wallets-folders.md) |
 | sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md) |
-| stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md) |
+| stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md); a slow dial: [1330](1330-a-slow-dial-taken-for-silence.md) |
 | restores and retired relays | one that is down: [1310](1310-a-restore-with-a-retired-relay-down.md); held payments: [1311](1311-held-payments-at-a-removed-relay.md); a useless wait: [1312](1312-a-wait-for-a-move-that-never-came.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
 | the operator's tools, tested | dropped settings, a quota and a disk's owner: [1300](1300-settings-that-were-dropped.md); an added tower and a halted relay: [1301](1301-an-added-tower-and-a-halted-relay.md); what those left: [1340](1340-what-the-last-fixes-of-deploy-left.md) |
