@@ -1,6 +1,6 @@
 # The journal
 
-Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, from 700 on of 0.6.0, and from 1000 on of 0.6.1. All those are indexed here. An id such as
+Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, from 700 on of 0.6.0, from 1000 on of 0.6.1, and from 1400 on of 0.6.2. All those are indexed here. An id such as
 *relay-1 3* is a review of 0.4.0 and a number in it. *Kn* is one of that release's known faults, and *Pn* a promise of `tools/promises`.
 
 ## Still open
@@ -40,6 +40,11 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
 | An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting`, `a_dead_hosts_successor` |
 | Disks that root put back; `add-relay` with a tower down | Open | 1340 | None |
+| An empty chain that `deploy` does not start | Partly | 1233 | None |
+| transport 4 | Partly: a replayed hello | 526 | None |
+| A refund with no towers; a withheld verdict | Open | 426, 1163, 1480 | `a_refund_is_shown_only_once_the_towers`, `a_payment_whose_token_never_comes` |
+| A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330 | None |
+| A wait of 47 s after a deep reorg | Open | 551, 1221 | None |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
@@ -69,7 +74,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync`, `do_not_share_an_id_in_the_events` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
-| outages 4 | Partly | 650, 781, 853, 960, 980 | None |
+| outages 4 | Partly | 650, 781, 853, 960, 980, 1220 | None |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |
 
