@@ -150,5 +150,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | a test that counted other tests' panics | [1112](1112-a-test-that-counted-others-panics.md) |
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md) |
+| an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
