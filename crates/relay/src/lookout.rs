@@ -190,7 +190,7 @@ impl Lookout {
         if let Some((need, heir)) = lead.take_heir(now_ms) {
             let pause = Pause::after(self.pauses.get(&need).copied(), need, term, now_ms);
             self.pauses.insert(need, pause);
-            tracing::warn!("this leader does not reach {need}, and hands over to replica {heir}");
+            tracing::warn!("this leader does not reach {need}, and replica {heir} does");
             return vec![Errand::HandOver { term, heir }];
         }
         let ask = Note::Ask { term, wanted };

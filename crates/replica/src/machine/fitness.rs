@@ -143,17 +143,20 @@ impl Machine {
             fitness.lost_ticks = MAX_WRITE_TICKS;
             return;
         }
+        // If one fails to take over, the other is next.
+        let heir = heirs[fitness.attempts % heirs.len()];
+        (fitness.attempts, fitness.lost_ticks) = (fitness.attempts + 1, 0);
+        // An heir that the owner has chosen may have a link that this one lacks.
+        if self.node.raft.lead_transferee.is_some() || !self.may_inherit(heir) {
+            return;
+        }
         if last_term != term {
+            let fitness = &mut self.fitness;
             let pause = DISK_PAUSE_TICKS * fitness.disk_backoff.factor();
             fitness.disk_pause = (term, self.ticks + pause);
             fitness.disk_backoff.note_use(self.ticks);
         }
-        // If one fails to take over, the other is next.
-        let heir = heirs[fitness.attempts % heirs.len()];
-        (fitness.attempts, fitness.lost_ticks) = (fitness.attempts + 1, 0);
-        tracing::warn!(
-            "this leader's disk is the slowest by far, so it hands over to replica {heir}"
-        );
+        tracing::warn!("this leader's disk is the slowest by far");
         self.hand_over(term, heir);
     }
 }

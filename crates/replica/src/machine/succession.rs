@@ -29,16 +29,26 @@ impl Machine {
         self.peers.iter_mut().enumerate().find_map(|(index, it)| Some((index, it.note.take()?)))
     }
 
-    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand.
+    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand. It takes the place
+    /// of an earlier heir only if it has caught up, so a slow disk never displaces a quicker one.
     pub fn hand_over(&mut self, term: u64, heir: usize) {
         let raft = &self.node.raft;
         let leads = raft.state == StateRole::Leader && raft.term == term;
-        let progress = raft.prs().get(raft_id(heir)).map(|it| it.state);
-        if leads && raft.lead_transferee.is_none() && progress == Some(ProgressState::Replicate) {
+        if leads && self.may_inherit(heir) {
+            tracing::warn!(term, "this leader hands over to replica {heir}");
             let (heir, until_tick) = (raft_id(heir), self.ticks + MAX_WRITE_TICKS);
             self.node.transfer_leader(heir);
             self.succession = Some(Succession { term, heir, has_caught_up: false, until_tick });
         }
+    }
+
+    pub(super) fn may_inherit(&self, heir: usize) -> bool {
+        let (raft, heir) = (&self.node.raft, raft_id(heir));
+        raft.prs().get(heir).is_some_and(|progress| {
+            let has_caught_up = progress.matched == raft.raft_log.last_index();
+            progress.state == ProgressState::Replicate
+                && raft.lead_transferee.is_none_or(|earlier| earlier != heir && has_caught_up)
+        })
     }
 
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And

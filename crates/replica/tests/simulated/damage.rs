@@ -40,6 +40,20 @@ fn a_damaged_replica_hands_over_the_lead_and_keeps_its_store_while_another_is_do
 }
 
 #[test]
+#[should_panic(expected = "it keeps the lead")]
+fn a_damaged_leader_hands_over_though_all_disks_are_slow() {
+    for seed in 0..3 {
+        let (mut cluster, damaged) = serving(seed);
+        cluster.conditions.load = 0.005;
+        cluster.slowness_ms = [800; 3];
+        cluster.run_for(3000);
+        machine(&mut cluster, damaged).note_damage();
+        let is_replaced = |it: &Cluster| it.leader().is_some_and(|leader| leader != damaged);
+        assert!(cluster.reaches(30_000, is_replaced), "seed {seed}: it keeps the lead");
+    }
+}
+
+#[test]
 fn two_damaged_replicas_refill_one_after_the_other() {
     for seed in seeds().take(30) {
         let (mut cluster, _) = serving(seed);

@@ -115,6 +115,44 @@ fn a_busy_heir_with_a_slow_disk_takes_over_at_the_first_try() {
     }
 }
 
+/// Names one follower, and the other 2 s later, as a relay's lookout does. Gives the place of the next
+/// leader in `slowness_ms`, which has the old one first.
+fn leader_after_two_hand_overs(seed: u64, load: f64, slowness_ms: [u64; 3]) -> usize {
+    let (mut cluster, leader, term) = lightly_loaded(seed);
+    machine(&mut cluster, leader).name_heirs(Vec::new());
+    cluster.conditions.load = load;
+    cluster.slowness_ms = slowness_ms;
+    cluster.slowness_ms.rotate_right(leader);
+    cluster.run_for(3000 + 370 * seed);
+    machine(&mut cluster, leader).hand_over(term, (leader + 1) % 3);
+    if !cluster.reaches(2000, |it| it.newest_term() > term) {
+        machine(&mut cluster, leader).hand_over(term, (leader + 2) % 3);
+        assert!(cluster.reaches(30_000, |it| it.newest_term() > term), "{seed}: it stays");
+    }
+    assert_eq!(cluster.newest_term(), term + 1, "{seed}: {slowness_ms:?}");
+    (cluster.leader().unwrap() + 3 - leader) % 3
+}
+
+#[test]
+fn a_sound_follower_takes_the_place_of_an_heir_with_a_slow_disk() {
+    for (seed, slow_ms) in (0..8).zip([2400, 3200, 4500, 60_000].into_iter().cycle()) {
+        for load in [0.0, 5.0 * LIGHT_LOAD] {
+            assert_eq!(leader_after_two_hand_overs(seed, load, [0, slow_ms, 0]), 2, "{seed}");
+        }
+    }
+}
+
+#[test]
+fn a_second_heir_spoils_no_hand_over_between_slow_disks() {
+    let cases = [[800; 3], [1200; 3], [2000; 3], [3500, 700, 700], [3500, 1200, 1200]];
+    for (seed, slowness_ms) in (0..20).zip(cases.into_iter().cycle()) {
+        assert_ne!(leader_after_two_hand_overs(seed, 5.0 * LIGHT_LOAD, slowness_ms), 0, "{seed}");
+    }
+    for seed in 0..4 {
+        assert_eq!(leader_after_two_hand_overs(seed, 5.0 * LIGHT_LOAD, [0, 2000, 60_000]), 1);
+    }
+}
+
 #[test]
 fn a_leader_goes_on_if_its_heir_is_silent_or_its_disk_hangs() {
     for (load, is_silent) in [(0.0, true), (0.05, true), (0.05, false)] {
