@@ -151,7 +151,10 @@ fn main() -> ExitCode {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader};
     use std::os::unix::process::ExitStatusExt;
+    use std::process::Stdio;
+    use std::time::Duration;
 
     use rustix::process::Signal;
 
@@ -167,5 +170,29 @@ mod tests {
         let mut child = std::process::Command::new(std::env::current_exe().unwrap());
         let output = child.arg("a_panic_in_one_thread").env(IS_CHILD, "1").output().unwrap();
         assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()), "{output:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "the last lines are lost")]
+    fn a_panic_keeps_the_lines_before_it_for_a_slow_reader() {
+        if std::env::var_os(IS_CHILD).is_some() {
+            super::abort_at_panics();
+            super::process::start_node_logging(super::process::LogFormat::Text).unwrap();
+            // More than a pipe holds, and less than the queue does.
+            (0..900).for_each(|number| tracing::error!("{number:999}"));
+            tracing::error!("the last line");
+            panic!("the node fails");
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.arg("a_panic_keeps_the_lines").env(IS_CHILD, "1").env("RUST_BACKTRACE", "0");
+        let mut child = child.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut has_last_line = false;
+        for line in BufReader::new(child.stderr.take().unwrap()).lines() {
+            has_last_line |= line.unwrap().contains("the last line");
+            // The fault itself: it reads all within a process's last words, but not at once.
+            std::thread::sleep(Duration::from_millis(4));
+        }
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::ABORT.as_raw()));
+        assert!(has_last_line, "the last lines are lost");
     }
 }

@@ -11,7 +11,7 @@ use tallyfern_replica::store::{DiskStore, Store};
 use crate::rig::{Rehearsal, eventually};
 
 /// A new store's first write has used up the other file.
-const LOG: &str = "1.wal";
+pub const LOG: &str = "1.wal";
 
 fn data_dir(shell: &Rehearsal, node: &str) -> PathBuf {
     let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
@@ -28,7 +28,7 @@ fn flush(data_dir: &Path) {
     store.write(&filler, true).unwrap();
 }
 
-fn flip(file: &Path, offset: u64) {
+pub fn flip(file: &Path, offset: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(file).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[!byte[0]], offset).unwrap();

@@ -1,6 +1,6 @@
 //! Nodes whose log nobody reads.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -8,13 +8,14 @@ use std::process::{Child, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use crate::damage::{LOG, flip};
 use crate::old_disks::on_some_host;
 use crate::rig::{Rehearsal, Shell, eventually};
 
 /// Its standard error is a socket, as under systemd, which is full from the start.
 struct Unread {
     node: Child,
-    _collector: UnixStream,
+    collector: UnixStream,
 }
 
 fn full_log() -> (OwnedFd, UnixStream) {
@@ -27,11 +28,11 @@ fn full_log() -> (OwnedFd, UnixStream) {
 
 impl Unread {
     fn start(shell: &Shell, name: &str) -> Self {
-        let (log, _collector) = full_log();
+        let (log, collector) = full_log();
         let mut command = shell.command(name.split('-').next().unwrap());
         command.arg("--config").arg(on_some_host(shell, &format!("config/{name}.toml")));
         let node = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
-        Self { node, _collector }
+        Self { node, collector }
     }
 }
 
@@ -72,4 +73,18 @@ fn a_failed_node_says_why_to_a_reader_that_is_late() {
     collector.read_to_string(&mut text).unwrap();
     assert_eq!(node.wait().unwrap().code(), Some(1));
     assert!(text.contains("the node has stopped"), "{}", text.trim_start_matches('.'));
+}
+
+#[test]
+#[should_panic(expected = "the cause is lost")]
+fn a_damaged_replica_says_why_it_starts_again_to_a_reader_that_is_late() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    shell.ok("deploy stop relay-0.0 --force");
+    let folder = on_some_host(&shell, "data/relay-0.0");
+    flip(&folder.join(LOG), 100);
+    let replica = Unread::start(&shell, "relay-0.0");
+    eventually(|| folder.join("damaged-1").metadata().map_err(|error| error.to_string()));
+    let lines = BufReader::new(&replica.collector).lines().map(Result::unwrap);
+    let mut said = lines.take_while(|line| !line.contains("the relay is listening"));
+    assert!(said.any(|line| line.contains("starting again")), "the cause is lost");
 }

@@ -278,12 +278,14 @@ fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
 }
 
 /// The simulator has no packets, so this counts the calls. At 8 kbit/s one of them costs the channel.
-fn assert_slow_dial_in_mid_claim_goes_alone(follows_silent_wake: bool) {
+fn assert_slow_dial_goes_alone(is_in_mid_claim: bool, follows_silent_wake: bool) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let expiry = hold(&mut world, 0, PAYEE, NEAR);
-    world.wake(PAYEE);
-    assert!(world.run_until(3000, |it| it.hosted_channel(PAYEE).pending_changes().is_some()));
-    world.vanish(PAYEE);
+    if is_in_mid_claim {
+        world.wake(PAYEE);
+        assert!(world.run_until(3000, |it| it.hosted_channel(PAYEE).pending_changes().is_some()));
+        world.vanish(PAYEE);
+    }
     let fast_ms = std::mem::replace(&mut world.env.shape.phone_rtt_ms, 1700);
     if follows_silent_wake {
         world.wake(PAYEE);
@@ -309,10 +311,21 @@ fn assert_slow_dial_in_mid_claim_goes_alone(follows_silent_wake: bool) {
 
 #[test]
 fn a_slow_dial_in_mid_claim_is_not_taken_for_silence() {
-    assert_slow_dial_in_mid_claim_goes_alone(false);
+    assert_slow_dial_goes_alone(true, false);
 }
 
 #[test]
 fn a_slow_dial_in_mid_claim_is_not_taken_for_silence_after_a_wake_in_vain() {
-    assert_slow_dial_in_mid_claim_goes_alone(true);
+    assert_slow_dial_goes_alone(true, true);
+}
+
+#[test]
+fn a_slow_dial_for_a_payment_near_its_cutoff_goes_alone() {
+    assert_slow_dial_goes_alone(false, false);
+}
+
+#[test]
+#[should_panic(expected = "it calls others beside its relay")]
+fn a_slow_dial_for_a_payment_near_its_cutoff_goes_alone_after_a_wake_in_vain() {
+    assert_slow_dial_goes_alone(false, true);
 }

@@ -136,6 +136,50 @@ fn a_payee_that_is_sent_away_is_not_kept_out_for_ever_by_more_urgent_ones() {
     assert!(is_greeted);
 }
 
+/// Of 40 payees that keep dialling for 30 s. Slow turns are told to the relay as its driver tells them:
+/// all but one in 3 s are overloaded.
+fn payees_greeted(are_turns_slow: bool) -> usize {
+    let mut world = World::new(Shape { relays: 1, phones: 41, ..Shape::default() });
+    let mut waiting = Vec::from_iter((1..=40).map(|payee| (payee, None)));
+    for &(payee, _) in &waiting {
+        hold(&mut world, 0, payee, LONG);
+    }
+    let state = world.replica_state(world.leader(0).unwrap());
+    let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+    let (mut gate, mut dials) = (Gate::default(), 0);
+    for now_ms in (0..30_000).step_by(50) {
+        if are_turns_slow && now_ms % 3000 != 2950 {
+            relay.handle(now_ms, Input::Overloaded);
+        }
+        for (payee, link) in waiting.iter_mut().filter(|(_, link)| link.is_none()) {
+            dials += 1;
+            let peer = world.env.shape.seed_of(Party::Phone(*payee)).link_key().public();
+            let hello = codec::encode(&Hello { attempt: 1_000_000 + dials, ..Hello::default() });
+            let connection = *link.insert(ConnectionId(dials));
+            relay.handle(now_ms, Input::Accepted { connection, peer, hello });
+        }
+        let mut outputs = gate.pass(relay.poll(now_ms)).outputs;
+        outputs.extend(gate.on_committed(gate.last_proposal()));
+        for output in outputs {
+            match output {
+                Output::Send { connection, .. } => waiting.retain(|it| it.1 != Some(connection)),
+                Output::Close { connection } => {
+                    waiting.iter_mut().for_each(|it| _ = it.1.take_if(|own| *own == connection));
+                }
+                _ => {}
+            }
+        }
+    }
+    40 - waiting.len()
+}
+
+#[test]
+#[should_panic(expected = "the rest still wait")]
+fn a_relay_whose_turns_are_all_slow_greets_forty_payees_in_time() {
+    assert_eq!(payees_greeted(false), 40);
+    assert_eq!(payees_greeted(true), 40, "the rest still wait");
+}
+
 #[test]
 fn a_payee_that_dials_again_in_mid_claim_does_not_wait() {
     let mut world = World::new(Shape { relays: 1, ..Shape::default() });
