@@ -37,13 +37,15 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
+| A damaged leader with a slow heir | Open | 1291, 1401 | `a_damaged_leader_hands_over_though` |
+| Queued log lines at a panic or a new start | Open | 1292, 1401 | `a_panic_keeps_the_lines`, `says_why_it_starts_again` |
 | A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
 | An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting`, `a_dead_hosts_successor` |
 | Disks that root put back; `add-relay` with a tower down | Open | 1340 | None |
 | An empty chain that `deploy` does not start | Partly | 1233 | None |
 | transport 4 | Partly: a replayed hello | 526 | None |
 | A refund with no towers; a withheld verdict | Open | 426, 1163, 1480 | `a_refund_is_shown_only_once_the_towers`, `a_payment_whose_token_never_comes` |
-| A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330 | None |
+| A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330, 1401 | `goes_alone_after_a_wake_in_vain` |
 | A wait of 47 s after a deep reorg | Open | 551, 1221 | None |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
@@ -58,6 +60,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | `the_tiny_holds_of_an_older_release` |
 | K6 | Partly | 1060 | `takes_seconds_to_answer_keeps_its_trunks` |
+| Two starts in 3 s when all turns are slow | Open | 1261, 1401 | `whose_turns_are_all_slow` |
 | outages 2 | Partly | 795, 905 | `a_payer_on_a_narrow_link_hears` |
 | A splice with a void coin | Partly | 1140 | `has_voided_does_not_keep_its_payee_waiting` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `a_backlog_of_120_is_paid`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
@@ -138,7 +141,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | review of the fixes against cheats | what held: [1180](1180-review-of-reveals-and-cheats.md); a letter before its denial: [1181](1181-a-letter-before-its-denial.md); padding: [1182](1182-a-payee-pays-for-padding.md); lone timeouts: [1183](1183-lone-timeouts-overfill.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md); a first wallet's folders: [1110](1110-a-first-wallets-folders.md) |
-| sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md) |
+| sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md); a slow heir before a sound one: [1400](1400-a-slow-heir-kept-out-a-sound-one.md); what four fixes left: [1401](1401-what-four-fixes-left.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md); a slow dial: [1330](1330-a-slow-dial-taken-for-silence.md) |
 | restores and retired relays | one that is down: [1310](1310-a-restore-with-a-retired-relay-down.md); held payments: [1311](1311-held-payments-at-a-removed-relay.md); a useless wait: [1312](1312-a-wait-for-a-move-that-never-came.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
