@@ -87,7 +87,7 @@ impl Folder {
                 .with_context(|| format!("cannot create {}", path.display()))?;
         }
         let authority = plan.shape.authority();
-        write_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
+        replace_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
         for node in plan.shape.nodes() {
             let route = |to: &str| proxies.route(node, to);
             let mut directory_path = PathBuf::from(SHARED_DIRECTORY);
@@ -95,11 +95,11 @@ impl Folder {
             if seen != *directory {
                 directory_path = format!("{node}.directory.toml").into();
                 let path = self.config(node).with_file_name(&directory_path);
-                write_file(&path, &seen.signed_toml(&authority), PUBLIC)?;
+                replace_file(&path, &seen.signed_toml(&authority), PUBLIC)?;
             }
-            write_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
+            replace_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
         }
-        write_file(&self.plan(), &toml::to_string(plan)?, SECRET)
+        replace_file(&self.plan(), &toml::to_string(plan)?, SECRET)
     }
 
     pub(super) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
