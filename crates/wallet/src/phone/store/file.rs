@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -95,13 +95,25 @@ pub fn connect_to_wallet(path: &Path) -> Result<(Connection, Format), Problem> {
 /// Two writers would sign different states under one number. The lock has a file of its own, as
 /// closing a second descriptor of the database would drop SQLite's locks.
 pub fn lock(wallet: &Path) -> Result<File, Problem> {
+    lock_within(&lock_path(wallet)?, LOCK_WAIT)?.ok_or(Problem::InUse)
+}
+
+pub fn lock_if_free(wallet: &Path) -> Result<Option<File>, Problem> {
+    Ok(lock_within(&lock_path(wallet)?, Duration::ZERO)?)
+}
+
+fn lock_path(wallet: &Path) -> io::Result<PathBuf> {
     let mut path = fs::canonicalize(wallet)?.into_os_string();
     path.push("-lock");
-    lock_file(path.as_ref())?.ok_or(Problem::InUse)
+    Ok(path.into())
 }
 
 /// `None` if another keeps it for too long.
 pub fn lock_file(path: &Path) -> io::Result<Option<File>> {
+    lock_within(path, LOCK_WAIT)
+}
+
+fn lock_within(path: &Path, wait: Duration) -> io::Result<Option<File>> {
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).mode(OWNER_ONLY).open(path)?;
     let started = Instant::now();
@@ -109,7 +121,7 @@ pub fn lock_file(path: &Path) -> io::Result<Option<File>> {
         // The standard library's `try_lock` is not implemented on every phone's system.
         match flock(&file, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => return Ok(Some(file)),
-            Err(Errno::WOULDBLOCK) if started.elapsed() > LOCK_WAIT => return Ok(None),
+            Err(Errno::WOULDBLOCK) if started.elapsed() >= wait => return Ok(None),
             Err(Errno::WOULDBLOCK) => std::thread::sleep(LOCK_PAUSE),
             Err(error) => return Err(error.into()),
         }

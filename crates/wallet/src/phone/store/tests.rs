@@ -318,3 +318,25 @@ fn a_damaged_index_does_not_hide_an_orders_id() {
     let last = Store::open(&old.path, &KEY).and_then(|store| store.order(2));
     assert!(!matches!(last, Ok(None)), "a used id is taken for a new one");
 }
+
+#[test]
+fn a_reader_leaves_a_wipe_to_whoever_has_the_lock() {
+    let old = OldFile::new();
+    let mut rekeying = file::connect(&old.path).unwrap();
+    let its_lock = lock(&old.path).unwrap();
+    upgrade::encrypt(&mut rekeying, &KEY).unwrap();
+    drop(its_lock);
+    Store::open(&old.path, &KEY).unwrap();
+
+    let its_lock = lock(&old.path).unwrap();
+    let under_old_key = raw_part(&rekeying, "words").unwrap();
+    upgrade::change_key(&mut rekeying, &ITS_WORDS.parse().unwrap(), &OTHER_KEY).unwrap();
+    rekeying.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert_whole(&Store::open_to_read(&old.path, &OTHER_KEY).unwrap());
+
+    rekeying.execute_batch("ROLLBACK").unwrap();
+    assert!(shows(old.dir.path(), &under_old_key));
+    drop(its_lock);
+    let _writer = Store::open_locked(&old.path, &OTHER_KEY).unwrap();
+    assert!(!shows(old.dir.path(), &under_old_key));
+}

@@ -115,9 +115,14 @@ fn put_words(connection: &Connection, words: &Words, key: &Key) -> Result<(), Pr
     Ok(())
 }
 
+pub fn is_wipe_due(connection: &Connection) -> Result<bool, Problem> {
+    Ok(connection.prepare("SELECT 1 FROM parts WHERE name = ?")?.exists([UNWIPED])?)
+}
+
 /// Writes the whole file again and empties its log. After a crash the next opening repeats this.
+/// The caller has the wallet's lock, as SQLite refuses the second of two checkpoints at once.
 pub fn wipe_if_due(connection: &Connection) -> Result<(), Problem> {
-    if !connection.prepare("SELECT 1 FROM parts WHERE name = ?")?.exists([UNWIPED])? {
+    if !is_wipe_due(connection)? {
         return Ok(());
     }
     connection.execute_batch("VACUUM")?;
