@@ -40,11 +40,19 @@ pub fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Dire
 }
 
 /// For a wallet that exists already.
-fn take_named_directory(phone: &mut Phone, network: &Network) -> anyhow::Result<()> {
-    let Some(path) = &network.directory else { return Ok(()) };
+fn named_directory(phone: &Phone, network: &Network) -> anyhow::Result<Option<Directory>> {
+    let Some(path) = &network.directory else { return Ok(None) };
     let directory = Directory::read(path, network.authority.as_ref())?;
-    let is_ours = phone.take_directory(&directory)?;
+    let is_ours = directory.authority == phone.directory().authority;
     ensure!(is_ours, "{} belongs to another network than this wallet", shell_word(path));
+    Ok(Some(directory))
+}
+
+fn take_directory(phone: &mut Phone, directory: &Directory) -> anyhow::Result<()> {
+    ensure!(
+        phone.take_directory(directory)?,
+        "that directory has other tower groups than this wallet"
+    );
     Ok(())
 }
 
@@ -66,8 +74,8 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
         options.relay.is_none_or(|wanted| wanted == relay.0),
         "the unfinished wallet {wallet} belongs to {relay}; leave --relay out to carry on"
     );
-    if resumed {
-        take_named_directory(&mut phone, &options.network)?;
+    if resumed && let Some(directory) = named_directory(&phone, &options.network)? {
+        take_directory(&mut phone, &directory)?;
     }
     printer.line(&Line::Words { words: phone.store().words().reveal(), are_new: true });
     printer.line(&Line::Opening { wallet, relay, resumed });
@@ -139,6 +147,8 @@ pub async fn restore(
             Phone::restore(path, &common.keys.for_encrypting()?, keystore()?, directory, &words)?
         }
     };
+    // Before the takeover, which the next sync would carry out.
+    let later = if is_repeat { named_directory(&phone, network)? } else { None };
     if phone.wallet().read_only().is_some() || phone.wallet().is_restoring() {
         printer.line(&Line::Custody(Custody::Restoring));
     }
@@ -146,8 +156,8 @@ pub async fn restore(
     if online.phone.wallet().read_only().is_some() {
         online.phone.take_over()?;
     }
-    if is_repeat {
-        take_named_directory(&mut online.phone, network)?;
+    if let Some(directory) = later {
+        take_directory(&mut online.phone, &directory)?;
     }
     online
         .ask_chain(async |phone| phone.find_coins().await)

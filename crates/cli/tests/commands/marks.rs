@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use crate::bad_input::lone_wallet;
 use crate::rig::{MARKS, SMALL_CLUSTER, Shell};
 
 const COPY: &str = "this is a copy";
@@ -90,4 +91,22 @@ fn a_new_key_and_acknowledged_events_neither_make_a_copy_the_writer_nor_cost_a_f
     fs::remove_dir_all(&marks).and_then(|()| fs::rename(&aside, &marks)).unwrap();
     shell.ok(&pay);
     assert_eq!(shell.statuses("alice"), ["saved"; 3]);
+}
+
+#[tokio::test]
+async fn a_restore_that_refuses_its_directory_takes_no_copy_over() {
+    let shell = Shell::new();
+    let _cluster = lone_wallet(&shell).await;
+    fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4").unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --data other");
+    let words = shell.ok("wallet words");
+    fs::remove_dir_all(shell.path(MARKS)).unwrap();
+    for (directory, cause) in
+        [("mistyped.toml", "mistyped.toml"), ("other/directory-0.toml", "another network")]
+    {
+        let restore = format!("wallet restore --directory {directory}");
+        let said = shell.feed(&restore, &words).unwrap_err();
+        assert!(said.contains(cause), "{said}");
+        assert_eq!(shell.balance("default")["status"], "copy");
+    }
 }
