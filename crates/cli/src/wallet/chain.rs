@@ -18,6 +18,7 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     online.refuse_read_only()?;
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     end_leave(&mut online).await?;
+    end_withdrawal(&mut online).await?;
     if let Some(amount) = faucet {
         let id = online.order_id(None, &Intent::faucet(amount))?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
@@ -64,6 +65,24 @@ async fn end_leave(online: &mut Online<'_>) -> anyhow::Result<()> {
             "nothing was deposited: {}. Coins that come to this address stay; run `deposit` again",
             over.err().unwrap_or_else(held)
         );
+    }
+    Ok(())
+}
+
+/// A wallet with no channel can ask for one only once its withdrawal is over.
+async fn end_withdrawal(online: &mut Online<'_>) -> anyhow::Result<()> {
+    let is_paying_out = |it: &Phone| {
+        matches!(it.wallet().status(), Status::NoChannel | Status::Closed)
+            && it.wallet().awaited_withdrawal() > 0
+    };
+    if !is_paying_out(&online.phone) {
+        return Ok(());
+    }
+    let over = online.until(Needs::Chain, |it| !is_paying_out(it)).await?;
+    online.refuse_read_only()?;
+    if let Err(cause) = over {
+        online.finish().await;
+        bail!("nothing was deposited, as an earlier withdrawal is not finished: {cause}");
     }
     Ok(())
 }

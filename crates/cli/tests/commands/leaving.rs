@@ -1,9 +1,11 @@
 //! `leave` sends all that the wallet has, wherever it lies.
 
-use tallyfern_wallet::phone::Address;
+use std::sync::Arc;
+
+use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
 use tallyfern_wire::channel::SPLICE_FEE;
 
-use crate::rig::{SMALL_CLUSTER, Shell, eventually};
+use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell, eventually};
 
 fn address(shell: &Shell, wallet: &str) -> Address {
     shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
@@ -222,7 +224,7 @@ fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
     shell.ok(&format!("wallet pay -w alice {bob} 5000 --expiry 60 --wait 90"));
     shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "still held");
     shell.copy_wallet("alice", "copy");
-    std::fs::remove_dir_all(shell.path(crate::rig::MARKS)).unwrap();
+    std::fs::remove_dir_all(shell.path(MARKS)).unwrap();
 
     shell.ok("wallet close -w copy --unchecked --wait 90");
     let balance = shell.sync_until("copy", |it| it["closing"] == 0 && it["sending"] == 0);
@@ -248,4 +250,50 @@ async fn a_leave_that_is_only_repeated_sends_what_a_close_pays_out() {
         shell.control().mine(10).await.unwrap();
     }
     assert!(worth(&shell, to).await > 998_000, "it never reads the close");
+}
+
+#[tokio::test]
+async fn a_deposit_lets_a_withdrawal_with_no_channel_finish_first() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
+    shell.ok("wallet leave -w alice --wait 90");
+    shell.control().set_block_ms(None).await.unwrap();
+    shell.control().mine(101).await.unwrap();
+    eventually(|| {
+        shell.feed(&format!("wallet withdraw -w alice 9000 {to} --id 1 --wait 1"), "").unwrap_err();
+        let balance = shell.balance("alice");
+        if balance["withdrawing"] != 0 { Ok(()) } else { Err(balance.to_string()) }
+    });
+    let deposit = "wallet deposit -w alice --faucet 50000";
+    shell.fails(&format!("{deposit} --wait 1"), 1, "an earlier withdrawal is not finished");
+
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.ok(&format!("{deposit} --wait 90"));
+    shell.sync_until("alice", |it| it["on_chain"] == 0);
+    assert_eq!((worth(&shell, own).await, worth(&shell, to).await), (0, 9000));
+    assert_eq!(shell.balance("alice")["spendable"], 1_050_000 - 9000 - SPLICE_FEE);
+}
+
+#[tokio::test]
+async fn a_leave_that_is_called_off_before_it_has_signed_takes_no_later_coins() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
+    shell.ok("wallet leave -w alice --wait 90");
+    // As a `leave` that is killed at once, and a `deposit` that does not reach the chain.
+    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
+    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
+    let mut phone = Phone::open(&shell.wallet_file("alice"), &key, marks).unwrap();
+    phone.leave(to).and_then(|()| phone.call_off_leave()).unwrap();
+    drop(phone);
+    shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+
+    shell.fails(&format!("wallet withdraw -w alice 9000 {to} --wait 90"), 1, "is not finished");
+    let balance = shell.sync_until("alice", |it| it["status"] == "closed");
+    assert!(balance["on_chain"] == 50_000, "they have gone to the old address: {balance}");
+    assert_eq!(worth(&shell, to).await, 1_000_000 - SPLICE_FEE);
 }

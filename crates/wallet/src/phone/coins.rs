@@ -80,7 +80,12 @@ impl Phone {
     pub async fn find_coins(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
-        self.wallet.keep_found_coins(coins);
+        // A leave that is called off still sends all that the wallet knows of.
+        let is_called_off = self.exit.is_none()
+            && matches!(self.wallet.account.wish, Some(Wish::PayOut(it)) if it.amount.is_none());
+        if !is_called_off {
+            self.wallet.keep_found_coins(coins);
+        }
         self.wallet.scan_again();
         self.finish_turn()?;
         if let Some(page) = self.wallet.far_page() {
