@@ -86,3 +86,20 @@ fn a_memo_cannot_pass_for_a_second_receipt() {
         assert!(shell.ok(&format!("wallet {command} -w bob")).contains(memo));
     }
 }
+
+/// The old file first wakes when the close is over.
+#[test]
+#[should_panic(expected = "both files show the money")]
+fn a_superseded_file_shows_no_coin_that_its_successor_has_spent() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
+    shell.ok("wallet new -w old --wait 90");
+    shell.feed("wallet restore -w new --wait 90", &shell.ok("wallet words -w old")).unwrap();
+    let is_closed = |name| shell.transfers(name).iter().any(|it| it.0 == "closed");
+    shell.sync_until("new", |it| it["spendable"] == 1_000_000 && is_closed("new"));
+    for _ in 0..3 {
+        shell.fails("wallet sync -w old --wait 90", 1, "restored on another phone");
+    }
+    assert!(is_closed("old"));
+    assert!(shell.balance("old")["on_chain"] == 0, "both files show the money");
+}

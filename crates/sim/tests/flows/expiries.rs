@@ -167,6 +167,22 @@ fn a_refund_comes_by_its_expiry_though_the_payers_relay_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "it is shown twice")]
+fn a_hold_that_has_come_back_on_chain_is_not_also_sending() {
+    let mut world = world();
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(80));
+    world.kill_relay(0);
+    world.wake(PAYER);
+    world.close(PAYER).unwrap();
+    let window = world.wallet(PAYER).directory().penalty_window;
+    world.run_to_height(expiry + 3 * Height::from(window));
+    assert!(world.wallet(PAYER).is_closed());
+    let (has, fees) = (world.wallet(PAYER).holdings(), world.wallet(PAYER).chain_fees());
+    assert_eq!(has.total() + fees, BALANCE);
+    assert!(has.sending == 0, "it is shown twice: {has:?}");
+}
+
+#[test]
 fn a_height_that_is_held_up_shortens_no_expiry() {
     let mut world = world();
     world.tap(|frame, _| match frame.from {
