@@ -8,7 +8,7 @@ Found by reading every folder that a program makes, after [1110](1110-a-first-wa
 
 **Fix.** The first syncs its path, and the second writes its files as it later replaces them.
 
-**Test.** `tools/powercut/new-network.sh`, which CI runs.
+**Test.** `tools/powercut/new-network.sh`, which CI runs. At first it damaged the relay's store in 8 of 10 runs. That was the rig, whose processes shared one draft name; with one each, 30 of 30 passed.
 
 **Costs.** Two fsyncs for each file of a new local cluster.
 
