@@ -28,6 +28,12 @@ fn a_claim_that_its_payees_own_breach_undid_is_made_again() {
     pass([98_112_510]);
 }
 
+/// A reveal waits in the phone for 17 ms, in which its lock is settled and the next one is stored.
+#[test]
+fn a_reveal_that_leaves_after_its_lock_is_settled_breaks_no_rule() {
+    pass([98_107_806]);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_with_a_trace() {
     let reports = [0, 1, 2, 3].map(|seed| random::run(seed, false));

@@ -8,6 +8,7 @@ mod envelopes;
 mod money;
 mod payments;
 mod reorgs;
+mod reveals;
 mod tokens;
 mod wiretap;
 mod withdrawals;

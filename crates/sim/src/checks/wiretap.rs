@@ -13,6 +13,7 @@ use tallyfern_wire::phone::{EarlyOffer, Ending, Hello, Outcome, ToPhone, ToRelay
 use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use super::envelopes::Envelopes;
+use super::reveals::StoredClaim;
 use crate::{Env, Frame, Party};
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub(crate) struct Wiretap {
     /// The channel that the phone has since asked to switch to.
     switches: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
+    /// By handset and payment.
+    pub(super) claims: BTreeMap<(usize, PaymentHash), StoredClaim>,
     /// The generation in the hello of each of those connections.
     greeted_as: BTreeMap<ConnectionId, u64>,
     /// The generation of the wallet that opened each channel.
@@ -181,26 +184,14 @@ impl Env {
                     "a refund token leaves before the refund is stored",
                 );
             }
-            ToRelay::Reveal(_) => {
-                self.check_reveal(phone);
-                let envelopes = &self.wiretap.envelopes;
-                let is_guarded = self.stored_channel(phone).is_some_and(|it| {
-                    envelopes.has_quorum(it.terms().tag(), it.state().number, true)
-                });
-                self.require(
-                    me,
-                    is_guarded,
-                    "R4",
-                    "bare preimages leave before towers have the claim",
-                );
-            }
+            ToRelay::Reveal(preimages) => self.check_bare_reveal(phone, &preimages),
             ToRelay::Upload(upload) if upload.reveal.is_some() => self.check_reveal(phone),
             _ => {}
         }
     }
 
     /// R4 and R7: the locks are irrevocable, and their payments stored.
-    fn check_reveal(&mut self, phone: usize) {
+    pub(super) fn check_reveal(&mut self, phone: usize) {
         self.check_placed(phone);
         let revealed = self.stored_payments(phone).filter_map(|payment| match payment {
             Direction::Incoming(got) => Some((got.face.hash, got.stage)),

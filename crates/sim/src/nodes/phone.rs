@@ -211,6 +211,7 @@ impl Phone {
         };
         for channel in closed.chain(self.wallet.channel()) {
             env.history.note_locks(channel);
+            env.note_stored_claims(self.number, channel);
             let known = env.history.channels.get(&channel.terms().tag());
             if known.is_none_or(|(_, known)| age(known) <= age(channel)) {
                 env.history.channels.insert(channel.terms().tag(), (self.owner, channel.clone()));

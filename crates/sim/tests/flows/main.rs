@@ -1,6 +1,7 @@
 //! The plain flows, each scripted and then put through every check.
 
 mod amends;
+mod bare_reveals;
 mod breaches;
 #[path = "../common/mod.rs"]
 mod common;

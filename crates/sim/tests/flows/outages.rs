@@ -339,3 +339,43 @@ fn a_backlog_of_120_is_paid_in_time_on_a_narrow_link() {
     world.run_for(30_000);
     assert_eq!(shown!(world, 1, Received), 120, "payments that it has received in 30 s");
 }
+
+/// The payer's relay gets the chain back with `backlog` blocks to read, at 40 ms each. The last is the
+/// first past the payment's cutoff. Gives by how many blocks the refund comes after that one.
+fn refund_after_a_backlog(backlog: u32) -> (World, u32) {
+    let mut world = World::new(Shape { phones: 2, block_ms: 1000, ..Shape::default() });
+    let due = cutoff(hold(&mut world, 0, 1, Expiry::After(70))) + 1;
+    world.run_to_height(due - backlog);
+    world.run_for(500);
+    world.partition(&[&[PAYERS_RELAY], &[Party::Chain]]);
+    world.run_to_height(due - 1);
+    world.run_for(500);
+    world.env.weather.disk_ms = 40;
+    world.heal();
+    world.run_to_height(due + 2);
+    visit(&mut world, 0);
+    let decided = world.events(0).find_map(|event| match event {
+        Event::Refunded { decided, .. } => Some(*decided),
+        _ => None,
+    });
+    (world, decided.expect("it is refunded") - due)
+}
+
+#[test]
+fn control_a_shorter_backlog_delays_no_refund_and_a_longer_one_counts_as_an_outage() {
+    for (backlog, blocks_late) in [(24, 0), (26, 1)] {
+        let (mut world, late) = refund_after_a_backlog(backlog);
+        assert_eq!(late, blocks_late);
+        world.finish();
+    }
+}
+
+/// Seed 98504393. The relay has committed the last block, so no outage is noted. It hears that this
+/// was the tip only with the next block, and may not act before (R6).
+#[test]
+#[should_panic(expected = "check: \"deadline\"")]
+fn a_relay_that_catches_up_just_as_a_block_comes_meets_the_deadline_check() {
+    let (mut world, _) = refund_after_a_backlog(25);
+    world.drain();
+    assert_eq!(world.check(), []);
+}
