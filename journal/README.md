@@ -82,6 +82,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |
 | Two amounts that are shown twice | Open | 1445 | `has_come_back_on_chain_is_not_also_sending`, `shows_no_coin_that_its_successor_has_spent` |
+| A refund one block late, with no outage noted | Open | 1421 | `catches_up_just_as_a_block_comes` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -156,6 +157,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
+| sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
 | the testers' leads on the wallet | a new network's files: [1440](1440-a-new-networks-files.md); a called-off leave: [1441](1441-a-called-off-leave-took-later-coins.md); a deposit beside a withdrawal: [1442](1442-a-deposit-beside-a-withdrawal.md); a bad directory: [1443](1443-a-takeover-with-a-bad-directory.md); two wipes: [1444](1444-two-wipes-at-once.md); the rest: [1445](1445-leads-on-the-wallet.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
