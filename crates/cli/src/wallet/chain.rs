@@ -191,6 +191,9 @@ pub async fn close(mut online: Online<'_>, unchecked: bool, next: bool) -> anyho
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
         bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
+    if unchecked {
+        online.phone.wallet().check_last_resort()?;
+    }
     if next {
         online.phone.forget_past_close()?;
     }

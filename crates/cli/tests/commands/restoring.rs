@@ -118,6 +118,20 @@ async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_can_close_as_a_last_re
     shell.sync_until("bob2", |it| worth(&shell, "bob2", it) == 1_000_000);
 }
 
+#[tokio::test]
+async fn the_repeat_of_an_unchecked_close_leaves_the_next_channel_open() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    shell.alice_and_bob();
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.ok("wallet close -w alice --unchecked --wait 90");
+    shell.sync_until("alice", |it| it["status"] == "open");
+
+    shell.fails("wallet close -w alice --unchecked --wait 90", 1, "nothing was closed");
+    assert_eq!(shell.balance("alice")["status"], "open");
+    assert_eq!(shell.force_closes().await, 1);
+}
+
 #[test]
 fn after_a_restore_an_id_still_names_one_payee() {
     let shell = Shell::new();

@@ -121,6 +121,24 @@ fn an_old_copy_that_stopped_in_mid_claim_does_not_close_over_the_stall() {
 }
 
 #[test]
+fn an_invoice_that_is_shown_in_mid_move_is_paid() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.set_status(1, RelayStatus::Draining);
+    world.wake(1);
+    let has_moved = |world: &World| world.wallet(1).relay() == RelayId(0);
+    assert!((0..300_000).any(|_| world.run_until(1, has_moved)));
+    world.sleep(1);
+    let invoice = world.wallet(1).invoice();
+    assert_eq!(invoice.payee.relay, RelayId(1), "its relay does not know the payee");
+
+    hold(&mut world, 0, 1, LONG);
+    stay_awake(&mut world, 1, 40_000);
+    assert_eq!(shown!(world, 1, Received), 1);
+    assert_eq!(world.wallet(1).invoice().payee.relay, RelayId(0));
+    world.finish();
+}
+
+#[test]
 fn a_printed_invoice_still_works_after_a_move_from_a_cheating_or_a_draining_relay() {
     for is_cheated in [true, false] {
         let mut world = World::new(Shape::default());

@@ -242,6 +242,7 @@ impl Phone {
 
     /// The last resort for a copy whose relay is gone. If the copy is old, it forfeits the channel.
     pub fn close_channel_unchecked(&mut self) -> Result<(), Error> {
+        self.wallet.check_last_resort()?;
         let was_read_only = self.wallet.read_only().is_some();
         self.wallet.close_unchecked()?;
         if was_read_only { self.finish_taking_over() } else { self.finish_turn() }
