@@ -126,7 +126,13 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
 
 fn open_phone(common: &Common) -> anyhow::Result<Phone> {
     let keystore = keys::keystore()?;
-    common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))
+    let phone =
+        common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))?;
+    // A `withdraw` may have been killed between storing its order and this.
+    if phone.wallet().awaited_withdrawal() > 0 {
+        phone.forget_past_close()?;
+    }
+    Ok(phone)
 }
 
 /// The words and the history must stay readable whatever else is wrong.
