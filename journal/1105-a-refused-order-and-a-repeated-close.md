@@ -20,3 +20,8 @@ Now a faucet's order does so only if it is new, and a withdrawal whenever it is 
 
 The next tester found that a faucet's order whose first try had failed never forgot the close, so a new `close` exited with 0 and closed nothing. What matters is which was given first, and the wallet
 already keeps unreported orders in that order. **Test.** `a_deposit_that_needed_a_repeat_makes_the_next_close_a_new_one`.
+
+## And the withdrawal's case was still open
+
+A test that was written for it showed that. A repeat whose first sync finished the withdrawal never saw it under way. Now any command that opens the wallet to write forgets the close if it finds a
+withdrawal under way. **Test.** `a_withdrawal_that_its_repeat_finishes_at_once`.
