@@ -12,6 +12,7 @@ from verdict import Verdict
 Line = dict[str, Any]
 Span = tuple[float, float, str]
 LIMIT_MS, RECOVERY_MS, MARGIN = 30_000, 10_000, 30
+BUDGET = 12_000  # A claim lock holds this, and its payments.
 DEFAULTS = {
     "relays": 4,
     "towers": 6,
@@ -30,6 +31,14 @@ BACKLOGS = [
     (3000, 64, 150),
     (3000, math.inf, 1000),
 ]  # docs/promises.md: ms, kbit/s, payments.
+
+
+def adds_up(amounts: list[int], total: int) -> bool:
+    """Whether some of the amounts, or none, make the total."""
+    sums = 1
+    for amount in amounts:
+        sums = (sums | sums << amount) & ((2 << max(total, 0)) - 1)
+    return total >= 0 and bool(sums >> total)
 
 
 class FleetJudge:
@@ -526,6 +535,69 @@ class FleetJudge:
         window: int = min((expiry - 15 - made) // 4, self.world["penalty_window"])
         return expiry - 17 - max(5, window)
 
+    def is_in_mid_claim(self, close: Line, outputs: list[int]) -> bool:
+        """Whether a payment that was due is in a lock of the commitment, or in a void draft."""
+        terms = [
+            (pay, saved)
+            for pay in self.of_phone[close["phone"], "pay"]
+            for saved in self.told[pay["id"]]["saved"][:1]
+            if pay["t"] < close["t"]
+        ]
+        for pay, saved in terms:
+            deadline = self.earliest_deadline(pay, saved["expiry"], close["t"])
+            if close["by"] == "phone":  # It closes sooner, if its claim window is short.
+                deadline = saved["expiry"] - 135 - max(5, (saved["expiry"] - saved["height"]) // 4)
+            if close["height"] < deadline:
+                continue
+            others = [other["amount"] for other, _ in terms if other is not pay]
+            if any(adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:]):
+                return True
+            if close["by"] == "relay" and self.left_void_draft(pay, saved, deadline, close):
+                return True
+        return False
+
+    def left_void_draft(self, pay: Line, saved: Line, deadline: float, close: Line) -> bool:
+        """Whether the payee may have signed a draft, and was closed on when it next met its relay.
+
+        No record shows the signature (R27).
+        """
+        told, phone = self.told[pay["id"]], pay["to"]
+        if any(e["t"] < close["t"] for e in told["received"]) or any(
+            e["decided"] < deadline - 1 for e in told["refunded"]
+        ):
+            return False
+        wakes = [w for w in self.wakes[phone] if w["start"] < close["t"] and w["end"] >= pay["t"]]
+        latest = saved["expiry"] - 22  # The deadline under the shortest window.
+        void_t = self.time_of(latest) if latest < close["height"] else close["t"]
+        sent_t = close["t"] - 3 * self.world["block_ms"]
+
+        def met_its_relay(wake: Line) -> bool:
+            start, end = max(wake["start"], void_t), min(wake["end"], sent_t)
+            is_out = self.out(self.relays_of(phone) | {"chain"}, start, end)
+            is_paid = any(start < e["t"] < end for e in self.of_phone[phone, "received"])
+            return is_paid or (end - start > LIMIT_MS and not is_out)
+
+        return (
+            any(w["height"] <= latest for w in wakes)
+            and any(w["end"] >= self.time_of(int(deadline)) for w in wakes)
+            and not any(map(met_its_relay, wakes))
+        )
+
+    def left_its_top_up(self, close: Line) -> bool:
+        """Whether a relay with limited funds closed on a sleeper whose top-up's payments lapsed."""
+        phone = close["phone"]
+        wakes = [w for w in self.wakes[phone] if w["start"] < close["t"]]
+        if close["by"] != "relay" or not wakes or not self.world.get("relay_funds"):
+            return False
+        lapsed = sum(
+            pay["amount"]
+            for pay in self.of_phone[phone, "pay"]
+            for saved in self.told[pay["id"]]["saved"][:1]
+            if pay["t"] < wakes[-1]["end"] and saved["cutoff"] < close["height"]
+            if not self.told[pay["id"]]["received"]
+        )
+        return bool(wakes[-1]["end"] < close["t"] and lapsed > self.world["phone_inbound"])
+
     def lost_its_coin(self, close: Line) -> bool:
         """Whether a reorg can have taken a coin from this phone's top-up, for good.
 
@@ -611,26 +683,19 @@ class FleetJudge:
         for e in (e for e in published.values() if not e["revoked"]):
             phone = e.get("phone")
             if phone is None:
-                v.check("P8", any(self.outages.values()), "a close with no cause", str(e))
+                was_out = self.out(set(self.outages), end=e["t"])
+                v.check("P8", was_out, "a close with no cause", str(e))
             elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
-                terms = [
-                    (pay, s)
-                    for pay in self.of_phone[phone, "pay"]
-                    for s in self.told[pay["id"]]["saved"]
-                    if pay["t"] < e["t"]
-                ]
-                is_due = any(
-                    e["height"] >= self.earliest_deadline(pay, s["expiry"], e["t"])
-                    if e["by"] == "relay"
-                    # Its claim window is short.
-                    else e["height"] >= s["expiry"] - 135 - max(5, (s["expiry"] - s["height"]) // 4)
-                    for pay, s in terms
+                excuse = (
+                    "a reorg took its top-up's coin"
+                    if self.lost_its_coin(e)
+                    else "its relay took back an unused top-up"
+                    if self.left_its_top_up(e)
+                    else ""
                 )
-                was_awake = any(w["start"] < e["t"] for w in self.wakes[phone])
-                excuse = "a reorg took its top-up's coin" if self.lost_its_coin(e) else ""
-                unasked[phone] = v.check(
-                    "P8", is_due and was_awake, "a close with no cause", str(e), excuse
-                )
+                has_cause = self.is_in_mid_claim(e, txs.get(e["txid"], {}).get("outputs", []))
+                v.check("P8", has_cause, "a close with no cause", str(e), excuse)
+                unasked[phone] = has_cause and unasked.get(phone, True)
         for relay in (
             relay for relay in range(self.world["relays"]) if self.outages[f"relay-{relay}"]
         ):
@@ -646,7 +711,7 @@ class FleetJudge:
                 f"relay-{relay} was out, and {len(closed)} of its channels closed: over 5%",
                 "each was of a payee in mid-claim" if all(closed) else "",
             )
-        v.notes.append(f"{len(breaches)} breaches, and {len(unasked)} closes in mid-claim")
+        v.notes.append(f"{len(breaches)} breaches, and {sum(unasked.values())} closes in mid-claim")
         balances = {e["phone"]: e for e in self.of_kind["balance"]}
         for phone in {e["phone"] for e in published.values() if "phone" in e}:
             v.check(

@@ -462,34 +462,40 @@ def busy(seed: int) -> list[Line]:
 
 
 def poor_relay(seed: int) -> list[Line]:
-    """Payees leave over half of a relay's funds in top-ups, and sleep until the payments lapse.
+    """Payees leave a third of a relay's funds in top-ups, and sleep until the payments lapse.
 
-    Others then need room there. Half of the sleepers come back, and are paid.
+    They have spent all that they had, or the relay would wait two hours. Others then need room
+    there. The sleepers come back, and are paid.
     """
     s = Script(
         "poor-relay",
         seed,
-        phones=80,
-        relays=2,
+        phones=121,
+        relays=1,  # A trunk would have most of its funds.
         towers=3,
         block_ms=1000,
         penalty_window=30,
         phone_inbound=1000,
-        relay_funds=6_000_000,
+        relay_funds=100_000_000,
     )
-    rng, phones = s.rng, s.phones_at(1)
-    for n, (payer, phone) in enumerate(zip(phones[:10], phones[10:20], strict=True)):
-        s.pay(-0.001, payer, phone, 350_000, expires_at=50)
-        s.stay(1 + n, rng.uniform(1.2, 1.6), phone)
-        if n < 5:
-            s.stay(t := rng.uniform(48, 58), 35, phone)
-            s.stay(t, 35, payer)
-            s.pay(t + 1, payer, phone, 5000)
-    for payer, phone in zip(s.phones_at(0), phones[20:], strict=False):
-        s.stay(t := rng.uniform(10, 55), 35, payer)
-        s.stay(t + 1, 35, phone)
-        s.pay(t + 0.5, payer, phone, rng.randint(20_000, 90_000))
-    return s.end(95)
+    rng, phones, shop = s.rng, iter(range(1, 121)), 0
+    whole = 999_000  # With its fee, all that a phone has.
+    s.stay(0, 112, shop)
+    for n in range(16):
+        s.pay(-0.001, phone := next(phones), shop, whole)
+        s.stay(0, 16, phone)
+        for payer in itertools.islice(phones, 4):
+            s.pay(17, payer, phone, whole, expires_at=76)
+            s.stay(17, 3, payer)
+        # On a slow link the top-up goes before the payment that fits.
+        s.stay(20 + n, rng.uniform(4, 4.5), phone, rtt_ms=800)
+        s.stay(t := rng.uniform(72, 78), 35, phone)
+        s.pay(t + 1, shop, phone, 5000)
+    for payer in phones:
+        s.stay(t := rng.uniform(40, 78), 35, payer)
+        s.stay(t + 1, 35, phone := next(phones))
+        s.pay(t + 0.5, payer, phone, rng.randint(200_000, 900_000))
+    return s.end(115)
 
 
 def outage(seed: int) -> list[Line]:

@@ -102,6 +102,29 @@ def close_early(r: Record) -> None:
             e["height"] -= 4
 
 
+def close_with_no_lock(r: Record) -> None:
+    """On a payee that has slept since before its deadline, and so has shown no void draft."""
+    txs = {tx["txid"]: tx for tx in r["chain"]}
+    close = pick(e for e in r["history"] if e["ev"] == "published" and e.get("phone", 0) % 4 == 3)
+    del txs[close["txid"]]["outputs"][3:]
+
+
+def close_on_a_paid_payee(r: Record) -> None:
+    """It is back, long after the deadline of a payment that it has received."""
+    closed = {e.get("phone") for e in r["history"] if e["ev"] == "published"}
+    paid = pick(e for e in r["history"] if e["ev"] == "received" and e["phone"] not in closed)
+    drain = event(r, "drain")
+    add(r, event(r, "published"), phone=paid["phone"], txid="planted")
+    r["history"][-1].update(by="relay", t=drain["t"], height=drain["height"])
+
+
+def take_back_used_room(r: Record) -> None:
+    """It has no place, and the run no verdict, unless the relay has taken room back."""
+    close = event(r, "published", by="relay")
+    for pay in (op for op in r["script"] if op.get("to") == close["phone"]):
+        add(r, close, ev="received", id=pay["id"], amount=pay["amount"], t=close["t"] - 1000)
+
+
 def deliver_unrevealed(r: Record, payment: int = 1) -> None:
     """To a payee that had signed its draft, and lost coverage before it could reveal."""
     pay = pick(r["script"], id=payment)
@@ -263,6 +286,9 @@ LIES: list[Lie] = [
     ("breach", "P7", "unpunished in a mass breach", drop_penalties),
     ("cutoff", "P8", "a close with no cause", lambda r: close_channels(r, 1)),
     ("stalls", "P8", "a close with no cause", close_early),
+    ("stalls", "P8", "a close with no cause", close_with_no_lock),
+    ("stalls", "P8", "a close with no cause", close_on_a_paid_payee),
+    ("poor-relay", "P8", "a close with no cause", take_back_used_room),
     ("cutoff", "P8", "mass closes", lambda r: close_channels(r, 15)),
     (
         "breach",
