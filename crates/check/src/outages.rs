@@ -7,10 +7,8 @@ use crate::record::{Event, Fault, Millis, Record};
 
 /// After a fault is lifted, servers have this long to find each other.
 pub const RECOVERY_MS: Millis = 10_000;
-/// A link that is this slow counts as cut.
-pub const LONG_DELAY_MS: u32 = 1000;
-/// With less, a guard still has the chain's tip, and must punish.
-pub const BLINDING_DELAY_MS: u32 = 2000;
+/// A link that is this slow counts as cut. Over a faster one a node still follows the chain.
+const LONG_DELAY_MS: u32 = 5000;
 
 /// Holds from `since` until the next one.
 #[derive(Clone, Default)]
@@ -29,13 +27,13 @@ pub struct Weather {
 pub struct Outages(Vec<Weather>);
 
 impl Outages {
-    pub fn new(record: &Record, long_delay_ms: u32) -> Self {
+    pub fn new(record: &Record) -> Self {
         let replicas = record.world.replicas;
         let mut now = Weather { since: Millis::MIN, replicas, ..Weather::default() };
         let mut all = vec![now.clone()];
         for line in &record.history {
             if let Event::Fault(fault) = &line.event {
-                now.apply(line.t, fault, long_delay_ms);
+                now.apply(line.t, fault);
                 all.push(now.clone());
             }
         }
@@ -71,7 +69,7 @@ fn server_of(node: &str) -> &str {
 }
 
 impl Weather {
-    fn apply(&mut self, t: Millis, fault: &Fault, long_delay_ms: u32) {
+    fn apply(&mut self, t: Millis, fault: &Fault) {
         self.since = t;
         let nodes = fault.nodes.iter().cloned();
         match fault.op.as_str() {
@@ -85,7 +83,7 @@ impl Weather {
             "resume" => self.paused.retain(|node| !fault.nodes.contains(node)),
             "partition" => self.sides.clone_from(&fault.sides),
             "heal" => self.sides.clear(),
-            "delay" if fault.ms >= Some(long_delay_ms) => _ = self.slowed.insert(nodes.collect()),
+            "delay" if fault.ms >= Some(LONG_DELAY_MS) => _ = self.slowed.insert(nodes.collect()),
             "delay" => _ = self.slowed.remove(&fault.nodes),
             _ => {}
         }

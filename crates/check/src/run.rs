@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::moves::{self, Gap, Opening};
-use crate::outages::{LONG_DELAY_MS, Outages};
+use crate::outages::Outages;
 use crate::record::{Balance, Event, Height, Line, Millis, Op, Phone, Record};
 use crate::verdict::{Kind, Verdict};
 
@@ -71,7 +71,7 @@ impl Payment<'_> {
 impl<'a> Run<'a> {
     pub fn new(record: &'a Record, verdict: &mut Verdict) -> Self {
         let (payments, phones, heights) = Default::default();
-        let (outages, drain_t) = (Outages::new(record, LONG_DELAY_MS), Millis::MAX);
+        let (outages, drain_t) = (Outages::new(record), Millis::MAX);
         let mut run = Self { record, outages, payments, phones, base_height: 0, drain_t, heights };
         record.script.iter().for_each(|step| run.read_step(step.t, &step.op));
         for line in &record.history {

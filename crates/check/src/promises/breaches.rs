@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use crate::blocks::{Blocks, Confirmed};
-use crate::outages::{BLINDING_DELAY_MS, Outages, first_clear};
+use crate::outages::first_clear;
 use crate::record::{Event, Height, Op, Phone, Published};
 use crate::run::Run;
 use crate::verdict::{Kind, Verdict};
@@ -110,13 +110,12 @@ fn guard_ran(run: &Run, line: &Published, height: Height, acks: &Acks) -> bool {
     let last = height + Height::from(run.record.world.penalty_window) - 3;
     let ran =
         |spans: Vec<_>| first_clear(run.time_of(height)..run.time_of(last), 0, &spans).is_some();
-    let outages = Outages::new(run.record, BLINDING_DELAY_MS);
     if line.by == "phone" {
         let relay = run.relay_at(phone, run.time_of(height));
-        return ran(outages.spans_without(|it| it.relay_serves(relay)));
+        return ran(run.outages.spans_without(|it| it.relay_serves(relay)));
     }
     // The thief takes only acknowledged states, so missing lines excuse nothing.
     acks.get(&(phone, line.state)).is_none_or(|towers| {
-        towers.iter().any(|&tower| ran(outages.spans_without(|it| it.tower_watches(tower))))
+        towers.iter().any(|&tower| ran(run.outages.spans_without(|it| it.tower_watches(tower))))
     })
 }

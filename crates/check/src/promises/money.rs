@@ -79,7 +79,10 @@ fn check_on_chain(
     {
         let confirmed = blocks.get(at.txid).filter(|it| it.height > run.base_height);
         if let Some(confirmed) = confirmed.filter(|it| seen.insert(it.id)) {
-            let is_anothers = published_for.get(&at.txid).is_some_and(|it| *it != Some(phone));
+            // Holds lie in the split, which spends the commitment.
+            let parents = confirmed.tx.input.iter().map(|input| input.previous_output.txid);
+            let mut closes = parents.chain([at.txid]).filter_map(|it| published_for.get(&it));
+            let is_anothers = closes.any(|it| *it != Some(phone));
             let left = confirmed.outpoints().filter(|at| !is_anothers && !claimed.contains(at));
             let left = left.filter_map(|at| blocks.unspent(at)).map(|it| it.value.to_sat());
             allowed += confirmed.fee + left.filter(|&value| value <= SWEEP_FEE).sum::<u64>();

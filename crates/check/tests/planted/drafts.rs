@@ -95,3 +95,18 @@ fn a_void_draft_closes_in_the_first_stay_that_reaches_the_relay() {
     let poor = json!({"t": 60_000, "op": "wake", "phone": 3, "loss_percent": 50});
     assert!(!is_needless(&long, |it| it.script.push(poor)));
 }
+
+/// As when a relay takes an unused top-up back.
+#[test]
+#[should_panic(expected = "it passes for a close in mid-claim")]
+fn a_close_with_no_lock_on_a_sleeper_is_needless_at_its_deadline_too() {
+    let is_found_at = |t: i64| {
+        is_needless(&[VANISHED], |it| {
+            it.chain[1].1.output.pop();
+            it.line("published")["txid"] = json!(it.chain[1].1.compute_txid());
+            it.line("published")["t"] = t.into();
+        })
+    };
+    assert!(is_found_at(20_000));
+    assert!(is_found_at(30_000), "it passes for a close in mid-claim");
+}

@@ -206,7 +206,7 @@ fn a_delay_that_a_tower_can_watch_through_excuses_no_theft() {
             .push(json!({"t": 8000, "ev": "fault", "op": "delay", "nodes": nodes, "ms": ms}));
         sample.verdict().kinds()
     };
-    assert_eq!((delayed_by(1999), delayed_by(2000)), (vec![Unpunished], vec![]));
+    assert_eq!((delayed_by(4999), delayed_by(5000)), (vec![Unpunished], vec![]));
 }
 
 #[test]
@@ -293,11 +293,10 @@ fn a_seed_gives_one_script_with_every_kind_of_fault() {
     }
 }
 
-/// The audit takes it for a cut link.
 #[test]
-fn a_long_delay_excuses_a_wait_as_it_does_in_the_audit() {
+fn a_long_delay_excuses_a_wait_only_if_it_is_as_good_as_a_cut() {
     assert_eq!(found_with_a_delay(20_000), []);
-    assert_eq!(found_with_a_delay(999), [NotPaidIn30s]);
+    assert_eq!(found_with_a_delay(4999), [NotPaidIn30s]);
 }
 
 fn found_with_a_delay(ms: u32) -> Vec<Kind> {
@@ -323,6 +322,30 @@ fn a_close_with_thousands_of_tiny_holds_is_no_wrong_balance() {
 #[test]
 fn the_tiny_holds_of_another_phones_close_hide_no_loss() {
     let is_wrong = |it| found_with_2000_left_in_outputs_of(1, Some(it)).contains(&WrongBalance);
+    assert_eq!((is_wrong(0), is_wrong(3)), (false, true));
+}
+
+/// Holds lie in the split that follows a commitment, and its publisher's balance comes with them.
+#[test]
+fn the_tiny_holds_in_the_split_of_another_phones_close_hide_no_loss() {
+    let is_wrong = |phone: u32| {
+        let kinds = found(|it| {
+            let funding = OutPoint::new(it.chain[0].1.compute_txid(), 0);
+            let close = tx(funding, &[], &[(8, 2_100_000)]);
+            let mut outputs = vec![(3, 997_498), (4, 1_100_502)];
+            outputs.extend([(3, 1); 2000]);
+            let split = tx(OutPoint::new(close.compute_txid(), 0), &[], &outputs);
+            let coin = OutPoint::new(split.compute_txid(), 0);
+            it.script.push(json!({"t": 100_000, "op": "close", "phone": 0}));
+            it.history.push(json!({"t": 105_000, "ev": "opened", "phone": 0, "relay": 0}));
+            it.history.push(json!({"t": 101_000, "ev": "published", "phone": phone, "by": "relay",
+                "state": 0, "revoked": false, "txid": close.compute_txid()}));
+            it.chain.extend([(101, close), (102, split)]);
+            *it.balance(0) = json!({"t": 200_000, "ev": "balance", "phone": 0, "channel": 0,
+                "onchain": 997_498, "chain_fees": 2000, "penalty": 0, "coins": [coin]});
+        });
+        kinds.contains(&WrongBalance)
+    };
     assert_eq!((is_wrong(0), is_wrong(3)), (false, true));
 }
 
