@@ -5,10 +5,10 @@ use std::rc::Rc;
 
 use tallyfern_sim::{Action, Death, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::channel::Open;
+use tallyfern_wire::channel::{Changes, ClaimEnd, Open};
 use tallyfern_wire::codec;
 use tallyfern_wire::deadlines::{claim_timeout, cutoff, payee_deadline};
-use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay};
 
 use crate::{AMOUNT, LONG, hold, shown, visit};
 
@@ -475,7 +475,13 @@ fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
 
 /// Gives the claim's expiry.
 fn cut_off_in_mid_claim_with_a_hold(is_lost: impl Fn(&Frame) -> bool + 'static) -> (World, u32) {
-    let mut world = world();
+    cut_off_in_mid_claim_in(world(), is_lost)
+}
+
+fn cut_off_in_mid_claim_in(
+    mut world: World,
+    is_lost: impl Fn(&Frame) -> bool + 'static,
+) -> (World, u32) {
     hold(&mut world, PAYEE, PAYER, LONG);
     let expiry = world.height() + 40;
     world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(expiry)).unwrap();
@@ -617,10 +623,10 @@ fn a_slow_payee_with_an_outbox_cancels_a_claim_at_its_cutoff_with_no_close() {
     assert_cancels_in_time(world, expiry);
 }
 
-/// The payee's one hold is delivered while it sleeps. Gives the claim's expiry.
-fn at_the_cutoff_in_mid_claim_with_an_outcome() -> (World, u32) {
+/// The payee's newest hold is delivered while it sleeps. Gives the claim's expiry.
+fn at_the_cutoff_in_mid_claim_with_an_outcome(world: World) -> (World, u32) {
     let signs = |it: &ToRelay| matches!(it, ToRelay::Step(it) if it.commitment.is_some());
-    let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
+    let (mut world, expiry) = cut_off_in_mid_claim_in(world, move |frame| {
         frame.from == Party::Phone(PAYEE) && !frame.is_hello && frame.messages().iter().any(signs)
     });
     visit(&mut world, PAYER);
@@ -632,7 +638,7 @@ fn at_the_cutoff_in_mid_claim_with_an_outcome() -> (World, u32) {
 #[test]
 fn a_slow_payee_with_an_outcome_cancels_with_no_close_though_it_guesses_as_0_6_0_does() {
     for is_old in [false, true] {
-        let (mut world, expiry) = at_the_cutoff_in_mid_claim_with_an_outcome();
+        let (mut world, expiry) = at_the_cutoff_in_mid_claim_with_an_outcome(world());
         // 0.6.0 expects its last hold to end with the cancellation, so it signs no splits ahead.
         world.tap(move |frame, _| {
             if is_old
@@ -648,6 +654,44 @@ fn a_slow_payee_with_an_outcome_cancels_with_no_close_though_it_guesses_as_0_6_0
         });
         assert_cancels_in_time(world, expiry);
     }
+}
+
+/// A second hold stands, so 0.6.0 signs the splits of a cancellation that also ends the first.
+#[test]
+fn a_slow_payee_whose_guess_names_an_outcome_cancels_with_no_close() {
+    let mut world = World::new(Shape { phones: 3, ..Shape::default() });
+    hold(&mut world, PAYEE, 2, LONG);
+    let (mut world, expiry) = at_the_cutoff_in_mid_claim_with_an_outcome(world);
+    let tag = world.wallet(PAYEE).channel().unwrap().terms().tag();
+    let mut expected = Changes { claim_end: Some(ClaimEnd::Cancelled), ..Changes::default() };
+    let guesses = Rc::new(Cell::new(0));
+    let count = guesses.clone();
+    world.tap(move |frame, env| {
+        if frame.to == Party::Phone(PAYEE) && frame.from.relay().is_some() {
+            for message in frame.messages() {
+                if let ToPhone::Outcome(Outcome { ending: Ending::Delivered(preimage), .. }) =
+                    message
+                {
+                    expected.settled = vec![preimage];
+                }
+            }
+        } else if frame.from == Party::Phone(PAYEE) && frame.to.relay().is_some() && !frame.is_hello
+        {
+            let mut messages: Vec<ToRelay> = frame.messages();
+            for message in &mut messages {
+                if let ToRelay::Presigned(guess) = message
+                    && let Some(old) = env.history.channels[&tag].1.presign(expected.clone())
+                {
+                    count.set(count.get() + old.resolved.len());
+                    **guess = old;
+                }
+            }
+            frame.set_messages(&messages);
+        }
+        Action::Pass
+    });
+    assert_cancels_in_time(world, expiry);
+    assert!(guesses.get() > 0, "no guess has named the outcome");
 }
 
 /// Both letters come in mid-session. The splice would use up the small one's last blocks.
