@@ -2,6 +2,12 @@
 //! that comes only then was held up by the fault.
 
 use serde_json::{Value, json};
+use socket2::{SockFilter, SockRef};
+use tallyfern_chain::{ChainClient, Config, Server};
+use tallyfern_channel::tx::recoin;
+use tallyfern_wire::channel::Coin;
+use tallyfern_wire::crypto::Secret;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::Shell;
 
@@ -187,4 +193,31 @@ fn a_phone_with_only_tcp_is_paid_on_a_path_with_a_small_mtu() {
 #[test]
 fn control_a_phone_with_only_tcp_is_paid() {
     assert_paid_over_tcp(1280);
+}
+
+/// The firewall passes new connections. The kernel drops all that comes on the old one, unacknowledged.
+#[tokio::test]
+#[should_panic(expected = "the broadcast is given up")]
+async fn a_broadcast_takes_a_new_link_if_a_firewall_has_forgotten_the_old_one() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let chain = Server::start(Config::new("127.0.0.1:0", folder.path())).await.unwrap();
+    let (to, firewall) = (chain.address(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let client = ChainClient::new(firewall.local_addr().unwrap().to_string());
+    let (opened, mut links) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = firewall.accept().await {
+            opened.send(SockRef::from(&near).try_clone().unwrap()).unwrap();
+            let mut far = TcpStream::connect(to).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let key = Secret([7; 32]).coin_key();
+    let granted = client.faucet(vec![(key.public(), 50_000)]).await.unwrap()[0];
+    let coin = Coin { outpoint: granted.outpoint, amount: granted.amount, key: key.public() };
+
+    // In a socket's filter, this is "return 0".
+    let drop_all = SockFilter::new(0x06, 0, 0, 0);
+    links.recv().await.unwrap().attach_filter(&[drop_all]).unwrap();
+    let answer = client.broadcast(vec![vec![recoin(&coin, &key, &[], 1, 0).unwrap()]]).await;
+    assert!(answer.is_ok(), "the broadcast is given up: {answer:?}");
 }

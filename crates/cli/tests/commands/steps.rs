@@ -164,8 +164,8 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     assert!(code == Some(2) && !said.contains("has been stopped"), "{said}");
 }
 
-#[test]
-fn a_chain_that_has_lost_its_disk_is_not_started_beside_running_nodes() {
+/// Gives the chain's disk too.
+fn with_a_block() -> (Rehearsal, std::path::PathBuf) {
     let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
     let disk = |host| shell.path(&format!("tallyfern-data/hosts/{}/chain", shell.host(host)));
     let disk = (2..=5).map(disk).find(|it| it.exists()).unwrap();
@@ -175,6 +175,21 @@ fn a_chain_that_has_lost_its_disk_is_not_started_beside_running_nodes() {
         let height = status["groups"][0]["towers"][0]["status"]["height"].as_u64();
         height.filter(|&it| it > 0).ok_or_else(|| format!("no tower has a block: {status}"))
     });
+    (shell, disk)
+}
+
+#[test]
+#[should_panic(expected = "an empty chain is started")]
+fn a_chain_that_has_lost_its_disk_is_not_started_while_all_nodes_are_down() {
+    let (shell, disk) = with_a_block();
+    shell.ok("deploy stop --force");
+    fs::remove_dir_all(disk).unwrap();
+    assert!(shell.feed("deploy start chain", "").is_err(), "an empty chain is started");
+}
+
+#[test]
+fn a_chain_that_has_lost_its_disk_is_not_started_beside_running_nodes() {
+    let (shell, disk) = with_a_block();
     shell.ok("deploy stop chain --force");
     fs::rename(&disk, shell.path("chain's disk")).unwrap();
     for command in ["apply", "start", "restart chain"] {
@@ -215,5 +230,21 @@ fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
     shell.fails("deploy add-relay --key signing.key", 1, "has 60 MiB at tower-0");
     shell.fails("deploy add-relay --key signing.key", 1, "max_relay_mib");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_relay_mib = 90").unwrap();
+    shell.ok("deploy add-relay --key signing.key");
+}
+
+#[test]
+#[should_panic(expected = "has heard from all its mates")]
+fn a_relay_is_added_while_one_tower_is_down_and_its_mates_have_restarted() {
+    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
+    shell.ok("deploy stop --force group-0");
+    for tower in ["tower-0", "tower-1"] {
+        // It starts the tower, and waits in vain until that has heard from the third.
+        shell.feed(&format!("deploy start {tower} --wait 1"), "").ok();
+    }
+    eventually(|| {
+        let status = shell.feed("status --json", "").unwrap_or_else(|said| said);
+        if status.matches("is_refilled").count() == 2 { Ok(()) } else { Err(status) }
+    });
     shell.ok("deploy add-relay --key signing.key");
 }

@@ -162,3 +162,37 @@ async fn a_full_listener_seats_a_phone_beside_a_client_with_16_addresses() {
 async fn a_full_listener_seats_a_phone_beside_a_client_at_its_own_address() {
     assert_a_phone_is_seated_beside(1..2).await;
 }
+
+/// A listener cannot tell a claim from other talk. The client at the phone's address says nothing.
+#[tokio::test]
+#[should_panic(expected = "the phone loses its seat")]
+async fn a_phone_that_is_talking_keeps_its_seat_beside_a_client_at_its_own_address() {
+    let (mut server, mut held) = (Node::relay(&free_address(), FOUR_PHONES).await, Vec::new());
+    for _ in 0..4 {
+        let stream = connect_from(1, &server.address).await;
+        held.push(RawPeer::connect_on(stream, &mut server).await);
+    }
+    let phone = held.last_mut().unwrap();
+    let frame = phone.seal(b"\0\0\0\x01x");
+    phone.stream.write_all(&frame).await.unwrap();
+    server.frame(phone.id).await;
+    let _newcomer = start_on(connect_from(2, &server.address).await, &PREAMBLE).await;
+    assert_ne!(turned_out(&mut server).await, phone.id, "the phone loses its seat");
+}
+
+/// The others stand for replays of its hello, which can be made but never proved.
+#[tokio::test]
+#[should_panic(expected = "the server is kept out")]
+async fn a_server_keeps_its_seat_though_its_hello_comes_16_more_times_in_its_round_trip() {
+    let (mut server, mut replays) = (Node::server(FEW).await, Vec::new());
+    let owner = RawPeer::connect(&mut server).await;
+    for _ in 0..15 {
+        replays.push(RawPeer::connect(&mut server).await);
+    }
+    let _last = start_raw(&server.address, &PREAMBLE).await;
+    loop {
+        if let Event::Closed { connection, .. } = server.next().await {
+            return assert_ne!(connection, owner.id, "the server is kept out");
+        }
+    }
+}

@@ -639,3 +639,36 @@ fn a_verdict_that_is_withheld_holds_up_one_sync_and_not_the_next() {
     assert!(world.run_until(5000, is_synced));
     assert_eq!(received(&world, PAYEE), AMOUNT);
 }
+
+/// The relay drops the reveal, so the payer has paid nothing.
+#[test]
+#[should_panic(expected = "shown as received, for nothing")]
+fn a_payee_that_has_forfeited_a_claim_is_not_told_that_it_was_received() {
+    let mut world = world();
+    let phone = Party::Phone(PAYEE);
+    hold(&mut world, FAR);
+    let (old, preimage) = (own_channel(&world, PAYEE), payment_secret(&world, PAYER, 0).preimage());
+    let hash = preimage.hash();
+    world.distrust(RELAY);
+    world.rewrite((phone, RELAY), move |all| {
+        all.retain(|it| !matches!(it, ToRelay::Upload(it) if it.reveal.is_some()));
+        all.retain(|it| !tallyfern_wire::codec::encode(it).windows(32).any(|it| it == preimage.0));
+    });
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    // Its record goes to the towers directly.
+    world.run_for(6000);
+    world.sleep(PAYEE);
+    world.env.chain.ledger.force(Job::new(&old).commitment(world.ledger())).unwrap();
+    pass_blocks(&mut world, 5);
+    withhold_calls(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(150);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Delivered)));
+    pass_blocks(&mut world, 3 * u32::from(WINDOW));
+    world.sleep(PAYEE);
+    visit(&mut world, PAYER);
+    assert!(!shows(&world, PAYER, |it| matches!(it, Event::Delivered { .. })));
+    assert_eq!(worth(&world, PAYEE), 0);
+    assert!(!shows(&world, PAYEE, is_received), "shown as received, for nothing");
+}

@@ -226,3 +226,38 @@ fn a_second_backup_of_one_state_shows_no_payment_again() {
     }
     assert_eq!(world.events(PAYER).filter(|it| matches!(it, Event::Delivered { .. })).count(), 1);
 }
+
+/// The relay closes the channel, and tells the restored wallet that it has had none.
+fn assert_a_hidden_payout_is_found_after(splices: usize) {
+    let mut world = world();
+    world.wake(PAYEE);
+    for done in 1..=splices {
+        world.with_wallet(PAYEE, |wallet| wallet.withdraw(1000, outside_key("bank"))).unwrap();
+        wait(&mut world, |world| world.events(PAYEE).filter(|it| is_spliced(it)).count() == done);
+        world.run_for(500);
+    }
+    world.sleep(PAYEE);
+    let channel = own_channel(&world, PAYEE);
+    let commitment = Job::new(&world.hosted_channel(PAYEE)).commitment(world.ledger());
+    lose_phone(&mut world, PAYEE);
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, 3);
+    let payout = paid_to(&world, &channel.terms().keys.guest);
+    assert!(payout > START / 2);
+    edit_backups(&mut world, PAYEE, |backup| (backup.channels, backup.last_index) = (vec![], None));
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    let balance = world.wallet(PAYEE).balance();
+    assert!(balance.channel + balance.on_chain > START / 2, "the payout is missed");
+}
+
+#[test]
+fn control_a_restore_finds_a_payout_that_its_relay_hides_20_splices_away() {
+    assert_a_hidden_payout_is_found_after(20);
+}
+
+#[test]
+#[should_panic(expected = "the payout is missed")]
+fn a_restore_finds_a_payout_that_its_relay_hides_70_splices_away() {
+    assert_a_hidden_payout_is_found_after(70);
+}

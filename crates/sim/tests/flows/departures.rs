@@ -313,3 +313,22 @@ fn a_wallet_that_has_left_does_not_wait_to_move_from_a_draining_relay_that_is_do
         world.sleep(1);
     }
 }
+
+#[test]
+#[should_panic(expected = "the payee is stranded")]
+fn a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced() {
+    let mut world = World::new(Shape::default());
+    let (old, new) = (tallyfern_wire::GroupId(0), world.add_group());
+    let spread = |world: &mut World| {
+        world.restart_towers();
+        world.run_for(20_000);
+    };
+    spread(&mut world);
+    world.open_group(new).unwrap();
+    spread(&mut world);
+    world.retire_group(old).unwrap();
+    spread(&mut world);
+    replace_both_relays(&mut world, RelayStatus::Retired);
+    world.remove_group(old, true).unwrap();
+    assert_is_paid(&mut world, 60_000, 2);
+}

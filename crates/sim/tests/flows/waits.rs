@@ -148,3 +148,61 @@ fn a_queued_payment_does_not_keep_a_moved_payee_from_its_published_lock() {
     world.remove_taps();
     assert_paid_in_time(world);
 }
+
+/// Each way, between the chain and every replica of both relays.
+fn assert_paid_in_time_with_a_delay_to_the_chain(delay_ms: u64) {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, PAYEE, LONG);
+    let set = |world: &mut World, delay_ms| {
+        for replica in [Party::Replica(0, 0), Party::Replica(1, 0)] {
+            world.delay(replica, Party::Chain, delay_ms);
+            world.delay(Party::Chain, replica, delay_ms);
+        }
+    };
+    set(&mut world, delay_ms);
+    world.run_for(10_000);
+    world.wake(PAYEE);
+    let is_paid = world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Received) == 1);
+    set(&mut world, 0);
+    world.finish();
+    assert!(is_paid, "it is not paid until the link is faster");
+}
+
+#[test]
+fn control_a_relay_that_is_1_second_from_the_chain_pays_its_payees() {
+    assert_paid_in_time_with_a_delay_to_the_chain(500);
+}
+
+/// A real process fails from half that, as it drops the answer to a read of the tip after 2 s.
+#[test]
+#[should_panic(expected = "it is not paid until the link is faster")]
+fn a_relay_that_is_4_seconds_from_the_chain_pays_its_payees() {
+    assert_paid_in_time_with_a_delay_to_the_chain(2000);
+}
+
+#[test]
+#[should_panic(expected = "it waits for the outage's end")]
+fn a_payee_is_paid_in_time_though_its_payers_relay_is_out() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, PAYEE, LONG);
+    world.kill_relay(0);
+    world.wake(PAYEE);
+    let is_paid = world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Received) == 1);
+    world.start_relay(0);
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Received) == 1));
+    assert!(is_paid, "it waits for the outage's end");
+}
+
+/// The blocks are full, at a rate that its commitment and its next channel's funding do not meet.
+#[test]
+#[should_panic(expected = "it waits for its next channel")]
+fn a_payee_is_paid_in_time_though_its_channel_is_closing() {
+    let mut world = World::new(Shape { block_txs: 20, ..Shape::default() });
+    hold(&mut world, 0, PAYEE, LONG);
+    world.flood(20, 100.0);
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    let is_paid = world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Received) == 1);
+    assert!(world.run_until(120_000, |world| shown!(world, PAYEE, Received) == 1));
+    assert!(is_paid, "it waits for its next channel");
+}

@@ -147,4 +147,16 @@ mod tests {
         assert!(matches!(lobby.pop(), Some((_, ConnectionId(1), _))));
         assert!(lobby.pop().is_none() && lobby.is_empty());
     }
+
+    #[test]
+    #[should_panic(expected = "the other phone loses its link")]
+    fn a_direct_phone_that_has_filled_the_room_costs_no_other_its_link() {
+        let (mut lobby, [hog, phone]) = (Lobby::default(), [0, 1].map(ConnectionId));
+        [hog, phone].into_iter().for_each(|it| lobby.open(it, Role::Phone));
+        assert!(lobby.push(phone, vec![1]).is_empty());
+        let mut losers = (0..ROOM_BYTES).map(|_| lobby.push(hog, vec![0; WHOLE_FRAME_BYTES]));
+        let losers = losers.find(|it| !it.is_empty()).unwrap();
+        assert!(losers.contains(&hog));
+        assert!(!losers.contains(&phone), "the other phone loses its link");
+    }
 }

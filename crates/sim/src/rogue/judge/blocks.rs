@@ -171,4 +171,21 @@ mod tests {
         let split = blocks.all.iter().find(|it| it.from_holds > 0).unwrap();
         assert!(from_holds(&split.tx, 1_000_000) < 2 * held, "any fee that was signed is excused");
     }
+
+    /// Whatever is excused, a relay could have stolen unseen.
+    #[test]
+    #[should_panic(expected = "a fee that the relay paid is excused")]
+    fn a_phone_may_have_paid_nothing_for_a_top_up() {
+        let mut world = World::new(Shape { phone_room: 0, ..Shape::default() });
+        let old = world.hosted_channel(1);
+        world.pay(0, 1, 5000, Expiry::After(1000)).unwrap();
+        (0..2).for_each(|phone| world.wake(phone));
+        world.run_for(20_000);
+        let new = world.hosted_channel(1);
+        assert_ne!(new.terms().funding, old.terms().funding);
+        assert_eq!(new.state().balances.guest, old.state().balances.guest + 5000);
+        let keys = BTreeSet::from([old, new].map(|it| it.terms().keys.guest));
+        let excused = Blocks::read(&world).fees_of(1, &keys);
+        assert_eq!(excused, 0, "a fee that the relay paid is excused");
+    }
 }

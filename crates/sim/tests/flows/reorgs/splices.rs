@@ -388,3 +388,41 @@ fn the_checks_excuse_no_close_over_a_void_coin_that_another_coin_could_avoid() {
         assert!(world.check().iter().any(|it| it.check == "unexpected close"), "after {blocks}");
     }
 }
+
+/// The relay closes another phone's channel and sweeps it, and then tops the payee up. A reorg
+/// undoes all that, and the transactions return to the mempool.
+fn assert_paid_in_time_after_a_reorg(top_up_has_the_sweep: bool) {
+    let mut world = harsh_world(Shape { relays: 1, phone_room: 50_000, ..Shape::default() });
+    let before = world.height();
+    world.restore_from_seed(2);
+    world.wake(2);
+    pass_blocks(&mut world, if top_up_has_the_sweep { 30 } else { 10 });
+    world.sleep(2);
+    world.pay(0, 1, 51_000, LONG).unwrap();
+    visit(&mut world, 0);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let parent = |tx: Transaction, at: usize| confirmed(&world, tx.input[at].previous_output.txid);
+    let coins_source = parent(confirmed(&world, funding(&world, 1).txid), 1);
+    assert_eq!(is_commitment(&parent(coins_source, 0)), top_up_has_the_sweep);
+
+    world.reorg(world.height() - before);
+    pass_blocks(&mut world, 2);
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    let is_in_time = world.run_until(30_000, |world| shown!(world, 1, Received) == 2);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Received) == 2));
+    assert!(is_in_time, "it waits until the sweep's window has run again");
+}
+
+#[test]
+fn control_a_payee_is_paid_in_time_after_a_reorg_of_its_top_up() {
+    assert_paid_in_time_after_a_reorg(false);
+}
+
+#[test]
+#[should_panic(expected = "it waits until the sweep's window has run again")]
+fn a_payee_is_paid_in_time_after_a_reorg_of_a_close_that_funded_its_top_up() {
+    assert_paid_in_time_after_a_reorg(true);
+}

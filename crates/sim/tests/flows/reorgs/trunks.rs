@@ -276,3 +276,37 @@ fn a_payment_whose_lock_went_with_a_void_trunk_is_refunded_only_in_doubt() {
     assert!(world.env.history.doubts.contains(&hash));
     world.finish();
 }
+
+/// The coins of the payee's relay, and its side of each channel and trunk that stands on the chain.
+fn worth_of_payees_relay(world: &World) -> u64 {
+    let key = world.env.shape.seed_of(Party::Replica(1, 0)).coin_key().public();
+    let channels = world.env.relay_stores[1].kept_channels().map(|it| it.channel);
+    let standing = channels.filter(|it| is_on_chain(world, it.terms().funding));
+    let coins = world.ledger().coins(&key).into_iter().map(|it| it.amount);
+    standing.map(|it| it.state().balances[it.side()]).chain(coins).sum()
+}
+
+fn assert_a_relay_keeps_what_has_crossed(is_void: bool) {
+    let mut world = harsh_world(Shape::default());
+    let (trunk, before) = (first_trunk(&world).terms().funding, worth_of_payees_relay(&world));
+    world.pay(0, 1, 100 * AMOUNT, LONG).unwrap();
+    [0, 1].into_iter().for_each(|phone| visit(&mut world, phone));
+    assert_eq!(shown!(world, 1, Received), 1);
+    if is_void {
+        replace(&mut world, trunk.txid);
+    }
+    pass_blocks(&mut world, 60);
+    let lost = before.saturating_sub(worth_of_payees_relay(&world));
+    assert!(lost < AMOUNT, "the payee's relay has lost {lost}");
+}
+
+#[test]
+fn control_a_relay_keeps_what_has_crossed_a_trunk() {
+    assert_a_relay_keeps_what_has_crossed(false);
+}
+
+#[test]
+#[should_panic(expected = "the payee's relay has lost 50")]
+fn a_relay_keeps_what_has_crossed_a_void_trunk() {
+    assert_a_relay_keeps_what_has_crossed(true);
+}
