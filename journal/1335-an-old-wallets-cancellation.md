@@ -8,6 +8,6 @@ Bug: a tester of mixed releases; a regression of [1201](1201-a-cancellation-that
 
 **Fix.** Outcomes follow the phone's guess, as in any other update: those that it names, or all if there is none. 0.6.0 makes none when it expects its last hold to end. Claims, offers and repayments still wait.
 
-**Test.** `a_slow_payee_with_an_outcome_cancels_with_no_close_though_it_guesses_as_0_6_0_does` has the case with no guess. A guess that names an outcome was checked only on real processes of both releases: none of the 27 closes, in any pair.
+**Test.** `a_slow_payee_with_an_outcome_cancels_with_no_close_though_it_guesses_as_0_6_0_does` has the case with no guess. `a_slow_payee_whose_guess_names_an_outcome` has the other. On real processes of both releases, none of the 27 closes, in any pair.
 
 **Cost.** None, and no format. With an offer waiting, 15 of 27 such 0.6.0 wallets close, at a relay of either release. That is 1201's bug, and the wallet's upgrade ends it.

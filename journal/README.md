@@ -31,32 +31,33 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | New: lone timeouts overfill the blocks | Open | 1081, 1183 | `overdue_trunk_locks_that_overfill`, `though_their_peer_takes_one_late` |
 | K2, K31 | Partly; no fix | 426, 475, 610, 924 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 713, 744, 885 | `a_replica_that_lagged_does_not_lead_an_emptied`, `does_not_vouch_for_old`, `a_payees_relay_cannot_deny` |
-| K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
+| K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks`, `what_has_crossed_a_void_trunk` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
-| A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach` |
+| A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
 | A damaged leader with a slow heir | Open | 1291, 1401 | `a_damaged_leader_hands_over_though` |
 | Queued log lines at a panic or a new start | Open | 1292, 1401 | `a_panic_keeps_the_lines`, `says_why_it_starts_again` |
 | A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
 | An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting`, `a_dead_hosts_successor` |
-| Disks that root put back; `add-relay` with a tower down | Open | 1340 | None |
-| An install that is not synced | Open | 1440 | None |
-| An empty chain that `deploy` does not start | Partly | 1233 | None |
-| transport 4 | Partly: a replayed hello | 526 | None |
+| Disks that root put back; `add-relay` with a tower down | Open | 1340 | `a_start_gives_a_disk_that_was_put_back`, `while_one_tower_is_down_and_its_mates` |
+| An install that is not synced | Open | 1440 | `an_install_is_synced` |
+| An empty chain that `deploy` does not start | Partly | 1233 | `is_not_started_while_all_nodes_are_down` |
+| transport 4 | Partly: a replayed hello | 526 | `its_hello_comes_16_more_times` |
 | A refund with no towers; a withheld verdict | Open | 426, 1163, 1480 | `a_refund_is_shown_only_once_the_towers`, `a_payment_whose_token_never_comes` |
-| A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330, 1401 | `goes_alone_after_a_wake_in_vain` |
-| A wait of 47 s after a deep reorg | Open | 551, 1221 | None |
+| A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330, 1401 | `goes_alone_after_a_wake_in_vain`, `after_all_its_relays_and_towers_are_replaced` |
+| A relay that is far from the chain | Open | 1160, 1460 | `seconds_from_the_chain_pays` |
+| A wait of 47 s after a deep reorg | Open | 551, 1221, 1461 | `a_close_that_funded_its_top_up` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
 | storage 9 | Partly: damage that takes the last receipt too, or lowers the first write's number | 512, 852, 984, 1040, 1230, 1231 | `takes_the_last_receipt_too`, `a_lowered_number_does_not_hide` |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
 | Long writes in a large store | Open | 1045 | None |
-| K27 | Partly: keys, and time for each source | 1041, 1233 | `configs_hold_no_seed`, `a_full_listener_seats_a_phone` |
+| K27 | Partly: keys, and time for each source | 1041, 1233 | `configs_hold_no_seed`, `a_full_listener_seats_a_phone`, `a_phone_that_is_talking_keeps_its_seat`, `a_direct_phone_that_has_filled_the_room` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
-| K17 | Partly | 837, 841, 1104 | `a_restore_finds_a_payout_that_is`, `finds_only_a_stopgap` |
+| K17 | Partly | 837, 841, 1104 | `a_restore_finds_a_payout_that_is`, `finds_only_a_stopgap`, `a_payout_that_its_relay_hides` |
 | A restore whose relay has ended | Partly | 1310, 1311 | `while_a_retired_relay_has_the_balance`, `from_a_removed_relay_with_no_deposit` |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | `the_tiny_holds_of_an_older_release` |
@@ -68,7 +69,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A tower that has just lost the chain | Open | 1001, 1204 | `a_short_life_is_whole` |
 | A slow link's receipts | Partly: over ten pending | 808, 1024 | `a_backlog_that_a_slow_link_left_pending` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
-| K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
+| K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after`, `a_payee_that_has_forfeited_a_claim` |
 | K19 | Partly | 429, 565, 847, 898, 1025 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748, 1061 | `a_made_up_letter_that_lasts_does_not`, `sleeps_for_three_hours_in_a_lapsed_top_up`, `has_used_and_paid_back` |
@@ -78,7 +79,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync`, `do_not_share_an_id_in_the_events` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
-| outages 4 | Partly | 650, 781, 853, 960, 980, 1220 | None |
+| A close after a killed withdrawal | Partly | 1105, 1461 | `a_withdrawal_that_its_repeat_finishes` |
+| outages 4 | Partly | 650, 781, 853, 960, 980, 1220, 1460 | `a_close_with_no_lock_on_a_sleeper`, `may_have_paid_nothing_for_a_top_up` |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |
 | Two amounts that are shown twice | Open | 1445 | `has_come_back_on_chain_is_not_also_sending`, `shows_no_coin_that_its_successor_has_spent` |
@@ -155,7 +157,8 @@ These suspicions of the reviews were neither proved nor dismissed:
 | a headline and an upgrade, before 0.6.1 | [1111](1111-a-headline-and-an-upgrade.md) |
 | a test that counted other tests' panics | [1112](1112-a-test-that-counted-others-panics.md) |
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
-| tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md) |
+| the checkers' rules, in 0.6.2 | [1460](1460-review-of-the-checkers-rules.md) |
+| tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
