@@ -14,7 +14,7 @@ Found by the tester of the clients, on real processes.
 
 The tester of the wallet's fixes found that the repeat of an old `deposit --faucet` still did it. And a withdrawal that was killed between the two writes never forgot the close, however often it was repeated.
 
-Now a faucet's order does so only if it is new, and a withdrawal whenever it is under way. **Test.** `the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one`; `a_withdrawal_that_is_repeated_while_under_way`. [1461](1461-more-tests-for-rows-that-had-none.md) has what that leaves.
+Now a faucet's order does so only if it is new, and a withdrawal whenever it is under way. **Test.** `the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one`; `a_withdrawal_that_is_repeated_while_under_way`.
 
 ## And the second went too far
 

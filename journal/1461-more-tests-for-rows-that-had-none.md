@@ -5,8 +5,7 @@ From the list of known bugs, after [1280](1280-tests-for-rows-that-had-none.md).
 **The wait of 47 s after a deep reorg has its likely cause reproduced.** A relay funds a top-up with its sweep of a close, and a reorg undoes both. The sweep waits out its window again, and the payee
 44.5 s with a window of 24. With a top-up from another coin it is paid in time. The two real runs kept no chain, so that they had this cause is still a guess.
 
-**[1105](1105-a-refused-order-and-a-repeated-close.md)'s withdrawal is only partly fixed.** Its test found that. A repeat first catches up with the relay. If that finishes the splice, the withdrawal is no longer under way, and the close
-is not forgotten. The next `close` then warns, exits with 0 and closes nothing. The one after it closes.
+**[1105](1105-a-refused-order-and-a-repeated-close.md)'s withdrawal was only partly fixed.** Its test found that, and 1105 has the rest of the fix.
 
 The passing tests for 1105 and [1335](1335-an-old-wallets-cancellation.md) each failed with its fix undone.
 

@@ -79,7 +79,6 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync`, `do_not_share_an_id_in_the_events` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
-| A close after a killed withdrawal | Partly | 1105, 1461 | `a_withdrawal_that_its_repeat_finishes` |
 | outages 4 | Partly | 650, 781, 853, 960, 980, 1220, 1460 | `a_close_with_no_lock_on_a_sleeper`, `may_have_paid_nothing_for_a_top_up` |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |

@@ -256,7 +256,6 @@ async fn a_withdrawal_that_is_repeated_while_under_way_makes_the_next_close_a_ne
 
 /// The repeat first catches up with its relay, and that finishes the splice.
 #[tokio::test]
-#[should_panic(expected = "it succeeds, and closes nothing")]
 async fn a_withdrawal_that_its_repeat_finishes_at_once_makes_the_next_close_a_new_one() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
