@@ -331,7 +331,7 @@ class FleetJudge:
             is_closing = closes or any(span[0] < end["t"] for span in self.closing(pay["to"], ""))
             self.early_refunds += v.check(
                 "P3", is_closing, "refunded before the cutoff", story
-            )  # The brief allows an early refund.
+            )  # An early refund is allowed.
         for wake in self.wakes[
             payer
         ]:  # A wake in the drain lasts until the wallet has nothing more to do.
@@ -429,7 +429,7 @@ class FleetJudge:
             met = [why for a, b, why in causes if a < start + LIMIT_MS and b > start]
             if left_ms < LIMIT_MS and not told["received"]:
                 if met or left_ms < self.claim_ms(wake):
-                    continue  # The brief's own excuse: it went past its cutoff, within the 30 s.
+                    continue  # P3 allows that: it went past its cutoff, within the 30 s.
                 met = ["the cutoff came within 30 s of the wake"]
             for later in (
                 b for _, b, _ in causes if start < b < min(end, paid, start + left_ms) - LIMIT_MS
@@ -661,7 +661,7 @@ class FleetJudge:
                 for t in during
             )
             if e["by"] == "relay" and not ran:
-                continue  # The brief's own excuse.
+                continue  # P4 allows that.
             vault = f"{e['txid']}:{commitment['outputs'].index(max(commitment['outputs']))}"
             penalties = [
                 txs[p["txid"]] for p in self.of_phone[phone, "penalized"] if p["txid"] in txs
