@@ -386,7 +386,7 @@ def void_splice(seed: int) -> list[Line]:
 def letters(seed: int) -> list[Line]:
     """Shops have letters from a relay that is dead or cut off, and among them sound ones.
 
-    The cutoff comes within 30 s of the wake, so the brief excuses those that cannot be paid.
+    The cutoff comes within 30 s of the wake, so P3 excuses those that cannot be paid.
     """
     s = Script("letters", seed, phones=400, towers=3, links="frames")
     for shop, relay in ((1, 0), (5, 3)):
