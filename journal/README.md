@@ -47,6 +47,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 4 | Partly: a replayed hello | 526 | `its_hello_comes_16_more_times` |
 | A refund with no towers; a withheld verdict | Open | 426, 1163, 1480 | `a_refund_is_shown_only_once_the_towers`, `a_payment_whose_token_never_comes` |
 | A sleeper that knows no running server; a few refunds at 8 kbit/s | Partly | 1120, 1330, 1401 | `goes_alone_after_a_wake_in_vain`, `after_all_its_relays_and_towers_are_replaced` |
+| Waits in a close or an outage | No fix | 1461 | `in_time_though_its_channel_is_closing`, `in_time_though_its_payers_relay_is_out` |
 | A relay that is far from the chain | Open | 1160, 1460 | `seconds_from_the_chain_pays` |
 | A wait of 47 s after a deep reorg | Open | 551, 1221, 1461 | `a_close_that_funded_its_top_up` |
 | K11 | Open | | `two_sound_replicas_serve` |
