@@ -83,6 +83,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 4 | Partly | 650, 781, 853, 960, 980, 1220, 1460 | `a_close_with_no_lock_on_a_sleeper`, `may_have_paid_nothing_for_a_top_up` |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |
+| Two refusals | Partly | 1442, 1443 | None |
 | Two amounts that are shown twice | Open | 1445 | `has_come_back_on_chain_is_not_also_sending`, `shows_no_coin_that_its_successor_has_spent` |
 | A refund one block late, with no outage noted | Open | 1421 | `catches_up_just_as_a_block_comes` |
 
