@@ -58,9 +58,20 @@ pub struct RelayView {
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupView {
     pub id: GroupId,
-    /// How many more towers it can lose and still give phones a quorum.
+    /// How many more towers it can lose and still give phones, and each relay, a quorum.
     pub slack: i64,
     pub towers: Vec<Report>,
+    #[serde(skip)]
+    gaps: Vec<Gap>,
+}
+
+/// The sound towers of a group that one relay does not reach, though it reaches others.
+#[derive(Clone, Debug)]
+struct Gap {
+    relay: RelayId,
+    directory_serial: u32,
+    /// By name, with the serials of their directories.
+    towers: Vec<(String, u32)>,
 }
 
 impl Network {
@@ -84,10 +95,11 @@ impl Network {
         let mut reports = reports.into_iter();
         let chain = reports.next().expect("the chain comes first");
         let mut next = |count| reports.by_ref().take(count).collect();
-        let groups = self.groups.iter().map(|(id, it)| GroupView::new(*id, next(it.len())));
-        let groups = groups.collect();
+        let groups: Vec<_> = self.groups.iter().map(|(id, it)| (*id, next(it.len()))).collect();
         let relays = self.relays.iter().map(|(id, it)| RelayView::new(*id, next(it.len())));
-        let mut overview = Overview { chain, groups, relays: relays.collect(), problems: vec![] };
+        let relays: Vec<_> = relays.collect();
+        let groups = groups.into_iter().map(|(id, it)| GroupView::new(id, it, &relays)).collect();
+        let mut overview = Overview { chain, groups, relays, problems: vec![] };
         overview.problems = overview.find_problems();
         overview
     }
@@ -227,10 +239,49 @@ impl RelayView {
 }
 
 impl GroupView {
-    fn new(id: GroupId, towers: Vec<Report>) -> Self {
-        let acknowledges = |tower: &&TowerStatus| tower.acknowledges();
-        let sound = towers.iter().filter_map(Report::tower).filter(acknowledges).count();
-        Self { id, slack: sound as i64 - towers.len().min(2) as i64, towers }
+    fn new(id: GroupId, towers: Vec<Report>, relays: &[RelayView]) -> Self {
+        let mut group = Self { id, slack: 0, towers, gaps: Vec::new() };
+        group.gaps = relays.iter().filter_map(|relay| group.gap_of(relay)).collect();
+        let (own, widest) = (group.own_slack(), group.gaps.iter().map(|it| it.towers.len()).max());
+        // A relay that is left with no quorum is a problem of its own: the group is not down.
+        group.slack = (own - widest.unwrap_or(0) as i64).max(own.min(0));
+        group
+    }
+
+    fn sound(&self) -> impl Iterator<Item = (&String, &TowerStatus)> {
+        let towers = self.towers.iter().filter_map(|it| Some((&it.node, it.tower()?)));
+        towers.filter(|(_, tower)| tower.acknowledges())
+    }
+
+    /// By the towers' own word.
+    fn own_slack(&self) -> i64 {
+        self.sound().count() as i64 - self.towers.len().min(2) as i64
+    }
+
+    /// A relay that reaches none, or that serves nobody, loses nothing with one more tower.
+    fn gap_of(&self, relay: &RelayView) -> Option<Gap> {
+        let replica = relay.replicas[relay.leader?].replica()?;
+        let leader = replica.leader.as_ref()?;
+        let unreached = self.sound().filter(|(_, it)| leader.towers_unreached.contains(&it.id));
+        let towers: Vec<_> =
+            unreached.map(|(name, it)| (name.clone(), it.directory_serial)).collect();
+        let needs_towers = relay.should_serve() && leader.old_disks.is_none();
+        (needs_towers && (1..self.sound().count()).contains(&towers.len())).then_some(Gap {
+            relay: relay.id,
+            directory_serial: replica.directory_serial,
+            towers,
+        })
+    }
+
+    /// The links whose lack leaves a relay no quorum without `node`.
+    pub(crate) fn links_needed_beside(&self, node: &str, during: During) -> Vec<String> {
+        let is_sound = self.sound().any(|(name, _)| name == node);
+        let needs_it = |gap: &&Gap| {
+            gap.towers.len() as i64 >= self.own_slack()
+                && gap.towers.iter().all(|(name, _)| name != node)
+        };
+        let gaps = self.gaps.iter().filter(|_| is_sound).filter(needs_it);
+        gaps.flat_map(|gap| gap.problems(during, |_| true)).collect()
     }
 
     /// No phone uses it yet, by the newest directory that one of its towers has.
@@ -241,9 +292,8 @@ impl GroupView {
 
     /// Whether it would have a quorum, but for the links that `leader` lacks.
     fn is_cut_off_from(&self, leader: &LeaderStatus) -> bool {
-        let sound = self.towers.iter().filter_map(Report::tower).filter(|it| it.acknowledges());
-        let unreached = sound.filter(|it| leader.towers_unreached.contains(&it.id)).count();
-        (0..unreached as i64).contains(&self.slack)
+        let unreached = self.sound().filter(|(_, it)| leader.towers_unreached.contains(&it.id));
+        (0..unreached.count() as i64).contains(&self.own_slack())
     }
 
     fn problems(&self) -> Vec<String> {
@@ -260,11 +310,33 @@ impl GroupView {
             (towers().any(is_filling), "has a tower that has used over 80% of a quota"),
         ];
         let failed = checks.into_iter().filter(|(fails, _)| *fails);
-        failed.map(|(_, problem)| format!("{} {problem}", self.id)).collect()
+        let unreached = self.gaps.iter().flat_map(|gap| gap.problems(During::Service, |_| true));
+        failed.map(|(_, problem)| format!("{} {problem}", self.id)).chain(unreached).collect()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum During {
+    Service,
+    /// A relay whose own restart is still to come may look for a moved tower at its old host.
+    Restarts,
+}
+
+impl Gap {
+    fn problems(&self, during: During, is_meant: impl Fn(&str) -> bool) -> Vec<String> {
+        let counts = |serial| during == During::Service || serial <= self.directory_serial;
+        let towers = self.towers.iter().filter(|(name, serial)| is_meant(name) && counts(*serial));
+        towers.map(|(name, _)| format!("{} does not reach {name}", self.relay)).collect()
     }
 }
 
 impl Overview {
+    /// The relays' links that a tower still lacks, if it has just started.
+    pub fn links_awaited_by(&self, node: &str) -> Vec<String> {
+        let gaps = self.groups.iter().flat_map(|group| &group.gaps);
+        gaps.flat_map(|gap| gap.problems(During::Restarts, |it| it == node)).collect()
+    }
+
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
         let towers = self.groups.iter().flat_map(|group| &group.towers);
         let replicas = self.relays.iter().flat_map(|relay| &relay.replicas);

@@ -6,19 +6,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tokio::time::{Instant, sleep};
 
-use crate::{Network, Overview, Report};
+use crate::overview::During;
+use crate::{Network, Overview, RelayView, Report};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 impl Network {
-    /// The chain, and the relay or group that `node` is in.
+    /// The chain, and the relay or group that `node` is in. A group comes with all relays, as only
+    /// they can tell whether its towers are reached.
     pub fn around(&self, node: &str) -> Self {
         let has_it = |nodes: &[(String, _)]| nodes.iter().any(|(name, _)| name == node);
-        Self {
-            chain: self.chain.clone(),
-            relays: self.relays.iter().filter(|(_, it)| has_it(it)).cloned().collect(),
-            groups: self.groups.iter().filter(|(_, it)| has_it(it)).cloned().collect(),
-        }
+        let groups: Vec<_> = self.groups.iter().filter(|(_, it)| has_it(it)).cloned().collect();
+        let relays = self.relays.iter().filter(|(_, it)| has_it(it) || !groups.is_empty());
+        Self { chain: self.chain.clone(), relays: relays.cloned().collect(), groups }
     }
 
     /// Asks until `obstacles` finds none, and otherwise fails with the last ones.
@@ -56,12 +56,14 @@ impl Network {
                     report.replica().is_some_and(|it| it.leader.is_some()),
                 )
             };
-            let is_chain = |report: &&Report| {
-                report.node == overview.chain.node && report.node != first.to_string()
+            let report_of = |node: &N| {
+                let chain = [&overview.chain].into_iter().filter(|it| it.node == first.to_string());
+                chain.chain(overview.family()).find(|it| it.node == node.to_string())
             };
-            let ranked = left.iter().enumerate().filter_map(|(place, node)| {
-                Some((rank(overview.report(&node.to_string()).filter(|it| !is_chain(it))?), place))
-            });
+            let ranked = left
+                .iter()
+                .enumerate()
+                .filter_map(|(place, node)| Some((rank(report_of(node)?), place)));
             let node = left.remove(ranked.min().map_or(0, |(_, place)| place));
             let name = &node.to_string();
             let before = (family.wait_until(patience, |it| it.why_not_restart(name)).await)
@@ -81,15 +83,15 @@ impl Overview {
     /// Empty if its relay or group can do without it. A replica that restarts needs both others
     /// (R17), and a tower all its mates.
     pub fn why_needed(&self, node: &str) -> Vec<String> {
-        self.problems_beside(node, |_| false)
+        self.problems_beside(node, During::Service, |_| false)
     }
 
     /// An added or moved tower cannot catch up until its mates have restarted, and know it. Only a
     /// restart may pass over such a tower, as it keeps the records.
     fn why_not_restart(&self, node: &str) -> Vec<String> {
         let serial = |report: &Report| report.status.as_ref()?.directory_serial();
-        let oldest = self.reports().filter_map(serial).min();
-        self.problems_beside(node, |report| {
+        let oldest = self.family().filter_map(serial).min();
+        self.problems_beside(node, During::Restarts, |report| {
             serial(report) > oldest && report.tower().is_some_and(|it| it.acknowledges())
         })
     }
@@ -98,13 +100,30 @@ impl Overview {
         let is_old = old_run.is_some() && self.run_of(node) == old_run;
         let old = is_old.then(|| format!("the old process of {node} still answers"));
         let own = self.report(node).into_iter().flat_map(Report::problems);
-        own.chain(old).chain(self.stragglers()).collect()
+        own.chain(old).chain(self.stragglers()).chain(self.links_awaited_by(node)).collect()
     }
 
-    fn problems_beside(&self, node: &str, is_excused: impl Fn(&Report) -> bool) -> Vec<String> {
+    fn problems_beside(
+        &self,
+        node: &str,
+        during: During,
+        is_excused: impl Fn(&Report) -> bool,
+    ) -> Vec<String> {
         let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
-        let others = self.reports().skip(1).filter(|it| it.node != node && !is_excused(it));
-        others.flat_map(Report::problems).chain(self.stragglers().filter(|_| is_sound)).collect()
+        let others = self.family().filter(|it| it.node != node && !is_excused(it));
+        let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node, during));
+        let stragglers = self.stragglers().filter(|_| is_sound);
+        others.flat_map(Report::problems).chain(stragglers).chain(links).collect()
+    }
+
+    /// The node and its mates.
+    fn family(&self) -> impl Iterator<Item = &Report> {
+        let replicas = self.own_relay().flat_map(|relay| &relay.replicas);
+        self.groups.iter().flat_map(|group| &group.towers).chain(replicas)
+    }
+
+    fn own_relay(&self) -> impl Iterator<Item = &RelayView> {
+        self.relays.iter().filter(|_| self.groups.is_empty())
     }
 
     fn run_of(&self, node: &str) -> Option<u32> {
@@ -113,7 +132,7 @@ impl Overview {
 
     /// What only a leader can tell.
     fn stragglers(&self) -> impl Iterator<Item = String> {
-        self.relays.iter().filter_map(|relay| match relay.leader_status() {
+        self.own_relay().filter_map(|relay| match relay.leader_status() {
             None => Some(format!("{} has no leader", relay.id)),
             Some(leader) if leader.replicas_in_step < relay.replicas.len() => {
                 Some(format!("a replica of {} is not in step with its leader", relay.id))

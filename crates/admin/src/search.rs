@@ -21,6 +21,8 @@ pub struct Findings {
     pub ended: Option<Ended>,
     /// Relays whose records could not be searched.
     pub leaderless: Vec<RelayId>,
+    /// Those of them that do have a leader, which has halted on old disks or is abandoned.
+    pub halted: BTreeSet<RelayId>,
     /// Replicas whose receipts could not be.
     pub silent: Vec<String>,
     /// If no relay knows it: those of the directory that have been stopped for good.
@@ -46,7 +48,8 @@ impl Network {
                 }
             }
         }
-        if findings.payer_relay.is_none() {
+        let is_decided = findings.outgoing.is_some() || findings.ended.is_some();
+        if findings.payer_relay.is_none() || !(is_decided || findings.leaderless.is_empty()) {
             self.note_unasked(&mut findings).await;
         }
         findings
@@ -54,6 +57,12 @@ impl Network {
 
     async fn note_unasked(&self, findings: &mut Findings) {
         let overview = self.overview().await;
+        let is_halted =
+            |it: &&RelayView| it.leader_status().is_some_and(|it| it.old_disks.is_some());
+        findings.halted = overview.relays.iter().filter(is_halted).map(|it| it.id).collect();
+        if findings.payer_relay.is_some() {
+            return;
+        }
         let leaders = overview.relays.iter().filter_map(RelayView::leader_status);
         let peers = leaders.flat_map(|leader| &leader.peers);
         for peer in peers.filter(|it| self.relays.iter().all(|(id, _)| *id != it.relay)) {

@@ -55,10 +55,12 @@ fn page(reference: Reference, findings: &Findings) -> String {
         lines.push(format!("  cutoff   block {cutoff}, in {left} blocks; it is refunded if it is not collected by then"));
     }
     if findings.ended.is_none() && findings.outgoing.is_none() {
-        let leaderless = findings
-            .leaderless
-            .iter()
-            .map(|it| format!("{it} has no leader that answers, and may have it."));
+        let leaderless = findings.leaderless.iter().map(|it| match findings.halted.contains(it) {
+            true => format!(
+                "{it} has halted, as its disks are old or it is abandoned, and may have had it."
+            ),
+            false => format!("{it} has no leader that answers, and may have it."),
+        });
         lines.extend(leaderless);
         let unlisted = findings.unlisted.iter();
         lines.extend(unlisted.map(|it| format!("{it} was not asked, and may have it.")));
@@ -93,7 +95,8 @@ fn story(findings: &Findings) -> String {
         (_, Some(Incoming::Waiting)) => "is held, and waits for the payee's wallet to sync.",
         (Some(Outgoing::Unannounced), None) => "is held, and the payee's relay has not taken word of it yet: see `tallyfern status`.",
         (Some(_), None) => "is held, and the payee's relay does not show it: it is down, or the payee has turned the payment down.",
-        (None, None) if !findings.leaderless.is_empty() => "cannot be looked up while a relay is down: see `tallyfern status`.",
+        (None, None) if findings.leaderless.iter().any(|it| !findings.halted.contains(it)) => "cannot be looked up while a relay is down: see `tallyfern status`.",
+        (None, None) if !findings.leaderless.is_empty() => "is not known to any relay that serves, and one that has halted cannot be searched. Ask the payer's wallet, after a sync.",
         (None, None) if !findings.unlisted.is_empty() => "cannot be looked up with an old list of nodes: get the present nodes.toml.",
         (None, None) if !findings.stopped.is_empty() => "is not known to any relay that still runs. The payer's wallet can tell, after a sync.",
         (None, None) => "is not known to any relay that answered. It may be mistyped, be still in the payer's outbox, have been rejected, or have ended long ago. The payer's wallet can tell, after a sync.",

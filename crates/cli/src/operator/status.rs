@@ -45,9 +45,10 @@ fn page(overview: &Overview) -> String {
         [headings("TOWER|GROUP|SLACK|LAG|RECORDS|QUOTA USED|DISK FREE|FEE COINS|OPEN CASES")];
     let towers = table(towers.into_iter().chain(overview.groups.iter().flat_map(tower_rows)));
     let winding = overview.relays.iter().filter_map(|relay| {
-        let stage =
-            format!("{:?}", relay.replicas[relay.leader?].replica()?.listed_as).to_lowercase();
-        let left = winding::describe(Some(relay.leader_status()?.remains?));
+        let listed_as = relay.replicas[relay.leader?].replica()?.listed_as;
+        let stage = format!("{listed_as:?}").to_lowercase();
+        let left = winding::known_remains(relay.leader_status()?, listed_as)?;
+        let left = winding::describe(Some(left));
         Some(format!("{} is {stage}, and {left}.", relay.id))
     });
     let set_aside = overview.reports().filter_map(|report| {

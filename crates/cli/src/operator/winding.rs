@@ -4,12 +4,20 @@ use anyhow::bail;
 use tallyfern_admin::{LeaderStatus, Network, Remains};
 use tallyfern_lab::cluster::Stage;
 use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::RelayStatus;
 
 use super::block_on;
 use crate::terminal::count;
 
 pub fn remains(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<Remains>> {
-    Ok(leader(network, relay, stage)?.and_then(|leader| leader.remains))
+    Ok(leader(network, relay, stage)?.and_then(|it| known_remains(&it, stage.listed_as())))
+}
+
+/// Disks that may be old say nothing of what is left. Only an abandoned relay counts what the
+/// chain shows too.
+pub fn known_remains(leader: &LeaderStatus, listed_as: RelayStatus) -> Option<Remains> {
+    let is_in_doubt = leader.old_disks.is_some() || leader.is_unconfirmed;
+    leader.remains.filter(|_| !is_in_doubt || listed_as == RelayStatus::Abandoned)
 }
 
 /// If it knows that it is at `stage`.
@@ -28,12 +36,17 @@ pub fn check_step(network: &Network, relay: RelayId, from: Stage, to: Stage) -> 
         return Ok(());
     }
     let leader = leader(network, relay, from)?;
-    let (is_old, remains) = leader.map_or((false, None), |it| (it.old_disks.is_some(), it.remains));
+    let is_old = leader.as_ref().is_some_and(|it| it.old_disks.is_some());
+    let remains = leader.and_then(|it| known_remains(&it, from.listed_as()));
     let left = describe(remains);
     match to {
         Stage::Abandoned if !is_old => bail!(
             "{relay} does not say that its disks are old. Abandoning it closes all its channels on \
              chain, for good; add --force to do that all the same"
+        ),
+        Stage::Retired | Stage::Stopped if is_old && from != Stage::Abandoned => bail!(
+            "{relay} has old disks, and cannot tell what it has left. Put its latest disks back, \
+             or abandon it"
         ),
         Stage::Retired if remains.is_none_or(|it| it.channels > 0) => bail!(
             "{relay} {left}. Wait for its phones to move, or add --force to have it close their \
@@ -52,7 +65,7 @@ pub fn name(stage: Stage) -> String {
 
 pub fn describe(remains: Option<Remains>) -> String {
     match remains {
-        None => "does not say what it has left: it is down, or on an older directory".into(),
+        None => "does not say what it has left: it is down, unsure of its disks, or on an older directory".into(),
         Some(remains) if remains == Remains::default() => "has nothing left".into(),
         Some(Remains { channels, trunks, closing, payments }) => format!(
             "has {}, {}, {} and {}",

@@ -4,14 +4,18 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallyfern_lab::cluster::deployment::Deployment;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 
+use crate::old_disks::on_some_host;
 use crate::rig::{Rehearsal, Shell, eventually, wait_for_page};
 use crate::theft::PENALTY_WINDOW;
 
@@ -273,4 +277,20 @@ async fn groups_of_towers_are_added_and_retired_while_phones_pay_and_a_sleeper_s
         Deployment::open(&shell.path("tallyfern-data")).unwrap().shape().relay_seed(RelayId(1));
     let commitment = shell.relays_commitment(shell.loot("victim", Side::Host), &seed).await;
     shell.assert_punished(commitment).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_silent_as_apply_looks_is_given_the_directory_too() {
+    let shell = Rehearsal::start("--block-ms 300");
+    shell.ok("deploy drain relay-1 --key signing.key");
+    let pid = fs::read_to_string(on_some_host(&shell, "logs/tower-2.pid")).unwrap();
+    let pid = Pid::from_raw(pid.parse().unwrap()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let mut apply = shell.command("deploy apply tower-2").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(apply.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let is_taken_for_missing = lines.any(|line| line.starts_with("Starting tower-2"));
+    kill_process(pid, Signal::CONT).unwrap();
+    lines.for_each(drop);
+    assert!(apply.wait().unwrap().success() && is_taken_for_missing);
+    assert_eq!(status(&shell)["groups"][0]["towers"][2]["status"]["directory_serial"], 1);
 }

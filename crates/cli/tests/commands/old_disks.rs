@@ -164,3 +164,52 @@ async fn a_relay_with_old_disks_is_abandoned_under_up_and_its_phones_move() {
     shell.sync_until("bob", |it| it["spendable"] == BALANCE + 10_005);
     eventually(|| shell.feed("status", ""));
 }
+
+#[tokio::test]
+async fn a_relay_that_has_lost_its_disks_passes_for_neither_well_nor_empty_nor_down() {
+    let shell = Rehearsal::start("--block-ms 300");
+    shell.ok("wallet new -w alice --relay 0 --wait 90");
+    shell.ok("deploy stop relay-0 --force");
+    disks(&shell).iter().for_each(|disk| std::fs::remove_dir_all(disk).unwrap());
+    shell.ok("deploy drain relay-0 --key signing.key");
+    shell.fails("deploy apply", 1, "relay-0 has old disks");
+    shell.fails("deploy retire relay-0 --key signing.key", 1, "relay-0 has old disks");
+    shell.fails("deploy apply", 1, "relay-0 has old disks");
+    assert!(!shell.feed("status", "").unwrap_err().contains("nothing left"));
+
+    shell.ok("deploy abandon relay-0 --key signing.key");
+    shell.ok("deploy apply");
+    shell.fails("deploy remove relay-0", 1, "must run until nothing is left");
+    let said = shell.feed("payment 0000-0000-0000-0001", "").unwrap_err();
+    assert!(said.contains("relay-0 has halted") && !said.contains("is down"), "{said}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is stopped before its payer can hear of the refund")]
+async fn an_abandoned_relay_is_kept_until_its_payers_can_hear_their_refunds() {
+    let shell = Shell::new();
+    let up = shell.up("--block-ms 100 --penalty-window 30");
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 10000 --expiry 30000 --wait 90"));
+    let reference = shell.payments("alice").pop().unwrap()["reference"].clone();
+    eventually(|| {
+        let said = shell.feed(&format!("payment {}", reference.as_str().unwrap()), "")?;
+        said.contains("waits for the payee").then_some(()).ok_or(said)
+    });
+    assert!(up.stop(Signal::TERM).success());
+    for replica in 0..3 {
+        let disk = shell.path(&format!("tallyfern-data/data/relay-0.{replica}"));
+        std::fs::remove_dir_all(disk).unwrap();
+    }
+    let _up = shell.up("");
+    eventually(|| shell.feed("relays abandon 0 --wait 90", ""));
+    let is_stopped = eventually(|| {
+        shell.feed("wallet sync -w alice --wait 3", "").ok();
+        match shell.feed("relays stop 0", "") {
+            Ok(_) => Ok(true),
+            Err(said) if said.contains("1 held payment") => Ok(false),
+            Err(said) => Err(said),
+        }
+    });
+    assert!(!is_stopped, "it is stopped before its payer can hear of the refund");
+}

@@ -33,8 +33,9 @@ fn a_relay_that_is_halted_retired_or_without_the_chain_is_not_counted_as_serving
 #[test]
 fn a_relay_that_reaches_no_quorum_of_a_sound_group_is_a_problem() {
     let nodes = Nodes::start(2, 1);
-    nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(0)]);
     assert!(page_of(&nodes).contains("All is well"));
+    nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(0)]);
+    assert!(!page_of(&nodes).contains("reaches too few towers"));
     nodes.edit_leader("relay-1.0", |it| it.towers_unreached = vec![TowerId(0), TowerId(2)]);
     assert!(page_of(&nodes).contains("relay-1 reaches too few towers of group-0"));
 }
@@ -151,4 +152,21 @@ fn a_tower_cannot_be_spared_beside_a_moved_mate_that_has_copied_nothing() {
         (tower.directory_serial, tower.is_refilled) = (1, false);
     });
     assert!(nodes.why_needed("tower-1").iter().any(|it| it.contains("tower-0")));
+}
+
+#[test]
+fn a_tower_that_a_relay_does_not_reach_is_no_slack() {
+    let nodes = Nodes::start(2, 2);
+    nodes.edit_leader("relay-1.0", |it| it.towers_unreached = vec![TowerId(2)]);
+    assert_eq!(nodes.why_needed("tower-1"), ["relay-1 does not reach tower-2"]);
+    let problems =
+        ["group-0 has no slack: restart no other tower", "relay-1 does not reach tower-2"];
+    assert_eq!(nodes.problems(), problems);
+    assert!(page_of(&nodes).contains(problems[0]));
+
+    // It can itself be mended, and a relay's own faults hold up no tower.
+    nodes.fail("relay-0.0");
+    assert!(nodes.why_needed("tower-2").is_empty() && nodes.why_needed("tower-3").is_empty());
+    nodes.edit_leader("relay-1.0", |it| it.towers_unreached = (0..3).map(TowerId).collect());
+    assert!(nodes.why_needed("tower-1").is_empty());
 }

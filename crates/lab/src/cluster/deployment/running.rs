@@ -69,15 +69,11 @@ impl Operation<'_> {
         for host in hosts {
             self.install(host)?;
         }
-        let (overview, serial) =
-            (deployment.network().overview().await, deployment.directory().serial);
+        let overview = deployment.network().overview().await;
         let status = |node: &Node| overview.report(&node.to_string())?.status.as_ref();
-        let is_old = |node: &Node| {
-            status(node).and_then(|it| it.directory_serial()).is_some_and(|it| it != serial)
-        };
         let (missing, old): (Vec<_>, Vec<_>) = (
             nodes.iter().copied().filter(|node| status(node).is_none()).collect(),
-            nodes.iter().copied().filter(is_old).collect(),
+            self.on_old_directory(nodes, &overview),
         );
         let is_replica = |node: &Node| matches!(node, Node::Replica(..));
         let (new_replicas, new_others): (Vec<_>, Vec<_>) =
@@ -95,12 +91,28 @@ impl Operation<'_> {
         self.launch(&new_replicas).await?;
         self.roll(&old_replicas).await?;
         self.roll(&old_towers).await?;
-        self.wait_until_sound(&missing).await?;
+        // One that was only silent at the first look has not been started anew.
+        let late = self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?);
+        if !late.is_empty() {
+            self.roll(&late).await?;
+            if let Some(node) =
+                self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?).first()
+            {
+                anyhow::bail!("{node} still runs on an older directory");
+            }
+        }
         if is_whole {
             self.wait_for_trunks().await?;
             deployment.publish()?;
         }
         Ok(())
+    }
+
+    fn on_old_directory(&self, nodes: &[Node], overview: &Overview) -> Vec<Node> {
+        let serial = self.deployment.directory().serial;
+        let of =
+            |node: &Node| overview.report(&node.to_string())?.status.as_ref()?.directory_serial();
+        nodes.iter().copied().filter(|node| of(node).is_some_and(|it| it != serial)).collect()
     }
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
@@ -113,7 +125,7 @@ impl Operation<'_> {
                 false => self.launch(&[node]).await?,
             }
         }
-        self.wait_until_sound(nodes).await
+        self.wait_until_sound(nodes).await.map(drop)
     }
 
     /// Unless it is forced, it stops only what its relay or group can spare.
@@ -224,7 +236,7 @@ impl Operation<'_> {
     /// Gives a node its first coins, once in the chain's life. The chain itself is waited for.
     async fn equip(&self, node: Node) -> anyhow::Result<()> {
         if node == Node::Chain {
-            return self.wait_until_sound(&[node]).await;
+            return self.wait_until_sound(&[node]).await.map(drop);
         }
         let coins = self.deployment.state.plan.first_coins(node);
         let id = digest("first coins", &[&coins[0].0.0]);
@@ -234,7 +246,7 @@ impl Operation<'_> {
         }
     }
 
-    async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<()> {
+    async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<Overview> {
         let names: BTreeSet<_> = nodes.iter().map(Node::to_string).collect();
         let is_named = |it: &&RelayView| it.replicas.iter().any(|it| names.contains(&it.node));
         let problems = |overview: &Overview| {
@@ -242,7 +254,8 @@ impl Operation<'_> {
             let leaderless =
                 overview.relays.iter().filter(is_named).filter(|it| it.leader.is_none());
             let named = overview.reports().filter(|it| names.contains(&it.node));
-            let problems = named.flat_map(Report::problems);
+            let links = names.iter().flat_map(|it| overview.links_awaited_by(it));
+            let problems = named.flat_map(Report::problems).chain(links);
             problems.chain(leaderless.map(|it| format!("{} has no leader", it.id))).collect()
         };
         let network = self.deployment.network();
@@ -253,7 +266,7 @@ impl Operation<'_> {
             ended = self.first_to_end(nodes), if self.deployment.state.site.is_rehearsal => Err(ended),
         }?;
         let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
-        halted.map_or(Ok(()), |problem| Err(anyhow::Error::msg(problem)))
+        halted.map_or(Ok(overview), |problem| Err(anyhow::Error::msg(problem)))
     }
 
     /// Nothing restarts a rehearsal's node, so there is no use in waiting for one.
