@@ -5,7 +5,8 @@ use tallyfern_wallet::{FundsError, HandoverError, PayError};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::RequestError;
 
-/// A call that fails has changed nothing, unless it fails with `Storage` or `Keystore`.
+/// A call that fails has changed nothing, unless it fails with `Storage` or `Keystore`. A `sync`
+/// or `find_deposits` keeps the steps that it has made.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 pub enum WalletError {

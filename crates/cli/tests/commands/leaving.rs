@@ -1,6 +1,7 @@
 //! `leave` sends all that the wallet has, wherever it lies.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -296,4 +297,32 @@ async fn a_leave_that_is_called_off_before_it_has_signed_takes_no_later_coins() 
     let balance = shell.sync_until("alice", |it| it["status"] == "closed");
     assert!(balance["on_chain"] == 50_000, "they have gone to the old address: {balance}");
     assert_eq!(worth(&shell, to).await, 1_000_000 - SPLICE_FEE);
+}
+
+#[tokio::test]
+async fn a_deposit_that_an_app_finds_calls_off_a_leave_that_was_cut_short() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let to = address(&shell, "bob");
+    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
+    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
+    let mut phone = Phone::open(&shell.wallet_file("alice"), &key, marks).unwrap();
+    let (own, budget) = (phone.wallet().address(), Duration::from_secs(90));
+    phone.leave(to).unwrap();
+    phone.find_coins().await.unwrap();
+    assert!(phone.is_leaving(), "a look that finds nothing is no deposit");
+    assert!(phone.run_until(budget, drop, |it| it.wallet().is_closed()).await.unwrap());
+    phone.go_offline().await;
+
+    shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+    phone.find_coins().await.unwrap();
+    assert!(phone.sync(budget, drop).await.unwrap());
+    assert_eq!((worth(&shell, own).await, worth(&shell, to).await), (50_000, 1_000_000));
+
+    // The faucet's coin comes even if its call is cut short.
+    phone.leave(own).unwrap();
+    phone.ask_faucet_as(1, 2000).await.unwrap();
+    assert!(!phone.is_leaving());
 }

@@ -24,6 +24,10 @@ impl Wallet {
         Address(self.setup.seed.coin_key().public())
     }
 
+    fn knows_coin(&self, coin: &Coin) -> bool {
+        self.is_young(coin.outpoint) || self.coins().any(|it| it.outpoint == coin.outpoint)
+    }
+
     pub(super) fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
         // A payout's change confirms before its coins are known to be gone.
         if matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
@@ -58,8 +62,9 @@ impl Phone {
         self.store.mark_reported(id)
     }
 
-    /// The same id and amount always get the same coin.
+    /// The same id and amount always get the same coin. It calls a leave off, as any deposit does.
     pub async fn ask_faucet_as(&mut self, id: u64, amount: Amount) -> Result<(), Error> {
+        self.call_off_leave()?;
         let order = [id, amount].map(u64::to_le_bytes);
         let id = self.wallet.setup.seed.derive("faucet order", &[order.as_flattened()]);
         self.draw_coin(id, amount).await.map(drop)
@@ -76,10 +81,14 @@ impl Phone {
 
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
     /// into the channel, if there is one and they are worth the fee. A restored wallet also looks
-    /// for what an earlier phone's closes have paid out.
+    /// for what an earlier phone's closes have paid out. A new coin is a deposit, which calls a
+    /// leave off.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
+        if coins.iter().any(|coin| !self.wallet.knows_coin(coin)) {
+            self.call_off_leave()?;
+        }
         // A leave that is called off still sends all that the wallet knows of.
         let is_called_off = self.exit.is_none()
             && matches!(self.wallet.account.wish, Some(Wish::PayOut(it)) if it.amount.is_none());
