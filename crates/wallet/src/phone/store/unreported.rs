@@ -197,6 +197,18 @@ mod tests {
         assert!(is_new_after(usize::MAX, cut), "a new order is taken for a repeat");
     }
 
+    /// The file alone is just what a kill before the report leaves.
+    #[test]
+    #[should_panic(expected = "a new order is taken for a repeat")]
+    fn a_report_outlasts_a_backup_of_the_file_alone() {
+        let lose_all_else = |rig: &Rig| {
+            let lock = marks_lock(rig);
+            let files = [lock.with_extension(""), lock, rig.dir.path().join("w-lock")];
+            files.iter().try_for_each(std::fs::remove_file).unwrap();
+        };
+        assert!(is_new_after(usize::MAX, lose_all_else), "a new order is taken for a repeat");
+    }
+
     #[test]
     fn a_report_outlasts_the_mark() {
         let lose_mark = |rig: &Rig| {
