@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
+
+use tallyfern_wallet::phone::{FolderKeystore, Key, Phone};
 
 use crate::bad_input::lone_wallet;
-use crate::rig::{MARKS, SMALL_CLUSTER, Shell};
+use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell};
 
 const COPY: &str = "this is a copy";
 
@@ -109,4 +112,34 @@ async fn a_restore_that_refuses_its_directory_takes_no_copy_over() {
         assert!(said.contains(cause), "{said}");
         assert_eq!(shell.balance("default")["status"], "copy");
     }
+}
+
+#[test]
+fn an_old_file_under_a_later_log_is_a_copy() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let pay = format!("wallet pay -w alice {} 2500 --id 2 --wait 90", shell.alice_and_bob());
+    let (path, log) =
+        (shell.wallet_file("alice"), shell.wallet_file("alice").with_extension("wallet-wal"));
+    let backup = fs::read(&path).unwrap();
+    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
+    let put_back_after = |step: fn(&mut Phone)| {
+        let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
+        let mut phone = Phone::open(&path, &key, marks).unwrap();
+        step(&mut phone);
+        // What a kill leaves.
+        let (file, left) = (fs::read(&path).unwrap(), fs::read(&log).unwrap());
+        drop(phone);
+        fs::write(&path, &backup).and_then(|()| fs::write(&log, &left)).unwrap();
+        assert_eq!(shell.balance("alice")["status"], "copy");
+        shell.fails(&pay, 1, COPY);
+        fs::write(&path, file).and_then(|()| fs::write(&log, left)).unwrap();
+        assert_ne!(shell.balance("alice")["status"], "copy");
+    };
+
+    shell.ok(&pay);
+    put_back_after(|phone| phone.leave(phone.wallet().address()).unwrap());
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+    shell.sync_until("alice", |it| it["status"] == "closed");
+    put_back_after(|phone| phone.open_with_coins().unwrap());
 }

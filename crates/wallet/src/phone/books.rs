@@ -165,6 +165,10 @@ impl Books {
         Some(given.number)
     }
 
+    pub(super) fn sum(&self) -> i64 {
+        self.sum
+    }
+
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
         self.open.get(&Topic::Close(line))
     }

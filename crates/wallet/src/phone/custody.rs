@@ -19,8 +19,8 @@ impl Store {
     pub fn wallet_on(&self, keystore: &dyn Keystore) -> Result<Wallet, Error> {
         let kept = || self.mark_name()?.map(|it| it.read(keystore)).transpose();
         for _ in 0..MAX_LOOKS {
-            let (before, mut wallet) = (kept()?.flatten(), self.wallet()?);
-            wallet.check_mark(before);
+            let before = kept()?.flatten();
+            let wallet = self.checked_wallet(before)?;
             if !wallet.account.is_disowned() || kept()?.flatten() == before {
                 return Ok(wallet);
             }
@@ -33,9 +33,10 @@ impl Store {
         &self,
         keystore: &Arc<dyn Keystore>,
     ) -> Result<(Wallet, Option<LockedMark>), Error> {
-        let (mut wallet, name) = (self.wallet()?, self.mark_name()?);
+        let name = self.mark_name()?;
         let lock = name.map(|name| self.lock_mark(keystore, name)).transpose()?;
-        wallet.check_mark(name.map(|name| name.read(&**keystore)).transpose()?.flatten());
+        let kept = name.map(|name| name.read(&**keystore)).transpose()?.flatten();
+        let mut wallet = self.checked_wallet(kept)?;
         if wallet.account.is_disowned() {
             // If it is taken over, it gets a mark of its own, and the true file can still close.
             wallet.account.disown(Marks::default());

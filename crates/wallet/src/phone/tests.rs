@@ -309,3 +309,54 @@ async fn control_a_restore_finds_a_payout_that_is_1000_channels_away() {
 async fn a_restore_finds_a_payout_that_is_1200_channels_away() {
     assert_eq!(found_of_a_payout(1200).await, 50_000, "the payout is missed");
 }
+
+#[test]
+fn what_is_stored_offline_after_a_suspension_has_the_present_time() {
+    let (mut rig, before_ms) = (Rig::new(), Clock::now().unix_ms());
+    rig.phone.clock = Clock::behind_by(Duration::from_secs(28_800));
+    rig.phone.wallet.emit(Event::Opened);
+    rig.phone.finish_turn().unwrap();
+    assert!(rig.phone.store.events(1).unwrap()[0].created_ms >= before_ms);
+}
+
+/// Whether the file still writes once a number has been taken for no line, and `change` is stored.
+fn writes_after_a_gap(change: impl FnOnce(&mut Phone)) -> bool {
+    let Rig { mut phone, dir, .. } = Rig::new();
+    phone.open_channel(opening()).unwrap();
+    phone.wallet.account.take_number();
+    change(&mut phone);
+    phone.finish_turn().unwrap();
+    drop(phone);
+    let phone = Phone::open(&dir.path().join("w"), &KEY, keystore(dir.path())).unwrap();
+    phone.wallet().read_only().is_none()
+}
+
+/// Books a finished payment, and stores no row for it.
+fn lose_a_payment(phone: &mut Phone) {
+    let transfers = &phone.books.follow(&mut phone.wallet, &mut turn(1..2, &[1]), None);
+    let booked = Booked { books: Some(&phone.books), transfers };
+    let turn = Turn { events: vec![Event::Opened], ..Turn::default() };
+    phone.store.write(&turn, &booked, 0).unwrap();
+    // The books have put the account into a turn that is not stored.
+    phone.wallet.account.edit();
+}
+
+#[test]
+fn a_gap_in_the_history_makes_a_copy_only_if_money_is_missing_and_a_takeover_ends_that() {
+    assert!(writes_after_a_gap(|_| ()));
+    assert!(!writes_after_a_gap(lose_a_payment));
+    assert!(writes_after_a_gap(|phone| {
+        lose_a_payment(phone);
+        phone.take_over().unwrap();
+    }));
+}
+
+#[test]
+#[should_panic(expected = "it writes")]
+fn a_restored_wallet_that_has_lost_its_latest_payment_is_a_copy() {
+    let lose_after_restore = |phone: &mut Phone| {
+        phone.wallet.account.edit().generation = 1;
+        lose_a_payment(phone);
+    };
+    assert!(!writes_after_a_gap(lose_after_restore), "it writes");
+}

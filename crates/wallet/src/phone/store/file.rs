@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -33,7 +34,45 @@ pub enum Format {
     Current,
 }
 
-pub fn connect(path: &Path) -> Result<Connection, Problem> {
+/// A connection that leaves the log alone as it closes, if another has the wallet's lock. SQLite's
+/// own locks are lost if the writer's process so much as copies the files, and it would then
+/// remove a log that is still being written.
+pub struct Database {
+    connection: Connection,
+    /// `None` if there is no need to look at it.
+    lock_path: Option<PathBuf>,
+}
+
+impl Database {
+    pub fn note_own_lock(&mut self) {
+        self.lock_path = None;
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        let Some(lock) = self.lock_path.as_ref().and_then(|it| File::open(it).ok()) else { return };
+        if flock(&lock, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) {
+            let _ = self.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true);
+        }
+    }
+}
+
+impl Deref for Database {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl DerefMut for Database {
+    fn deref_mut(&mut self) -> &mut Connection {
+        &mut self.connection
+    }
+}
+
+pub fn connect(path: &Path) -> Result<Database, Problem> {
     // An absolute path is never taken for a URI or for ":memory:".
     let path = match fs::canonicalize(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Problem::Missing),
@@ -42,7 +81,10 @@ pub fn connect(path: &Path) -> Result<Connection, Problem> {
     if !path.is_file() {
         return Err(Problem::NotAWallet);
     }
-    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection = Database {
+        lock_path: Some(lock_path(&path)?),
+        connection: Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?,
+    };
     connection.busy_timeout(LOCK_WAIT)?;
     // On Apple's systems a plain fsync stops at the drive's cache. Android has no folder for
     // temporary files, and during an upgrade they would hold plain text.
@@ -53,7 +95,7 @@ pub fn connect(path: &Path) -> Result<Connection, Problem> {
 }
 
 /// For a disk that takes no write, and so no index of the log. It takes no lock either.
-pub fn connect_read_only(path: &Path) -> Result<Connection, Problem> {
+pub fn connect_read_only(path: &Path) -> Result<Database, Problem> {
     let path = fs::canonicalize(path)?.into_os_string();
     let mut log = path.clone();
     log.push("-wal");
@@ -64,7 +106,7 @@ pub fn connect_read_only(path: &Path) -> Result<Connection, Problem> {
     let connection = Connection::open_with_flags(format!("file:{escaped}?{options}"), flags)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY")?;
-    Ok(connection)
+    Ok(Database { connection, lock_path: None })
 }
 
 /// An error for any database but a wallet that this release can read.
@@ -84,7 +126,7 @@ pub fn format(connection: &Connection) -> Result<Format, Problem> {
 }
 
 /// As [`connect`], for a file that holds a wallet already.
-pub fn connect_to_wallet(path: &Path) -> Result<(Connection, Format), Problem> {
+pub fn connect_to_wallet(path: &Path) -> Result<(Database, Format), Problem> {
     let connection = connect(path)?;
     match format(&connection)? {
         Format::Blank => Err(Problem::Blank),

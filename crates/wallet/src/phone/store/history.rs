@@ -137,7 +137,7 @@ impl Store {
         at(&self.path, || Ok(Books::decode(&self.part("books")?)?))
     }
 
-    fn transfers(
+    pub(super) fn transfers(
         &self,
         filter: &str,
         values: impl Params,

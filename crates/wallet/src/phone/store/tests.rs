@@ -340,3 +340,23 @@ fn a_reader_leaves_a_wipe_to_whoever_has_the_lock() {
     let _writer = Store::open_locked(&old.path, &OTHER_KEY).unwrap();
     assert!(!shows(old.dir.path(), &under_old_key));
 }
+
+/// A process that closes any descriptor of a file loses SQLite's locks on it, and keeps the wallet's.
+#[test]
+fn only_the_writer_removes_the_log_while_it_has_the_lock() {
+    let Rig { phone, dir, .. } = Rig::new();
+    let (path, log) = (dir.path().join("w"), dir.path().join("w-wal"));
+    let reader = Store::open(&path, &KEY).unwrap();
+    drop(phone);
+    let writers_lock = lock(&path).unwrap();
+    drop(reader);
+    Store::key_kind(&path).unwrap();
+    assert_eq!(problem(Store::open(&path, &OTHER_KEY)), Problem::WrongKey(KeyKind::Raw));
+    assert!(fs::metadata(&log).is_ok_and(|it| it.len() > 0), "the writer's log is gone");
+
+    drop(writers_lock);
+    Store::open(&path, &KEY).unwrap();
+    assert!(!log.exists());
+    Store::open_locked(&path, &KEY).unwrap();
+    assert!(!log.exists());
+}
