@@ -192,6 +192,21 @@ fn a_file_that_has_lost_its_mark_and_its_relay_can_still_close_unchecked() {
 }
 
 #[test]
+fn a_refused_unchecked_close_leaves_a_copy_as_it_was() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.wake(1);
+    world.close(1).unwrap();
+    let is_in_a_block =
+        |world: &World| world.wallet(1).close_report().is_some_and(|it| it.ending.is_some());
+    assert!(world.run_until(30_000, is_in_a_block));
+    assert!(world.wallet(1).channel().is_some());
+    let (store, _) = world.image(1);
+    world.run_image(1, (store, None));
+    assert_eq!(world.with_wallet(1, Wallet::close_unchecked), Err(CloseError::NoChannel));
+    assert_eq!(world.wallet(1).read_only(), Some(ReadOnly::Copy));
+}
+
+#[test]
 fn closing_unchecked_takes_the_stuck_channel_and_leaves_the_new_one() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.kill_relay(1);
