@@ -358,9 +358,13 @@ impl Phone {
     fn finish_turn_of(&mut self, withdrawal: Option<u64>, extras: Extras) -> Result<(), Error> {
         self.check_disk()?;
         // R4: after a suspension every height and answer is older than it looks, so all are dropped.
-        if self.radio.is_some() && self.clock.has_slipped() {
-            self.wallet.handle(self.clock.unix_ms(), Input::Offline);
-            self.start_coverage();
+        if self.clock.has_slipped() {
+            if self.radio.is_some() {
+                self.wallet.handle(self.clock.unix_ms(), Input::Offline);
+                self.start_coverage();
+            } else {
+                self.clock = Clock::now();
+            }
         }
         let now_ms = self.clock.unix_ms();
         // A damaged row must not stop a restore.
