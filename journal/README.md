@@ -21,6 +21,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | 905, 1020, 1028 | `the_loss_of_its_last_write_alone`, `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
+| An old file under a later log | Partly | 1500 | `has_lost_its_latest_payment_is_a_copy` |
+| A report that no backup has | Open | 1504 | `a_backup_of_the_file_alone` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | No backup from an abandoned relay | Open | 1121 | `lost_while_it_leaves_an_abandoned_relay` |
 | Going back to 0.5.0 | Open | 1109 | `keeps_an_older_release_away` |
@@ -165,6 +167,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
 | the testers' leads on the wallet | a new network's files: [1440](1440-a-new-networks-files.md); a called-off leave: [1441](1441-a-called-off-leave-took-later-coins.md); a deposit beside a withdrawal: [1442](1442-a-deposit-beside-a-withdrawal.md); a bad directory: [1443](1443-a-takeover-with-a-bad-directory.md); two wipes: [1444](1444-two-wipes-at-once.md); the rest: [1445](1445-leads-on-the-wallet.md) |
+| copies, backups and apps | an old file under a later log: [1500](1500-an-old-file-under-a-later-log.md); a deposit after a leave: [1501](1501-a-deposit-in-an-app-after-a-cut-leave.md); a refused close: [1502](1502-a-refused-close-took-the-wallet-over.md); a removed log: [1503](1503-a-reader-removed-an-open-wallets-log.md); a lost report: [1504](1504-a-report-that-no-backup-has.md); dates: [1505](1505-dates-after-a-sleep.md) |
 | a last resort and an invoice | a repeated close: [1560](1560-a-last-resort-given-twice.md); in mid-move: [1561](1561-an-invoice-in-mid-move.md) |
 | a tester of the operator's tools, on 0.6.1 | a halted relay: [1540](1540-a-halted-relay-had-nothing-left.md); an unreached tower: [1541](1541-an-unreached-tower-counted-as-slack.md); `apply`: [1542](1542-apply-was-done-too-soon.md); an early `remove`: [1543](1543-an-abandoned-relay-is-removed-too-soon.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
