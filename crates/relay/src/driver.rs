@@ -180,8 +180,8 @@ fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
     tokio::spawn(async move {
         while asked.changed().await.is_ok() {
             let asked_ms = *asked.borrow_and_update();
-            let tip = tokio::time::timeout(Duration::from_millis(READ_MS), chain.tip()).await;
-            let height = tip.ok().and_then(Result::ok).map(|tip| tip.height);
+            let tip = chain.tip_within(Duration::from_millis(READ_MS)).await;
+            let height = tip.map(|tip| tip.height);
             // The term's end drops both channels.
             answers.send(Input::Tip { asked_ms, height }).await.ok();
         }
@@ -309,7 +309,7 @@ impl Driver {
     }
 
     async fn lead(&mut self, number: u64, relay: Relay) -> Term {
-        let mut blocks = self.chain.follow(Some(relay.cursor()));
+        let mut blocks = self.chain.follow_promptly(Some(relay.cursor()));
         let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
 

@@ -233,7 +233,9 @@ impl Relay {
             self.timers.pop_first();
             match timer {
                 Timer::Session(connection) => drop(self.sessions.touch(connection)),
-                Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
+                Timer::TowerRequest(connection, number) => {
+                    self.give_up_tower_request(connection, number)
+                }
                 Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Tip => {}
             }
         }

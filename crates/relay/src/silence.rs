@@ -20,3 +20,26 @@ impl Silence {
         self.0.is_some_and(|since_ms| since_ms + SILENT_MS <= now_ms)
     }
 }
+
+/// The first and the last of a run of answers that did not come in time to be used.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lateness(Option<(u64, u64)>);
+
+impl Lateness {
+    pub fn miss_answer(&mut self, now_ms: u64) {
+        self.0 = Some((self.run(now_ms).map_or(now_ms, |(first_ms, _)| first_ms), now_ms));
+    }
+
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+
+    pub fn is_long(self, now_ms: u64) -> bool {
+        self.run(now_ms).is_some_and(|(first_ms, last_ms)| first_ms + SILENT_MS <= last_ms)
+    }
+
+    /// An old run says nothing of a server that has not been asked since.
+    fn run(self, now_ms: u64) -> Option<(u64, u64)> {
+        self.0.filter(|(_, last_ms)| now_ms < last_ms + SILENT_MS)
+    }
+}

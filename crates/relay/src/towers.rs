@@ -17,7 +17,7 @@ use self::allowances::Allowances;
 use crate::Relay;
 use crate::channels::Party;
 use crate::relay::Timer;
-use crate::silence::Silence;
+use crate::silence::{Lateness, Silence};
 
 /// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
 const MAX_REQUESTS: usize = 8;
@@ -33,6 +33,7 @@ pub(crate) struct Towers {
     /// Since when each has had no link, if it has none.
     lost_ms: Vec<u64>,
     silences: Vec<Silence>,
+    lateness: Vec<Lateness>,
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), Request>,
     pub allowances: Allowances,
@@ -57,6 +58,7 @@ impl Towers {
             links,
             lost_ms: vec![now_ms; count],
             silences: vec![Silence::default(); count],
+            lateness: vec![Lateness::default(); count],
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
         }
@@ -65,6 +67,7 @@ impl Towers {
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
         self.links[usize::from(tower.0)] = Some((connection, Frames::default()));
         self.silences[usize::from(tower.0)].end();
+        self.lateness[usize::from(tower.0)].end();
     }
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
@@ -86,12 +89,14 @@ impl Towers {
         self.links[usize::from(tower.0)].is_some()
     }
 
-    /// It has a link, on which it does not keep silent.
+    /// It has a link, on which it neither keeps silent nor keeps answering too late.
     pub fn reaches(&self, tower: TowerId, now_ms: u64) -> bool {
-        self.is_linked(tower) && !self.silences[usize::from(tower.0)].is_long(now_ms)
+        self.is_linked(tower)
+            && !self.silences[usize::from(tower.0)].is_long(now_ms)
+            && !self.lateness[usize::from(tower.0)].is_long(now_ms)
     }
 
-    pub fn forget(&mut self, connection: ConnectionId, number: u32) {
+    fn forget(&mut self, connection: ConnectionId, number: u32) {
         self.requests.remove(&(connection, number));
     }
 
@@ -265,6 +270,14 @@ impl Relay {
         has_quorum
     }
 
+    pub(crate) fn give_up_tower_request(&mut self, connection: ConnectionId, number: u32) {
+        let Some(request) = self.towers.requests.remove(&(connection, number)) else { return };
+        let towers = self.settings.directory.group(request.group).zip(request.awaited);
+        for (tower, _) in towers.filter(|(_, is_awaited)| *is_awaited) {
+            self.towers.lateness[usize::from(tower.id.0)].miss_answer(self.now_ms);
+        }
+    }
+
     pub(crate) fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
         let FromTower { request: RequestId { session, number }, attestation, share } = answer;
         self.towers.silences[usize::from(tower.0)].end();
@@ -274,6 +287,7 @@ impl Relay {
         let Some(place) = place.filter(|&place| std::mem::take(&mut request.awaited[place])) else {
             return;
         };
+        self.towers.lateness[usize::from(tower.0)].end();
         request.shares[place] = share;
         request.good += usize::from(attestation.finding == Finding::Good);
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
@@ -282,6 +296,10 @@ impl Relay {
             && request.reveal.is_some() == preimages.is_some();
         let (tag, is_over) = (request.tag, has_quorum || !request.awaited.contains(&true));
         if is_over {
+            // An answer that follows the quorum's cannot be timed, and has the benefit of the doubt.
+            for member in directory.group(request.group) {
+                self.towers.lateness[usize::from(member.id.0)].end();
+            }
             self.towers.forget(connection, number);
         }
         if let Some(session) = self.sessions.get_mut(&connection) {

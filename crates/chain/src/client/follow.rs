@@ -9,16 +9,19 @@ use std::time::Duration;
 use bitcoin::{BlockHash, Transaction, consensus};
 use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
 
-use super::{ChainClient, ask, check_height, connect};
+use super::{ChainClient, check_height, connect};
 use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
-use crate::{Block, ChainEvent, Cursor};
+use crate::{Block, ChainEvent, Cursor, Refusal};
 
 /// Small, as a block can be large and a queued `AtTip` grows stale.
 const QUEUED_EVENTS: usize = 32;
 /// The server answers within about a second.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeout starts again with each this much of a page, which takes longer on a narrow link.
+const PROGRESS_BYTES: usize = 64 << 10;
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 struct Follower {
@@ -28,6 +31,13 @@ struct Follower {
     /// `Lost` is said once for each outage.
     lost: bool,
     trim: fn(Transaction) -> Transaction,
+    slow_pages: SlowPages,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SlowPages {
+    Awaited,
+    GivenUp,
 }
 
 impl ChainClient {
@@ -38,22 +48,31 @@ impl ChainClient {
         from: Option<Cursor>,
         trim: fn(Transaction) -> Transaction,
     ) -> mpsc::Receiver<ChainEvent> {
-        spawn_trimmed(self.0.address.clone(), from, trim)
+        spawn(self.0.address.clone(), from, trim, SlowPages::Awaited)
+    }
+
+    /// As [`Self::follow`], but a link too narrow for a page in 5 s counts as lost. It is for a
+    /// relay's leader, which must then hand over, and not fall ever further behind.
+    pub fn follow_promptly(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
+        spawn(self.0.address.clone(), from, |whole| whole, SlowPages::GivenUp)
     }
 }
 
-pub(super) fn spawn(address: String, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-    spawn_trimmed(address, from, |whole| whole)
-}
-
-fn spawn_trimmed(
+pub(super) fn spawn(
     address: String,
     from: Option<Cursor>,
     trim: fn(Transaction) -> Transaction,
+    slow_pages: SlowPages,
 ) -> mpsc::Receiver<ChainEvent> {
     let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
-    let follower =
-        Follower { events: events.clone(), cursor: from, partial: None, lost: false, trim };
+    let follower = Follower {
+        events: events.clone(),
+        cursor: from,
+        partial: None,
+        lost: false,
+        trim,
+        slow_pages,
+    };
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
@@ -78,7 +97,7 @@ impl Follower {
     async fn read_pages(&mut self, address: &str) -> io::Result<Infallible> {
         let mut link = connect(address, &CHAIN).await?;
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
-        let tip: Cursor = request(&mut link, Request::Tip).await?;
+        let tip: Cursor = request(&mut link, Request::Tip, SlowPages::GivenUp).await?;
         check_height(tip.height).map_err(invalid)?;
         let mut cursor = *self.cursor.get_or_insert(tip);
         let mut at_tip = cursor == tip;
@@ -88,8 +107,11 @@ impl Follower {
             }
             let partial = self.partial.as_ref().map(|(hash, txs)| (*hash, txs.len() as u32));
             let position = Position { after: cursor, partial };
-            let page = request(&mut link, Request::Blocks(position)).await?;
-            at_tip = matches!(page, Page::Parts { at_tip: true, .. });
+            let asked = Instant::now();
+            let page = request(&mut link, Request::Blocks(position), self.slow_pages).await?;
+            // A slow page's blocks are good, but its word on the tip is old.
+            at_tip =
+                matches!(page, Page::Parts { at_tip: true, .. }) && asked.elapsed() <= PAGE_TIMEOUT;
             match page {
                 Page::Rewind { to } => {
                     check_height(to.height).map_err(invalid)?;
@@ -130,7 +152,25 @@ impl Follower {
     }
 }
 
-async fn request<T: DeserializeOwned>(link: &mut Link, request: Request) -> io::Result<T> {
-    let frame = codec::encode(&request);
-    tokio::time::timeout(PAGE_TIMEOUT, ask(link, &frame)).await??.map_err(invalid)
+async fn request<T: DeserializeOwned>(
+    link: &mut Link,
+    request: Request,
+    slow_pages: SlowPages,
+) -> io::Result<T> {
+    let (progress, mut heard_bytes) = (Notify::new(), 0);
+    let on_bytes = |bytes| {
+        heard_bytes += bytes;
+        if heard_bytes >= PROGRESS_BYTES && slow_pages == SlowPages::Awaited {
+            heard_bytes = 0;
+            progress.notify_one();
+        }
+    };
+    let frames = [codec::encode(&request)];
+    let stall = async { while timeout(PAGE_TIMEOUT, progress.notified()).await.is_ok() {} };
+    let answers = tokio::select! {
+        biased;
+        answers = link.exchange(&frames, on_bytes) => answers?,
+        () = stall => return Err(io::ErrorKind::TimedOut.into()),
+    };
+    codec::decode::<Result<T, Refusal>>(&answers[0]).map_err(invalid)?.map_err(invalid)
 }

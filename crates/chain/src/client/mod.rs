@@ -86,6 +86,18 @@ impl ChainClient {
         Ok(tip)
     }
 
+    /// `None` unless the answer comes within `round_trip`. A new link takes two more, which do not
+    /// count against it: else a far chain would be dialled anew for every read, and never answer.
+    pub async fn tip_within(&self, round_trip: Duration) -> Option<Cursor> {
+        let pool = &self.0;
+        if pool.idle.lock().await.is_empty() {
+            let link = timeout(2 * round_trip, connect_by(&pool.address, pool.route, &CHAIN));
+            let link = link.await.ok()?.ok()?;
+            pool.idle.lock().await.push(link);
+        }
+        timeout(round_trip, self.tip()).await.ok()?.ok()
+    }
+
     /// Offers any number of packages, in order, and gives one result for each. A package lists
     /// parents first and gets in whole or not at all. What the chain already has is Ok.
     pub async fn broadcast(
@@ -173,7 +185,7 @@ impl ChainClient {
     /// receiver is dropped. A cursor from another chain is rewound to [`Cursor::genesis`].
     /// Must be called within a Tokio runtime.
     pub fn follow(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        follow::spawn(self.0.address.clone(), from)
+        follow::spawn(self.0.address.clone(), from, |whole| whole, follow::SlowPages::Awaited)
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {

@@ -10,5 +10,6 @@ mod power;
 mod rules;
 mod selection;
 mod server;
+mod slow_links;
 mod strangers;
 mod txs;

@@ -14,7 +14,7 @@ use tokio::sync::mpsc::Receiver;
 use crate::txs::*;
 
 /// Only turns a hang into a failure.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Chain {
     pub server: Server,
@@ -45,7 +45,7 @@ impl Chain {
     }
 
     /// Valid transactions with `padding_bytes` to spare, each of which spends a new coin.
-    async fn spends(&self, count: usize, padding_bytes: usize) -> Vec<Transaction> {
+    pub async fn spends(&self, count: usize, padding_bytes: usize) -> Vec<Transaction> {
         let (owner, amount) = (key(1), 10 * COIN);
         let coins = self.client.faucet(vec![(owner.public(), amount); count]).await.unwrap();
         let padded = |coin| {
@@ -56,12 +56,12 @@ impl Chain {
         coins.into_iter().map(padded).collect()
     }
 
-    async fn broadcast(&self, txs: &[Transaction]) -> Vec<Result<(), Rejection>> {
+    pub async fn broadcast(&self, txs: &[Transaction]) -> Vec<Result<(), Rejection>> {
         self.client.broadcast(txs.iter().map(|tx| vec![tx.clone()]).collect()).await.unwrap()
     }
 }
 
-async fn next(events: &mut Receiver<ChainEvent>) -> ChainEvent {
+pub async fn next(events: &mut Receiver<ChainEvent>) -> ChainEvent {
     tokio::time::timeout(PATIENCE, events.recv()).await.unwrap().unwrap()
 }
 

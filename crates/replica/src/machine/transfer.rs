@@ -7,7 +7,10 @@ use super::message::{Body, Chunk, ChunkId};
 use super::{Machine, raft_id};
 use crate::{Batch, Error, StateView};
 
-const RESEND_AFTER_TICKS: u32 = 20;
+/// A chunk is sent again after twice what the last one took, within these bounds. On a narrow link
+/// a copy that is sent too soon only holds up the next chunk.
+const MIN_RESEND_TICKS: u32 = 20;
+const MAX_RESEND_TICKS: u32 = 100;
 const GIVE_UP_AFTER_TICKS: u32 = 200;
 
 pub(super) struct Outgoing {
@@ -17,6 +20,7 @@ pub(super) struct Outgoing {
     /// Where the chunk after it starts.
     next_key: Vec<u8>,
     waited_ticks: u32,
+    resend_ticks: u32,
 }
 
 /// The leader's side.
@@ -28,7 +32,7 @@ impl Machine {
         tracing::info!(peer, entry = id.snapshot.index, "sending a snapshot");
         if let Some(progress) = self.awaiting_snapshot(peer) {
             progress.pending_snapshot = id.snapshot.index;
-            self.send_chunk(peer, state, id, &[])?;
+            self.send_chunk(peer, state, id, &[], MIN_RESEND_TICKS)?;
         }
         Ok(())
     }
@@ -44,6 +48,7 @@ impl Machine {
         state: StateView,
         id: ChunkId,
         start: &[u8],
+        resend_ticks: u32,
     ) -> Result<(), Error> {
         let (mut pairs, mut next_key) = (Batch::default(), None);
         for pair in state.scan_from(&[], start) {
@@ -57,7 +62,8 @@ impl Machine {
         let chunk = Chunk { id, pairs: pairs.into_encoded(), is_last: next_key.is_none() };
         self.send(peer, Body::Chunk(chunk.clone()));
         let next_key = next_key.unwrap_or_default();
-        self.peers[peer].transfer = Some(Outgoing { state, chunk, next_key, waited_ticks: 0 });
+        self.peers[peer].transfer =
+            Some(Outgoing { state, chunk, next_key, waited_ticks: 0, resend_ticks });
         Ok(())
     }
 
@@ -68,8 +74,15 @@ impl Machine {
             Some(sent) if sent.chunk.is_last => {
                 self.node.report_snapshot(raft_id(peer), SnapshotStatus::Finish);
             }
-            Some(Outgoing { state, next_key, .. }) => {
-                self.send_chunk(peer, state, ChunkId { number: id.number + 1, ..id }, &next_key)?;
+            Some(Outgoing { state, next_key, waited_ticks, .. }) => {
+                let resend_ticks = (2 * waited_ticks).clamp(MIN_RESEND_TICKS, MAX_RESEND_TICKS);
+                self.send_chunk(
+                    peer,
+                    state,
+                    ChunkId { number: id.number + 1, ..id },
+                    &next_key,
+                    resend_ticks,
+                )?;
             }
             None => {}
         }
@@ -88,7 +101,7 @@ impl Machine {
             transfer.waited_ticks += 1;
             if !is_wanted || transfer.waited_ticks >= GIVE_UP_AFTER_TICKS {
                 self.abort_transfer(peer);
-            } else if transfer.waited_ticks.is_multiple_of(RESEND_AFTER_TICKS) {
+            } else if transfer.waited_ticks.is_multiple_of(transfer.resend_ticks) {
                 let chunk = transfer.chunk.clone();
                 self.send(peer, Body::Chunk(chunk));
             }

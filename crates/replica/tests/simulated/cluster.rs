@@ -59,6 +59,9 @@ pub struct Cluster {
     pub cut: [[bool; 3]; 3],
     /// What each sync of a replica takes on top.
     pub slowness_ms: [u64; 3],
+    /// What a frame as large as a chunk takes on the link to this replica, where all wait in line.
+    pub chunk_ms: [u64; 3],
+    busy_until_ms: [[u64; 3]; 3],
     pub stores: [Arc<MemoryStore>; 3],
     pub processes: [Option<Process>; 3],
     /// By arrival time and order of sending: sender, receiver and bytes.
@@ -80,6 +83,8 @@ impl Cluster {
             conditions: CALM,
             cut: Default::default(),
             slowness_ms: [0; 3],
+            chunk_ms: [0; 3],
+            busy_until_ms: Default::default(),
             stores: Default::default(),
             processes: Default::default(),
             network: BTreeMap::new(),
@@ -218,10 +223,14 @@ impl Cluster {
     fn send(&mut self, from: usize, to: usize, frame: Vec<u8>) {
         (self.now_ms, to, &frame).hash(&mut self.trace);
         let Conditions { loss, max_delay_ms, echo, .. } = self.conditions;
+        // Chunks are so small here that the other frames must count as nothing.
+        let takes_ms = if frame.len() > TUNING.message_bytes { self.chunk_ms[to] } else { 0 };
+        let sent_ms = self.busy_until_ms[from][to].max(self.now_ms) + takes_ms;
+        self.busy_until_ms[from][to] = sent_ms;
         for (chance, max_delay_ms) in [(1.0 - loss, max_delay_ms), (echo, 3000)] {
             if self.random.random_bool(chance) {
                 self.frames += 1;
-                let arrival_ms = self.now_ms + self.random.random_range(1..=max_delay_ms);
+                let arrival_ms = sent_ms + self.random.random_range(1..=max_delay_ms);
                 self.network.insert((arrival_ms, self.frames), (from, to, frame.clone()));
             }
         }

@@ -267,3 +267,28 @@ fn the_log_and_retired_snapshots_leave_the_store() {
         assert_eq!(key_count(store), state_keys + 1, "only the header is left beside the state");
     }
 }
+
+fn assert_refills(chunk_ms: u64) {
+    let (mut cluster, leader) = serving(0);
+    cluster.run_for(5000);
+    cluster.conditions.load = 0.0;
+    cluster.run_for(1000);
+    let follower = (leader + 1) % 3;
+    cluster.crash(follower);
+    (cluster.stores[follower], cluster.chunk_ms[follower]) = (Arc::default(), chunk_ms);
+    cluster.start(follower);
+    assert!(cluster.reaches(60_000, |it| it.has_recovered(follower)), "it never refills");
+    assert!(cluster.reaches(10_000, Cluster::has_converged));
+}
+
+/// As at 3, 2 and 1.5 Mbit/s.
+#[test]
+fn an_emptied_replica_refills_over_a_narrow_link() {
+    [1400, 2100, 2800].into_iter().for_each(assert_refills);
+}
+
+#[test]
+#[should_panic(expected = "it never refills")]
+fn an_emptied_replica_refills_at_one_megabit() {
+    assert_refills(4200);
+}

@@ -279,6 +279,40 @@ fn towers_that_are_linked_but_silent_are_shown_until_they_answer_and_move_no_lea
     assert_eq!(world.leader_status(0).towers_unreached, []);
 }
 
+/// Each way, between relay 0's leader and the towers.
+fn delay_towers(world: &mut World, ms: u64) {
+    let leader = world.leader(0).unwrap();
+    for tower in TOWERS {
+        world.delay(leader, tower, ms);
+        world.delay(tower, leader, ms);
+    }
+}
+
+#[test]
+fn towers_that_answer_too_late_are_shown_until_they_are_in_time() {
+    let mut world = world();
+    delay_towers(&mut world, 1600);
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    assert_eq!(new_leaders(&mut world, 0, 40_000), []);
+    let status = world.leader_status(0);
+    assert!(status.reaches_no_group && status.towers_unreached.len() == 3, "they count as reached");
+    delay_towers(&mut world, 1300);
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1));
+    world.run_for(1000);
+    assert_eq!(world.leader_status(0).towers_unreached, []);
+}
+
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn towers_that_answer_only_the_leader_too_late_do_not_stop_its_payments() {
+    let mut world = world();
+    delay_towers(&mut world, 1600);
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
+}
+
 /// A follower's probe cannot tell them from towers whose disks hang.
 #[test]
 #[should_panic(expected = "the leader stays")]

@@ -1,0 +1,88 @@
+//! Clients on a narrow or long link to a real server.
+
+use std::time::Duration;
+
+use tallyfern_chain::{ChainClient, ChainEvent, Cursor};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{sleep, timeout};
+
+use crate::server::{Chain, PATIENCE, config, next};
+
+/// Each link begins after `setup`, and then carries `bytes` from the server in each 100 ms.
+async fn client_behind(chain: &Chain, setup: Duration, bytes: usize) -> ChainClient {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ChainClient::new(listener.local_addr().unwrap().to_string());
+    let server = chain.server.address();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (mut from_client, mut to_client) = near.into_split();
+            let far = TcpStream::connect(server).await.unwrap();
+            let (mut from_server, mut to_server) = far.into_split();
+            tokio::spawn(async move { copy(&mut from_client, &mut to_server).await });
+            tokio::spawn(async move {
+                sleep(setup).await;
+                let mut buffer = vec![0; bytes];
+                while let Ok(length @ 1..) = from_server.read(&mut buffer).await
+                    && to_client.write_all(&buffer[..length]).await.is_ok()
+                {
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
+        }
+    });
+    client
+}
+
+type Follow = fn(&ChainClient, Option<Cursor>) -> Receiver<ChainEvent>;
+
+/// The only block is one page of over 480 kB.
+async fn follow_a_large_block(
+    follow: Follow,
+    bytes: usize,
+) -> (TempDir, Chain, Receiver<ChainEvent>) {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    assert!(chain.broadcast(&chain.spends(6, 80_000).await).await.iter().all(Result::is_ok));
+    chain.control.mine(1).await.unwrap();
+    let client = client_behind(&chain, Duration::ZERO, bytes).await;
+    (folder, chain, follow(&client, Some(Cursor::genesis())))
+}
+
+#[tokio::test]
+async fn a_page_that_takes_over_5_s_arrives_and_its_tip_is_not_believed() {
+    let (_folder, chain, mut events) = follow_a_large_block(ChainClient::follow, 8000).await;
+    // By then the server has made the page, with block 1 as the tip.
+    sleep(Duration::from_secs(3)).await;
+    chain.control.mine(1).await.unwrap();
+    for _ in 1..=2 {
+        let event = next(&mut events).await;
+        assert!(matches!(event, ChainEvent::Connected(_)), "{event:?}");
+    }
+    assert_eq!(next(&mut events).await, ChainEvent::AtTip { height: 2 });
+}
+
+#[tokio::test]
+async fn a_page_that_only_trickles_is_given_up() {
+    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 1000).await;
+    assert_eq!(next(&mut events).await, ChainEvent::Lost);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the page is given up")]
+async fn a_relays_leader_reads_a_page_that_takes_over_5_s() {
+    let (_folder, _chain, mut events) =
+        follow_a_large_block(ChainClient::follow_promptly, 8000).await;
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the page is given up");
+}
+
+#[tokio::test]
+async fn the_tip_is_read_though_a_new_link_takes_longer_than_a_read_may() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let client = client_behind(&chain, Duration::from_millis(1100), 1000).await;
+    let reads = async { while client.tip_within(Duration::from_secs(1)).await.is_none() {} };
+    timeout(PATIENCE, reads).await.expect("every read begins anew");
+}
