@@ -59,6 +59,8 @@ pub struct Cluster {
     pub cut: [[bool; 3]; 3],
     /// What each sync of a replica takes on top.
     pub slowness_ms: [u64; 3],
+    /// How many keys the batches choose from.
+    pub keys: u8,
     /// What a frame as large as a chunk takes on the link to this replica, where all wait in line.
     pub chunk_ms: [u64; 3],
     busy_until_ms: [[u64; 3]; 3],
@@ -83,6 +85,7 @@ impl Cluster {
             conditions: CALM,
             cut: Default::default(),
             slowness_ms: [0; 3],
+            keys: 24,
             chunk_ms: [0; 3],
             busy_until_ms: Default::default(),
             stores: Default::default(),
@@ -249,7 +252,7 @@ impl Cluster {
         if !is_check {
             let parent = std::mem::replace(&mut leader.serial, self.proposals.len());
             let (mut state, serial) = (self.proposals[parent].state.clone(), leader.serial);
-            for key in [SERIAL_KEY.to_vec(), vec![self.random.random_range(0..24)]] {
+            for key in [SERIAL_KEY.to_vec(), vec![self.random.random_range(0..self.keys)]] {
                 state.insert(key.clone(), serial.to_be_bytes().into());
                 batch.put(key, serial.to_be_bytes().into());
             }

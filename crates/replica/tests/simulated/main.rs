@@ -270,6 +270,7 @@ fn the_log_and_retired_snapshots_leave_the_store() {
 
 fn assert_refills(chunk_ms: u64) {
     let (mut cluster, leader) = serving(0);
+    cluster.keys = 120;
     cluster.run_for(5000);
     cluster.conditions.load = 0.0;
     cluster.run_for(1000);
@@ -277,7 +278,7 @@ fn assert_refills(chunk_ms: u64) {
     cluster.crash(follower);
     (cluster.stores[follower], cluster.chunk_ms[follower]) = (Arc::default(), chunk_ms);
     cluster.start(follower);
-    assert!(cluster.reaches(60_000, |it| it.has_recovered(follower)), "it never refills");
+    assert!(cluster.reaches(120_000, |it| it.has_recovered(follower)), "it never refills");
     assert!(cluster.reaches(10_000, Cluster::has_converged));
 }
 
