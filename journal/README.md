@@ -37,6 +37,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
+| Slow links between servers | Partly | 1520 to 1523 | `a_relays_leader_reads_a_page`, `refills_at_one_megabit`, `answer_only_the_leader_too_late` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
 | A damaged leader with a slow heir | Open | 1291, 1401 | `a_damaged_leader_hands_over_though` |
@@ -163,6 +164,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | the checkers' rules, in 0.6.2 | [1460](1460-review-of-the-checkers-rules.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md) |
+| slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
