@@ -10,7 +10,7 @@ const OWNER_TICKS: u64 = 300;
 /// Between one replica's hand-overs for its disk.
 const DISK_PAUSE_TICKS: u64 = 600;
 /// A shorter wait for its own disk is not worth a change of leader.
-const SLOW_TICKS: u64 = 10;
+pub(super) const SLOW_TICKS: u64 = 10;
 /// An entry can wait for the write under way, so disks that are alike differ by less.
 const MAX_RATIO: u64 = 3;
 /// Lost time is forgiven at one tick in this many.

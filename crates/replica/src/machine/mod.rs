@@ -120,6 +120,8 @@ pub struct Machine {
     fitness: Fitness,
     succession: Option<Succession>,
     write_started_tick: Option<u64>,
+    /// How long the last synced write took.
+    sync_ticks: u64,
     current_sync: Option<Sync>,
     next_sync: Option<Sync>,
     frames: Vec<Frame>,
@@ -187,6 +189,7 @@ impl Machine {
             fitness: Fitness::default(),
             succession: None,
             write_started_tick: None,
+            sync_ticks: 0,
             current_sync: None,
             next_sync: None,
             frames: Vec::new(),
@@ -247,9 +250,10 @@ impl Machine {
 
     /// The write that `poll` gave has been made.
     pub fn written(&mut self) {
-        self.write_started_tick.take().expect("a write is under way");
+        let started_tick = self.write_started_tick.take().expect("a write is under way");
         self.node.mut_store().finish_write();
         if let Some(Sync { ready_number, frames }) = self.current_sync.take() {
+            self.sync_ticks = self.ticks - started_tick;
             self.node.on_persist_ready(ready_number);
             self.frames.extend(frames);
         }

@@ -3,6 +3,7 @@
 use raft::{ProgressState, StateRole};
 
 use super::election::MAX_WRITE_TICKS;
+use super::fitness::SLOW_TICKS;
 use super::message::Body;
 use super::{Machine, raft_id};
 
@@ -30,7 +31,7 @@ impl Machine {
     }
 
     /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand. It takes the place
-    /// of an earlier heir only if it has caught up, so a slow disk never displaces a quicker one.
+    /// of an earlier heir only if it has caught up, and no election then waits for a slower disk here.
     pub fn hand_over(&mut self, term: u64, heir: usize) {
         let raft = &self.node.raft;
         let leads = raft.state == StateRole::Leader && raft.term == term;
@@ -44,11 +45,24 @@ impl Machine {
 
     pub(super) fn may_inherit(&self, heir: usize) -> bool {
         let (raft, heir) = (&self.node.raft, raft_id(heir));
-        raft.prs().get(heir).is_some_and(|progress| {
-            let has_caught_up = progress.matched == raft.raft_log.last_index();
-            progress.state == ProgressState::Replicate
-                && raft.lead_transferee.is_none_or(|earlier| earlier != heir && has_caught_up)
-        })
+        let has_caught_up =
+            |id| raft.prs().get(id).is_some_and(|it| it.matched == raft.raft_log.last_index());
+        let may_displace = |earlier| {
+            earlier != heir
+                && has_caught_up(heir)
+                && (!has_caught_up(earlier) || self.can_break_a_tie())
+        };
+        raft.prs().get(heir).is_some_and(|it| it.state == ProgressState::Replicate)
+            && raft.lead_transferee.is_none_or(may_displace)
+    }
+
+    /// Two heirs that are told to stand vote for themselves, so the election waits for this leader's
+    /// disk. That must be quick, or quicker than the first heir's has been in storing its vote.
+    fn can_break_a_tie(&self) -> bool {
+        let standing = self.succession.as_ref().filter(|it| it.has_caught_up);
+        let heirs_ticks = standing.map_or(0, |it| self.ticks + MAX_WRITE_TICKS - it.until_tick);
+        let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
+        self.sync_ticks.max(write_ticks) < SLOW_TICKS.max(heirs_ticks)
     }
 
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And

@@ -154,6 +154,44 @@ fn a_second_heir_spoils_no_hand_over_between_slow_disks() {
 }
 
 #[test]
+fn a_second_heir_leaves_no_election_to_the_old_leaders_slow_disk() {
+    let cases = [[4800, 1000, 1000], [3000, 1000, 1000], [4500, 1500, 1500]];
+    for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        machine(&mut cluster, leader).name_heirs(Vec::new());
+        cluster.conditions.load = 5.0 * LIGHT_LOAD;
+        cluster.slowness_ms = slowness_ms;
+        cluster.slowness_ms.rotate_right(leader);
+        cluster.run_for(5000 + 130 * seed);
+        machine(&mut cluster, leader).hand_over(term, (leader + 1) % 3);
+        cluster.run_for(2000);
+        machine(&mut cluster, leader).hand_over(term, (leader + 2) % 3);
+        // A write under way, catching up, two votes and a first entry: all on the followers' disks.
+        let left_ms = 5 * (slowness_ms[1] + 100) - 2000;
+        assert!(
+            cluster.reaches(left_ms, |it| it.newest_term() > term),
+            "{seed}: the vote is split"
+        );
+    }
+}
+
+#[test]
+fn a_leader_quicker_than_its_heir_names_a_second_though_the_first_stands() {
+    for (seed, slowness_ms) in (0..).zip([[700, 4500, 0], [1200, 60_000, 0]]) {
+        assert_eq!(leader_after_two_hand_overs(seed, 0.0, slowness_ms), 2, "{seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_slow_leader_with_one_hung_follower_hands_over_to_the_other() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    cluster.slowness_ms = [3500, 600_000, 0];
+    cluster.slowness_ms.rotate_right(leader);
+    assert!(cluster.reaches(60_000, |it| it.newest_term() > term), "it stays");
+}
+
+#[test]
 fn a_leader_goes_on_if_its_heir_is_silent_or_its_disk_hangs() {
     for (load, is_silent) in [(0.0, true), (0.05, true), (0.05, false)] {
         let (mut cluster, leader, term) = lightly_loaded(0);
