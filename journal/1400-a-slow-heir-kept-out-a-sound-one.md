@@ -23,4 +23,4 @@ The replica now logs "hands over" itself, when it begins one. The lookout and th
 
 In the last two the first heir always won. Their late payments are 1291's open part.
 
-**Cost.** If the first heir has been told to stand too, both vote for themselves, and the old leader's vote and disk decide. A second heir that hangs holds commits up for 5 s more. None in format.
+**Cost.** If the first heir has been told to stand too, both vote for themselves, and the old leader's vote and disk decide. [1620](1620-a-second-heir-split-the-vote.md) narrows that. A second heir that hangs holds commits up for 5 s more. None in format.

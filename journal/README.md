@@ -41,6 +41,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | Slow links between servers | Partly | 1520 to 1523 | `a_relays_leader_reads_a_page`, `refills_at_one_megabit`, `answer_only_the_leader_too_late` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
+| A slow leader with a hung follower | Open | 1620 | `a_slow_leader_with_one_hung_follower` |
 | A damaged leader with a slow heir | Open | 1291, 1401 | `a_damaged_leader_hands_over_though` |
 | Queued log lines at a panic or a new start | Open | 1292, 1401 | `a_panic_keeps_the_lines`, `says_why_it_starts_again` |
 | A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
@@ -152,7 +153,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | cheats against relays and towers | towers 5: [1080](1080-pieces-that-a-flood-outgrew.md); a new leader: [1081](1081-a-joint-timeout-and-a-new-leader.md); false alarms: [1082](1082-two-false-alarms.md); a ledger that forgets: [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md); three limits: [1084](1084-three-limits-that-policy-does-not-end.md) |
 | review of the fixes against cheats | what held: [1180](1180-review-of-reveals-and-cheats.md); a letter before its denial: [1181](1181-a-letter-before-its-denial.md); padding: [1182](1182-a-payee-pays-for-padding.md); lone timeouts: [1183](1183-lone-timeouts-overfill.md) |
 | the testers' first finds | a slow link to the chain: [1100](1100-a-slow-link-stopped-the-watch.md); an old leave: [1101](1101-a-takeover-revived-an-old-leave.md); a deposit that left: [1102](1102-a-deposit-after-a-cut-leave.md); an unread close: [1103](1103-a-leave-that-never-read-its-close.md); a silent relay: [1104](1104-a-leave-with-a-silent-relay.md); a repeated close: [1105](1105-a-refused-order-and-a-repeated-close.md); an empty mate: [1106](1106-a-move-beside-an-empty-mate.md); an old list of nodes: [1107](1107-an-old-list-of-nodes.md); a refused leave: [1108](1108-a-leave-after-a-failed-write.md); going back: [1109](1109-going-back-to-0.5.0.md); a first wallet's folders: [1110](1110-a-first-wallets-folders.md) |
-| sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md); a slow heir before a sound one: [1400](1400-a-slow-heir-kept-out-a-sound-one.md); what four fixes left: [1401](1401-what-four-fixes-left.md) |
+| sick leaders | a slow link to the chain: [1160](1160-a-leader-with-a-slow-link-to-the-chain.md); a slow disk: [1161](1161-a-leader-with-a-slow-disk.md); an unread log and a hang: [1162](1162-an-unread-log-and-a-hung-leader.md); four leads: [1163](1163-four-leads-on-servers.md); an heir that lacks a link: [1290](1290-an-heir-that-lacked-a-link.md); an heir with a slow disk: [1291](1291-an-heir-with-a-slow-disk.md); a failed node's last line: [1292](1292-a-failed-nodes-last-line.md); a slow heir before a sound one: [1400](1400-a-slow-heir-kept-out-a-sound-one.md); a split vote: [1620](1620-a-second-heir-split-the-vote.md); what four fixes left: [1401](1401-what-four-fixes-left.md) |
 | stranded phones | replaced relays: [1120](1120-a-sleeper-whose-relays-were-replaced.md); an abandoned one: [1121](1121-two-waits-at-an-abandoned-relay.md); a slow dial: [1330](1330-a-slow-dial-taken-for-silence.md) |
 | restores and retired relays | one that is down: [1310](1310-a-restore-with-a-retired-relay-down.md); held payments: [1311](1311-held-payments-at-a-removed-relay.md); a useless wait: [1312](1312-a-wait-for-a-move-that-never-came.md) |
 | the servers' fixes, tested | a false receipt: [1230](1230-a-key-that-passed-for-a-receipt.md); a write's number: [1231](1231-a-flipped-sequence-number.md); a group's loss and a new leader: [1232](1232-an-orphans-seal.md); the operator's tools: [1233](1233-four-gaps-in-the-operators-tools.md) |
