@@ -91,7 +91,12 @@ impl Wallet {
             return Err(Error::from(cause).into());
         }
         if !wallet.knows_its_relay() {
-            return Err(WalletError::NotReady("the restore has yet to reach the relays".into()));
+            let cause = "the restore has yet to reach the relays, or to open a channel";
+            return Err(WalletError::NotReady(cause.into()));
+        }
+        if wallet.has_left_in_mid_move() {
+            let cause = "the wallet left as it changed relays, and needs a channel to be paid";
+            return Err(WalletError::NotReady(cause.into()));
         }
         Ok(PaymentRequest::new(wallet.invoice(), amount, memo)?.into())
     }

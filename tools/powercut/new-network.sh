@@ -9,9 +9,11 @@ watched=(env LD_PRELOAD="$work/shim.so" POWER_DIR="$work/disk" "$program")
 
 python3 "$here/cut.py" "$work/disk"
 printf '127.0.0.%s\n' 2 3 4 5 >"$work/hosts.txt"
-"${watched[@]}" deploy init "$work/hosts.txt" --key "$work/key" --rehearsal --data "$work/disk/new/plan" >/dev/null
+env LD_PRELOAD="$work/shim.so" POWER_DIR="$work/disk" mkdir -p "$work/disk/keys/new"
+"${watched[@]}" deploy init "$work/hosts.txt" --key "$work/disk/keys/new/key" --rehearsal --data "$work/disk/new/plan" >/dev/null
 python3 "$here/cut.py" "$work/disk" --lose all --strict
 "$program" deploy list --data "$work/disk/new/plan" >/dev/null
+grep -q seed "$work/disk/keys/new/key"
 
 up() {
     exec {said}< <(exec "$@" up --data "$work/disk/other/cluster" "${shape[@]}")

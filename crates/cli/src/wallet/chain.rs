@@ -191,14 +191,16 @@ pub async fn close(mut online: Online<'_>, unchecked: bool, next: bool) -> anyho
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
         bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
-    if unchecked {
+    let is_last_resort = unchecked && online.phone.wallet().check_last_resort().is_ok();
+    // The repeat of a close that was never reported gets its answer below.
+    if unchecked && (next || online.phone.unreported_close()?.is_none()) {
         online.phone.wallet().check_last_resort()?;
     }
     if next {
         online.phone.forget_past_close()?;
     }
     let is_writer = online.phone.wallet().read_only().is_none();
-    if let Some(id) = online.phone.unreported_close()?.filter(|_| is_writer && !unchecked) {
+    if let Some(id) = online.phone.unreported_close()?.filter(|_| is_writer && !is_last_resort) {
         ensure!(
             !online.phone.has_used_next_channel()?,
             "the close that was ordered before is made, and a newer channel has been paid since. \

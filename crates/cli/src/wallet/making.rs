@@ -163,6 +163,7 @@ pub async fn restore(
         .ask_chain(async |phone| phone.find_coins().await)
         .await
         .context("run `restore` again")?;
+    let was_leaving = online.phone.wallet().status() == Status::Leaving;
     // A silent relay is no reason to stop, as the wallet goes to another.
     let is_done = |phone: &Phone| phone.is_up_to_date() && !phone.wallet().is_restoring();
     if let Err(cause) = online.until(Needs::Chain, is_done).await? {
@@ -180,6 +181,11 @@ pub async fn restore(
         bail!("the restore is not finished: {cause}. The wallet is kept, and a sync carries on.");
     }
     online.refuse_read_only()?;
+    // A look keeps no coins while the payout of a leave that was called off stands.
+    if was_leaving && online.phone.wallet().status() == Status::NoChannel {
+        let look = online.ask_chain(async |phone| phone.find_coins().await);
+        look.await.context("run `restore` again")?;
+    }
     online.phone.go_offline().await;
     let balance = Line::balance(online.phone.wallet());
     if !online.phone.wallet().has_found_money() && online.name_ended_relays() {

@@ -29,7 +29,12 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
     ensure!(
         wallet.knows_its_relay(),
         "this wallet learns its relay, and so its invoice, only with `inherit`, or once its \
-         restore has reached the relays"
+         restore has reached the relays and found or opened a channel"
+    );
+    ensure!(
+        !wallet.has_left_in_mid_move(),
+        "this wallet left as it changed relays, and can be paid only once `deposit` has opened a \
+         channel"
     );
     if !matches!(wallet.status(), Status::Open | Status::Closed) {
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");

@@ -5,6 +5,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tallyfern_lab::cluster::{Cluster, Shape};
+use tallyfern_lab::script::World;
 
 use crate::rig::{SMALL_CLUSTER, Shell, assert_all_end, command_line, eventually};
 
@@ -114,4 +116,16 @@ fn up_restarts_a_node_that_dies_and_names_a_port_in_use_or_a_broken_config() {
     shell.fails("up", 1, "relay-1.0.toml: line 1: unknown field `colour`");
     fs::write(&config, format!("\u{feff}{}", good.replace('\n', "\r\n"))).unwrap();
     shell.up("");
+}
+
+#[tokio::test]
+#[should_panic(expected = "directory.toml exists already")]
+async fn a_first_up_that_is_cut_short_can_be_repeated() {
+    let shell = Shell::new();
+    let dir = shell.path("tallyfern-data");
+    // Ends it at its last write, as a kill would.
+    fs::create_dir_all(dir.join("cluster.next")).unwrap();
+    shell.fails(&format!("up {SMALL_CLUSTER}"), 1, "cannot write");
+    fs::remove_dir(dir.join("cluster.next")).unwrap();
+    Cluster::create(&dir, Shape::of(&World::new(1)), "never started".as_ref()).await.unwrap();
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::SPLICE_FEE;
 
 use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell, eventually};
@@ -285,9 +286,7 @@ async fn a_leave_that_is_called_off_before_it_has_signed_takes_no_later_coins() 
     let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
     shell.ok("wallet leave -w alice --wait 90");
     // As a `leave` that is killed at once, and a `deposit` that does not reach the chain.
-    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
-    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
-    let mut phone = Phone::open(&shell.wallet_file("alice"), &key, marks).unwrap();
+    let mut phone = open_phone(&shell, "alice");
     phone.leave(to).and_then(|()| phone.call_off_leave()).unwrap();
     drop(phone);
     shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
@@ -305,9 +304,7 @@ async fn a_deposit_that_an_app_finds_calls_off_a_leave_that_was_cut_short() {
     let _up = shell.up(SMALL_CLUSTER);
     shell.alice_and_bob();
     let to = address(&shell, "bob");
-    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
-    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
-    let mut phone = Phone::open(&shell.wallet_file("alice"), &key, marks).unwrap();
+    let mut phone = open_phone(&shell, "alice");
     let (own, budget) = (phone.wallet().address(), Duration::from_secs(90));
     phone.leave(to).unwrap();
     phone.find_coins().await.unwrap();
@@ -325,4 +322,85 @@ async fn a_deposit_that_an_app_finds_calls_off_a_leave_that_was_cut_short() {
     phone.leave(own).unwrap();
     phone.ask_faucet_as(1, 2000).await.unwrap();
     assert!(!phone.is_leaving());
+}
+
+fn open_phone(shell: &Shell, wallet: &str) -> Phone {
+    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
+    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
+    Phone::open(&shell.wallet_file(wallet), &key, marks).unwrap()
+}
+
+#[tokio::test]
+async fn a_restore_finds_the_coins_that_came_after_a_leave_was_called_off() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w bob --wait 90");
+    assert!(up.stop(rustix::process::Signal::TERM).success());
+    shell.feed("wallet new -w alice --balance 0 --wait 1", "").unwrap_err();
+    let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
+    let mut phone = open_phone(&shell, "alice");
+    phone.leave(to).and_then(|()| phone.call_off_leave()).unwrap();
+    drop(phone);
+    let _up = shell.up("");
+    shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+
+    shell.feed("wallet restore -w alice --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    assert_eq!(shell.balance("alice")["on_chain"], 50_000);
+}
+
+/// Bob's wake ends as he turns from his relay to the next, which has yet to hear of him.
+async fn stop_in_mid_move(shell: &Shell) {
+    let mut phone = open_phone(shell, "bob");
+    let has_moved = |it: &Phone| it.wallet().relay() == RelayId(0);
+    assert!(phone.run_until(Duration::from_secs(90), drop, has_moved).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_leave_in_mid_move_from_an_abandoned_relay_finishes() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 40"));
+    shell.alice_and_bob();
+    let to = address(&shell, "alice");
+    shell.ok("relays abandon 1 --force --wait 90");
+    stop_in_mid_move(&shell).await;
+
+    let left = shell.feed(&format!("wallet leave -w bob {to} --wait 90"), "");
+    assert!(left.as_ref().err().is_none_or(|it| it.contains("has yet to pay out")), "{left:?}");
+    assert_eq!(shell.balance("bob")["status"], "closed");
+    eventually(|| shell.feed(&format!("wallet leave -w bob {to} --wait 90"), ""));
+    assert!(worth(&shell, to).await > 990_000);
+}
+
+/// Gives the invoice that Bob had printed before.
+async fn leave_in_mid_move(shell: &Shell) -> String {
+    let printed = shell.alice_and_bob();
+    shell.ok("relays drain 1");
+    stop_in_mid_move(shell).await;
+    eventually(|| shell.feed("wallet leave -w bob --wait 90", ""));
+    printed
+}
+
+#[tokio::test]
+async fn a_wallet_that_has_left_in_mid_move_shows_no_invoice_until_a_deposit() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let printed = leave_in_mid_move(&shell).await;
+    shell.fails("wallet invoice -w bob", 1, "`deposit`");
+
+    shell.ok("wallet deposit -w bob --wait 90");
+    assert_ne!(shell.invoice("bob"), printed);
+    shell.ok(&format!("wallet pay -w alice {printed} 2500 --wait 90"));
+    shell.sync_until("bob", |_| shell.statuses("bob") == ["received"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "its syncs succeed, and collect nothing")]
+async fn a_wallet_that_has_left_in_mid_move_is_paid() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let printed = leave_in_mid_move(&shell).await;
+    shell.ok(&format!("wallet pay -w alice {printed} 2500 --wait 90"));
+    (0..3).for_each(|_| _ = shell.ok("wallet sync -w bob --wait 90"));
+    assert!(!shell.statuses("bob").is_empty(), "its syncs succeed, and collect nothing");
 }

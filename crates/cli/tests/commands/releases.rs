@@ -521,3 +521,17 @@ async fn a_channel_of_a_release_at_an_abandoned_relay_is_told_to_close_unchecked
         shell.ok(&format!("wallet pay -w victim {} 5 --wait 90", shell.invoice("payer")));
     }
 }
+
+#[tokio::test]
+async fn the_repeat_of_a_cut_unchecked_close_of_a_release_swallows_no_later_close() {
+    let network = release("0.2.0");
+    let shell = &network.shell;
+    shell.ok("relays abandon 1 --force");
+    shell.fails("wallet close -w victim --unchecked --wait 1", 1, "is not finished");
+    let _up = shell.up("");
+    shell.sync_until("victim", |it| it["status"] == "open");
+
+    shell.fails("wallet close -w victim --unchecked --wait 90", 0, "ordered before is made");
+    let said = shell.json("wallet close -w victim --wait 90");
+    assert!(said.iter().any(|it| it["kind"] == "published"), "{said:?}");
+}

@@ -130,6 +130,7 @@ async fn the_repeat_of_an_unchecked_close_leaves_the_next_channel_open() {
     shell.fails("wallet close -w alice --unchecked --wait 90", 1, "nothing was closed");
     assert_eq!(shell.balance("alice")["status"], "open");
     assert_eq!(shell.force_closes().await, 1);
+    shell.fails("wallet close -w alice --unchecked", 1, "would close the present channel");
 }
 
 #[test]

@@ -139,6 +139,22 @@ fn an_invoice_that_is_shown_in_mid_move_is_paid() {
 }
 
 #[test]
+fn a_restore_shows_no_invoice_of_a_relay_that_it_has_only_guessed() {
+    for is_down in [false, true] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        if is_down {
+            world.kill(Party::Replica(1, 0), Death::Crash);
+        }
+        world.restore_from_seed(1);
+        world.wake(1);
+        assert!((0..300_000).any(|_| world.run_until(1, |it| it.wallet(1).knows_its_relay())));
+        let wallet = world.wallet(1);
+        assert_eq!(wallet.invoice().payee.relay, RelayId(if is_down { 0 } else { 1 }));
+        assert_eq!(wallet.channel().is_some(), is_down, "its relay does not know the payee");
+    }
+}
+
+#[test]
 fn a_printed_invoice_still_works_after_a_move_from_a_cheating_or_a_draining_relay() {
     for is_cheated in [true, false] {
         let mut world = World::new(Shape::default());

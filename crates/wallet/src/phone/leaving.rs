@@ -13,10 +13,16 @@ use crate::{Event, FundsError};
 pub(super) struct Errands {
     /// At its address, since it last sent anything.
     has_looked: bool,
-    /// The coins that it last tried to send. Those that the chain lacks would be tried for ever.
-    tried: Option<Vec<OutPoint>>,
+    /// What it last tried to send. Coins that the chain lacks would be tried for ever.
+    tried: Option<Belongings>,
     /// With no payment since. A relay's word alone has the wallet come back only once.
     has_reopened: bool,
+}
+
+#[derive(PartialEq)]
+struct Belongings {
+    coins: Vec<OutPoint>,
+    has_channel: bool,
 }
 
 impl Errands {
@@ -97,7 +103,10 @@ impl Phone {
 
     fn next_errand(&self) -> Option<Errand> {
         let (wallet, errands, status) = (&self.wallet, &self.errands, self.wallet.status());
-        let coins = || wallet.coins().map(|coin| coin.outpoint).collect();
+        let all = || Belongings {
+            coins: wallet.coins().map(|coin| coin.outpoint).collect(),
+            has_channel: status == Status::Open,
+        };
         let must_collect = wallet.has_unshown_letters() && !errands.has_reopened;
         match (status, self.exit) {
             _ if wallet.account.wish.is_some() || wallet.read_only().is_some() => None,
@@ -109,7 +118,7 @@ impl Phone {
             // It has come back for a payment, and leaves again with that.
             (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
-            (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
+            (_, Some(to)) if errands.tried != Some(all()) => Some(Errand::Send(to, all())),
             (Status::Closed | Status::NoChannel, _)
                 if !self.awaits_payout() && wallet.unanswered_relay().is_none() =>
             {
@@ -144,11 +153,11 @@ impl Phone {
                     self.errands.has_looked = true;
                 }
             }
-            Some(Errand::Send(to, coins)) => {
+            Some(Errand::Send(to, all)) => {
                 let is_sending = self.wallet.leave(to.0).is_ok();
                 let ends_channel = is_sending && self.wallet.channel().is_some();
                 self.errands.has_looked &= !is_sending;
-                self.errands.tried = Some(coins).filter(|_| !ends_channel);
+                self.errands.tried = Some(all).filter(|_| !ends_channel);
             }
             Some(Errand::Finish) => self.set_exit(None)?,
             Some(Errand::Reopen) => {
@@ -168,7 +177,7 @@ impl Phone {
 enum Errand {
     /// For coins at the wallet's address.
     Look,
-    Send(Address, Vec<OutPoint>),
+    Send(Address, Belongings),
     Finish,
     /// Only a channel can collect a payment.
     Reopen,

@@ -70,7 +70,29 @@ pub enum Obstacle {
 impl Wallet {
     /// Until then its invoice may name the wrong relay, and what is paid to that is refunded.
     pub fn knows_its_relay(&self) -> bool {
-        self.account.recovery.is_none() && self.read_only() != Some(ReadOnly::Awaiting)
+        self.account.recovery.is_none()
+            && self.read_only() != Some(ReadOnly::Awaiting)
+            && !self.has_guessed_relay()
+    }
+
+    /// Whether a restore has found no channel, and turned to a relay that has never heard of the phone.
+    fn has_guessed_relay(&self) -> bool {
+        let account = &self.account;
+        account.generation > 0
+            && account.homes().next().is_none()
+            && !account.named_indexes.contains_key(&account.relay)
+    }
+
+    /// Whether a leave has called off the channel that was to tell of a move. Payments then go to a
+    /// relay that the wallet no longer asks.
+    pub fn has_left_in_mid_move(&self) -> bool {
+        let account = &self.account;
+        let is_here = |home: &Home| home.ticket.relay == account.relay;
+        self.status() == Status::Closed
+            && !account.move_is_stored
+            && !account.ended.last().is_some_and(is_here)
+            // Backups come in any order.
+            && !account.ended.iter().any(|home| home.is_restored() && is_here(home))
     }
 
     pub fn obstacle(&self) -> Option<Obstacle> {

@@ -55,7 +55,10 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     let is_closed = !site.is_rehearsal && site.machines.iter().any(|it| it.private.is_none());
     let shape = Shape { relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
     let deployment = Deployment::create(dir, &wishes.key.path, shape, site)?;
-    tallyfern_disk::sync_path(dir).with_context(|| format!("cannot sync {}", dir.display()))?;
+    for folder in [&wishes.key.path.with_file_name("."), dir] {
+        tallyfern_disk::sync_path(folder)
+            .with_context(|| format!("cannot sync {}", folder.display()))?;
+    }
     say(format_args!(
         "{}\n\nWrote {} for {hosts}. It has every node's key: keep it private, and back it up.\n\
          {} signs the directory. Only changes to the directory need it.\n\
