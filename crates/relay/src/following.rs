@@ -159,7 +159,9 @@ impl Relay {
     pub(crate) fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
         self.rivals.remove((origin, hash));
         if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
-            self.on_payee_done(mail.payee, hash);
+            let (payee, face) = (mail.payee, mail.letter.face);
+            self.withdraw_letter(payee, face);
+            self.on_payee_done(payee, hash);
         }
     }
 }

@@ -53,7 +53,7 @@ pub enum ToPeer {
     /// The payment was refunded. Its verdict follows when the payer hands out the token.
     AwaitToken(PaymentHash),
     VerdictTaken(PaymentHash),
-    /// The payee has moved, and the notice has gone to its new relay.
+    /// The payment was refunded before its cutoff, or its notice has gone to the payee's new relay.
     Withdrawn(PaymentHash),
     /// The last edition that the receiver handed the sender, and its last secret on each trunk (R24).
     Witness(Option<Edition>, Vec<Revoked>),

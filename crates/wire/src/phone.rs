@@ -207,7 +207,7 @@ pub enum ToPhone {
     Rejected(PaymentHash, Rejection),
     Outcome(Outcome),
     Letter(Box<Letter>),
-    /// The letter has passed its cutoff.
+    /// The letter has passed its cutoff, or its payment has been refunded or sent elsewhere.
     LetterWithdrawn(PaymentHash),
     Verdict(PaymentHash, Verdict),
     /// The relay never got the preimage, so no verdict will come.

@@ -272,7 +272,7 @@ impl Relay {
         self.other_relays().for_each(|origin| self.tend_rival((origin, hash)));
     }
 
-    fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
+    pub(crate) fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
         if let Some(session) = self.touch(&payee)
             && session.letters.forget(face)
         {

@@ -46,6 +46,8 @@ impl Relay {
             self.on_attempt_failed(hash);
         }
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
+            // It may have had no link at the refund.
+            self.withdraw_if_refunded(relay, hash);
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };
         self.admit_release(relay, face, None);

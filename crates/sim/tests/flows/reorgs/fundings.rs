@@ -5,14 +5,14 @@ use tallyfern_channel::tx::recoin;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
-use tallyfern_wire::channel::{Coin, SPLICE_FEE};
+use tallyfern_wire::channel::{Coin, SPLICE_FEE, Side};
 use tallyfern_wire::directory::RelayStatus;
 
 use super::{
     confirmed, depth_of, funding, harsh_world, is_on_chain, pass_blocks, replace, undo,
     wait_for_balance, withdraw,
 };
-use crate::{AMOUNT, BALANCE, LONG, hold, shown, visit};
+use crate::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
 
 #[test]
 fn a_new_leader_brings_back_fundings_and_trunks_that_100_blocks_had_covered() {
@@ -370,5 +370,100 @@ fn a_withdrawal_outlasts_a_reorg_of_one_block_under_a_coin_that_a_restore_has_fo
     pass_blocks(&mut world, 10);
     assert_eq!(shown!(world, 0, Trouble), 0, "the withdrawal is cancelled");
     assert_eq!(world.ledger().coins(&world.bank_key(0)).len(), 1);
+    world.finish();
+}
+
+/// Phone 1 wakes, and has nothing to wait for and nothing new to claim.
+fn expect_empty_mailbox(mut world: World) {
+    let pending = shown!(world, 1, Pending);
+    world.wake(1);
+    let is_synced = world.run_until(20_000, |world| world.wallet(1).is_synced());
+    assert!(is_synced, "the payee waits for a refunded payment");
+    assert_eq!(shown!(world, 1, Pending), pending);
+    world.finish();
+}
+
+#[test]
+fn a_letter_is_withdrawn_when_its_hold_goes_with_a_void_channel() {
+    for relays in [1, 2] {
+        let mut world = harsh_world(Shape { phones: 2, relays, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        let void = funding(&world, 0);
+        replace(&mut world, void.txid);
+        pass_blocks(&mut world, 4);
+        world.wake(0);
+        assert!(world.run_until(60_000, |world| shown!(world, 0, Refunded) == 1));
+        visit(&mut world, 0);
+        expect_empty_mailbox(world);
+    }
+}
+
+/// Phone 0 has a revoked state, and a later hold for phone 1.
+fn with_hold_after_a_payment(relays: u16) -> World {
+    let mut world = World::new(Shape { phones: 2, relays, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    visit(&mut world, 0);
+    hold(&mut world, 0, 1, LONG);
+    world
+}
+
+#[test]
+fn a_letter_is_withdrawn_when_its_hold_goes_with_a_breach() {
+    for (relays, cheat) in [(1, Side::Guest), (2, Side::Guest), (2, Side::Host)] {
+        let mut world = with_hold_after_a_payment(relays);
+        assert!(world.steal(0, cheat));
+        pass_blocks(&mut world, 10);
+        expect_empty_mailbox(world);
+    }
+}
+
+fn refund_while_payees_relay_is_down(payer_visits: bool) {
+    let mut world = with_hold_after_a_payment(2);
+    world.kill_relay(1);
+    assert!(world.steal(0, Side::Host));
+    pass_blocks(&mut world, 10);
+    if payer_visits {
+        world.wake(0);
+        assert!(world.run_until(60_000, |world| shown!(world, 0, Refunded) == 1));
+        pass_blocks(&mut world, 5);
+    }
+    world.start_relay(1);
+    expect_empty_mailbox(world);
+}
+
+#[test]
+fn a_letter_is_withdrawn_at_its_release_if_its_relay_missed_the_refund() {
+    refund_while_payees_relay_is_down(false);
+}
+
+#[test]
+#[should_panic(expected = "the payee waits for a refunded payment")]
+fn a_letter_is_withdrawn_though_its_refund_was_missed_and_forgotten() {
+    refund_while_payees_relay_is_down(true);
+}
+
+#[test]
+fn an_earlier_grant_of_the_faucet_is_no_rival_of_one_that_a_reorg_has_undone() {
+    let mut world = World::without_channels(Shape { phones: 2, relays: 1, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    pass_blocks(&mut world, 10);
+    let key = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key().public();
+    let best_fit = world.env.shape.phone_room + BALANCE / 5;
+    let coins = world.env.chain.ledger.faucet(&[(key, best_fit); 2]).unwrap();
+    let grant = coins[0].outpoint.txid;
+    pass_blocks(&mut world, 5);
+    for phone in 0..2 {
+        world.open(phone);
+        assert!(world.run_until(30_000, |world| shown!(world, phone, Opened) == 1));
+        visit(&mut world, phone);
+    }
+    let inputs = confirmed(&world, funding(&world, 0).txid).input;
+    assert!(inputs.iter().any(|it| it.previous_output.txid == grant));
+    hold(&mut world, 0, 1, LONG);
+    world.reorg(depth_of(&world, grant));
+    pass_blocks(&mut world, 6);
+    visit(&mut world, 1);
+    assert_eq!((closers(&world), shown!(world, 1, Received)), (vec![], 1));
     world.finish();
 }
