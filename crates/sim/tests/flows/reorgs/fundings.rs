@@ -3,6 +3,7 @@
 use bitcoin::OutPoint;
 use tallyfern_channel::tx::recoin;
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::phone::TransferStatus;
 use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, SPLICE_FEE, Side};
@@ -466,4 +467,73 @@ fn an_earlier_grant_of_the_faucet_is_no_rival_of_one_that_a_reorg_has_undone() {
     visit(&mut world, 1);
     assert_eq!((closers(&world), shown!(world, 1, Received)), (vec![], 1));
     world.finish();
+}
+
+/// The hold stands on chain, so the wallet cannot prove its relay's word until it has it back (R5).
+#[test]
+fn a_refund_in_a_void_channel_that_comes_back_is_shown_only_after_its_expiry() {
+    let mut world = harsh_world(Shape::default());
+    let expiry = hold(&mut world, 0, 1, LONG);
+    let void = funding(&world, 0);
+    let (first, fork) = (confirmed(&world, void.txid), world.height());
+    replace(&mut world, void.txid);
+    pass_blocks(&mut world, 4);
+    let undone = world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(first));
+    undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    pass_blocks(&mut world, 4);
+    world.wake(0);
+    world.run_to_height(expiry - 1);
+    assert_eq!(shown!(world, 0, Refunded), 0);
+    assert!(world.wallet(0).balance().sending >= AMOUNT);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
+}
+
+#[test]
+#[should_panic(expected = "the penalty is listed 2 times")]
+fn a_restored_wallet_lists_the_penalty_of_a_void_splice_once() {
+    let mut world = harsh_world(Shape { phones: 2, relays: 1, phone_room: 0, ..Shape::default() });
+    let fork = world.height();
+    world.close(1).unwrap();
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    pass_blocks(&mut world, 30);
+    withdraw(&mut world, 1, AMOUNT);
+    world.restore_from_seed(1);
+    wait_for_balance(&mut world, 1, BALANCE / 2);
+    pass_blocks(&mut world, 5);
+    world.pay(0, 1, BALANCE / 2, LONG).unwrap();
+    visit(&mut world, 0);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1).txid;
+    world.env.chain.is_mining = false;
+    world.reorg(world.height() - fork);
+    // The phone follows its restored closes again, and so has its relay to ask for backups.
+    world.partition(&[&[Party::Phone(1)], &[Party::Replica(0, 0)]]);
+    world.wake(1);
+    world.run_for(1000);
+    world.env.chain.is_mining = true;
+    assert!(world.run_until(100_000, |world| world.ledger().height_of(splice).is_some()));
+    pass_blocks(&mut world, 6);
+    world.sleep(1);
+
+    let undone = world.reorg_and_drop(depth_of(&world, splice));
+    let (void, rest): (Vec<_>, Vec<_>) =
+        undone.into_iter().partition(|tx| tx.compute_txid() == splice);
+    rest.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    world.mine(1);
+    assert!(world.confirm_instead(world.respend(&void[0]).unwrap()));
+    pass_blocks(&mut world, 4);
+    world.heal();
+    world.partition(&[&[Party::Phone(1)], &[Party::Chain]]);
+    world.wake(1);
+    world.run_for(3000);
+    world.heal();
+    pass_blocks(&mut world, 40);
+    world.finish();
+    let lines = world.env.phone_stores[1].transfers.values();
+    let penalties = lines.filter(|it| it.status == TransferStatus::Penalized).count();
+    assert!(penalties == 1, "the penalty is listed {penalties} times");
 }
