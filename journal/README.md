@@ -92,6 +92,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | Two amounts that are shown twice | Open | 1445 | `has_come_back_on_chain_is_not_also_sending`, `shows_no_coin_that_its_successor_has_spent` |
 | A refund one block late, with no outage noted | Open | 1421 | `catches_up_just_as_a_block_comes` |
 | An abandoned relay that is removed too soon | Open | 1543 | `kept_until_its_payers_can_hear` |
+| A letter that outlives its payment | Partly | 1580 | `its_refund_was_missed_and_forgotten` |
+| An early refund whose hold is on chain | No fix | 1582 | `comes_back_is_shown_only_after_its_expiry` |
+| A penalty that is listed twice | Open | 1583 | `lists_the_penalty_of_a_void_splice_once` |
 | A leave in mid-move; a first `up` that is killed | Partly; open | 1601, 1605 | `has_left_in_mid_move_is_paid`, `a_first_up_that_is_cut_short` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
@@ -174,6 +177,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the testers' leads on the wallet | a new network's files: [1440](1440-a-new-networks-files.md); a called-off leave: [1441](1441-a-called-off-leave-took-later-coins.md); a deposit beside a withdrawal: [1442](1442-a-deposit-beside-a-withdrawal.md); a bad directory: [1443](1443-a-takeover-with-a-bad-directory.md); two wipes: [1444](1444-two-wipes-at-once.md); the rest: [1445](1445-leads-on-the-wallet.md) |
 | copies, backups and apps | an old file under a later log: [1500](1500-an-old-file-under-a-later-log.md); a deposit after a leave: [1501](1501-a-deposit-in-an-app-after-a-cut-leave.md); a refused close: [1502](1502-a-refused-close-took-the-wallet-over.md); a removed log: [1503](1503-a-reader-removed-an-open-wallets-log.md); a lost report: [1504](1504-a-report-that-no-backup-has.md); dates: [1505](1505-dates-after-a-sleep.md) |
 | a last resort and an invoice | a repeated close: [1560](1560-a-last-resort-given-twice.md); in mid-move: [1561](1561-an-invoice-in-mid-move.md) |
+| a tester's deep reorgs, on 0.6.1 | a stale letter: [1580](1580-a-letter-that-outlived-its-payment.md); the faucet's grants: [1581](1581-a-grant-that-was-anothers-rival.md); a refund that waits: [1582](1582-a-refund-that-waits-for-its-hold.md); a penalty twice: [1583](1583-a-penalty-that-is-listed-twice.md) |
 | the wallet's last fixes, tested | a restore with no coins: [1600](1600-a-restore-after-a-called-off-leave.md); a leave in mid-move: [1601](1601-a-wallet-that-left-in-mid-move.md), [1603](1603-a-leave-that-kept-its-new-channel.md); a last resort: [1602](1602-the-repeat-of-a-last-resort.md); a guessed relay: [1604](1604-an-invoice-of-a-guessed-relay.md); a key and a first `up`: [1605](1605-a-signing-key-and-a-cut-first-up.md) |
 | a tester of the operator's tools, on 0.6.1 | a halted relay: [1540](1540-a-halted-relay-had-nothing-left.md); an unreached tower: [1541](1541-an-unreached-tower-counted-as-slack.md); `apply`: [1542](1542-apply-was-done-too-soon.md); an early `remove`: [1543](1543-an-abandoned-relay-is-removed-too-soon.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
