@@ -330,6 +330,30 @@ fn open_phone(shell: &Shell, wallet: &str) -> Phone {
     Phone::open(&shell.wallet_file(wallet), &key, marks).unwrap()
 }
 
+async fn assert_a_leave_outlasts_a_look_at_an_earlier_coin(amount: u64) {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w alice --wait 90");
+    let mut phone = open_phone(&shell, "alice");
+    let own = phone.wallet().address();
+    shell.chain().faucet(vec![(own.key(), amount)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+    phone.leave(own).unwrap();
+    phone.find_coins().await.unwrap();
+    assert!(phone.is_leaving(), "the leave is called off");
+}
+
+#[tokio::test]
+async fn a_coin_too_small_to_deposit_calls_no_leave_off() {
+    assert_a_leave_outlasts_a_look_at_an_earlier_coin(2 * SPLICE_FEE).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the leave is called off")]
+async fn a_coin_from_before_a_leave_does_not_call_it_off() {
+    assert_a_leave_outlasts_a_look_at_an_earlier_coin(50_000).await;
+}
+
 #[tokio::test]
 async fn a_restore_finds_the_coins_that_came_after_a_leave_was_called_off() {
     let shell = Shell::new();

@@ -154,8 +154,9 @@ fn move_wallet(shell: &Shell, path: &Path, moves: &[(&str, String)]) {
         let (directory, checksum) = body.split_last_chunk_mut::<CHECKSUM_BYTES>().unwrap();
         checksum.copy_from_slice(&sha256(directory)[..CHECKSUM_BYTES]);
     } else {
-        // Opening the file itself might convert it.
-        let copy = shell.path("copy.wallet");
+        // Opening the file itself might convert it. A copy can leave its log, which the next must not meet.
+        let folder = tempfile::tempdir().unwrap();
+        let copy = folder.path().join("copy.wallet");
         fs::copy(path, &copy).unwrap();
         let seed = Store::open(&copy, &key_of(shell)).unwrap().words().seed();
         let (cipher, place) = (seed.derive("wallet file", &[]), codec::encode(&(0u8, "directory")));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
@@ -81,12 +82,12 @@ impl Phone {
 
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
     /// into the channel, if there is one and they are worth the fee. A restored wallet also looks
-    /// for what an earlier phone's closes have paid out. A new coin is a deposit, which calls a
+    /// for what an earlier phone's closes have paid out. A new coin that is worth a deposit calls a
     /// leave off.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
-        if coins.iter().any(|coin| !self.wallet.knows_coin(coin)) {
+        if coins.iter().any(|coin| coin.amount > 2 * SPLICE_FEE && !self.wallet.knows_coin(coin)) {
             self.call_off_leave()?;
         }
         // A leave that is called off still sends all that the wallet knows of.
