@@ -13,6 +13,16 @@ use crate::server::{Chain, PATIENCE, config, next};
 
 /// Each link begins after `setup`, and then carries `bytes` from the server in each 100 ms.
 async fn client_behind(chain: &Chain, setup: Duration, bytes: usize) -> ChainClient {
+    client_beyond(chain, setup, Duration::ZERO, bytes).await
+}
+
+/// Each piece from the server is also held for `delay`.
+async fn client_beyond(
+    chain: &Chain,
+    setup: Duration,
+    delay: Duration,
+    bytes: usize,
+) -> ChainClient {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = ChainClient::new(listener.local_addr().unwrap().to_string());
     let server = chain.server.address();
@@ -25,9 +35,11 @@ async fn client_behind(chain: &Chain, setup: Duration, bytes: usize) -> ChainCli
             tokio::spawn(async move {
                 sleep(setup).await;
                 let mut buffer = vec![0; bytes];
-                while let Ok(length @ 1..) = from_server.read(&mut buffer).await
-                    && to_client.write_all(&buffer[..length]).await.is_ok()
-                {
+                while let Ok(length @ 1..) = from_server.read(&mut buffer).await {
+                    sleep(delay).await;
+                    if to_client.write_all(&buffer[..length]).await.is_err() {
+                        break;
+                    }
                     sleep(Duration::from_millis(100)).await;
                 }
             });
@@ -85,4 +97,15 @@ async fn the_tip_is_read_though_a_new_link_takes_longer_than_a_read_may() {
     let client = client_behind(&chain, Duration::from_millis(1100), 1000).await;
     let reads = async { while client.tip_within(Duration::from_secs(1)).await.is_none() {} };
     timeout(PATIENCE, reads).await.expect("every read begins anew");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the chain is given up")]
+async fn a_tower_that_is_over_5_s_from_the_chain_reads_its_blocks() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    chain.control.mine(1).await.unwrap();
+    let client = client_beyond(&chain, Duration::ZERO, Duration::from_millis(5100), 1 << 16).await;
+    let mut events = client.follow(Some(Cursor::genesis()));
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the chain is given up");
 }

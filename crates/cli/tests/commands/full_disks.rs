@@ -1,6 +1,6 @@
-//! A wallet on a disk of 1 MiB, in a mount namespace of its own.
+//! A wallet or towers on small disks, in a mount namespace of their own.
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually};
 
 const SET_UP: &str = r#"mkdir disk && mount -t tmpfs -o size=1m tmpfs disk || exit
 export TALLYFERN_MARKS=$PWD/disk/marks
@@ -54,4 +54,29 @@ fn a_rekey_that_fails_has_kept_the_old_key_or_says_that_it_has_not() {
         done"#,
     );
     assert!(said.is_empty(), "the old key is void after:\n{said}");
+}
+
+/// A tower refuses records with under 512 MiB free.
+const APPLY_TO_FULL_TOWERS: &str = r#"for disk in "$PWD"/tallyfern-data/hosts/*/data/tower-[012]; do
+    (cd "$disk" && mount -t tmpfs -o size=400m tmpfs "$disk" && cp -a . "$disk") || exit
+done
+"$0" deploy apply group-0 --wait 0"#;
+
+#[test]
+fn apply_publishes_the_directory_beside_a_full_group_once_every_node_has_it() {
+    let shell = Rehearsal::start("--block-ms 300 --relays 1");
+    let is_published = || shell.read("tallyfern-data/directory.toml").contains("serial = 1");
+    shell.ok("deploy add-group --key signing.key");
+    shell.ok("deploy stop --force group-0");
+    let mut command = shell.command_of("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", APPLY_TO_FULL_TOWERS]);
+    let output = command.arg(env!("CARGO_BIN_EXE_tallyfern")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Starting tower-2"), "{output:?}");
+    shell.ok("deploy apply group-1 relay-0");
+    assert!(!is_published());
+    eventually(|| {
+        let said = shell.feed("deploy apply --wait 1", "").unwrap_err();
+        let is_done = said.matches("its disk is full").count() == 3 && is_published();
+        if is_done { Ok(said) } else { Err(said) }
+    });
 }

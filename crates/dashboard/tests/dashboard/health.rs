@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use tallyfern_admin::{Breach, BreachLog, BreachOutcome, LeaderStatus, Outage, Role};
+use tallyfern_admin::{Breach, BreachLog, BreachOutcome, LeaderStatus, Outage, Role, TowerStatus};
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Tag, TowerId};
 
@@ -169,4 +169,43 @@ fn a_tower_that_a_relay_does_not_reach_is_no_slack() {
     assert!(nodes.why_needed("tower-2").is_empty() && nodes.why_needed("tower-3").is_empty());
     nodes.edit_leader("relay-1.0", |it| it.towers_unreached = (0..3).map(TowerId).collect());
     assert!(nodes.why_needed("tower-1").is_empty());
+}
+
+fn edit_tower(nodes: &Nodes, name: &str, change: impl FnOnce(&mut TowerStatus)) {
+    nodes.edit(name, |role| {
+        let Role::Tower(tower) = role else { panic!("{name} is no tower") };
+        change(tower);
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is kept for a quorum that is gone")]
+fn a_tower_of_a_full_group_can_be_restarted() {
+    let nodes = Nodes::start(1, 1);
+    assert!(nodes.would_restart("tower-0"));
+    for name in ["tower-0", "tower-1", "tower-2"] {
+        edit_tower(&nodes, name, |it| it.is_writable = false);
+    }
+    assert!(nodes.would_restart("tower-0"), "it is kept for a quorum that is gone");
+}
+
+/// Tower 0 has not moved, which no status tells yet.
+#[test]
+#[should_panic(expected = "the relay is left with one tower")]
+fn a_needed_tower_is_not_restarted_after_its_unreached_mate() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(0)]);
+    assert!(nodes.would_restart("tower-0") && !nodes.would_restart("tower-1"));
+    edit_tower(&nodes, "tower-0", |it| it.directory_serial = 1);
+    assert!(!nodes.would_restart("tower-1"), "the relay is left with one tower");
+}
+
+#[test]
+#[should_panic(expected = "the next leader is left with one tower")]
+fn a_needed_tower_is_not_stopped_while_its_relay_has_no_leader() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(2)]);
+    assert_eq!(nodes.why_needed("tower-1"), ["relay-0 does not reach tower-2"]);
+    nodes.fail("relay-0.0");
+    assert!(!nodes.why_needed("tower-1").is_empty(), "the next leader is left with one tower");
 }

@@ -1,7 +1,9 @@
 //! Nodes that say what the test tells them to.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -108,6 +110,17 @@ impl Nodes {
     /// What `deploy` asks before it stops or moves a node.
     pub fn why_needed(&self, name: &str) -> Vec<String> {
         self.runtime.block_on(self.network.around(name).overview()).why_needed(name)
+    }
+
+    /// Whether `deploy` goes as far as to restart it.
+    pub fn would_restart(&self, name: &str) -> bool {
+        let is_reached = Cell::new(false);
+        let restart = |_| {
+            is_reached.set(true);
+            anyhow::bail!("these nodes have no process")
+        };
+        self.runtime.block_on(self.network.restart(&[name], Duration::ZERO, restart)).unwrap_err();
+        is_reached.get()
     }
 
     pub fn stop(&mut self, name: &str) {

@@ -91,6 +91,19 @@ impl Operation<'_> {
         self.launch(&new_replicas).await?;
         self.roll(&old_replicas).await?;
         self.roll(&old_towers).await?;
+        let settled = self.settle(nodes).await;
+        if is_whole && settled.is_ok() {
+            self.wait_for_trunks().await?;
+            deployment.publish()?;
+        } else if is_whole && self.is_fit_to_publish(&deployment.network().overview().await) {
+            // A full group stays unwell through every step that frees it.
+            deployment.publish()?;
+            (self.tell)("Every node has the directory, so it is published".into());
+        }
+        settled
+    }
+
+    async fn settle(&self, nodes: &[Node]) -> anyhow::Result<()> {
         // One that was only silent at the first look has not been started anew.
         let late = self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?);
         if !late.is_empty() {
@@ -101,11 +114,13 @@ impl Operation<'_> {
                 anyhow::bail!("{node} still runs on an older directory");
             }
         }
-        if is_whole {
-            self.wait_for_trunks().await?;
-            deployment.publish()?;
-        }
         Ok(())
+    }
+
+    fn is_fit_to_publish(&self, overview: &Overview) -> bool {
+        overview.reports().all(|it| it.status.is_some())
+            && self.on_old_directory(&self.deployment.nodes(), overview).is_empty()
+            && self.lacking_trunks(overview).is_empty()
     }
 
     fn on_old_directory(&self, nodes: &[Node], overview: &Overview) -> Vec<Node> {
@@ -287,24 +302,26 @@ impl Operation<'_> {
 
     /// Until then a relay takes payments for another, but cannot deliver them.
     async fn wait_for_trunks(&self) -> anyhow::Result<()> {
-        let is_serving = |relay| self.deployment.stage(relay) == Stage::Serving;
-        let lacking = |overview: &Overview| {
-            let relays = overview.relays.iter().filter(|relay| is_serving(relay.id));
-            let lack = |relay: &RelayView| {
-                let Some(leader) = relay.leader_status() else {
-                    return Some(format!("{} has no leader", relay.id));
-                };
-                let mut peers = leader.peers.iter().filter(|peer| is_serving(peer.relay));
-                let peer = peers.find(|peer| !peer.is_linked || peer.open_trunks == 0)?;
-                Some(format!("{} has no trunk or no link to {}", relay.id, peer.relay))
-            };
-            relays.filter_map(lack).collect::<Vec<_>>()
-        };
+        let lacking = |overview: &Overview| self.lacking_trunks(overview);
         let network = self.deployment.network();
         if !lacking(&network.overview().await).is_empty() {
             (self.tell)("Waiting for the relays' trunks".into());
         }
         network.wait_until(self.patience, lacking).await.map(drop)
+    }
+
+    fn lacking_trunks(&self, overview: &Overview) -> Vec<String> {
+        let is_serving = |relay| self.deployment.stage(relay) == Stage::Serving;
+        let relays = overview.relays.iter().filter(|relay| is_serving(relay.id));
+        let lack = |relay: &RelayView| {
+            let Some(leader) = relay.leader_status() else {
+                return Some(format!("{} has no leader", relay.id));
+            };
+            let mut peers = leader.peers.iter().filter(|peer| is_serving(peer.relay));
+            let peer = peers.find(|peer| !peer.is_linked || peer.open_trunks == 0)?;
+            Some(format!("{} has no trunk or no link to {}", relay.id, peer.relay))
+        };
+        relays.filter_map(lack).collect()
     }
 
     fn install(&self, host: &str) -> anyhow::Result<()> {
