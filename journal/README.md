@@ -37,7 +37,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
-| A tower that is too far from the chain | Partly | 1100, 1520 | None |
+| A tower that is too far from the chain | Partly | 1100, 1520, 1652 | `a_tower_that_is_over_5_s_from_the_chain` |
 | Slow links between servers | Partly | 1520 to 1523 | `a_relays_leader_reads_a_page`, `refills_at_one_megabit`, `answer_only_the_leader_too_late` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
@@ -47,6 +47,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A group's lost records | Partly | 783, 1043, 1232, 1301, 1340 | `towers_that_are_wiped_in_turn`, `towers_that_were_replaced_in_turn_unseen`, `towers_that_a_relay_has_never_met` |
 | An old value of a setting | Partly | 1300, 1340 | `an_old_value_of_a_setting`, `a_dead_hosts_successor` |
 | Disks that root put back; `add-relay` with a tower down | Open | 1340 | `a_start_gives_a_disk_that_was_put_back`, `while_one_tower_is_down_and_its_mates` |
+| A full group is not restarted | Open | 1650 | `a_tower_of_a_full_group_can_be_restarted` |
+| A needed tower beside an unreached one | Partly | 1541, 1651 | `is_not_restarted_after_its_unreached_mate`, `is_not_stopped_while_its_relay_has_no_leader` |
 | An install that is not synced | Open | 1440 | `an_install_is_synced` |
 | An empty chain that `deploy` does not start | Partly | 1233 | `is_not_started_while_all_nodes_are_down` |
 | transport 4 | Partly: a replayed hello | 526 | `its_hello_comes_16_more_times` |
@@ -169,7 +171,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | a test that counted other tests' panics | [1112](1112-a-test-that-counted-others-panics.md) |
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | the checkers' rules, in 0.6.2 | [1460](1460-review-of-the-checkers-rules.md) |
-| tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md) |
+| tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md), [1652](1652-tests-for-a-far-chain.md) |
 | slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
@@ -180,4 +182,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | a tester's deep reorgs, on 0.6.1 | a stale letter: [1580](1580-a-letter-that-outlived-its-payment.md); the faucet's grants: [1581](1581-a-grant-that-was-anothers-rival.md); a refund that waits: [1582](1582-a-refund-that-waits-for-its-hold.md); a penalty twice: [1583](1583-a-penalty-that-is-listed-twice.md) |
 | the wallet's last fixes, tested | a restore with no coins: [1600](1600-a-restore-after-a-called-off-leave.md); a leave in mid-move: [1601](1601-a-wallet-that-left-in-mid-move.md), [1603](1603-a-leave-that-kept-its-new-channel.md); a last resort: [1602](1602-the-repeat-of-a-last-resort.md); a guessed relay: [1604](1604-an-invoice-of-a-guessed-relay.md); a key and a first `up`: [1605](1605-a-signing-key-and-a-cut-first-up.md) |
 | a tester of the operator's tools, on 0.6.1 | a halted relay: [1540](1540-a-halted-relay-had-nothing-left.md); an unreached tower: [1541](1541-an-unreached-tower-counted-as-slack.md); `apply`: [1542](1542-apply-was-done-too-soon.md); an early `remove`: [1543](1543-an-abandoned-relay-is-removed-too-soon.md) |
+| the fixes of the operator's guards, tested | a full group: [1650](1650-a-full-group-kept-the-directory-back.md); two gaps: [1651](1651-two-gaps-in-the-towers-guard.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
