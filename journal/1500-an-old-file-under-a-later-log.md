@@ -20,3 +20,11 @@ Either in a restored wallet: a restore drops and renumbers payments, and earlier
 Such a copy's history does not add up. If it is closed unchecked in mid-splice, it is a copy again at its next opening, until it is restored.
 
 **Costs.** One small query at each opening and each `balance`. With such a gap, as on a new phone until its first payment, they read the whole history. That was not timed.
+
+## What its tester found
+
+- **A backup with an open payment passes,** 6 times in 6, as on 0.6.1. No number lacks a line, so nothing is added up. A delivered payment then shows as *refunded*, or is taken off twice.
+  Adding up every file that has an open payment would catch it. That was rejected, not tried: it reads a shop's whole history at each call, and one line that any release once booked twice would make a sound wallet a copy.
+  **Test,** expected to fail: `whose_open_payment_has_ended_since`.
+- **The cost, timed once.** With 6,250 payments on a new phone, `balance` takes 16 ms of CPU where it took 0.1, and listing all pages of 50 takes 2.2 s where it took 0.1. That ends with its first payment.
+- No sound wallet was taken for a copy, in about 5,000 looks and 850 handovers.

@@ -15,3 +15,12 @@ The command still does so at its start too, as it prints the address for coins t
 
 **Costs.** A `withdraw` or `restore` that finds a new coin calls a leave off too, and so does a `leave` that fails after its look. The money then stays in the wallet.
 A sync that comes before any such look still sends the coin on, as a standing leave should.
+
+## The fix went too far
+
+Its tester found that a stranger's coin of 1 called an app's `leave` off, and so did a coin that lay at the address before the `leave`. The money stayed in the wallet, and nothing said why.
+
+Now only a coin that is worth a deposit does. **Test.** `a_coin_too_small_to_deposit_calls_no_leave_off`, which failed before.
+
+**Still open:** a larger coin from before the `leave`, which the wallet had not seen (`a_coin_from_before_a_leave`). The wallet does not store when a leave was ordered, so telling the two apart is a change of format.
+The fix is kept, as the old bug sent money away, and this one keeps it in the wallet.

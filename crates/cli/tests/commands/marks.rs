@@ -143,3 +143,25 @@ fn an_old_file_under_a_later_log_is_a_copy() {
     shell.sync_until("alice", |it| it["status"] == "closed");
     put_back_after(|phone| phone.open_with_coins().unwrap());
 }
+
+#[test]
+#[should_panic(expected = "it writes")]
+fn an_old_file_whose_open_payment_has_ended_since_is_a_copy() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok(&format!("wallet pay -w alice {} 2500 --wait 90", shell.alice_and_bob()));
+    let path = shell.wallet_file("alice");
+    let (backup, log) = (fs::read(&path).unwrap(), path.with_extension("wallet-wal"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+
+    let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
+    let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
+    let mut phone = Phone::open(&path, &key, marks).unwrap();
+    phone.leave(phone.wallet().address()).unwrap();
+    // What a kill leaves.
+    let left = fs::read(&log).unwrap();
+    drop(phone);
+    fs::write(&path, &backup).and_then(|()| fs::write(&log, &left)).unwrap();
+    assert!(shell.balance("alice")["status"] == "copy", "it writes");
+}
