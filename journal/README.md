@@ -21,7 +21,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | 905, 1020, 1028 | `the_loss_of_its_last_write_alone`, `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
-| An old file under a later log | Partly | 1500 | `has_lost_its_latest_payment_is_a_copy` |
+| An old file under a later log | Partly | 1500 | `whose_open_payment_has_ended_since`, `has_lost_its_latest_payment_is_a_copy` |
+| A leave that an earlier coin calls off | Open | 1501 | `a_coin_from_before_a_leave` |
 | A report that no backup has | Open | 1504 | `a_backup_of_the_file_alone` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | No backup from an abandoned relay | Open | 1121 | `lost_while_it_leaves_an_abandoned_relay` |
@@ -183,4 +184,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the wallet's last fixes, tested | a restore with no coins: [1600](1600-a-restore-after-a-called-off-leave.md); a leave in mid-move: [1601](1601-a-wallet-that-left-in-mid-move.md), [1603](1603-a-leave-that-kept-its-new-channel.md); a last resort: [1602](1602-the-repeat-of-a-last-resort.md); a guessed relay: [1604](1604-an-invoice-of-a-guessed-relay.md); a key and a first `up`: [1605](1605-a-signing-key-and-a-cut-first-up.md) |
 | a tester of the operator's tools, on 0.6.1 | a halted relay: [1540](1540-a-halted-relay-had-nothing-left.md); an unreached tower: [1541](1541-an-unreached-tower-counted-as-slack.md); `apply`: [1542](1542-apply-was-done-too-soon.md); an early `remove`: [1543](1543-an-abandoned-relay-is-removed-too-soon.md) |
 | the fixes of the operator's guards, tested | a full group: [1650](1650-a-full-group-kept-the-directory-back.md); two gaps: [1651](1651-two-gaps-in-the-towers-guard.md) |
+| the last runs of 0.6.1, and its cost against 0.4.0 | [1570](1570-last-runs-of-0.6.1.md) |
+| a test that met another file's log | [1571](1571-a-log-that-a-child-kept.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
