@@ -134,8 +134,11 @@ impl Wallet {
         }
         if self.is_visiting() {
             let until_ms = self.covered().link.began_ms().map(|ms| ms + PASSING_MS);
-            let allowed = if self.is_last_courtesy() { 0 } else { GIVE_UP_AFTER };
-            if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
+            let (is_courtesy, usual) = (self.is_last_courtesy(), self.account.round_trip);
+            let allowed = if is_courtesy { 0 } else { GIVE_UP_AFTER };
+            // The silences that showed a relay to be gone are no reason to wait longer for it.
+            let silent_ms = self.covered().link.undoubled_due_ms(usual).filter(|_| is_courtesy);
+            if until_ms.into_iter().chain(silent_ms).any(|at_ms| self.is_due(at_ms))
                 || (self.covered().link.failures() > allowed && self.session().is_none())
             {
                 self.end_visit();

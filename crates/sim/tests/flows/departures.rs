@@ -1,6 +1,9 @@
 //! A relay that its phones have left keeps nothing of them, and so can be stopped. Those that slept
 //! through that find another.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Opening;
 use tallyfern_wire::RelayId;
@@ -187,6 +190,30 @@ fn a_sleeper_is_paid_after_all_its_relays_are_replaced_however_short_its_wakes()
             assert!(world.run_until(4000, |it| it.wallet(1).is_synced()), "a sync is held up");
         }
     }
+}
+
+/// The dials that showed the relay to be gone have doubled the phone's patience.
+#[test]
+fn a_last_visit_to_a_relay_that_is_off_is_as_short_in_the_wake_that_leaves_it() {
+    let mut world = World::new(Shape::default());
+    switch_off(&mut world, 1..2, RelayStatus::Retired);
+    world.wake(1);
+    assert!(world.run_until(60_000, |it| it.wallet(1).relay() == RelayId(0)));
+    let visited_ms = Rc::new(Cell::new(None));
+    let noted_ms = visited_ms.clone();
+    world.remove_taps();
+    world.tap(move |it, env| {
+        if it.to != OLD_RELAY {
+            return Action::Pass;
+        }
+        if it.is_hello && it.from == PHONE {
+            noted_ms.set(Some(env.now_ms()));
+        }
+        Action::Drop
+    });
+    assert!(world.run_until(60_000, |it| it.wallet(1).is_synced()));
+    let waited_ms = world.now_ms() - visited_ms.get().expect("the old relay is not tried");
+    assert!(waited_ms < 4000, "the visit has held the sync up for {waited_ms} ms");
 }
 
 #[test]

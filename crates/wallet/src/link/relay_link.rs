@@ -104,10 +104,20 @@ impl RelayLink {
     }
 
     pub(super) fn patience_ms(&self, round_trips: u64, usual: RoundTrip) -> u64 {
+        self.first_patience_ms(round_trips, usual) << self.silences.min(MAX_DOUBLINGS)
+    }
+
+    fn first_patience_ms(&self, round_trips: u64, usual: RoundTrip) -> u64 {
         // The phone may have left the fast link that it remembers.
         let usual_ms = usual.ms().max(GUESS_MS);
         let round_trip_ms = self.connection().map_or(usual_ms, Connection::allowed_round_trip_ms);
-        (round_trips * round_trip_ms + SERVICE_MS) << self.silences.min(MAX_DOUBLINGS)
+        round_trips * round_trip_ms + SERVICE_MS
+    }
+
+    /// If earlier silences have lengthened a dial's patience: when it would have run out without them.
+    pub(super) fn undoubled_due_ms(&self, usual: RoundTrip) -> Option<u64> {
+        let State::Dialling { since_ms, .. } = self.state else { return None };
+        (self.silences > 0).then(|| since_ms + self.first_patience_ms(DIAL_ROUND_TRIPS, usual))
     }
 
     /// When the pause ends, or the silence has lasted too long.
