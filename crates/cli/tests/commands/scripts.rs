@@ -146,22 +146,54 @@ fn a_thief_whom_no_tower_watches_takes_the_vault() {
 
 #[test]
 fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_up() {
-    let lab = Shell::with_script(
-        r#"{"world": {"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250, "phone_inbound": 0, "relay_funds": 20000000}}
-        {"t": -1, "op": "pay", "id": 1, "from": 1, "to": 2, "amount": 1000}
-        {"t": -1, "op": "pay", "id": 2, "from": 0, "to": 1, "amount": 2000}
-        {"t": 0, "op": "pay", "id": 3, "from": 1, "to": 3, "amount": 3000}
-        {"t": 0, "op": "restart", "phone": 1, "disk": "empty"}
-        {"t": 0, "op": "wake", "phone": 1}
-        {"t": 3000, "op": "restart", "phone": 1, "disk": "empty"}
-        {"t": 3000, "op": "end"}"#,
+    // A script cannot wait for the next channel to open, so one that was too early is played slower.
+    for again_ms in [3000, 12_000, 48_000] {
+        let lab = Shell::with_script(&format!(
+            r#"{{"world": {{"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250, "phone_inbound": 0, "relay_funds": 20000000}}}}
+            {{"t": -1, "op": "pay", "id": 1, "from": 1, "to": 2, "amount": 1000}}
+            {{"t": -1, "op": "pay", "id": 2, "from": 0, "to": 1, "amount": 2000}}
+            {{"t": 0, "op": "pay", "id": 3, "from": 1, "to": 3, "amount": 3000}}
+            {{"t": 0, "op": "restart", "phone": 1, "disk": "empty"}}
+            {{"t": 0, "op": "wake", "phone": 1}}
+            {{"t": {again_ms}, "op": "restart", "phone": 1, "disk": "empty"}}
+            {{"t": {again_ms}, "op": "end"}}"#
+        ));
+        let report = lab.run();
+        assert_eq!(outcomes(&report), [2, 0, 1]);
+        let (published, opened) = (lab.lines("published"), lab.lines("opened"));
+        assert!(
+            published.iter().all(|it| it["phone"] == 1 && it["by"] == "relay"),
+            "{published:?}"
+        );
+        assert_eq!((lab.lines("saved").len(), &lab.lines("rejected")[0]["id"]), (2, &3.into()));
+        assert!(report["splices"].as_u64() >= Some(2));
+        assert!(report["relay_capital"].as_u64() > Some(3000));
+        if opened.iter().any(|it| it["t"].as_i64().unwrap() < again_ms) {
+            return assert_eq!((&report["force_closes"], opened.len()), (&2.into(), 2));
+        }
+    }
+    panic!("the restored phone never had a channel to lose");
+}
+
+/// One phone is lost again in each block, so that some have signed a funding that is not final.
+#[test]
+fn the_close_of_a_channel_that_its_lost_phone_never_saw_open_is_that_phones() {
+    let event = |t, op, phone| format!("{{\"t\": {t}, \"op\": {op}, \"phone\": {phone}}}\n");
+    let lose = |t, phone| event(t, r#""restart", "disk": "empty""#, phone);
+    let first = (0..8).map(|phone| lose(0, phone) + &event(0, r#""wake""#, phone));
+    let again = (0..8).map(|phone| lose(625 + 250 * phone, phone));
+    let lab = Shell::with_script(&format!(
+        r#"{{"world": {{"phones": 8, "relays": 1, "replicas": 1, "towers": 1, "block_ms": 250}}}}
+        {}{{"t": 2500, "op": "end"}}"#,
+        first.chain(again).collect::<String>()
+    ));
+    lab.run();
+    let published = lab.lines("published");
+    assert!(published.len() >= 8, "{published:?}");
+    assert!(
+        published.iter().all(|it| it["phone"].is_u64() && it["by"] == "relay"),
+        "{published:?}"
     );
-    let report = lab.run();
-    assert_eq!((outcomes(&report), &report["force_closes"]), ([2, 0, 1], &2.into()));
-    assert!(lab.lines("published").iter().all(|it| it["phone"] == 1 && it["by"] == "relay"));
-    assert_eq!(lab.lines("opened").len(), 2);
-    assert_eq!((lab.lines("saved").len(), &lab.lines("rejected")[0]["id"]), (2, &3.into()));
-    assert!(report["splices"].as_u64() >= Some(2) && report["relay_capital"].as_u64() > Some(3000));
 }
 
 #[test]

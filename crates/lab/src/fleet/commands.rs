@@ -92,7 +92,9 @@ impl Shard {
         let coverage = self.air.uncover(phone, false);
         self.handset(phone).wallet = None;
         if disk == Disk::Empty {
-            self.wallet(phone);
+            // Its relay is going to close that too, and no wallet will ever report it as opened.
+            let funding = self.wallet(phone).next_channel().map(|next| next.terms().funding);
+            self.reopened.extend(funding.map(|funding| (funding, phone)));
             let setup = self.common.setup(phone);
             self.handset(phone).lose(setup);
         }
