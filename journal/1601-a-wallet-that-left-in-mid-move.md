@@ -14,3 +14,8 @@ Going back to the old relay: the move may have been stored with its answer lost,
 **Tests.** `left_in_mid_move_shows_no_invoice`, which failed before. `has_left_in_mid_move_is_paid` is expected to fail.
 
 **Cost.** A wallet whose move was stored, and which never heard so, withholds an invoice that would work.
+
+## The refusal went too far
+
+Its tester found a wallet that was restored while its relay was down, and left before that was back. It was refused its invoice, though it could be paid: the late backup became its last channel.
+The last channel that the wallet opened itself now counts. **Test.** `leaves_before_its_old_relay_is_back_keeps_its_invoice`, which failed before.

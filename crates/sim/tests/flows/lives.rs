@@ -1,4 +1,4 @@
-use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly};
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
@@ -136,6 +136,22 @@ fn an_invoice_that_is_shown_in_mid_move_is_paid() {
     assert_eq!(shown!(world, 1, Received), 1);
     assert_eq!(world.wallet(1).invoice().payee.relay, RelayId(0));
     world.finish();
+}
+
+#[test]
+fn a_restored_wallet_that_leaves_before_its_old_relay_is_back_keeps_its_invoice() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.kill(Party::Replica(1, 0), Death::Crash);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(300_000, |it| it.wallet(1).channel().is_some()));
+    world.run_for(10_000);
+    world.leave(1).unwrap();
+    assert!(world.run_until(300_000, |it| it.wallet(1).channel().is_none()));
+    world.start(Party::Replica(1, 0), Disk::Kept);
+    assert!(world.run_until(600_000, |it| it.wallet(1).closes().count() == 2));
+    assert!(world.run_until(600_000, |it| it.wallet(1).is_closed()));
+    assert!(!world.wallet(1).has_left_in_mid_move(), "its invoice is refused");
 }
 
 #[test]

@@ -90,8 +90,8 @@ impl Wallet {
         let is_here = |home: &Home| home.ticket.relay == account.relay;
         self.status() == Status::Closed
             && !account.move_is_stored
-            && !account.ended.last().is_some_and(is_here)
-            // Backups come in any order.
+            && !account.ended.iter().rfind(|home| !home.is_restored()).is_some_and(is_here)
+            // Backups come in any order, and at any time.
             && !account.ended.iter().any(|home| home.is_restored() && is_here(home))
     }
 
