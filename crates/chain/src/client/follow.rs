@@ -110,8 +110,8 @@ impl Follower {
             let asked = Instant::now();
             let page = request(&mut link, Request::Blocks(position), self.slow_pages).await?;
             // A slow page's blocks are good, but its word on the tip is old.
-            at_tip =
-                matches!(page, Page::Parts { at_tip: true, .. }) && asked.elapsed() <= PAGE_TIMEOUT;
+            let is_slow = asked.elapsed() > PAGE_TIMEOUT;
+            at_tip = matches!(page, Page::Parts { at_tip: true, .. }) && !is_slow;
             match page {
                 Page::Rewind { to } => {
                     check_height(to.height).map_err(invalid)?;
@@ -127,6 +127,11 @@ impl Follower {
                         }
                     }
                 }
+            }
+            if is_slow {
+                // The fault may be this link's alone.
+                drop(link);
+                link = connect(address, &CHAIN).await?;
             }
         }
     }

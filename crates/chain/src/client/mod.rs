@@ -88,10 +88,11 @@ impl ChainClient {
 
     /// `None` unless the answer comes within `round_trip`. A new link takes two more, which do not
     /// count against it: else a far chain would be dialled anew for every read, and never answer.
+    /// The dial's own limit is short, so that the reads that queue behind it soon catch up.
     pub async fn tip_within(&self, round_trip: Duration) -> Option<Cursor> {
         let pool = &self.0;
         if pool.idle.lock().await.is_empty() {
-            let link = timeout(2 * round_trip, connect_by(&pool.address, pool.route, &CHAIN));
+            let link = timeout(round_trip * 5 / 4, connect_by(&pool.address, pool.route, &CHAIN));
             let link = link.await.ok()?.ok()?;
             pool.idle.lock().await.push(link);
         }

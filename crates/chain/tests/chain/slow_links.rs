@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyfern_chain::{ChainClient, ChainEvent, Cursor};
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
@@ -23,8 +23,12 @@ async fn client_beyond(
     delay: Duration,
     bytes: usize,
 ) -> ChainClient {
+    ChainClient::new(proxy(chain, setup, delay, bytes).await)
+}
+
+async fn proxy(chain: &Chain, setup: Duration, delay: Duration, bytes: usize) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = ChainClient::new(listener.local_addr().unwrap().to_string());
+    let address = listener.local_addr().unwrap().to_string();
     let server = chain.server.address();
     tokio::spawn(async move {
         while let Ok((near, _)) = listener.accept().await {
@@ -45,7 +49,7 @@ async fn client_beyond(
             });
         }
     });
-    client
+    address
 }
 
 type Follow = fn(&ChainClient, Option<Cursor>) -> Receiver<ChainEvent>;
@@ -108,4 +112,30 @@ async fn a_tower_that_is_over_5_s_from_the_chain_reads_its_blocks() {
     let client = client_beyond(&chain, Duration::ZERO, Duration::from_millis(5100), 1 << 16).await;
     let mut events = client.follow(Some(Cursor::genesis()));
     assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the chain is given up");
+}
+
+#[tokio::test]
+async fn a_link_that_brought_a_slow_page_is_replaced() {
+    let (_folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
+    let narrow = proxy(&chain, Duration::ZERO, Duration::ZERO, 8000).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ChainClient::new(listener.local_addr().unwrap().to_string());
+    let mut events = client.follow(Some(Cursor::genesis()));
+    let (mut near, _) = listener.accept().await.unwrap();
+    let mut far = TcpStream::connect(narrow).await.unwrap();
+    tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)));
+    tokio::select! {
+        link = listener.accept() => drop(link.unwrap()),
+        event = next(&mut events) => panic!("the slow link is kept: {event:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_chain_too_far_for_reads_to_catch_up_gives_no_tip() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    // Two round trips of 1.8 s.
+    let client = client_behind(&chain, Duration::from_millis(3600), 1000).await;
+    assert_eq!(client.tip_within(Duration::from_secs(2)).await, None);
 }
