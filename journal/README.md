@@ -173,7 +173,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | the checkers' rules, in 0.6.2 | [1460](1460-review-of-the-checkers-rules.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md), [1652](1652-tests-for-a-far-chain.md) |
-| slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md) |
+| slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md); a slow link that was kept: [1660](1660-a-slow-link-was-kept.md); reads behind a dial: [1661](1661-reads-of-the-tip-queued-behind-a-dial.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
