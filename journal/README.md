@@ -186,5 +186,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the fixes of the operator's guards, tested | a full group: [1650](1650-a-full-group-kept-the-directory-back.md); two gaps: [1651](1651-two-gaps-in-the-towers-guard.md) |
 | the last runs of 0.6.1, and its cost against 0.4.0 | [1570](1570-last-runs-of-0.6.1.md) |
 | a test that met another file's log | [1571](1571-a-log-that-a-child-kept.md) |
+| the power-cut rig's long runs, before 0.6.2 | [1680](1680-long-power-cut-runs.md) |
 | two failures of CI on a busy machine | a long last visit: [1640](1640-a-long-last-visit.md); a close taken for a trunk's: [1641](1641-a-phones-close-taken-for-a-trunks.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
