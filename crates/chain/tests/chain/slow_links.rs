@@ -114,16 +114,35 @@ async fn a_tower_that_is_over_5_s_from_the_chain_reads_its_blocks() {
     assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the chain is given up");
 }
 
-#[tokio::test]
-async fn a_link_that_brought_a_slow_page_is_replaced() {
-    let (_folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
+/// Its later dials come to the listener.
+async fn follow_on_a_slow_first_link() -> (impl Sized, TcpListener, Receiver<ChainEvent>) {
+    let (folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
     let narrow = proxy(&chain, Duration::ZERO, Duration::ZERO, 8000).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = ChainClient::new(listener.local_addr().unwrap().to_string());
-    let mut events = client.follow(Some(Cursor::genesis()));
+    let events = client.follow(Some(Cursor::genesis()));
     let (mut near, _) = listener.accept().await.unwrap();
     let mut far = TcpStream::connect(narrow).await.unwrap();
     tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+    ((chain, folder), listener, events)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the slow page is awaited")]
+async fn another_link_is_tried_while_a_slow_page_comes() {
+    let (_chain, listener, mut events) = follow_on_a_slow_first_link().await;
+    tokio::select! {
+        biased;
+        event = next(&mut events) => {
+            assert!(!matches!(event, ChainEvent::Connected(_)), "the slow page is awaited");
+        }
+        link = listener.accept() => drop(link.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_brought_a_slow_page_is_replaced() {
+    let (_chain, listener, mut events) = follow_on_a_slow_first_link().await;
     assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)));
     tokio::select! {
         link = listener.accept() => drop(link.unwrap()),
