@@ -10,6 +10,6 @@ Found by a tester of the fixes, on real processes. It came with [1520](1520-a-pa
 
 **Test.** `a_link_that_brought_a_slow_page`.
 
-**Still open.** The one slow page is still awaited, for up to 80 s. A shorter window can pass meanwhile.
+**Still open.** The one slow page is still awaited, for up to 80 s. A shorter window can pass meanwhile (`while_a_slow_page_comes`).
 
 **Costs.** Two round trips after each slow page.

@@ -38,7 +38,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
-| A tower that is too far from the chain | Partly | 1100, 1520, 1652 | `a_tower_that_is_over_5_s_from_the_chain` |
+| A tower that is too far from the chain | Partly | 1100, 1520, 1652, 1660 | `a_tower_that_is_over_5_s_from_the_chain`, `while_a_slow_page_comes` |
 | Slow links between servers | Partly | 1520 to 1523 | `a_relays_leader_reads_a_page`, `refills_at_one_megabit`, `answer_only_the_leader_too_late` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
