@@ -313,6 +313,42 @@ fn towers_that_answer_only_the_leader_too_late_do_not_stop_its_payments() {
     assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
 }
 
+/// Each way, between relay 0's leader and the chain.
+fn far_leader(world: &mut World, ms: u64) -> Party {
+    let leader = world.leader(0).unwrap();
+    world.delay(leader, Party::Chain, ms);
+    world.delay(Party::Chain, leader, ms);
+    leader
+}
+
+/// The simulator's calls need no dial, so a cut stands for a reset and the dials after it.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_far_leader_whose_chain_link_is_reset_every_8_s_hands_over() {
+    let mut world = world();
+    let leader = far_leader(&mut world, 600);
+    let mut leaders = Vec::new();
+    for _ in 0..8 {
+        world.partition(&[&[leader], &[Party::Chain]]);
+        leaders.extend(new_leaders(&mut world, 0, 6000));
+        world.heal();
+        leaders.extend(new_leaders(&mut world, 0, 2000));
+    }
+    assert!(!leaders.is_empty(), "the leader stays");
+}
+
+/// Each answer is 3 s old, as when real reads queue behind a dial, and still counts as the chain.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_leader_whose_reads_of_the_tip_are_all_late_does_not_stop_its_payments() {
+    let mut world = world();
+    far_leader(&mut world, 1500);
+    world.run_for(5000);
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
+    assert!(world.run_until(30_000, |it| shown!(it, 1, Received) == 1), "the leader stays");
+}
+
 /// A follower's probe cannot tell them from towers whose disks hang.
 #[test]
 #[should_panic(expected = "the leader stays")]
