@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 3 | Partly: what a liar could stage | 780, 783, 1042 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `towers_that_are_silent_only_to_the_leader`, `is_silent_only_about_claims`, `something_else_now_and_then` |
 | A tower that is too far from the chain | Partly | 1100, 1520, 1652, 1660 | `a_tower_that_is_over_5_s_from_the_chain`, `while_a_slow_page_comes` |
 | Slow links between servers | Partly | 1520 to 1523 | `a_relays_leader_reads_a_page`, `refills_at_one_megabit`, `answer_only_the_leader_too_late` |
+| A far leader that does not hand over | Open | 1521, 1661, 1695 | `chain_link_is_reset_every_8_s`, `reads_of_the_tip_are_all_late` |
 | A leader that only phones lack; a chain link that is dropped silently | Open | 1163 | `a_leader_that_only_phones_cannot_reach`, `if_a_firewall_has_forgotten` |
 | A late hand-over when all disks are slow | Partly | 1291 | `far_slower_than_two_slow_followers` |
 | A slow leader with a hung follower | Open | 1620 | `a_slow_leader_with_one_hung_follower` |
@@ -173,7 +174,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | sweeps before 0.6.1 | [1113](1113-sweeps-before-0.6.1.md) |
 | the checkers' rules, in 0.6.2 | [1460](1460-review-of-the-checkers-rules.md) |
 | tests for the known issues that had none | [1280](1280-tests-for-rows-that-had-none.md), [1461](1461-more-tests-for-rows-that-had-none.md), [1652](1652-tests-for-a-far-chain.md) |
-| slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md); a slow link that was kept: [1660](1660-a-slow-link-was-kept.md); reads behind a dial: [1661](1661-reads-of-the-tip-queued-behind-a-dial.md) |
+| slow links between servers | a page of blocks: [1520](1520-a-page-on-a-narrow-link.md); a far chain: [1521](1521-a-far-chain-was-dialled-for-every-read.md); a snapshot: [1522](1522-a-snapshot-drowned-in-repeats.md); late towers: [1523](1523-towers-that-answer-too-late.md); a slow link that was kept: [1660](1660-a-slow-link-was-kept.md); reads behind a dial: [1661](1661-reads-of-the-tip-queued-behind-a-dial.md); a far leader that stays: [1695](1695-a-far-leader-that-does-not-hand-over.md) |
 | an audit of the manual | [1480](1480-an-audit-of-the-manual.md) |
 | sweeps of 0.6.1 | the check of R4: [1420](1420-a-reveal-judged-by-a-later-state.md); a late refund: [1421](1421-a-backlog-that-ends-with-a-block.md); the runs: [1422](1422-sweeps-of-0.6.1.md) |
 | three seeds of the relay that signs | [1320](1320-a-bid-that-outlived-its-flood.md) |
