@@ -3,7 +3,8 @@
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, PayError, ReadOnly, Wallet};
 use tallyfern_wire::backup::Generation;
-use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::channel::{Open, SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -461,4 +462,95 @@ fn a_second_handset_may_close_over_a_stalled_claim() {
     assert!(world.run_until(60_000, |world| closers(world).contains(&Party::Phone(1))));
     assert!(world.check().iter().all(|it| it.check != "unexpected close"));
     world.finish();
+}
+
+fn paid_to_bank(world: &World) -> Vec<u64> {
+    world.ledger().coins(&world.bank_key(0)).iter().map(|coin| coin.amount).collect()
+}
+
+fn is_unspent(world: &World, coin: Coin) -> bool {
+    matches!(world.ledger().output(coin.outpoint), OutputStatus::Unspent { .. })
+}
+
+/// Restores phone 0 from its words, and gives the coin that its close pays.
+fn restore_to_a_coin(world: &mut World) -> Coin {
+    world.restore_from_seed(0);
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| world.wallet(0).coins().next().is_some()));
+    world.wallet(0).coins().next().unwrap()
+}
+
+/// A copy is restored just as the phone has put their coin into a channel, which that restore closes.
+/// The copy still counts the coin, and takes an order to withdraw.
+fn withdrawal_from_a_coin_in_a_closing_channel() -> (World, usize) {
+    let mut world = World::new(Shape::default());
+    let coin = restore_to_a_coin(&mut world);
+    let copy = world.env.phone_stores[0].clone();
+    assert!(world.run_until(30_000, |world| !is_unspent(world, coin)));
+    world.env.chain.is_mining = false;
+    world.sleep(0);
+    let twin = world.start_twin(0, copy);
+    world.take_over(twin);
+    world.wake(twin);
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Restored) == 2));
+    world.withdraw(twin, AMOUNT).unwrap();
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + 10);
+    (world, twin)
+}
+
+#[test]
+#[should_panic(expected = "as the chain lacks the wallet's coins")]
+fn a_restored_copys_withdrawal_waits_for_the_close_that_has_its_coin() {
+    let (world, _) = withdrawal_from_a_coin_in_a_closing_channel();
+    let trouble = world.events(0).find(|it| matches!(it, Event::Trouble(_)));
+    assert!(trouble.is_none(), "{trouble:?}");
+}
+
+#[test]
+fn a_restored_copys_withdrawal_is_cancelled_or_paid_and_loses_nothing() {
+    let (mut world, twin) = withdrawal_from_a_coin_in_a_closing_channel();
+    world.run_to_height(world.height() + 120);
+    if shown!(world, 0, Trouble) > 0 {
+        assert!(paid_to_bank(&world).is_empty(), "it is paid, though it was cancelled");
+        world.withdraw(twin, AMOUNT).unwrap();
+        world.run_to_height(world.height() + 10);
+    }
+    assert_eq!(paid_to_bank(&world), [AMOUNT]);
+    // The close's payout comes after the next channel, and is spliced in for a fee of its own.
+    assert_eq!(world.wallet(twin).holdings().total(), BALANCE - AMOUNT - 2 * SPLICE_FEE);
+}
+
+/// The wallet has left, and a deep reorg shows a second handset one of its old coins for a while.
+/// The wallet is right to cancel. The check allows for that only on a phone's first handset.
+#[test]
+#[should_panic(expected = "as the chain lacks the wallet's coins")]
+fn a_second_handset_may_cancel_a_withdrawal_of_money_that_has_left() {
+    let mut world = World::new(Shape::default());
+    world.env.history.chain_is_harsh = true;
+    let coin = restore_to_a_coin(&mut world);
+    assert!(world.run_until(30_000, |world| world.wallet(0).channel().is_some()));
+    let funding = world.wallet(0).channel().unwrap().terms().funding.txid;
+    world.leave(0).unwrap();
+    assert!(world.run_until(30_000, |world| paid_to_bank(world) == [BALANCE]));
+    world.run_to_height(world.height() + 3);
+    world.sleep(0);
+    world.env.chain.is_mining = false;
+    world.reorg(world.height() + 1 - world.ledger().height_of(funding).unwrap());
+    assert!(is_unspent(&world, coin));
+
+    let twin = world.start_twin(0, blank(&world));
+    world.wake(twin);
+    assert!(world.run_until(30_000, |world| world.wallet(twin).coins().any(|it| it == coin)));
+    world.sleep(twin);
+    world.withdraw(twin, AMOUNT).unwrap();
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + 3);
+    world.wake(twin);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Trouble) == 1));
+    world.drain();
+    assert_eq!(paid_to_bank(&world), [BALANCE]);
+    let findings = world.check();
+    assert!(findings.iter().all(|it| it.check == "violation"), "another check fails");
+    assert_eq!(findings, []);
 }
