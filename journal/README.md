@@ -23,6 +23,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K15 | Open | 905, 1020, 1028 | `the_loss_of_its_last_write_alone`, `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
 | An old file under a later log | Partly | 1500 | `whose_open_payment_has_ended_since`, `has_lost_its_latest_payment_is_a_copy` |
 | A leave that an earlier coin calls off | Open | 1501 | `a_coin_from_before_a_leave` |
+| A restored copy cancels a withdrawal (seeds 100055401, 100063257) | Open | 1700 | `a_restored_copys_withdrawal_waits_for_the_close` |
 | A report that no backup has | Open | 1504 | `a_backup_of_the_file_alone` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | No backup from an abandoned relay | Open | 1121 | `lost_while_it_leaves_an_abandoned_relay` |
@@ -95,6 +96,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | Two refusals | Partly | 1442, 1443 | None |
 | Two amounts that are shown twice | Open | 1445 | `has_come_back_on_chain_is_not_also_sending`, `shows_no_coin_that_its_successor_has_spent` |
 | A refund one block late, with no outage noted | Open | 1421 | `catches_up_just_as_a_block_comes` |
+| A second handset's right cancellation fails a check (seed 100009152) | Open | 632, 1700 | `a_second_handset_may_cancel_a_withdrawal` |
 | An abandoned relay that is removed too soon | Open | 1543 | `kept_until_its_payers_can_hear` |
 | A letter that outlives its payment | Partly | 1580 | `its_refund_was_missed_and_forgotten` |
 | An early refund whose hold is on chain | No fix | 1582 | `comes_back_is_shown_only_after_its_expiry` |
@@ -188,5 +190,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the last runs of 0.6.1, and its cost against 0.4.0 | [1570](1570-last-runs-of-0.6.1.md) |
 | a test that met another file's log | [1571](1571-a-log-that-a-child-kept.md) |
 | the power-cut rig's long runs, before 0.6.2 | [1680](1680-long-power-cut-runs.md) |
+| three plain seeds, before 0.6.2 | withdrawals that a restored copy cancels: [1700](1700-withdrawals-of-a-restored-copy.md) |
 | two failures of CI on a busy machine | a long last visit: [1640](1640-a-long-last-visit.md); a close taken for a trunk's: [1641](1641-a-phones-close-taken-for-a-trunks.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
