@@ -511,9 +511,17 @@ async fn a_channel_of_a_release_at_an_abandoned_relay_is_told_to_close_unchecked
         shell.ok("relays abandon 1 --force");
         let _up = shell.up("");
         for command in ["sync", "sync", "close"] {
-            let said = shell.feed(&format!("wallet {command} -w victim --wait 2"), "").unwrap_err();
+            // On a busy machine a short wait ends before the relay answers, each time.
+            let mut wait = 1;
+            let said = eventually(|| {
+                wait = (2 * wait).min(32);
+                let line = format!("wallet {command} -w victim --wait {wait}");
+                let said = shell.feed(&line, "").unwrap_err();
+                assert!(!said.contains("its phones move away"), "{command}: {said}");
+                let has_answered = said.contains("relay-1 has lost its latest records");
+                if has_answered { Ok(said) } else { Err(format!("{command}: {said}")) }
+            });
             assert!(said.contains("close it unchecked"), "{command}: {said}");
-            assert!(!said.contains("its phones move away"), "{command}: {said}");
         }
 
         shell.ok("wallet close -w victim --unchecked --wait 90");
