@@ -9,6 +9,7 @@ use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage};
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{Revoked, ToPeer};
@@ -702,4 +703,43 @@ fn a_claim_that_an_abandoned_relay_never_heard_of_ends_as_delivered_for_both() {
     assert!(world.wallet(0).is_settled() && wealth(&world, 0) < BALANCE - AMOUNT);
     assert_eq!(wealth(&world, 1), BALANCE + AMOUNT);
     assert_eq!(world.env.history.findings, []);
+}
+
+/// The backup has an unclaimed payment as held. Its payer sleeps until after the expiry.
+fn expect_refund_at_an_abandoned_relay(since_backup: impl FnOnce(&mut World)) {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, SHORT);
+    visit(&mut world, 1);
+    visit(&mut world, 0);
+    hold(&mut world, 0, 1, Expiry::After(100));
+    back_up(&mut world);
+    since_backup(&mut world);
+    world.run_to_height(world.height() + 10);
+    roll_back(&mut world, Disk::Old);
+    world.set_status(0, RelayStatus::Abandoned);
+    world.run_to_height(world.height() + 110);
+    world.wake(0);
+    world.run_to_height(world.height() + 200);
+
+    let wealth = wealth(&world, 0);
+    assert!(wealth > BALANCE - AMOUNT - AMOUNT / 2, "the payer has only {wealth}");
+    assert_eq!(world.env.history.findings, []);
+    let stage = stage(&world, 0, 1);
+    assert!(matches!(stage, OutgoingStage::Refunded { .. }), "the refund ends as {stage:?}");
+}
+
+#[test]
+#[should_panic(expected = "the refund ends as Elsewhere")]
+fn a_refund_that_old_disks_have_lost_is_shown_after_a_breach() {
+    expect_refund_at_an_abandoned_relay(|world| assert!(world.steal(0, Side::Host)));
+}
+
+#[test]
+fn control_a_refund_that_old_disks_have_lost_is_shown_if_its_letter_stays() {
+    expect_refund_at_an_abandoned_relay(|world| {
+        world.rewrite((Party::Replica(0, 0), Party::Replica(1, 0)), |all| {
+            all.retain(|it| !matches!(it, ToPeer::Withdrawn(_)))
+        });
+        assert!(world.steal(0, Side::Host));
+    });
 }
