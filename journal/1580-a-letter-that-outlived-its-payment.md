@@ -14,4 +14,4 @@ drops only a letter on which no lock rests. It now also tells a payee that is aw
 **Open.** The letter stays until its cutoff if the payee's relay missed the word, and the payer's relay has forgotten the payment before the release: `its_refund_was_missed_and_forgotten`.
 To withdraw whatever has no record would let a relay that does not yet know that its disks are old destroy those letters. The letter of a refund in doubt stays too (no test), as a claim may still need its verdict.
 
-**Cost.** One message for each early refund. No format has changed.
+**Cost.** One message for each early refund. No format has changed. A relay that gets old disks afterwards can no longer prove that refund: [1690](1690-a-withdrawn-letter-and-old-disks.md).

@@ -99,6 +99,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A second handset's right cancellation fails a check (seed 100009152) | Open | 632, 1700 | `a_second_handset_may_cancel_a_withdrawal` |
 | An abandoned relay that is removed too soon | Open | 1543 | `kept_until_its_payers_can_hear` |
 | A letter that outlives its payment | Partly | 1580 | `its_refund_was_missed_and_forgotten` |
+| A withdrawn letter, and then old disks | Open | 1580, 1690 | `a_refund_that_old_disks_have_lost` |
 | An early refund whose hold is on chain | No fix | 1582 | `comes_back_is_shown_only_after_its_expiry` |
 | A penalty that is listed twice | Open | 1583 | `lists_the_penalty_of_a_void_splice_once` |
 | A leave in mid-move; a first `up` that is killed | Partly; open | 1601, 1605 | `has_left_in_mid_move_is_paid`, `a_first_up_that_is_cut_short` |
@@ -189,6 +190,8 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the fixes of the operator's guards, tested | a full group: [1650](1650-a-full-group-kept-the-directory-back.md); two gaps: [1651](1651-two-gaps-in-the-towers-guard.md) |
 | the last runs of 0.6.1, and its cost against 0.4.0 | [1570](1570-last-runs-of-0.6.1.md) |
 | a test that met another file's log | [1571](1571-a-log-that-a-child-kept.md) |
+| the relay's last fixes, tested | a withdrawn letter and old disks: [1690](1690-a-withdrawn-letter-and-old-disks.md) |
+| a test whose wait ended before the answer | [1691](1691-a-wait-that-ended-before-the-answer.md) |
 | the power-cut rig's long runs, before 0.6.2 | [1680](1680-long-power-cut-runs.md) |
 | three plain seeds, before 0.6.2 | withdrawals that a restored copy cancels: [1700](1700-withdrawals-of-a-restored-copy.md) |
 | two failures of CI on a busy machine | a long last visit: [1640](1640-a-long-last-visit.md); a close taken for a trunk's: [1641](1641-a-phones-close-taken-for-a-trunks.md) |
