@@ -5,8 +5,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
-use tallyfern_wallet::Opening;
+use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::RelayId;
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
@@ -113,6 +114,56 @@ fn a_retired_relay_keeps_nothing_of_a_sleeper_that_has_heard_all() {
 #[should_panic(expected = "the old relay keeps a channel")]
 fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
     retire_over_a_sleeping_payer(false);
+}
+
+/// A refund from the old relay's channel and the close of the next become final while the phone
+/// sleeps. So one answer of the chain ends both, and with them a handover that has begun.
+fn hand_over_after_a_refund_on_chain(begins_asleep: bool) {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 1, 0, Expiry::After(40));
+    world.run_to_height(world.height() + 15);
+    world.set_status(1, RelayStatus::Retired);
+    world.run_for(5000);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    world.run_for(5000);
+    world.sleep(1);
+    world.run_to_height(world.height() + 80);
+    world.close(1).unwrap();
+    world.wake(1);
+    let funding = world.wallet(1).channel().unwrap().terms().funding;
+    let is_spent = |it: &World| matches!(it.ledger().output(funding), OutputStatus::Spent(_));
+    assert!(world.run_until(30_000, is_spent));
+    world.sleep(1);
+    world.run_to_height(world.height() + 10);
+    assert_eq!(shown!(world, 1, Refunded), 0);
+
+    if !begins_asleep {
+        world.wake(1);
+        assert!(world.run_until(30_000, |world| shown!(world, 1, Refunded) == 1));
+    }
+    world.begin_handover(1).unwrap();
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, HandedOver) == 1));
+    assert!(world.finish_handover(1));
+    world.drain();
+    assert_eq!(shown!(world, 1, Refunded), 1);
+    let mut findings = world.check();
+    findings.retain(|it| it.check != "left over");
+    assert_eq!(findings, []);
+    assert_no_channel_is_kept(&mut world);
+    world.finish();
+}
+
+#[test]
+fn an_heir_tells_the_old_relay_of_a_refund_from_before_the_handover() {
+    hand_over_after_a_refund_on_chain(false);
+}
+
+#[test]
+#[should_panic(expected = "the old relay keeps a channel")]
+fn an_heir_tells_the_old_relay_of_a_refund_that_came_with_the_handover() {
+    hand_over_after_a_refund_on_chain(true);
 }
 
 #[test]
