@@ -90,6 +90,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984, 1025 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync`, `do_not_share_an_id_in_the_events` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984, 1025 | `two_restores_in_one_block` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
+| A handover that forgets a visit | Open | 1701 | `a_refund_that_came_with_the_handover` |
 | outages 4 | Partly | 650, 781, 853, 960, 980, 1220, 1460 | `a_close_with_no_lock_on_a_sleeper`, `may_have_paid_nothing_for_a_top_up` |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960, 1084 | `the_books_of_a_trunk_breach` |
@@ -193,6 +194,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the relay's last fixes, tested | a withdrawn letter and old disks: [1690](1690-a-withdrawn-letter-and-old-disks.md) |
 | a test whose wait ended before the answer | [1691](1691-a-wait-that-ended-before-the-answer.md) |
 | the power-cut rig's long runs, before 0.6.2 | [1680](1680-long-power-cut-runs.md) |
+| the simulator's seed 100032377 | a handover forgets a visit: [1701](1701-a-handover-forgets-a-visit.md) |
 | three plain seeds, before 0.6.2 | withdrawals that a restored copy cancels: [1700](1700-withdrawals-of-a-restored-copy.md) |
 | two failures of CI on a busy machine | a long last visit: [1640](1640-a-long-last-visit.md); a close taken for a trunk's: [1641](1641-a-phones-close-taken-for-a-trunks.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
