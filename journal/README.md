@@ -102,6 +102,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A letter that outlives its payment | Partly | 1580 | `its_refund_was_missed_and_forgotten` |
 | A withdrawn letter, and then old disks | Open | 1580, 1690 | `a_refund_that_old_disks_have_lost` |
 | An early refund whose hold is on chain | No fix | 1582 | `comes_back_is_shown_only_after_its_expiry` |
+| An undone withdrawal that stays *withdrawn*; a close with no known cause; a replaced penalty fails `tallyfern-check` | Open | 1572 | None |
 | A penalty that is listed twice | Open | 1583 | `lists_the_penalty_of_a_void_splice_once` |
 | A leave in mid-move; a first `up` that is killed | Partly; open | 1601, 1605 | `has_left_in_mid_move_is_paid`, `a_first_up_that_is_cut_short` |
 
@@ -197,4 +198,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the simulator's seed 100032377 | a handover forgets a visit: [1701](1701-a-handover-forgets-a-visit.md) |
 | three plain seeds, before 0.6.2 | withdrawals that a restored copy cancels: [1700](1700-withdrawals-of-a-restored-copy.md) |
 | two failures of CI on a busy machine | a long last visit: [1640](1640-a-long-last-visit.md); a close taken for a trunk's: [1641](1641-a-phones-close-taken-for-a-trunks.md) |
+| the runs before 0.6.2: promises, seeds, cost and CI | [1572](1572-runs-before-0.6.2.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
