@@ -5,7 +5,7 @@ Each file records a decision or a bug, with what was tried. Those from 400 on ar
 
 ## Still open
 
-The README's [known issues](../README.md#known-issues) describe each, worst first. A test is a filter for `cargo test --workspace`.
+The [known issues](../docs/known-issues.md) describe each. A test is a filter for `cargo test --workspace`.
 
 | id | state | journal | tests |
 | --- | --- | --- | --- |
