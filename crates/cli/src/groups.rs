@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
-use tallyfern_lab::cluster::{GroupStep, Roster};
+use tallyfern_deploy::{GroupStep, Roster};
 use tallyfern_wire::GroupId;
 use tallyfern_wire::groups::GroupStatus;
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tallyfern_chain::ChainError;
-use tallyfern_lab::cluster::{Cluster, Shape, Stage};
+use tallyfern_deploy::Stage;
+use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::terminal::warn;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use tallyfern_lab::cluster::{Roster, Stage};
+use tallyfern_deploy::{Roster, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use clap::{Subcommand, ValueEnum};
-use tallyfern_lab::cluster::Hosts;
+use tallyfern_deploy::Hosts;
 use tallyfern_lab::fleet;
 use tallyfern_lab::history::FaultOp;
 use tallyfern_lab::run::{outside, remote};

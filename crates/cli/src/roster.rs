@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use clap::Args;
-use tallyfern_lab::cluster::{Folder, Hosts, Roster};
+use tallyfern_deploy::{Folder, Hosts, Roster};
 
 use crate::terminal::say;
 use crate::up::{self, DEFAULT_DATA_DIR};

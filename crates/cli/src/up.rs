@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use tallyfern_lab::cluster::deployment::Deployment;
+use tallyfern_deploy::deployment::Deployment;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
@@ -70,7 +70,7 @@ impl Wishes {
             ..usual
         };
         world.check().map_err(anyhow::Error::msg)?;
-        Ok(Shape { secret: Secret::random(), assured_room: None, ..Shape::of(&world) })
+        Ok(Shape { secret: Secret::random(), assured_room: None, ..Shape::from(&world) })
     }
 
     fn check_against(&self, cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_dashboard::Dashboard;
-use tallyfern_lab::cluster::Folder;
+use tallyfern_deploy::Folder;
 
 use super::Target;
 use crate::process;

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use tallyfern_admin::Network;
-use tallyfern_lab::cluster::Folder;
+use tallyfern_deploy::Folder;
 
 use crate::process;
 use crate::up::DEFAULT_DATA_DIR;

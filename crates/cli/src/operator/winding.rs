@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use tallyfern_admin::{LeaderStatus, Network, Remains};
-use tallyfern_lab::cluster::Stage;
+use tallyfern_deploy::Stage;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::RelayStatus;
 

@@ -198,7 +198,7 @@ async fn pay(payer: &mut Phone, payee: &mut Phone, id: u64) {
 async fn start(dir: &Path) -> Cluster {
     let world =
         br#"{"world": {"phones": 2, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 200}}"#;
-    let shape = Shape::of(Reader::new(&world[..]).unwrap().world());
+    let shape = Shape::from(Reader::new(&world[..]).unwrap().world());
     let program = Path::new(env!("CARGO_BIN_EXE_tallyfern"));
     let cluster = Cluster::create(dir, shape, program).await.unwrap();
     cluster.start_all().await.unwrap();

@@ -13,7 +13,7 @@ const WALLET: &str = "tallyfern-data/wallets/default.wallet";
 
 /// A wallet without a channel, of a cluster that never starts. The cluster keeps its ports.
 pub async fn lone_wallet(shell: &Shell) -> Cluster {
-    let (dir, shape) = (shell.path("tallyfern-data"), Shape::of(&World::new(1)));
+    let (dir, shape) = (shell.path("tallyfern-data"), Shape::from(&World::new(1)));
     let cluster = Cluster::create(&dir, shape, "never started".as_ref()).await.unwrap();
     shell.fails("wallet new", 1, "run `new` again");
     cluster

@@ -127,5 +127,5 @@ async fn a_first_up_that_is_cut_short_can_be_repeated() {
     fs::create_dir_all(dir.join("cluster.next")).unwrap();
     shell.fails(&format!("up {SMALL_CLUSTER}"), 1, "cannot write");
     fs::remove_dir(dir.join("cluster.next")).unwrap();
-    Cluster::create(&dir, Shape::of(&World::new(1)), "never started".as_ref()).await.unwrap();
+    Cluster::create(&dir, Shape::from(&World::new(1)), "never started".as_ref()).await.unwrap();
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tallyfern_lab::cluster::deployment::Deployment;
+use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 

@@ -27,7 +27,7 @@ struct Lone {
 impl Lone {
     async fn start() -> Self {
         let dir = TempDir::new().unwrap();
-        let shape = Shape::of(&World { relays: 1, replicas: 1, ..World::new(1) });
+        let shape = Shape::from(&World { relays: 1, replicas: 1, ..World::new(1) });
         let program = env!("CARGO_BIN_EXE_tallyfern").as_ref();
         let cluster = Cluster::create(&dir.path().join("cluster"), shape, program).await.unwrap();
         cluster.start_all().await.unwrap();

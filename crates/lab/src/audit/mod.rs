@@ -20,14 +20,12 @@ use serde::Serialize;
 use tallyfern_chain::Block;
 
 pub(crate) use record::{Payment, Record};
+pub use tallyfern_deploy::CHAIN_DIR;
 pub use usage::ChainUse;
 pub use violations::{Kind, Violations};
 
 use crate::script::RunHeight;
 use crate::{history, script};
-
-/// The chain's data in a run's folder.
-pub const CHAIN_DIR: &str = "chain";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {

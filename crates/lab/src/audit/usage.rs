@@ -36,7 +36,7 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(world: &World, base: Height) -> Self {
-        let shape = Shape::of(world);
+        let shape = Shape::from(world);
         let script = |relay| coin_script(&shape.relay_seed(relay).coin_key().public());
         let relays = shape.relay_ids().filter_map(script).collect();
         let phones_money = world.phone_balance.saturating_mul(world.phones.into());

@@ -6,45 +6,19 @@ use anyhow::Context;
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_chain::{ChainEvent, Coin, Cursor, MAX_FAUCET_OUTPUTS};
 use tallyfern_channel::tx::host_cost;
+use tallyfern_deploy::PLENTY_FOR_A_PEER;
 use tallyfern_wire::chain::coin_script;
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::{VerifyKey, digest};
 use tallyfern_wire::{Amount, RelayId};
 
-use super::plan::Plan;
-use super::shape::PLENTY_FOR_A_PEER;
 use super::{Cluster, Shape};
 use crate::script::Node;
 
-/// For the fees that a tower adds when a record's own budget is too small.
-const TOWER_COINS: usize = 64;
-const TOWER_COIN: Amount = 10_000_000;
 /// A trunk's funding is buried this deep before both relays surely use it.
 const TRUNK_DEPTH_BLOCKS: u32 = 3;
 /// Relays with limited funds that open no trunk for this long cannot afford another.
 const TRUNK_PATIENCE_BLOCKS: u32 = 60;
-
-impl Plan {
-    /// What the node starts with. Later changes to the cluster make no difference to it.
-    pub(super) fn first_coins(&self, node: Node) -> Vec<(VerifyKey, Amount)> {
-        let Node::Replica(relay, _) = node else {
-            return self.coins(node, TOWER_COIN * TOWER_COINS as Amount);
-        };
-        let first_relays = self.added_relays().next().map_or(self.shape.relays, |added| added.0);
-        self.coins(
-            node,
-            Shape { relays: first_relays.max(relay.0 + 1), ..self.shape.clone() }.funds(),
-        )
-    }
-
-    /// A relay breaks its coins up by itself, and a tower does not.
-    pub(super) fn coins(&self, node: Node, amount: Amount) -> Vec<(VerifyKey, Amount)> {
-        let count = if matches!(node, Node::Tower(_)) { TOWER_COINS as Amount } else { 1 };
-        let piece = |place| amount / count + Amount::from(place < amount % count);
-        let key = self.shape.coin_key(node);
-        (0..count).filter_map(|place| Some((key?, piece(place)))).collect()
-    }
-}
 
 impl Cluster {
     /// Gives relays and towers their own money, once in the chain's life, and waits until each two

@@ -1,19 +1,11 @@
 //! A whole network, on this machine or on several: each node a process of its own, with faults
 //! staged from outside.
 
-mod admin;
-pub mod deployment;
-mod folder;
 mod funds;
-mod groups;
-mod hosts;
-mod plan;
 mod probe;
 mod processes;
 mod proxy;
 mod rolling;
-mod roster;
-mod shape;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -22,23 +14,19 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use tallyfern_admin::Network;
 use tallyfern_chain::{ChainClient, ChainControl};
+use tallyfern_deploy::{Hosts, Plan};
 use tallyfern_net::Reservations;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::Directory;
 use tokio::time::{sleep, timeout};
 
-pub use folder::Folder;
 pub use funds::{Trunk, TrunkFinder};
-pub use groups::GroupStep;
-pub use hosts::Hosts;
 pub use processes::Exit;
-pub(crate) use processes::remove;
-pub use roster::{Roster, Stage};
-pub use shape::Shape;
+pub use tallyfern_deploy::{Folder, Shape};
 pub use usage::Usage;
 
-use self::plan::Plan;
 use self::processes::Processes;
 use self::proxy::Proxies;
 use crate::script::{Disk, Node};
@@ -87,7 +75,9 @@ impl Cluster {
         let plan = Plan::new(shape, &mut ports)?;
         let proxies = Proxies::start(&plan, pairs).await?;
         let cluster = Self::new(dir, plan, program, ports, proxies)?;
-        cluster.folder.write(&cluster.plan, &cluster.directory, &cluster.proxies)?;
+        cluster
+            .folder
+            .write(&cluster.plan, &cluster.directory, |from, to| cluster.proxies.route(from, to))?;
         Ok(cluster)
     }
 
@@ -111,7 +101,7 @@ impl Cluster {
         hosts: &Hosts,
     ) -> anyhow::Result<Vec<(Node, String)>> {
         let plan = Plan::for_hosts(shape, hosts)?;
-        Folder(dir.into()).write(&plan, &plan.directory(), &Proxies::default())?;
+        Folder(dir.into()).write(&plan, &plan.directory(), |_, to| to.into())?;
         Self::placement(dir)
     }
 
@@ -167,6 +157,10 @@ impl Cluster {
 
     pub fn chain(&self) -> &ChainClient {
         &self.chain
+    }
+
+    pub fn network(&self) -> Network {
+        self.plan.network_in(&self.folder)
     }
 
     pub fn control(&self) -> ChainControl {

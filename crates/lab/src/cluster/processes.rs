@@ -1,14 +1,14 @@
 //! The nodes' processes and disks.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tallyfern_deploy::process::{command, last_line, remove};
 
 use super::Folder;
 use super::usage::Usage;
@@ -17,7 +17,6 @@ use crate::script::{Disk, Node};
 /// Leads the nodes' process group, and kills it when its input closes: when this process ends,
 /// however it ends. A hangup comes first if a node is paused at that moment.
 const GUARD: &str = "trap '' HUP; read -r _; kill -s KILL 0";
-const LOG_TAIL_BYTES: u64 = 2048;
 
 /// A node that ended by itself.
 #[derive(Debug, thiserror::Error)]
@@ -150,32 +149,6 @@ impl Drop for Processes {
     }
 }
 
-/// Removes a file or a folder, if it is there.
-pub(super) fn role(node: Node) -> &'static str {
-    match node {
-        Node::Chain => "chain",
-        Node::Tower(_) => "tower",
-        Node::Replica(..) => "relay",
-    }
-}
-
-/// Runs the node from `folder`, with its log there.
-pub(super) fn command(program: &Path, folder: &Folder, node: Node) -> anyhow::Result<Command> {
-    let log = File::options().create(true).append(true).open(folder.log(node));
-    let log = log.with_context(|| format!("cannot open the log of {node}"))?;
-    let mut command = Command::new(program);
-    command.args([role(node), "--config"]).arg(folder.config(node)).env("NO_COLOR", "1");
-    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    Ok(command)
-}
-
-pub(crate) fn remove(path: &Path) -> anyhow::Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        done => done.with_context(|| format!("cannot remove {}", path.display())),
-    }
-}
-
 /// `cp` keeps the holes in a store's preallocated files.
 fn replace_with_copy(target: &Path, source: &Path) -> anyhow::Result<()> {
     remove(target)?;
@@ -184,15 +157,4 @@ fn replace_with_copy(target: &Path, source: &Path) -> anyhow::Result<()> {
     let copy = copy.context("cannot run `cp`")?;
     ensure!(copy.status.success(), "{}", String::from_utf8_lossy(&copy.stderr).trim());
     Ok(())
-}
-
-pub(super) fn last_line(log: &Path) -> io::Result<String> {
-    let mut file = File::open(log)?;
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
-    let mut tail = Vec::new();
-    file.take(LOG_TAIL_BYTES).read_to_end(&mut tail)?;
-    let tail = String::from_utf8_lossy(&tail);
-    // A panic's last line only says how to get a backtrace.
-    let telling = |line: &&str| !line.trim().is_empty() && !line.starts_with("note: run with");
-    Ok(tail.lines().rfind(telling).unwrap_or("(none)").replace(char::is_control, " "))
 }

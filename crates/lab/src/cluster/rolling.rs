@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
+use tallyfern_deploy::{Change, Plan, Roster, Stage};
 use tallyfern_wire::{RelayId, TowerId};
 
-use super::plan::Plan;
-use super::roster::Change;
-use super::{Cluster, READY_TIMEOUT, Roster, Stage};
+use super::{Cluster, READY_TIMEOUT};
 use crate::script::{Disk, Node};
 
 impl Cluster {

@@ -41,7 +41,7 @@ struct Member {
 /// run's folder, or the folder itself.
 pub async fn join(dir: &Path, address: &str, threads: NonZeroUsize) -> anyhow::Result<()> {
     let reader = Reader::open(&dir.join(script::FILE_NAME))?;
-    let shape = Shape::of(reader.world());
+    let shape = Shape::from(reader.world());
     let threads = threads.get().try_into().context("too many threads")?;
     let dial = Dial {
         addresses: vec![address.into()],
@@ -110,7 +110,7 @@ impl Member {
         let block_ms = set_up_block(world).as_millis() as u64;
         let hurried = Arc::new(Directory { block_ms, ..Directory::clone(&directory) });
         let fleet = Fleet::start(world, hurried, recorder.clone(), share, links)?;
-        let robbery = Robbery::new(Shape::of(world), &directory.chain, recorder.clone());
+        let robbery = Robbery::new(Shape::from(world), &directory.chain, recorder.clone());
         let lines = Mutex::new(reader.peekable());
         Ok(Self { share, fleet, recorder, directory, robbery, lines, history })
     }

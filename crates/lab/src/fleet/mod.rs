@@ -143,7 +143,7 @@ impl Fleet {
         share: Share,
         links: Links,
     ) -> anyhow::Result<Self> {
-        let shape = Shape::of(world);
+        let shape = Shape::from(world);
         let common = Common { world: world.clone(), shape, directory, recorder, share, links };
         let pulses: Vec<watch::Sender<_>> = (0..share.count).map(|_| Default::default()).collect();
         let start = |(index, pulse)| -> anyhow::Result<_> {

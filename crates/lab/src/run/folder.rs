@@ -8,10 +8,11 @@ use anyhow::{Context, bail};
 
 use super::outline::Outline;
 use super::say;
-use crate::cluster::{Cluster, Folder, Shape, remove};
+use crate::cluster::{Cluster, Folder, Shape};
 use crate::fleet::packets::enter_own_network;
 use crate::script::{self, Checked, LineError, Links};
 use crate::{history, report};
+use tallyfern_deploy::process::remove;
 
 const DRAFT_NAME: &str = "script.jsonl.draft";
 
@@ -68,7 +69,7 @@ pub(super) fn share(dir: &Path) -> anyhow::Result<File> {
 
 fn check(script: &Path, is_remote: bool) -> Result<(Checked, Outline), LineError> {
     let checked = script::check(script)?;
-    let funded = Shape::of(&checked.world).check();
+    let funded = Shape::from(&checked.world).check();
     funded.map_err(|error| LineError { line: Some(1), cause: error.to_string() })?;
     let outline = Outline::read(script, is_remote)?;
     checked.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));

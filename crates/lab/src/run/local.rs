@@ -74,7 +74,7 @@ async fn start(
     began: Instant,
 ) -> anyhow::Result<(Report, Audit)> {
     let (world, outline) = (&accepted.checked.world, &accepted.outline);
-    let (shape, program) = (Shape::of(world), &options.program);
+    let (shape, program) = (Shape::from(world), &options.program);
     let cluster = Cluster::create_with_proxies(out, shape, program, &outline.proxied).await?;
     let (records, seed) = (world.tower_history, world.seed);
     fill_towers(&cluster, records, seed).await?;

@@ -10,21 +10,22 @@ use anyhow::ensure;
 use super::faults::MAX_RESTARTS;
 use super::local::fill_towers;
 use super::{folder, say};
-use crate::cluster::{Cluster, Hosts, Shape};
+use crate::cluster::{Cluster, Shape};
 use crate::fleet::Muster;
 use crate::history;
 use crate::report::Report;
 use crate::script::{self, Disk, Node, Reader};
+use tallyfern_deploy::Hosts;
 
 /// Writes the folder that every machine needs, the same for the same script and hosts. Returns
 /// each node with its host.
 pub fn plan(script: &Path, out: &Path, hosts: &Hosts) -> anyhow::Result<Vec<(Node, String)>> {
     hosts.check()?;
     let accepted = folder::accept(script, out, true)?;
-    let written = Cluster::write_for_hosts(out, Shape::of(&accepted.checked.world), hosts);
+    let written = Cluster::write_for_hosts(out, Shape::from(&accepted.checked.world), hosts);
     if written.is_err() {
         // Alone, it would make the next try refuse the folder.
-        crate::cluster::remove(&out.join(script::FILE_NAME))?;
+        tallyfern_deploy::process::remove(&out.join(script::FILE_NAME))?;
     }
     written
 }

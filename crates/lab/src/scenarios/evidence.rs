@@ -66,7 +66,7 @@ impl Evidence<'_> {
 
     /// Beyond each relay's first, and the `needed` ones.
     pub fn needless_elections(&self, needed: usize) -> anyhow::Result<Figure> {
-        let (shape, folder) = (Shape::of(&self.record.world), Folder(self.dir.into()));
+        let (shape, folder) = (Shape::from(&self.record.world), Folder(self.dir.into()));
         let mut elections = 0;
         for node in shape.relay_ids().flat_map(|relay| shape.replicas_of(relay)) {
             let log = std::fs::read_to_string(folder.log(node));

@@ -75,7 +75,7 @@ fn judge_failovers(mut draft: Draft, faults_t: &[Millis]) -> anyhow::Result<Scen
 
 pub(super) fn leader(options: &Options, blow: Blow) -> anyhow::Result<Scenario> {
     let (mut draft, faults_t) = (under_load(options, 45)?, [10_000, 22_000, 34_000]);
-    let servers = Shape::of(&draft.world).nodes().into_iter().map(Target::from);
+    let servers = Shape::from(&draft.world).nodes().into_iter().map(Target::from);
     let sides = vec![vec![LEADER], servers.collect()];
     for t in faults_t {
         let (fault, repair) = match blow {

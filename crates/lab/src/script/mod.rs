@@ -10,8 +10,9 @@ mod world;
 pub use event::{Disk, Event, Line, Pay};
 pub use json::{LineError, MAX_LINE_BYTES};
 pub use link::{Link, Links, Weather};
-pub use node::{Node, Target};
+pub use node::Target;
 pub use reader::{Checked, Reader, check};
+pub use tallyfern_deploy::Node;
 pub(crate) use world::MAX_DELAY_MS;
 pub use world::World;
 

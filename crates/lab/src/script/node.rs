@@ -1,20 +1,13 @@
-//! The names of a cluster's processes.
+//! The names that a script has for a cluster's processes.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_deploy::Node;
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::json::quote;
-
-/// One process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Node {
-    Chain,
-    Tower(TowerId),
-    Replica(RelayId, u8),
-}
 
 /// What an event can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,16 +35,6 @@ impl Target {
 impl From<Node> for Target {
     fn from(node: Node) -> Self {
         Self::Node(node)
-    }
-}
-
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Chain => f.write_str("chain"),
-            Self::Tower(tower) => tower.fmt(f),
-            Self::Replica(relay, replica) => write!(f, "{relay}.{replica}"),
-        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! A script's first line: the cluster and its phones.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_deploy::{MAX_RELAYS, MAX_TOWERS, Shape};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
@@ -9,8 +11,8 @@ use super::json::{Fields, within};
 use super::{Link, Links, Node, Phone, Target, Weather};
 
 const MAX_PHONES: u32 = 100_000_000;
-const MAX_RELAYS: u16 = 1000;
-const MAX_TOWERS: u16 = 3000;
+/// A relay gives this much without being told to.
+const LARGE_ROOM: Amount = 1_000_000_000;
 pub(crate) const MAX_DELAY_MS: u32 = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,5 +153,24 @@ impl World {
             _ => return Ok(()),
         };
         Err(format!("unknown node {target}; the world has {kind} 0 to {}", count - 1))
+    }
+}
+
+impl From<&World> for Shape {
+    /// The keys come from the world's `seed`, so they protect nothing.
+    fn from(world: &World) -> Self {
+        Self {
+            relays: world.relays,
+            replicas: world.replicas,
+            towers: world.towers,
+            block_ms: world.block_ms,
+            block_txs: world.block_txs,
+            penalty_window: world.penalty_window,
+            relay_funds: world.relay_funds,
+            max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
+            assured_room: Some(world.phone_inbound),
+            secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
+            tower_groups: Vec::new(),
+        }
     }
 }

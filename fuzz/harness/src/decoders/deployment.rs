@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use tallyfern_lab::cluster::deployment::{Deployment, Machine, PlanCopy, Site};
-use tallyfern_lab::cluster::{Folder, Shape, Stage};
+use tallyfern_deploy::deployment::{Deployment, Machine, PlanCopy, Site};
+use tallyfern_deploy::{Folder, Shape, Stage};
 use tallyfern_lab::script::World;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{GroupId, RelayId};
@@ -31,7 +31,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     fs::write(&hosts, HOSTS).unwrap();
     let machines = Machine::read_list(&hosts).unwrap();
     let site = Site { is_rehearsal: false, root: "/opt/net".into(), first_port: 7000, machines };
-    let shape = Shape::of(&World { relays: 2, towers: 3, ..World::new(1) });
+    let shape = Shape::from(&World { relays: 2, towers: 3, ..World::new(1) });
     let mut deployment = Deployment::create(&folder, &key, shape, site).unwrap();
     let signing = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&signing)).unwrap();

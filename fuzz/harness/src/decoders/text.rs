@@ -4,7 +4,7 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use bitcoin::bech32::{self, Bech32m, Hrp};
-use tallyfern_lab::cluster::deployment::PlanCopy;
+use tallyfern_deploy::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
 use tallyfern_wallet::phone::{Address, Qr, Words};
 use tallyfern_wire::crypto::Secret;
@@ -146,7 +146,7 @@ pub fn script(dice: &mut Dice) -> Option<()> {
         {"t": 4, "op": "sleep", "phone": 0, "silent": true}
         {"t": 8000, "op": "end"}"#;
     let checked = script::Reader::new(&spoiled(valid, dice)[..]).ok()?.check().ok()?;
-    tallyfern_lab::cluster::Shape::of(&checked.world).check().ok()
+    tallyfern_lab::cluster::Shape::from(&checked.world).check().ok()
 }
 
 pub fn history(dice: &mut Dice) -> Option<()> {

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tallyfern_wire::directory::Directory;
 
-use super::plan::Plan;
-use super::proxy::Proxies;
-use crate::audit::CHAIN_DIR;
-use crate::script::Node;
+use crate::Node;
+use crate::plan::Plan;
 
-pub(super) const SHARED_DIRECTORY: &str = "../directory.toml";
+/// The chain's data in a cluster's folder.
+pub const CHAIN_DIR: &str = "chain";
+pub(crate) const SHARED_DIRECTORY: &str = "../directory.toml";
 
 /// Where everything lies in a cluster's folder.
 #[derive(Clone)]
@@ -57,7 +57,7 @@ impl Folder {
     }
 
     /// See [`Self::applied_changes`].
-    pub(super) fn applied(&self) -> PathBuf {
+    pub(crate) fn applied(&self) -> PathBuf {
         self.0.join("applied")
     }
 
@@ -75,11 +75,12 @@ impl Folder {
         "cluster.toml",
     ];
 
-    pub(super) fn write(
+    /// `route` gives the address that a node must dial to reach another address.
+    pub fn write(
         &self,
         plan: &Plan,
         directory: &Directory,
-        proxies: &Proxies,
+        route: impl Fn(Node, &str) -> String,
     ) -> anyhow::Result<()> {
         for name in ["config", "logs", "data"] {
             let path = self.0.join(name);
@@ -89,7 +90,7 @@ impl Folder {
         let authority = plan.shape.authority();
         replace_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
         for node in plan.shape.nodes() {
-            let route = |to: &str| proxies.route(node, to);
+            let route = |to: &str| route(node, to);
             let mut directory_path = PathBuf::from(SHARED_DIRECTORY);
             let seen = rerouted(directory, route);
             if seen != *directory {
@@ -102,19 +103,19 @@ impl Folder {
         replace_file(&self.plan(), &toml::to_string(plan)?, SECRET)
     }
 
-    pub(super) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
+    pub(crate) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
         nodes.iter().try_for_each(|&node| {
             let text = config(plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
             replace_file(&self.config(node), &text, SECRET)
         })
     }
 
-    pub(super) fn replace_plan(&self, plan: &Plan) -> anyhow::Result<()> {
+    pub(crate) fn replace_plan(&self, plan: &Plan) -> anyhow::Result<()> {
         replace_file(&self.plan(), &toml::to_string(plan)?, SECRET)
     }
 
     /// Signs the plan's directory, and puts it where nodes and new wallets read it.
-    pub(super) fn publish(&self, plan: &Plan) -> anyhow::Result<()> {
+    pub(crate) fn publish(&self, plan: &Plan) -> anyhow::Result<()> {
         replace_file(
             &self.directory(),
             &plan.directory().signed_toml(&plan.shape.authority()),
@@ -122,7 +123,7 @@ impl Folder {
         )
     }
 
-    pub(super) fn write_applied(&self, changes: usize) -> anyhow::Result<()> {
+    pub fn write_applied(&self, changes: usize) -> anyhow::Result<()> {
         replace_file(&self.applied(), &format!("{changes}\n"), PUBLIC)
     }
 }
@@ -139,7 +140,7 @@ fn rerouted(directory: &Directory, route: impl Fn(&str) -> String) -> Directory 
     seen
 }
 
-pub(super) fn config(
+pub(crate) fn config(
     plan: &Plan,
     node: Node,
     directory: PathBuf,
@@ -186,11 +187,11 @@ pub(super) fn config(
     })
 }
 
-pub(super) const PUBLIC: u32 = 0o644;
-pub(super) const SECRET: u32 = 0o600;
+pub(crate) const PUBLIC: u32 = 0o644;
+pub(crate) const SECRET: u32 = 0o600;
 
 /// For a file that is in use: a reader, or a crash, finds the old text or the new.
-pub(super) fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let next = path.with_extension("next");
     write_file(&next, text, mode)?;
     let synced = |path: &Path| fs::File::open(path)?.sync_all();

@@ -7,13 +7,13 @@ use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
-use crate::script::{Node, Phone, World};
+use crate::Node;
 
-/// A relay gives this much without being told to.
-const LARGE_ROOM: Amount = 1_000_000_000;
-pub(super) const GROUP_TOWERS: u16 = 3;
+pub const MAX_RELAYS: u16 = 1000;
+pub const MAX_TOWERS: u16 = 3000;
+pub(crate) const GROUP_TOWERS: u16 = 3;
 /// Enough for four trunks of the largest size.
-pub(super) const PLENTY_FOR_A_PEER: Amount = 400_000_000_000;
+pub const PLENTY_FOR_A_PEER: Amount = 400_000_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,23 +38,6 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The keys come from the world's `seed`, so they protect nothing.
-    pub fn of(world: &World) -> Self {
-        Self {
-            relays: world.relays,
-            replicas: world.replicas,
-            towers: world.towers,
-            block_ms: world.block_ms,
-            block_txs: world.block_txs,
-            penalty_window: world.penalty_window,
-            relay_funds: world.relay_funds,
-            max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
-            assured_room: Some(world.phone_inbound),
-            secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
-            tower_groups: Vec::new(),
-        }
-    }
-
     /// The chain, the towers and then the relays' replicas.
     pub fn nodes(&self) -> Vec<Node> {
         let replicas = self.relay_ids().flat_map(|relay| self.replicas_of(relay));
@@ -126,12 +109,12 @@ impl Shape {
         self.secret.derive("tower", &[&tower.0.to_le_bytes()])
     }
 
-    pub fn phone_seed(&self, phone: Phone) -> Secret {
+    pub fn phone_seed(&self, phone: u32) -> Secret {
         self.secret.derive("phone", &[&phone.to_le_bytes()])
     }
 
     /// Whether `from` ever dials `to`.
-    pub(super) fn dials(&self, from: Node, to: Node) -> bool {
+    pub fn dials(&self, from: Node, to: Node) -> bool {
         match (from, to) {
             (Node::Chain, _) | (Node::Tower(_), Node::Replica(..)) => false,
             (Node::Tower(a), Node::Tower(b)) => a != b && self.group_of(a) == self.group_of(b),
@@ -150,9 +133,34 @@ impl Shape {
     }
 
     /// What each relay owns outside its phones' channels.
-    pub(super) fn funds(&self) -> Amount {
+    pub(crate) fn funds(&self) -> Amount {
         let relays = u64::from(self.relays.max(1));
         self.relay_funds.unwrap_or((PLENTY_FOR_A_PEER * relays).min(MAX_AMOUNT / 4 / relays))
+    }
+}
+
+/// Says why a network cannot grow to `count` of `what`.
+pub(crate) fn check_count(what: &str, count: u16, most: u16) -> anyhow::Result<()> {
+    ensure!(count <= most, "`{what}` is {count}, but must be from 1 to {most}");
+    Ok(())
+}
+
+#[cfg(test)]
+impl Shape {
+    pub(crate) fn sample() -> Self {
+        Self {
+            relays: 4,
+            replicas: 3,
+            towers: 6,
+            block_ms: 2000,
+            block_txs: 2000,
+            penalty_window: 1800,
+            relay_funds: None,
+            max_room: None,
+            assured_room: None,
+            secret: Secret([0; 32]),
+            tower_groups: Vec::new(),
+        }
     }
 }
 
@@ -161,7 +169,7 @@ mod tests {
     use super::*;
 
     fn group_sizes(towers: u16) -> Vec<usize> {
-        let shape = Shape::of(&World { towers, ..World::new(1) });
+        let shape = Shape { towers, ..Shape::sample() };
         let size = |group| shape.tower_ids().filter(|&id| shape.group_of(id).0 == group).count();
         (0..towers).map(size).take_while(|&size| size > 0).collect()
     }
@@ -177,7 +185,7 @@ mod tests {
 
     #[test]
     fn funds_below_the_fee_reserve_are_refused() {
-        let check = |funds| Shape::of(&World { relay_funds: Some(funds), ..World::new(1) }).check();
+        let check = |funds| Shape { relay_funds: Some(funds), ..Shape::sample() }.check();
         assert!(check(FEE_RESERVE).is_ok());
         assert!(check(1000).unwrap_err().to_string().contains("`relay_funds` is 1000"));
     }

@@ -8,16 +8,16 @@ use tallyfern_admin::{Access, Endpoint, Network};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::{GroupId, RelayId};
 
-use super::plan::Plan;
-use super::{Cluster, Folder};
-use crate::script::Node;
+use crate::Folder;
+use crate::Node;
+use crate::plan::Plan;
 
 const LIST_VERSION: u8 = 1;
 
 /// A deployment's nodes, for those who may look at them. It has no key to any money.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct NodeList {
+pub(crate) struct NodeList {
     version: u8,
     chain: Access,
     relays: Vec<Family<RelayId>>,
@@ -69,7 +69,7 @@ impl NodeList {
 
 impl Plan {
     /// For nodes that run from `folder`.
-    pub(super) fn network_in(&self, folder: &Folder) -> Network {
+    pub fn network_in(&self, folder: &Folder) -> Network {
         let (shape, named) =
             (&self.shape, |node: Node| (node.to_string(), Endpoint::Local(folder.data(node))));
         Network {
@@ -87,7 +87,7 @@ impl Plan {
 }
 
 impl Folder {
-    pub(super) fn node_list(&self) -> PathBuf {
+    pub(crate) fn node_list(&self) -> PathBuf {
         self.0.join("nodes.toml")
     }
 
@@ -111,11 +111,5 @@ impl Folder {
             )
         })?;
         Ok(plan?.network_in(self))
-    }
-}
-
-impl Cluster {
-    pub fn network(&self) -> Network {
-        self.plan.network_in(&self.folder)
     }
 }

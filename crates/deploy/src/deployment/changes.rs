@@ -8,11 +8,11 @@ use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{Deployment, Machine, Shell};
-use crate::cluster::plan::Addresses;
-use crate::cluster::roster::Change;
-use crate::cluster::shape::GROUP_TOWERS;
-use crate::cluster::{GroupStep, Hosts, Stage};
-use crate::script::{Node, World};
+use crate::Node;
+use crate::plan::Addresses;
+use crate::roster::Change;
+use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
+use crate::{GroupStep, Hosts, Stage};
 
 impl Deployment {
     /// Adds a host, or gives one a new private address.
@@ -81,7 +81,7 @@ impl Deployment {
 
     pub fn add_relay(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<RelayId> {
         let (relay, replicas) = (RelayId(self.shape().relays), usize::from(self.shape().replicas));
-        World { relays: relay.0 + 1, ..World::new(1) }.check().map_err(anyhow::Error::msg)?;
+        check_count("relays", relay.0 + 1, MAX_RELAYS)?;
         ensure!([0, replicas].contains(&wanted.len()), "name {replicas} hosts, or none");
         let mut hosts = Vec::new();
         for place in 0..replicas {

@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 
 use super::files::unit_name;
 use super::outdated::EVIDENCE;
-use crate::cluster::Folder;
-use crate::script::Node;
+use crate::Folder;
+use crate::Node;
 
 /// A program and its options. Given a host and a script, it runs the script there as root.
 pub struct Shell(pub Vec<String>);

@@ -6,9 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use anyhow::{Context, ensure};
 use tallyfern_net::Reservations;
 
-use super::Shape;
-use super::plan::Addresses;
-use crate::script::Node;
+use crate::Node;
+use crate::Shape;
+use crate::plan::Addresses;
 
 pub struct Hosts {
     /// Names or IP addresses, by which every machine reaches them.
@@ -37,12 +37,12 @@ impl Hosts {
     }
 
     /// A machine's own name often means loopback to it, so only an address is bound.
-    pub(super) fn listen_on(host: &str, port: u16) -> SocketAddr {
+    pub(crate) fn listen_on(host: &str, port: u16) -> SocketAddr {
         SocketAddr::new(host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)
     }
 
     /// An IPv6 address gets its brackets.
-    pub(super) fn reach(host: &str, port: u16) -> String {
+    pub(crate) fn reach(host: &str, port: u16) -> String {
         let literal = |ip| SocketAddr::new(ip, port).to_string();
         host.parse().map_or_else(|_| format!("{host}:{port}"), literal)
     }
@@ -54,13 +54,13 @@ impl Hosts {
     }
 
     /// A port can be free on one loopback address, and taken on another.
-    pub(super) fn loopback_of(host: &str) -> Ipv4Addr {
+    pub(crate) fn loopback_of(host: &str) -> Ipv4Addr {
         host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST)
     }
 
     /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
     /// replicas of a relay, and the towers of a group.
-    pub(super) fn place(&self, shape: &Shape) -> anyhow::Result<Vec<Addresses>> {
+    pub(crate) fn place(&self, shape: &Shape) -> anyhow::Result<Vec<Addresses>> {
         let mut towers: Vec<_> = shape.tower_ids().collect();
         towers.sort_by_key(|&tower| shape.group_of(tower));
         let groups = towers.chunk_by(|&a, &b| shape.group_of(a) == shape.group_of(b));
@@ -95,7 +95,6 @@ impl Hosts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::script::World;
 
     fn hosts(count: usize) -> Hosts {
         Hosts {
@@ -107,7 +106,7 @@ mod tests {
 
     #[test]
     fn no_host_has_two_replicas_of_a_relay_or_two_towers_of_a_group() {
-        let shape = Shape::of(&World { relays: 7, towers: 11, ..World::new(1) });
+        let shape = Shape { relays: 7, towers: 11, ..Shape::sample() };
         for count in 4..=40 {
             let mut taken = BTreeSet::new();
             for (node, at) in shape.nodes().into_iter().zip(hosts(count).place(&shape).unwrap()) {

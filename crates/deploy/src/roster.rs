@@ -12,11 +12,11 @@ use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::{GroupId, RelayId};
 
-use super::deployment::Deployment;
-use super::plan::{Addresses, Plan};
-use super::shape::GROUP_TOWERS;
-use super::{Folder, GroupStep, Hosts};
-use crate::script::{Node, World};
+use crate::Node;
+use crate::deployment::Deployment;
+use crate::plan::{Addresses, Plan};
+use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
+use crate::{Folder, GroupStep, Hosts};
 
 /// A relay goes through these in order. It can be abandoned at any time, and need never be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub enum Stage {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(untagged, expecting = "a change to a relay or to a group")]
-pub(super) enum Change {
+pub enum Change {
     Relay(RelayChange),
     Group(GroupChange),
 }
@@ -47,7 +47,7 @@ impl Change {
 /// A change to `Serving` adds the relay.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct RelayChange {
+pub struct RelayChange {
     pub relay: RelayId,
     pub to: Stage,
 }
@@ -164,7 +164,7 @@ impl Roster {
     pub fn add(&mut self, places: &[(String, u16)]) -> anyhow::Result<RelayId> {
         let (relay, replicas) = (RelayId(self.plan.shape.relays), self.plan.shape.replicas);
         let relays = relay.0.saturating_add(1);
-        World { relays, ..World::new(1) }.check().map_err(anyhow::Error::msg)?;
+        check_count("relays", relays, MAX_RELAYS)?;
         let mut ports = Reservations::default();
         if self.plan.host(Node::Chain).is_none() {
             ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out");
@@ -248,7 +248,7 @@ impl Roster {
     }
 
     /// Finishes a change that was cut short between its two files.
-    pub(super) fn publish(&self) -> anyhow::Result<()> {
+    pub fn publish(&self) -> anyhow::Result<()> {
         self.folder.publish(&self.plan)
     }
 

@@ -10,9 +10,9 @@ use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 
-use super::roster::Change;
-use super::{Hosts, Shape};
-use crate::script::Node;
+use crate::Node;
+use crate::roster::Change;
+use crate::{Hosts, Shape};
 
 const PLAN_VERSION: u8 = 1;
 const FEE: FeeRate = FeeRate { base: 1, parts_per_million: 1000 };
@@ -20,7 +20,7 @@ const FEE: FeeRate = FeeRate { base: 1, parts_per_million: 1000 };
 /// All that is needed to start the same cluster again.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Plan {
+pub struct Plan {
     version: u8,
     pub shape: Shape,
     /// In the order of [`Shape::nodes`].
@@ -32,7 +32,7 @@ pub(super) struct Plan {
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Addresses {
+pub struct Addresses {
     /// How others reach the node's machine. `None` in a cluster on one machine.
     pub host: Option<String>,
     pub public: SocketAddr,

@@ -9,9 +9,9 @@ use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::make_folder;
-use crate::cluster::Folder;
-use crate::cluster::processes::{command, last_line};
-use crate::script::Node;
+use crate::Folder;
+use crate::Node;
+use crate::process::{command, last_line};
 
 /// The node has it as its standard input, locked. So an id in a locked file is never a stranger's.
 fn pid_path(folder: &Folder, node: Node) -> PathBuf {

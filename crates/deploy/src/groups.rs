@@ -6,10 +6,9 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::{GroupId, TowerId};
 
-use super::plan::Plan;
-use super::roster::Change;
-use super::shape::GROUP_TOWERS;
-use crate::script::World;
+use crate::plan::Plan;
+use crate::roster::Change;
+use crate::shape::{GROUP_TOWERS, MAX_TOWERS, check_count};
 
 /// What an operator can ask of a group that is in the directory.
 #[derive(Clone, Copy)]
@@ -21,7 +20,7 @@ pub enum GroupStep {
 
 impl GroupStep {
     /// Asks the nodes whether `group` may take this step. `None` if it has already.
-    pub(super) async fn check(
+    pub(crate) async fn check(
         self,
         group: GroupId,
         directory: &Directory,
@@ -86,7 +85,7 @@ impl Plan {
     pub fn add_group(&mut self) -> anyhow::Result<(GroupId, Vec<TowerId>)> {
         let (first, shape) = (self.shape.towers, &mut self.shape);
         let towers = first.saturating_add(GROUP_TOWERS);
-        World { towers, ..World::new(1) }.check().map_err(anyhow::Error::msg)?;
+        check_count("towers", towers, MAX_TOWERS)?;
         let group = GroupId(shape.group_ids().count() as u16);
         shape.tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
         shape.tower_groups.resize(towers.into(), group);

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use tallyfern_net::Reservations;
 
 use super::{Site, State};
-use crate::cluster::Hosts;
-use crate::cluster::plan::Addresses;
-use crate::script::Node;
+use crate::Hosts;
+use crate::Node;
+use crate::plan::Addresses;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -33,7 +33,7 @@ use super::admin::NodeList;
 use super::folder::{SECRET, replace_file};
 use super::plan::Plan;
 use super::{Folder, Hosts, Shape, Stage};
-use crate::script::{Node, Target};
+use crate::Node;
 
 /// Version 1 is the same, with no `edits`.
 const VERSION: u8 = 2;
@@ -226,7 +226,7 @@ impl Deployment {
             let family = match node {
                 Node::Chain => node.to_string(),
                 Node::Tower(tower) => self.shape().group_of(tower).to_string(),
-                Node::Replica(relay, _) => Target::Relay(relay).to_string(),
+                Node::Replica(relay, _) => relay.to_string(),
             };
             [&node.to_string(), &family, self.host(node)]
                 .iter()

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use tallyfern_wire::directory::SignedDirectory;
 
 use super::{Deployment, PlanCopy, Shell, State};
-use crate::cluster::folder::{PUBLIC, SECRET, replace_file};
+use crate::folder::{PUBLIC, SECRET, replace_file};
 
 /// What a host's folder says of the plan that it was made from. One of 0.2.0 has only the first.
 pub(super) const EVIDENCE: [&str; 2] = ["directory.toml", "deployment.sealed"];

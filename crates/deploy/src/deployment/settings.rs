@@ -4,8 +4,8 @@ use anyhow::bail;
 use toml::Table;
 
 use super::{Deployment, Shell};
-use crate::cluster::processes::role;
-use crate::script::Node;
+use crate::Node;
+use crate::process::role;
 
 /// The one optional key that every planned config of its role has.
 pub(super) const PLANNED_SETTING: &str = "max_mempool_mib";

@@ -12,8 +12,8 @@ use tallyfern_wire::crypto::digest;
 
 use super::files::unit_name;
 use super::{Deployment, Machine, Shell, rehearsal};
-use crate::cluster::Stage;
-use crate::script::Node;
+use crate::Node;
+use crate::Stage;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// A file that the chain's first start makes on its host.

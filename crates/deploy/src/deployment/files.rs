@@ -12,10 +12,10 @@ use tallyfern_wire::directory::Directory;
 use super::outdated::EVIDENCE;
 use super::settings::{DEFAULT, PLANNED_SETTING};
 use super::{Deployment, PlanCopy, make_folder};
-use crate::cluster::Folder;
-use crate::cluster::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
-use crate::cluster::processes::{remove, role};
-use crate::script::Node;
+use crate::Folder;
+use crate::Node;
+use crate::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
+use crate::process::{remove, role};
 
 pub(super) fn unit_name(node: Node) -> String {
     format!("tallyfern-{node}.service")

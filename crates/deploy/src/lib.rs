@@ -1,0 +1,22 @@
+//! What a network is made of and where it runs: its plan, its files, and the operations on an
+//! operator's own machines.
+
+mod admin;
+mod coins;
+pub mod deployment;
+mod folder;
+mod groups;
+mod hosts;
+mod node;
+mod plan;
+pub mod process;
+mod roster;
+mod shape;
+
+pub use folder::{CHAIN_DIR, Folder};
+pub use groups::GroupStep;
+pub use hosts::Hosts;
+pub use node::Node;
+pub use plan::Plan;
+pub use roster::{Change, Roster, Stage};
+pub use shape::{MAX_RELAYS, MAX_TOWERS, PLENTY_FOR_A_PEER, Shape};
