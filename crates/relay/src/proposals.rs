@@ -132,7 +132,7 @@ impl Relay {
                     self.admit_offers(connection, tag, funds, &mut changes);
                 }
             }
-            // Outcomes follow the phone's guess, and 0.6.0 guesses them on a cancellation too.
+            // Outcomes follow the phone's guess, on a cancellation too.
             let is_due = changes != Changes::default() || !self.may_holds_wait(connection, room);
             if is_due && !self.is_greeting_full(connection, &changes) {
                 self.resolve_holds(connection, tag, presigned.as_deref(), &mut changes);

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfern_replica::{Batch, StateView};
-use tallyfern_wire::codec;
+use tallyfern_wire::{codec, upgrade};
 
 use crate::{LoadError, Prefix};
 
 /// The first byte of every stored value.
-const RECORD_VERSION: u8 = 1;
+const RECORD_VERSION: u8 = 2;
 
 pub(crate) struct Table<K, V> {
     prefix: Prefix,
@@ -87,7 +87,7 @@ pub(crate) fn read_one<V: DeserializeOwned>(
 }
 
 pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
-    Ok(codec::decode_versioned(RECORD_VERSION, value)?)
+    Ok(upgrade::decode_versioned(RECORD_VERSION, value)?)
 }
 
 pub(crate) fn write_one(

@@ -4,12 +4,13 @@ mod book;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::upgrade;
 
 pub(crate) use self::book::Book;
 use crate::invariants::{Broken, holds};
 use crate::{Incoming, IncomingStage, Outgoing};
 
-const PAYMENT_VERSION: u8 = 3;
+const PAYMENT_VERSION: u8 = 4;
 /// The field that version 2 added at the end of both directions, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// The one that version 3 added at the end of an incoming payment.
@@ -68,12 +69,13 @@ impl Payment {
         match bytes {
             [1, fields @ ..] => Self::decode_version_2(&[fields, &ADDED_SINCE_VERSION_1].concat()),
             [2, fields @ ..] => Self::decode_version_2(fields),
-            _ => codec::decode_versioned(PAYMENT_VERSION, bytes),
+            _ => upgrade::decode_versioned(PAYMENT_VERSION, bytes),
         }
     }
 
     /// An outgoing payment is whole as it is.
     fn decode_version_2(fields: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode(fields).or_else(|_| codec::decode(&[fields, &ADDED_SINCE_VERSION_2].concat()))
+        upgrade::decode(fields)
+            .or_else(|_| upgrade::decode(&[fields, &ADDED_SINCE_VERSION_2].concat()))
     }
 }

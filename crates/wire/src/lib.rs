@@ -23,5 +23,6 @@ pub mod request;
 pub mod stamp;
 pub mod text;
 pub mod tower;
+pub mod upgrade;
 
 pub use ids::*;

@@ -3,7 +3,7 @@
 use crate::Amount;
 
 /// Sent in every handshake. Nodes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u8 = 6;
+pub const PROTOCOL_VERSION: u8 = 7;
 
 /// The largest frame between a phone and a server.
 pub const MAX_PHONE_FRAME_BYTES: usize = 256 * 1024;

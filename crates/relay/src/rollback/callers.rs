@@ -55,11 +55,7 @@ impl Relay {
         });
         // Until then the right disks may turn up, and the payments go on.
         let answers = answers.filter(|_| self.is_abandoned());
-        // A wallet of 0.4.0 can read no frame that has a report. The pong ends a visit.
-        let is_last = |it: &ToPhone| matches!(it, ToPhone::ReportedUnclaimed(..) | ToPhone::Pong);
-        let (last, first) = answers.partition(is_last);
-        self.tell_caller(connection, first);
-        self.tell_caller(connection, last);
+        self.tell_caller(connection, answers.collect());
         self.turn.after_commit.push(Output::Close { connection });
     }
 

@@ -1,10 +1,9 @@
 //! R24: what an abandoned relay says of its payments.
 
-use tallyfern_sim::{Action, Disk, Party, RelayStore, World};
+use tallyfern_sim::{Disk, Party, RelayStore, World};
 use tallyfern_wallet::{Event, Expiry, Order};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToPhone;
 
 use crate::returns::move_payee;
 use crate::scene::*;
@@ -129,22 +128,14 @@ fn an_unclaimed_payment_in_no_record_is_refunded_though_its_invoice_names_an_ear
     assert!(is_refunded(&world), "the true report is not believed");
 }
 
-/// A wallet of 0.4.0 can read no frame that has a report.
 #[test]
-fn an_older_wallet_hears_its_outcomes_beside_a_report() {
+fn a_wallet_hears_its_outcomes_beside_a_report() {
     let mut world = World::new(shape(2));
     let expiry = hold(&mut world, 100);
     world.snapshot(RELAY);
     let lifetime = expiry - world.height();
     hold(&mut world, lifetime);
     roll_back(&mut world);
-    world.tap(|frame, _| {
-        let is_report = |it: &ToPhone| matches!(it, ToPhone::ReportedUnclaimed(..));
-        if frame.to == Party::Phone(PAYER) && frame.messages().iter().any(is_report) {
-            frame.bytes.push(0x7f);
-        }
-        Action::Pass
-    });
     abandon(&mut world, &[PAYER]);
     assert!(is_refunded(&world), "the recorded payment has no outcome");
     assert!(world.wallet(PAYER).is_settled(), "the other one never ends");

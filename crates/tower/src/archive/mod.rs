@@ -26,12 +26,12 @@ use serde::{Deserialize, Serialize};
 pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
-use tallyfern_wire::{RelayId, Tag, TowerId, codec};
+use tallyfern_wire::{RelayId, Tag, TowerId, codec, upgrade};
 
 use crate::store::{Result, Staged, Store, Writes};
 
-/// Version 3 changed no record. It keeps older releases, which would not read the log, away.
-const FORMAT_VERSION: u8 = 3;
+/// It must rise with each new kind of record, as an older tower takes one for no breach.
+const FORMAT_VERSION: u8 = 4;
 /// The field that version 2 added to the totals, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
@@ -106,9 +106,9 @@ pub(crate) struct Archive<S> {
 impl<S: Store> Archive<S> {
     pub fn open(store: S, quotas: Quotas) -> Result<Self> {
         let totals: Totals = match store.get(keys::TOTALS)?.as_deref() {
-            Some([1, fields @ ..]) => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
-            Some([2, fields @ ..]) => codec::decode(fields)?,
-            Some(bytes) => codec::decode_versioned(FORMAT_VERSION, bytes)?,
+            Some([1, fields @ ..]) => upgrade::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            Some([2, fields @ ..]) => upgrade::decode(fields)?,
+            Some(bytes) => upgrade::decode_versioned(FORMAT_VERSION, bytes)?,
             None => Totals {
                 cursor: Cursor::genesis(),
                 next_shelf_id: 0,

@@ -65,7 +65,6 @@ fn a_claim_record_that_comes_again_in_a_newer_format_is_acknowledged() {
 
 /// Release 0.5.0 opens archives up to version 3, and takes a record that it cannot read for no breach.
 #[test]
-#[should_panic(expected = "0.5.0 would open it")]
 fn an_archive_with_newer_records_keeps_an_older_release_away() {
     let mut rig = Rig::new(1);
     let channel = rig.open_channel();

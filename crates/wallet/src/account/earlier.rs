@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::Transaction;
 use serde::Deserialize;
 use tallyfern_channel::{Channel, State};
-use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, Height, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId, upgrade};
 
 use super::{Claims, Custody, Line, OwnCoin, Wish};
 use crate::Opening;
@@ -82,7 +82,7 @@ pub(super) fn decode_version_1(fields: &[u8]) -> Result<super::Account, DecodeEr
 }
 
 pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeError> {
-    let old: Account = codec::decode(fields)?;
+    let old: Account = upgrade::decode(fields)?;
     let is_stale = old.home.as_ref().or(old.ended.last()).is_some_and(|home| home.stale);
     let is_open_copy =
         |home: &Home| home.restored && (home.phase.is_open() || home.phase.is_unconfirmed());
@@ -119,7 +119,7 @@ pub(super) fn decode_version_3(fields: &[u8]) -> Result<super::Account, DecodeEr
 }
 
 pub(super) fn decode_version_4(fields: &[u8]) -> Result<super::Account, DecodeError> {
-    codec::decode(&[fields, &ADDED_SINCE_VERSION_4].concat())
+    upgrade::decode(&[fields, &ADDED_SINCE_VERSION_4].concat())
 }
 
 impl From<Next> for crate::opening::Next {

@@ -18,7 +18,9 @@ use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::stamp::RecordHash;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber};
+use tallyfern_wire::{
+    Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber, upgrade,
+};
 
 use crate::closing::Phase;
 use crate::custody::Role;
@@ -31,7 +33,7 @@ use crate::reorgs::Unburied;
 use crate::towers::Silences;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 6;
+const ACCOUNT_VERSION: u8 = 7;
 const MAX_UNCOVERED_STATES: usize = 2 * MAX_ENVELOPE_RECORDS;
 
 #[derive(Serialize, Deserialize)]
@@ -365,8 +367,8 @@ impl StoredAccount {
             [3, fields @ ..] => earlier::decode_version_3(fields)?,
             [4, fields @ ..] => earlier::decode_version_4(fields)?,
             // It lacks only the newest kind of channel.
-            [5, fields @ ..] => codec::decode(fields)?,
-            _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
+            [5, fields @ ..] => upgrade::decode(fields)?,
+            _ => upgrade::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
         Ok(Self { account, changed: false, is_disowned: false })
     }
@@ -443,13 +445,14 @@ impl Deref for StoredAccount {
 mod tests {
     use super::*;
 
-    /// It would take a channel of the newest kind for damage.
     #[test]
-    fn release_0_5_0_is_told_that_the_account_is_newer_and_its_own_still_opens() {
-        let mut bytes = StoredAccount::new(RelayId(3)).encode();
-        let refusal = codec::decode_versioned::<Account>(5, &bytes).err();
+    fn the_last_release_is_told_that_the_account_is_newer_and_older_ones_still_open() {
+        let account = StoredAccount::new(RelayId(3));
+        let refusal = codec::decode_versioned::<Account>(6, &account.encode()).err();
         assert!(matches!(refusal, Some(DecodeError::Version { .. })));
-        bytes[0] = 5;
-        assert_eq!(StoredAccount::decode(&bytes).unwrap().relay, RelayId(3));
+        for version in [5, 6] {
+            let bytes = upgrade::encode_versioned(version, &*account);
+            assert_eq!(StoredAccount::decode(&bytes).unwrap().relay, RelayId(3));
+        }
     }
 }

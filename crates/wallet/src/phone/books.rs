@@ -11,6 +11,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::upgrade;
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::account::{Home, Line, Wish};
@@ -19,7 +20,7 @@ use crate::{
     Wallet,
 };
 
-const BOOKS_VERSION: u8 = 1;
+const BOOKS_VERSION: u8 = 2;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -178,7 +179,7 @@ impl Books {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(BOOKS_VERSION, bytes)
+        upgrade::decode_versioned(BOOKS_VERSION, bytes)
     }
 }
 

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::Amount;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::upgrade;
 
 use super::Address;
 
-const TRANSFER_VERSION: u8 = 1;
+const TRANSFER_VERSION: u8 = 2;
 
 /// A wallet's file keeps these, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +86,6 @@ impl Transfer {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(TRANSFER_VERSION, bytes)
+        upgrade::decode_versioned(TRANSFER_VERSION, bytes)
     }
 }

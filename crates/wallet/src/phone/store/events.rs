@@ -1,14 +1,14 @@
 //! Events, kept from the step that caused them until the app has acknowledged them.
 
 use rusqlite::Connection;
-use tallyfern_wire::codec;
+use tallyfern_wire::{codec, upgrade};
 
 use super::sealing::{Cipher, Place};
 use super::{Store, at};
 use crate::Event;
 use crate::phone::{Error, Problem};
 
-const EVENT_VERSION: u8 = 1;
+const EVENT_VERSION: u8 = 2;
 /// `AUTOINCREMENT` never gives a number out twice. An event replaces the last one of its `topic`.
 pub const SCHEMA: &str = "
     CREATE TABLE events (
@@ -62,7 +62,7 @@ impl Store {
             let rows = statement.query_and_then([limit], |row| {
                 let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
                 let body = self.cipher.open(Place::Event, &stored)?;
-                let event = codec::decode_versioned(EVENT_VERSION, &body)?;
+                let event = upgrade::decode_versioned(EVENT_VERSION, &body)?;
                 Ok(KeptEvent { number, created_ms, event })
             })?;
             rows.collect()
