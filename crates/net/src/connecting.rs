@@ -61,7 +61,8 @@ async fn connect(address: SocketAddr, route: Route) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if let Route::Radio { .. } = route {
         let (v4, v6) = RADIO_SEGMENT_BYTES;
-        SockRef::from(&socket).set_tcp_mss(if address.is_ipv4() { v4 } else { v6 })?;
+        // Apple's systems start with smaller segments than these, and refuse to raise them.
+        let _ = SockRef::from(&socket).set_tcp_mss(if address.is_ipv4() { v4 } else { v6 });
     }
     socket.connect(address).await
 }

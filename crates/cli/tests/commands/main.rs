@@ -1,5 +1,6 @@
 //! The `tallyfern` binary, used as a person would use it.
 
+mod apple;
 mod bad_input;
 mod collecting;
 mod crashes;

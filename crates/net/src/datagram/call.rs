@@ -80,7 +80,7 @@ async fn shake_hands(
         }
     };
     let (Answer { place, server, way }, route) = (answer, call.route());
-    let socket = switchboard.post().socket_for(switchboard, server).await.ok().cloned();
+    let socket = switchboard.post().socket_for(switchboard, server).await.ok();
     let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
     let courier = Courier::dialler(server, outlook);
     let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);

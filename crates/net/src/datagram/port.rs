@@ -106,10 +106,15 @@ impl Port {
         board.spawn(board.post().news.announce(socket.clone(), line, move |id| !routes.has(id)));
     }
 
-    /// Tells whether there was a datagram.
+    /// Tells whether there may be more to read.
     fn read_one(self: &Arc<Self>, socket: &DatagramSocket, tokens: &mut Tokens) -> bool {
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
-        let Some((bytes, from)) = socket.try_receive(&mut buffer) else { return false };
+        let (bytes, from) = match socket.try_receive(&mut buffer) {
+            Ok(Some(received)) => received,
+            Ok(None) => return false,
+            // It is still readable, and the caller yields after a run of reads.
+            Err(_) => return true,
+        };
         let arrival = Arrival::new(bytes, Source::Address(from));
         let Some(stray) = arrival.and_then(|it| self.routes.deliver(it)) else { return true };
         let answer = |notice: Notice, id| socket.send(&notice.datagram(id), from);

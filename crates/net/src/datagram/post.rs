@@ -1,9 +1,10 @@
 //! A dialler's UDP sockets, which all the connections of one switchboard share.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 
 use super::routes::{Arrival, Inbox, Routes, Source};
 use super::{Datagram, Id, MAX_DATAGRAM_BYTES, Notice, Sealed};
@@ -14,7 +15,7 @@ use crate::standby::News;
 #[derive(Default)]
 pub struct Post {
     /// For IPv4 and IPv6.
-    sockets: [OnceCell<DatagramSocket>; 2],
+    sockets: [Mutex<Option<DatagramSocket>>; 2],
     routes: Routes,
     /// For a switchboard that listens too.
     pub news: News,
@@ -25,29 +26,36 @@ impl Post {
         self.routes.inbox(id)
     }
 
+    /// Binds anew once a socket has failed: iOS takes back those of a suspended app.
     pub async fn socket_for(
         &self,
         switchboard: &Switchboard,
         server: SocketAddr,
-    ) -> io::Result<&DatagramSocket> {
-        let open = async || {
-            let any: SocketAddr = match server {
-                SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-                SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-            };
-            let socket = DatagramSocket::bind(any, switchboard.meter()).await?;
-            switchboard.spawn(read_all(socket.clone(), self.routes.clone()));
-            Ok(socket)
+    ) -> io::Result<DatagramSocket> {
+        let mut slot = self.sockets[usize::from(server.is_ipv6())].lock().await;
+        if let Some(socket) = slot.as_ref().filter(|it| !it.is_given_up()) {
+            return Ok(socket.clone());
+        }
+        let any: SocketAddr = match server {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
         };
-        self.sockets[usize::from(server.is_ipv6())].get_or_try_init(open).await
+        let socket = DatagramSocket::bind(any, switchboard.meter()).await?;
+        let (read, routes) = (socket.clone(), self.routes.clone());
+        switchboard.spawn(async move {
+            let Err(error) = read_all(&read, routes).await;
+            tracing::debug!(%error, "a UDP socket has failed");
+            read.give_up();
+        });
+        Ok(slot.insert(socket).clone())
     }
 }
 
-async fn read_all(socket: DatagramSocket, routes: Routes) {
+async fn read_all(socket: &DatagramSocket, routes: Routes) -> io::Result<Infallible> {
     let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
     loop {
         socket.readable().await;
-        while let Some((bytes, from)) = socket.try_receive(&mut buffer) {
+        while let Some((bytes, from)) = socket.try_receive(&mut buffer)? {
             let stray =
                 Arrival::new(bytes, Source::Address(from)).and_then(|it| routes.deliver(it));
             // The answer to a dial that was called off.

@@ -52,7 +52,8 @@ async fn keep_token_at(connection: &Connection, token: Id, address: String) -> O
     loop {
         let server = servers[turn % servers.len()];
         let socket = Box::pin(board.post().socket_for(board, server)).await.ok();
-        let send = |notice: Notice| socket.map(|it| it.send(&notice.datagram(token), server));
+        let send =
+            |notice: Notice| socket.as_ref().map(|it| it.send(&notice.datagram(token), server));
         send(if has_receipt { Notice::Renew } else { Notice::Enlist });
         let sent = Instant::now();
         loop {
