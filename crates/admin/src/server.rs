@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hyper::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,13 @@ use tallyfern_wire::Reference;
 use tallyfern_wire::crypto::Secret;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::http::{self, Answer, Handler, Request, answer, text};
 use crate::{Access, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
+const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The `[admin]` table of a node's config.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,20 +80,40 @@ struct Desk<S> {
 }
 
 /// Call it once the node has locked `data_dir`: the address and token are left there for local tools.
+///
+/// A node works without this interface, so a fixed address that cannot be had is tried again.
 pub async fn serve(config: Config, data_dir: &Path, source: impl Source) -> Result<Server> {
-    let listener = (TcpListener::bind(config.listen).await)
-        .with_context(|| format!("the admin interface cannot listen on {}", config.listen))?;
+    let bound = TcpListener::bind(config.listen).await;
+    let address = match &bound {
+        Ok(listener) => listener.local_addr()?,
+        Err(error) => {
+            let problem = format!("the admin interface cannot listen on {}", config.listen);
+            ensure!(config.listen.port() != 0, "{problem}: {error}");
+            tracing::error!(%error, "{problem}; the node runs on, and keeps trying");
+            config.listen
+        }
+    };
     let token = config.token.unwrap_or_else(Secret::random);
-    let access = Access { address: listener.local_addr()?.to_string(), token };
+    let access = Access { address: address.to_string(), token };
     // A tower on a full disk must still watch.
     if let Err(error) = leave(&access, data_dir) {
         tracing::warn!(%error, "cannot write {}", Access::FILE);
     }
-    tracing::info!(address = access.address, "the admin interface is listening");
     let run = u32::from_le_bytes(*Secret::random().0.first_chunk().expect("it is longer"));
     let desk = Desk { source, token, data_dir: data_dir.into(), run, started: Instant::now() };
     let mut task = JoinSet::new();
-    task.spawn(http::serve(listener, Arc::new(desk)));
+    task.spawn(async move {
+        let mut bound = bound;
+        let listener = loop {
+            match bound {
+                Ok(listener) => break listener,
+                Err(_) => sleep(BIND_AGAIN_PAUSE).await,
+            }
+            bound = TcpListener::bind(address).await;
+        };
+        tracing::info!(%address, "the admin interface is listening");
+        http::serve(listener, Arc::new(desk)).await
+    });
     Ok(Server { access, task })
 }
 

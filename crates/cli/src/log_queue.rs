@@ -53,11 +53,12 @@ impl LogQueue {
         Ok(queue)
     }
 
-    /// Waits until all lines so far are written, which may be never.
-    pub fn drain(&self) {
+    /// Waits until all lines so far are written, or for `patience`.
+    pub fn drain(&self, patience: Duration) {
         let state = self.state();
         let last = state.queued;
-        drop(self.has_written.wait_while(state, |it| it.written < last).expect(SOUND));
+        let waited = self.has_written.wait_timeout_while(state, patience, |it| it.written < last);
+        drop(waited.expect(SOUND));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -133,6 +133,7 @@ fn abort_at_panics() {
     std::panic::set_hook(Box::new(move |panic| {
         process::end_soon(std::process::abort);
         report(panic);
+        process::drain_log();
         std::process::abort();
     }));
 }
@@ -173,7 +174,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the last lines are lost")]
     fn a_panic_keeps_the_lines_before_it_for_a_slow_reader() {
         if std::env::var_os(IS_CHILD).is_some() {
             super::abort_at_panics();

@@ -33,7 +33,7 @@ pub fn tower(options: &Options) -> anyhow::Result<ExitCode> {
 
 pub fn relay(options: &Options) -> anyhow::Result<ExitCode> {
     let config = tallyfern_relay::Config::read(&options.config)?;
-    serve(options, || tallyfern_relay::run(config))
+    serve(options, || tallyfern_relay::run(config, process::drain_log))
 }
 
 fn block_on(
@@ -49,17 +49,17 @@ fn block_on(
 
 /// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
 fn serve(options: &Options, node: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
-    let log = process::start_node_logging(options.log_format)?;
+    process::start_node_logging(options.log_format)?;
     process::raise_open_file_limit()?;
     let outcome = node().inspect_err(|_| {
         process::end_soon(|| std::process::exit(1));
         // A full queue would drop the last line.
-        log.drain();
+        process::drain_log();
     });
     match (outcome, options.log_format) {
         (Err(error), LogFormat::Json) => {
             tracing::error!(error = format!("{error:#}"), "the node has stopped");
-            log.drain();
+            process::drain_log();
             Ok(ExitCode::FAILURE)
         }
         (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),

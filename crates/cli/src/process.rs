@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -29,16 +29,25 @@ const ALWAYS_LOGGED: [&str; 2] =
 /// How long a process that must end may take to say why.
 const LAST_WORDS: Duration = Duration::from_secs(5);
 
+static NODE_LOG: OnceLock<Arc<LogQueue>> = OnceLock::new();
+
 /// Logs to standard error at `level`, unless `RUST_LOG` says otherwise.
 pub fn start_logging(level: LevelFilter) {
     log_to(io::stderr, LogFormat::Text, level);
 }
 
 /// The same for a node, which goes on though nobody reads it.
-pub fn start_node_logging(format: LogFormat) -> anyhow::Result<Arc<LogQueue>> {
+pub fn start_node_logging(format: LogFormat) -> anyhow::Result<()> {
     let queue = LogQueue::start(io::stderr()).context("cannot start threads")?;
-    log_to(queue.clone(), format, LevelFilter::INFO);
-    Ok(queue)
+    log_to(NODE_LOG.get_or_init(|| queue).clone(), format, LevelFilter::INFO);
+    Ok(())
+}
+
+/// For a process that is about to end: gives a slow reader time for the lines that are queued.
+pub fn drain_log() {
+    if let Some(queue) = NODE_LOG.get() {
+        queue.drain(LAST_WORDS);
+    }
 }
 
 /// Calls `end` if the process is still there soon, as standard error may block for ever.

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::Ipv6Addr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tallyfern_wire::directory::Directory;
 
 use crate::Node;
@@ -13,6 +14,8 @@ use crate::plan::Plan;
 
 /// The chain's data in a cluster's folder.
 pub const CHAIN_DIR: &str = "chain";
+/// Made before all other files, and turned into the plan after them.
+const UNFINISHED: &str = "cluster.unfinished";
 pub(crate) const SHARED_DIRECTORY: &str = "../directory.toml";
 
 /// Where everything lies in a cluster's folder.
@@ -62,7 +65,8 @@ impl Folder {
     }
 
     /// All that a cluster may put in its folder.
-    pub const CONTENTS: [&str; 10] = [
+    pub const CONTENTS: [&str; 11] = [
+        UNFINISHED,
         "applied",
         "directory.toml",
         "config",
@@ -75,6 +79,20 @@ impl Folder {
         "cluster.toml",
     ];
 
+    /// Only the files of a [`Self::write`] that was cut short may be written over. No node has run
+    /// on them.
+    pub fn check_is_free(&self) -> anyhow::Result<()> {
+        let is_unfinished = self.0.join(UNFINISHED).exists() && !self.plan().exists();
+        for taken in Self::CONTENTS.map(|name| self.0.join(name)) {
+            ensure!(
+                is_unfinished || !taken.exists(),
+                "{} exists already; choose another folder",
+                taken.display()
+            );
+        }
+        Ok(())
+    }
+
     /// `route` gives the address that a node must dial to reach another address.
     pub fn write(
         &self,
@@ -82,11 +100,12 @@ impl Folder {
         directory: &Directory,
         route: impl Fn(Node, &str) -> String,
     ) -> anyhow::Result<()> {
-        for name in ["config", "logs", "data"] {
-            let path = self.0.join(name);
-            fs::create_dir_all(&path)
-                .with_context(|| format!("cannot create {}", path.display()))?;
-        }
+        let create = |path: &Path| {
+            fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+        };
+        let unfinished = self.0.join(UNFINISHED);
+        create(&self.0).and_then(|()| write_file(&unfinished, "", SECRET))?;
+        ["config", "logs", "data"].iter().try_for_each(|name| create(&self.0.join(name)))?;
         let authority = plan.shape.authority();
         replace_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
         for node in plan.shape.nodes() {
@@ -100,7 +119,8 @@ impl Folder {
             }
             replace_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
         }
-        replace_file(&self.plan(), &toml::to_string(plan)?, SECRET)
+        replace_file(&unfinished, &toml::to_string(plan)?, SECRET)?;
+        move_file(&unfinished, &self.plan())
     }
 
     pub(crate) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
@@ -147,7 +167,12 @@ pub(crate) fn config(
     route: impl Fn(&str) -> String,
 ) -> anyhow::Result<String> {
     let (shape, admin) = (&plan.shape, plan.admin(node));
-    let (listen, data_dir) = (plan.public(node).to_string(), format!("../{}", data_name(node)));
+    let mut listen = plan.public(node);
+    // A name may have addresses of both families, and some phones have only IPv6.
+    if listen.ip().is_unspecified() {
+        listen.set_ip(Ipv6Addr::UNSPECIFIED.into());
+    }
+    let (listen, data_dir) = (listen.to_string(), format!("../{}", data_name(node)));
     Ok(match node {
         Node::Chain => toml::to_string(&tallyfern_chain::Config {
             // Whoever reaches it can rewrite the chain, so a deployment has none.
@@ -194,8 +219,12 @@ pub(crate) const SECRET: u32 = 0o600;
 pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let next = path.with_extension("next");
     write_file(&next, text, mode)?;
+    move_file(&next, path)
+}
+
+fn move_file(next: &Path, path: &Path) -> anyhow::Result<()> {
     let synced = |path: &Path| fs::File::open(path)?.sync_all();
-    let replaced = synced(&next).and_then(|()| fs::rename(&next, path));
+    let replaced = synced(next).and_then(|()| fs::rename(next, path));
     replaced
         .and_then(|()| synced(&path.with_file_name(".")))
         .with_context(|| format!("cannot replace {}", path.display()))

@@ -15,6 +15,7 @@ use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
 use fjall::{AbstractTree, Keyspace, SeqNo};
+use rustix::io::Errno;
 
 use crate::{Fault, descriptors, lists};
 
@@ -41,6 +42,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }
 
+/// Neither the echo of an earlier failure, nor a compaction that was called off.
+fn is_a_cause(fault: &Fault) -> bool {
+    match fault {
+        Fault::Poisoned => false,
+        Fault::Io(error) => error.raw_os_error() != Some(Errno::CANCELED.raw_os_error()),
+        _ => true,
+    }
+}
+
 impl Gate {
     /// `then` runs before any other change begins. After a want of descriptors it is tried again.
     pub fn change(
@@ -52,6 +62,11 @@ impl Gate {
         let outcome = self.patiently(keyspace, || self.attempt(keyspace, &mut change));
         let outcome = outcome.map(|()| then());
         self.leave();
+        // Saves and compactions run in the background, and their owner is told only that one failed.
+        if let Some(error) = outcome.as_ref().err().filter(|it| is_a_cause(it)) {
+            let folder = keyspace.path().display();
+            tracing::error!(?error, %folder, "the store cannot write its tables");
+        }
         outcome
     }
 
@@ -173,7 +188,7 @@ impl Factory for Gate {
 impl CompactionFilter for Gate {
     fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
         if self.check_compactions().is_err() || *lock(&self.0.gives_way) == Some(true) {
-            return Err(io::Error::from(rustix::io::Errno::CANCELED).into());
+            return Err(io::Error::from(Errno::CANCELED).into());
         }
         Ok(Verdict::Keep)
     }

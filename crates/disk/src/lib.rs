@@ -39,7 +39,7 @@ const EIO: i32 = 5;
 pub enum Fault {
     /// Another process has the store.
     Locked,
-    /// An earlier write, flush or compaction failed, and fjall has not kept the cause.
+    /// An earlier write, flush or compaction failed, and its cause was logged.
     Poisoned,
     /// The system refused, which says nothing against the data.
     Io(io::Error),

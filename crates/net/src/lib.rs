@@ -26,7 +26,7 @@ mod timers;
 pub use dial::Dial;
 pub use event::{CloseCause, ConnectionId, Event, LinkId};
 pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};
-pub use listen::ListenError;
+pub use listen::{ListenError, bind};
 pub use ports::{Reservations, own_loopback};
 pub use socket::Traffic;
 pub use sources::{Holdings, Source};

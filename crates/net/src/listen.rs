@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use snow::HandshakeState;
+use socket2::SockRef;
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -46,14 +47,35 @@ pub struct ListenError {
     pub cause: io::Error,
 }
 
-/// Gives the address that was bound too.
+/// Gives the address that was bound too. `[::]` means every address of both families, or of IPv4
+/// on a machine with no IPv6.
 pub async fn bind(address: &str) -> Result<(TcpListener, SocketAddr), ListenError> {
     let bound = async {
-        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let wanted = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let (socket, local) = match wanted {
+            SocketAddr::V4(_) => (TcpSocket::new_v4()?, wanted),
+            SocketAddr::V6(_) => match TcpSocket::new_v6() {
+                Ok(socket) => {
+                    SockRef::from(&socket).set_only_v6(false).map(|()| (socket, wanted))?
+                }
+                Err(_) if wanted.ip().is_unspecified() => {
+                    (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, wanted.port()).into())
+                }
+                Err(error) => return Err(error),
+            },
+        };
         socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
+        socket.bind(local)?;
         let bound = socket.local_addr()?;
+        let is_name = address.parse::<SocketAddr>().is_err() && !address.starts_with("localhost:");
+        if is_name && bound.ip().is_loopback() {
+            tracing::warn!(
+                address,
+                %bound,
+                "this name means loopback here, so no other machine can connect; listen on an IP \
+                 address, or correct /etc/hosts"
+            );
+        }
         Ok((socket.listen(BACKLOG)?, bound))
     };
     bound.await.map_err(|cause| ListenError { address: address.into(), cause })

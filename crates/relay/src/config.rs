@@ -96,18 +96,27 @@ impl Config {
         Ok(config)
     }
 
+    /// Says which value is out of range.
+    pub fn check(&self) -> Result<()> {
+        let (balances, most_room) = (MIN_TRUNK_BALANCE..=MAX_AMOUNT / 4, MAX_AMOUNT / 2);
+        ensure!(
+            self.trunk_balance.is_none_or(|it| balances.contains(&it)),
+            "trunk_balance must be within {balances:?}"
+        );
+        ensure!(self.max_room <= Some(most_room), "max_room must be at most {most_room}");
+        Ok(())
+    }
+
     /// Checks the config against its directory.
     pub fn settings(&self) -> Result<Settings> {
         let id = self.id;
         let listed_key = |directory: &Directory| Some(directory.relay(id)?.link_key);
         let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
+        self.check()?;
         let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
-        let balances = MIN_TRUNK_BALANCE..=MAX_AMOUNT / 4;
-        ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
         let trunk_balance = trunk_balance.max(LEAST_USEFUL_TRUNK_BALANCE);
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
-        ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
         let defaults = Settings::new(id, self.seed, directory);
         let (assured_room, max_daily_loss) = (self.assured_room, self.max_daily_loss);
         Ok(Settings {

@@ -58,11 +58,10 @@ const MAX_QUEUED_BROADCASTS: usize = 4096;
 const MAX_QUEUED_REFUSALS: usize = 64;
 
 /// Serves until storage fails. It must have the process to itself: on a damaged store, it runs the
-/// same command line again.
-pub fn run(config: Config) -> Result<()> {
-    let replica = config.replica_config();
-    refill::after_panics(replica.clone());
-    event_loop::run(serve(config))?.or_else(|error| refill::after(&replica, error))
+/// same command line again, and calls `drain_log` just before.
+pub fn run(config: Config, drain_log: fn()) -> Result<()> {
+    let restart = refill::Restart::install(config.replica_config(), drain_log);
+    event_loop::run(serve(config))?.or_else(|error| restart.after(error))
 }
 
 async fn serve(config: Config) -> Result<()> {

@@ -81,21 +81,36 @@ impl Config {
         Ok(config)
     }
 
+    /// Says which value is out of range.
+    pub fn check(&self, directory: &Directory) -> Result<()> {
+        let window = Height::from(directory.penalty_window);
+        ensure!(
+            self.bury_blocks.is_none_or(|it| it >= window),
+            "bury_blocks is below the penalty window of {window}"
+        );
+        Ok(())
+    }
+
+    /// What all records together may take, on a file system of that size.
+    pub fn disk_quota_bytes(&self, file_system_bytes: u64) -> u64 {
+        self.max_disk_mib.map_or(file_system_bytes / 2, |mib| u64::from(mib.get()) << 20)
+    }
+
     /// Checks the config against its directory, and makes the data folder.
     pub(crate) fn settings(&self) -> Result<Settings> {
         let id = self.id;
         let listed_key = |directory: &Directory| Some(directory.tower(id)?.link_key);
         let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
+        self.check(&directory)?;
         let window = Height::from(directory.penalty_window);
         let bury_blocks = self.bury_blocks.unwrap_or(window + DEFAULT_EXTRA_BURY_BLOCKS);
-        ensure!(bury_blocks >= window, "bury_blocks is below the penalty window of {window}");
 
         let file_system_bytes = std::fs::create_dir_all(&self.data_dir)
             .and_then(|()| fs4::total_space(&self.data_dir))
             .with_context(|| format!("cannot use the data folder {}", self.data_dir.display()))?;
         let bytes = |mib: Option<NonZeroU32>| mib.map(|mib| u64::from(mib.get()) << 20);
-        let disk_bytes = bytes(self.max_disk_mib).unwrap_or(file_system_bytes / 2);
+        let disk_bytes = self.disk_quota_bytes(file_system_bytes);
         let quotas = Quotas {
             disk_bytes,
             relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),

@@ -119,7 +119,6 @@ fn up_restarts_a_node_that_dies_and_names_a_port_in_use_or_a_broken_config() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "directory.toml exists already")]
 async fn a_first_up_that_is_cut_short_can_be_repeated() {
     let shell = Shell::new();
     let dir = shell.path("tallyfern-data");

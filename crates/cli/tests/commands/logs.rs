@@ -76,7 +76,6 @@ fn a_failed_node_says_why_to_a_reader_that_is_late() {
 }
 
 #[test]
-#[should_panic(expected = "the cause is lost")]
 fn a_damaged_replica_says_why_it_starts_again_to_a_reader_that_is_late() {
     let shell = Rehearsal::start("--block-ms 200 --relays 1");
     shell.ok("deploy stop relay-0.0 --force");

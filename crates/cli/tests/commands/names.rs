@@ -22,6 +22,21 @@ fn a_wallet_needs_a_name_server_only_once_and_a_host_may_have_an_ipv6_address() 
     run_in_a_namespace("names::wallets_in_the_namespace");
 }
 
+#[test]
+fn a_phone_with_only_ipv6_is_served_by_named_hosts() {
+    run_in_a_namespace("names::ipv6_in_the_namespace");
+}
+
+#[test]
+fn a_node_whose_name_means_loopback_says_so() {
+    run_in_a_namespace("names::loopback_in_the_namespace");
+}
+
+#[test]
+fn a_tower_serves_without_its_private_address_and_takes_it_once_it_is_there() {
+    run_in_a_namespace("names::late_address_in_the_namespace");
+}
+
 fn run_in_a_namespace(test: &str) {
     let files = Shell::new();
     fs::write(files.path("hosts"), "127.0.0.1 a.test b.test c.test\n").unwrap();
@@ -66,6 +81,53 @@ fn wallets_in_the_namespace() {
     shell.ok(&format!("wallet pay -w alice {} 500 --wait 90", shell.invoice("bob")));
     shell.ok("wallet sync -w alice --wait 90");
     shell.fails("wallet new -w carol --wait 2", 1, "no name server has answered for \"a.test:");
+}
+
+#[test]
+#[ignore = "a test above runs it"]
+fn ipv6_in_the_namespace() {
+    let Ok(files) = std::env::var(FOLDER_VARIABLE) else { return };
+    let shell = Shell::new();
+    let _nodes = start_nodes(&shell, "a.test\nb.test\nc.test");
+    let directory = shell.path("tallyfern-data/directory.toml");
+    fs::copy(shell.path("tallyfern-data/directory-0.toml"), directory).unwrap();
+    fs::write(format!("{files}/hosts"), "::1 a.test b.test c.test\n").unwrap();
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+}
+
+#[test]
+#[ignore = "a test above runs it"]
+fn loopback_in_the_namespace() {
+    let Ok(_) = std::env::var(FOLDER_VARIABLE) else { return };
+    let (shell, path) = (Shell::new(), "tallyfern-data/hosts/a.test/config/relay-0.0.toml");
+    fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test").unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key");
+    fs::write(shell.path(path), shell.read(path).replace("0.0.0.0:", "a.test:")).unwrap();
+    let mut replica = shell.start_with_progress(&format!("relay --config {path}"));
+    let line = replica.read_until("a.test:");
+    assert!(line.contains("means loopback") && line.contains("127.0.0.1:"), "{line}");
+}
+
+#[test]
+#[ignore = "a test above runs it"]
+fn late_address_in_the_namespace() {
+    let Ok(_) = std::env::var(FOLDER_VARIABLE) else { return };
+    let shell = Shell::new();
+    fs::write(shell.path("hosts.txt"), "a.test 10.0.0.1\nb.test\nc.test").unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --relays 1");
+    let mut tower =
+        shell.start_with_progress("tower --config tallyfern-data/hosts/a.test/config/tower-0.toml");
+    tower.read_until("the admin interface cannot listen on 10.0.0.1:");
+    tower.read_until("the tower is up");
+    let added = Command::new("ip").args(["addr", "add", "10.0.0.1/32", "dev", "lo"]).status();
+    assert!(added.unwrap().success());
+    eventually(|| {
+        let status = shell.command("status --json").output().unwrap().stdout;
+        let report = &serde_json::from_slice::<Value>(&status).unwrap()["groups"][0]["towers"][0];
+        report["status"].as_object().map(drop).ok_or(report.to_string())
+    });
 }
 
 fn start_nodes(shell: &Shell, hosts: &str) -> Vec<(Running, String)> {

@@ -1,5 +1,6 @@
 //! Stores on real disks.
 
+mod errors;
 mod files;
 mod growth;
 mod log;

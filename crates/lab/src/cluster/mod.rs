@@ -67,9 +67,7 @@ impl Cluster {
         program: &Path,
         pairs: &BTreeSet<(Node, Node)>,
     ) -> anyhow::Result<Self> {
-        for taken in Folder::CONTENTS.map(|name| dir.join(name)) {
-            ensure!(!taken.exists(), "{} exists already; choose another folder", taken.display());
-        }
+        Folder(dir.into()).check_is_free()?;
         shape.check()?;
         let mut ports = Reservations::default();
         let plan = Plan::new(shape, &mut ports)?;

@@ -9,19 +9,8 @@ use tallyfern_replica::{self as replica, Error};
 
 use crate::LoadError;
 
-/// A leader's logic cannot go on without a record, so it panics with the store's error.
-pub(super) fn after_panics(config: replica::Config) {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        if let Some(error) = info.payload().downcast_ref::<Error>() {
-            tracing::error!("a record cannot be read: {error}");
-            if let Err(error) = restart_if_damaged(&config, error) {
-                tracing::error!("{error:#}");
-            }
-        }
-        report(info);
-    }));
-}
+/// Carries the cause of a restart to the next program, which logs it. This one's log may be stuck.
+const CAUSE_VARIABLE: &str = "TALLYFERN_RESTART_CAUSE";
 
 pub(super) fn store_error(error: &anyhow::Error) -> Option<&Error> {
     match error.downcast_ref() {
@@ -30,25 +19,54 @@ pub(super) fn store_error(error: &anyhow::Error) -> Option<&Error> {
     }
 }
 
-/// Returns only if starting again would not help.
-pub(super) fn after(config: &replica::Config, error: anyhow::Error) -> Result<()> {
-    let restarted = store_error(&error).map(|it| restart_if_damaged(config, it));
-    restarted.transpose().with_context(|| error.to_string())?;
-    Err(error)
+#[derive(Clone)]
+pub(super) struct Restart {
+    config: replica::Config,
+    drain_log: fn(),
 }
 
-/// The program replaces itself, which ends every reader of the old store at once and needs no
-/// supervisor.
-fn restart_if_damaged(config: &replica::Config, error: &Error) -> Result<()> {
-    if !matches!(error, Error::Damaged(_)) {
-        return Ok(());
+impl Restart {
+    /// A leader's logic cannot go on without a record, so it panics with the store's error.
+    pub fn install(config: replica::Config, drain_log: fn()) -> Self {
+        if let Ok(error) = std::env::var(CAUSE_VARIABLE) {
+            tracing::error!(%error, "starting again, to copy the other replicas' state");
+        }
+        let (restart, report) = (Self { config, drain_log }, panic::take_hook());
+        let hooked = restart.clone();
+        panic::set_hook(Box::new(move |info| {
+            if let Some(error) = info.payload().downcast_ref::<Error>() {
+                tracing::error!("a record cannot be read: {error}");
+                if let Err(error) = hooked.if_damaged(error) {
+                    tracing::error!("{error:#}");
+                }
+            }
+            report(info);
+        }));
+        restart
     }
-    anyhow::ensure!(
-        config.condemn_store()?,
-        "this is the relay's only replica, so its store has been left as it is"
-    );
-    tracing::error!(%error, "starting again, to copy the other replicas' state");
-    let mut arguments = std::env::args_os();
-    let program = arguments.next().unwrap_or_default();
-    Err(Command::new(program).args(arguments).exec()).context("cannot start again")
+
+    /// Returns only if starting again would not help.
+    pub fn after(&self, error: anyhow::Error) -> Result<()> {
+        let restarted = store_error(&error).map(|it| self.if_damaged(it));
+        restarted.transpose().with_context(|| error.to_string())?;
+        Err(error)
+    }
+
+    /// The program replaces itself, which ends every reader of the old store at once and needs no
+    /// supervisor.
+    fn if_damaged(&self, error: &Error) -> Result<()> {
+        if !matches!(error, Error::Damaged(_)) {
+            return Ok(());
+        }
+        anyhow::ensure!(
+            self.config.condemn_store()?,
+            "this is the relay's only replica, so its store has been left as it is"
+        );
+        (self.drain_log)();
+        let mut arguments = std::env::args_os();
+        let mut again = Command::new(arguments.next().unwrap_or_default());
+        // A cause can quote damaged bytes, and no variable can hold a zero.
+        again.args(arguments).env(CAUSE_VARIABLE, error.to_string().replace('\0', " "));
+        Err(again.exec()).context("cannot start again")
+    }
 }
