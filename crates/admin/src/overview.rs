@@ -195,7 +195,7 @@ impl RelayView {
         if leader.old_disks.is_some() {
             return Vec::from_iter(self.old_disks());
         }
-        let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
+        let is_overdue = |blocks_left| blocks_left < deadlines::Margins::SHORT.cutoff_blocks() / 2;
         // What is held for a relay that has been stopped follows its payee.
         let (running, unlisted): (Vec<&Peer>, Vec<_>) =
             leader.peers.iter().partition(|it| network.relays.iter().any(|of| of.id == it.relay));

@@ -2,7 +2,8 @@
 
 use tallyfern_wire::Height;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::deadlines::{claim_timeout, claim_window};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::payment::Face;
 
@@ -14,14 +15,16 @@ const JUDGING_BLOCKS: Height = 3;
 /// Takes payments in order of expiry, then of hash.
 pub struct ClaimBatch {
     height: Height,
+    margins: Margins,
     penalty_window: u16,
     lag: Lag,
     locks: Vec<ClaimLock>,
 }
 
 impl ClaimBatch {
-    pub fn new(height: Height, penalty_window: u16) -> Self {
-        Self { height, penalty_window, lag: Lag::default(), locks: Vec::new() }
+    pub fn new(height: Height, directory: &Directory) -> Self {
+        let Directory { margins, penalty_window, .. } = *directory;
+        Self { height, margins, penalty_window, lag: Lag::default(), locks: Vec::new() }
     }
 
     pub fn with_lag(self, lag: Lag) -> Self {
@@ -31,12 +34,17 @@ impl ClaimBatch {
     /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.
     pub fn is_in_time(&self, expiry: Height, blocks: Height) -> bool {
         let (lock, height) = (self.new_lock(expiry), self.height + blocks.saturating_sub(1));
-        height < lock.payee_deadline() && Rescue { height, ..self.rescue() }.has_time(&lock, 1)
+        height < self.margins.payee_deadline(&lock)
+            && Rescue { height, ..self.rescue() }.has_time(&lock, 1)
     }
 
     /// The window that a payment would get alone.
     pub fn window(&self, expiry: Height) -> u16 {
-        claim_window(claim_timeout(expiry), self.height, self.penalty_window)
+        self.margins.claim_window(
+            self.margins.claim_timeout(expiry),
+            self.height,
+            self.penalty_window,
+        )
     }
 
     pub fn has_place(&self, expiry: Height) -> bool {
@@ -63,7 +71,7 @@ impl ClaimBatch {
     }
 
     fn new_lock(&self, expiry: Height) -> ClaimLock {
-        let (timeout, window) = (claim_timeout(expiry), self.window(expiry));
+        let (timeout, window) = (self.margins.claim_timeout(expiry), self.window(expiry));
         ClaimLock { hashes: Vec::new(), amount: 0, timeout, window }
     }
 

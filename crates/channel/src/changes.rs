@@ -46,7 +46,7 @@ impl State {
         locks.sort_by_key(|lock| lock.hash);
         check_locks(&locks)?;
         for claim in &changes.claims {
-            check_claim(claim, terms)?;
+            check_claim(claim)?;
             debit(&mut balances.host, claim.amount)?;
         }
         let claims = changes.claims.clone();
@@ -94,7 +94,7 @@ impl State {
         let total = amounts.try_fold(crate::tx::reserve(terms.kind), Amount::checked_add);
         require(total == Some(terms.capacity), "a state does not add up")?;
         check_locks(&self.locks)?;
-        self.claims.iter().try_for_each(|claim| check_claim(claim, terms))?;
+        self.claims.iter().try_for_each(check_claim)?;
         self.check_limits(terms.kind)
     }
 
@@ -125,11 +125,10 @@ fn check_locks(locks: &[Lock]) -> Result<(), Violation> {
     require(locks.is_sorted_by(|a, b| a.hash < b.hash), "a lock is added twice")
 }
 
-fn check_claim(claim: &ClaimLock, terms: &Terms) -> Result<(), Violation> {
-    let windows = MIN_CLAIM_WINDOW_BLOCKS..=terms.penalty_window.into();
+fn check_claim(claim: &ClaimLock) -> Result<(), Violation> {
     require(!claim.hashes.is_empty(), "a claim lock is empty")?;
     require(claim.timeout <= MAX_HEIGHT, "a claim lock's timeout is not a height")?;
-    require(windows.contains(&claim.window.into()), "a claim lock's window is out of range")
+    require(MIN_CLAIM_WINDOW_BLOCKS <= claim.window.into(), "a claim lock's window is out of range")
 }
 
 fn debit(balance: &mut Amount, amount: Amount) -> Result<(), Violation> {

@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::{Block, ChainEvent, Cursor};
 use tallyfern_replica::Batch;
 use tallyfern_wire::chain::{USUAL_FEE_RATE, shown_preimages};
-use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, Margins};
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 use crate::closing::Bids;
@@ -101,6 +101,10 @@ impl Relay {
     /// Whether the relay has read the chain to the tip, as it must before it acts (R6).
     pub fn is_ready(&self) -> bool {
         self.chain.has_reached_tip
+    }
+
+    pub(crate) fn margins(&self) -> Margins {
+        self.settings.directory.margins
     }
 
     pub(crate) fn height(&self) -> Height {

@@ -47,9 +47,10 @@ impl Relay {
     /// The relay then needs the chain from its `cursor` on before it `is_ready`. It goes on reading
     /// from `state`, until `Input::Applied` gives it a later one.
     pub fn load(settings: Settings, state: &StateView, now_ms: u64) -> Result<Self, LoadError> {
+        let margins = settings.directory.margins;
         let (channels, payments, mail, members, hellos) = thread::scope(|scope| {
-            let payments = scope.spawn(|| Payments::load(state));
-            let mail = scope.spawn(|| Mailboxes::load(state));
+            let payments = scope.spawn(|| Payments::load(state, margins));
+            let mail = scope.spawn(|| Mailboxes::load(state, margins));
             let members = scope.spawn(|| Table::load(state, Prefix::Members));
             let hellos = scope.spawn(|| Table::load(state, Prefix::Hellos));
             (Channels::load(state), joined(payments), joined(mail), joined(members), joined(hellos))

@@ -5,6 +5,7 @@ use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS, host_cost, lock_cost, r
 use tallyfern_channel::{Basis, Channel, Draft, Stake, Violation, require};
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, Side, Sides};
 use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{Amount, Height, RelayId, Tag};
@@ -29,7 +30,7 @@ const MIN_BALANCE: Amount = 100_000;
 /// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
 const CAP_PART: Amount = 5;
 const SHORT_CAP_PART: Amount = 7;
-const ANY_TRUNK: ChannelKind = ChannelKind::Trunk { in_flight_cap: 0 };
+const ANY_TRUNK: ChannelKind = ChannelKind::trunk(0, Margins::LONG);
 pub(crate) const TRUNK_RESERVE: Amount = reserve(ANY_TRUNK);
 
 /// Each direction has half of a cap, and a large payment must fit beside the small ones.
@@ -256,7 +257,8 @@ impl Relay {
         let Some(stake) = self.trunk_stake(relay, in_flight_cap, |balance, _| balance) else {
             return;
         };
-        let (kind, guest) = (ChannelKind::Trunk { in_flight_cap }, stake.contribution.clone());
+        let (kind, guest) =
+            (ChannelKind::trunk(in_flight_cap, self.margins()), stake.contribution.clone());
         let request =
             Open::Request { kind, guest, host_balance: in_flight_cap + 1, splice_fee: None };
         self.tell_peer(relay, ToPeer::Open(Box::new(request)));
@@ -329,7 +331,8 @@ impl Relay {
         kind: ChannelKind,
         guest: Contribution,
     ) -> Option<ToPeer> {
-        let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
+        let in_flight_cap =
+            kind.in_flight_cap().filter(|&cap| kind == ChannelKind::trunk(cap, self.margins()))?;
         (self.has_place_for(relay, guest.balance) && !self.purse.has_any(&guest.coins))
             .then_some(())?;
         if let Some(cap) = self.larger_cap(relay, in_flight_cap) {

@@ -8,6 +8,7 @@ use bitcoin::Transaction;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
 use tallyfern_wire::channel::{ClaimLock, Side};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
@@ -47,6 +48,7 @@ pub struct Order {
 
 #[derive(Default)]
 pub struct History {
+    pub margins: Margins,
     /// By id.
     pub orders: BTreeMap<u64, Order>,
     pub events: Vec<Noted<Event>>,
@@ -134,7 +136,7 @@ impl History {
                 self.locks.entry(*hash).or_default().insert(tag);
             }
             for claim in &state.claims {
-                let deadline = claim.payee_deadline();
+                let deadline = self.margins.payee_deadline(claim);
                 self.claim_deadlines.extend(claim.hashes.iter().map(|&hash| (hash, deadline)));
             }
         }

@@ -4,6 +4,7 @@ use std::fmt;
 
 use tallyfern_tower::Quotas;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
@@ -72,6 +73,7 @@ pub struct Shape {
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
+    pub margins: Margins,
     pub phone_balance: Amount,
     pub phone_room: Amount,
     /// Without it, relays treat phones as strangers.
@@ -101,6 +103,7 @@ impl Default for Shape {
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 24,
+            margins: Margins::SHORT,
             phone_balance: 1_000_000,
             phone_room: 1_000_000,
             assures_room: true,
@@ -174,6 +177,7 @@ impl Shape {
             block_ms: self.block_ms,
             penalty_window: self.penalty_window,
             group_changes: Vec::new(),
+            margins: self.margins,
             relays: (0..self.relays).map(relay).collect(),
             towers: (0..self.towers).map(tower).collect(),
         }

@@ -10,13 +10,13 @@ mod record;
 mod restoring;
 
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::crypto::DhKey;
-use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS, MAX_MEMO_BYTES};
 use tallyfern_wire::payment::{Face, PaymentSecret};
+use tallyfern_wire::{Amount, Height};
 
 pub(crate) use self::early::{LastHeight, OfferedEarly};
 pub(crate) use self::offers::Offers;
@@ -52,11 +52,8 @@ pub enum PayError {
     Amount,
     #[error("the memo is over {MAX_MEMO_BYTES} bytes")]
     Memo,
-    #[error(
-        "the expiry must be from {} to {MAX_EXPIRY_BLOCKS} blocks",
-        deadlines::MIN_EXPIRY_BLOCKS
-    )]
-    Expiry,
+    #[error("the expiry must be from {least} to {MAX_EXPIRY_BLOCKS} blocks")]
+    Expiry { least: Height },
     #[error(
         "too little money: the payment needs {needed} with its fee, and {spendable} can be spent"
     )]
@@ -87,14 +84,17 @@ impl Wallet {
         self.check_writer()?;
         payee.check_network(&self.setup.directory)?;
         let (fee, spendable) = (self.fee(amount), self.balance().spendable);
-        let lifetimes = deadlines::MIN_EXPIRY_BLOCKS..=MAX_EXPIRY_BLOCKS;
+        let lifetimes = self.margins().cutoff_blocks()..=MAX_EXPIRY_BLOCKS;
         let needed = amount.saturating_add(fee);
         let is_leaving = matches!(self.account.wish, Some(Wish::Leave { .. } | Wish::Close));
         let line = self.account.usable_home().filter(|_| !is_leaving).map(|home| home.line);
         let checks = [
             ((1..=MAX_AMOUNT).contains(&amount), PayError::Amount),
             (memo.len() <= MAX_MEMO_BYTES, PayError::Memo),
-            (!matches!(expiry, Expiry::After(n) if !lifetimes.contains(&n)), PayError::Expiry),
+            (
+                !matches!(expiry, Expiry::After(n) if !lifetimes.contains(&n)),
+                PayError::Expiry { least: *lifetimes.start() },
+            ),
             (line.is_some(), PayError::NoChannel),
             (needed <= spendable, PayError::Funds { needed, spendable }),
             (self.outgoing.len() < MAX_HOLDS, PayError::TooMany),

@@ -106,7 +106,9 @@ impl Wallet {
         let is_near = |deadline: Height| {
             self.covered_tip().is_none_or(|tip| tip < deadline && deadline - tip <= NEAR_BLOCKS)
         };
-        states.flat_map(|live| &live.state.claims).any(|claim| is_near(claim.payee_deadline()))
+        states
+            .flat_map(|live| &live.state.claims)
+            .any(|claim| is_near(self.margins().payee_deadline(claim)))
     }
 
     /// They may all have been retired, and the relay is not going to say so.

@@ -13,7 +13,7 @@ mod silences;
 mod timing;
 
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::deadlines::claim_cutoff;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::Question;
 use tallyfern_wire::{GroupId, Height};
 
@@ -74,6 +74,10 @@ impl Wallet {
         self.coverage.as_ref().is_some_and(|it| it.towers.direct.has_links())
     }
 
+    pub fn margins(&self) -> Margins {
+        self.setup.directory.margins
+    }
+
     pub(crate) fn height(&self) -> Option<Heights> {
         self.coverage.as_ref()?.towers.height.fresh(self.now_ms, self.setup.directory.block_ms)
     }
@@ -101,7 +105,7 @@ impl Wallet {
     /// R21: no claim is revealed in a wake that began past its cutoff.
     pub(crate) fn woke_in_time(&self, claim: &ClaimLock) -> bool {
         let woke_by = self.coverage.as_ref().and_then(|it| it.towers.height.woke_by());
-        woke_by.is_some_and(|height| height <= claim_cutoff(claim.timeout))
+        woke_by.is_some_and(|height| height <= self.margins().claim_cutoff(claim.timeout))
     }
 
     /// Towers give a closed channel no height.

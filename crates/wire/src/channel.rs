@@ -4,6 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Signature, VerifyKey};
+use crate::deadlines::Margins;
 use crate::{Amount, Height, PaymentHash, Preimage, RevocationHash, RevocationSecret, StateNumber};
 
 /// The host proposes every update and pays the channel's chain fees. It is the relay in a
@@ -74,12 +75,6 @@ pub struct ClaimLock {
     pub timeout: Height,
     /// Blocks after the commitment in which only the payee can spend the lock.
     pub window: u16,
-}
-
-impl ClaimLock {
-    pub fn payee_deadline(&self) -> Height {
-        crate::deadlines::payee_deadline(self.timeout, self.window)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,15 +192,35 @@ pub enum ChannelKind {
     HostPaidTrunk {
         in_flight_cap: Amount,
     },
-    /// `in_flight_cap` bounds the locks of both directions together, with what they cost on chain.
-    /// Each direction may use half.
-    Trunk {
+    /// A trunk from before 0.7.0, whose locks time out 4 blocks before their expiry. It lasts until
+    /// it is retired.
+    LateTimeoutTrunk {
         in_flight_cap: Amount,
     },
     Phone,
+    Trunk {
+        /// Bounds the locks of both directions together, with what they cost on chain. Each
+        /// direction may use half.
+        in_flight_cap: Amount,
+        /// A lock times out this long before its expiry.
+        timeout_blocks: Height,
+    },
 }
 
 impl ChannelKind {
+    /// The kind of trunk that is opened under these margins.
+    pub const fn trunk(in_flight_cap: Amount, margins: Margins) -> Self {
+        Self::Trunk { in_flight_cap, timeout_blocks: margins.trunk_timeout_blocks() }
+    }
+
+    /// When a lock with this expiry times out. `None` for a phone's channel.
+    pub fn trunk_timeout(self, expiry: Height) -> Option<Height> {
+        match self {
+            Self::Trunk { timeout_blocks, .. } => Some(expiry.saturating_sub(timeout_blocks)),
+            _ => self.is_trunk().then(|| Margins::SHORT.trunk_timeout(expiry)),
+        }
+    }
+
     pub fn is_trunk(self) -> bool {
         self.in_flight_cap().is_some()
     }
@@ -213,7 +228,8 @@ impl ChannelKind {
     /// `None` for a phone's channel.
     pub fn in_flight_cap(self) -> Option<Amount> {
         match self {
-            Self::Trunk { in_flight_cap }
+            Self::Trunk { in_flight_cap, .. }
+            | Self::LateTimeoutTrunk { in_flight_cap }
             | Self::HostPaidTrunk { in_flight_cap }
             | Self::UnwaivableTrunk { in_flight_cap } => Some(in_flight_cap),
             Self::Phone | Self::SoloClaimPhone | Self::UnsealedPhone => None,
@@ -232,12 +248,15 @@ impl ChannelKind {
 
     /// Whether a lock's receiver can give it back once it is on chain.
     pub fn has_waivers(self) -> bool {
-        matches!(self, Self::Trunk { .. } | Self::HostPaidTrunk { .. })
+        matches!(
+            self,
+            Self::Trunk { .. } | Self::LateTimeoutTrunk { .. } | Self::HostPaidTrunk { .. }
+        )
     }
 
     /// Whether it is a trunk of a kind that is no longer opened.
     pub fn is_outdated_trunk(self) -> bool {
-        matches!(self, Self::HostPaidTrunk { .. } | Self::UnwaivableTrunk { .. })
+        self.is_trunk() && !matches!(self, Self::Trunk { .. })
     }
 }
 

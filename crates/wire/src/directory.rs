@@ -9,14 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
-use crate::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
+use crate::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
 use crate::groups::GroupChange;
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
-/// A directory whose groups have never changed stays at version 1, and so keeps its signature.
-const DIRECTORY_VERSION: u8 = 2;
-/// The field that version 2 added, empty.
-const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
+/// A directory has the lowest version that can express it, and so an older one keeps its signature.
+/// Version 2 added the groups' changes, and version 3 the margins.
+const DIRECTORY_VERSION: u8 = 3;
 pub const MAX_GROUP_TOWERS: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +37,9 @@ pub struct Directory {
     /// Oldest first. A later directory keeps them all.
     #[serde(default)]
     pub group_changes: Vec<GroupChange>,
+    /// A later directory keeps them, as payments in flight count on them.
+    #[serde(default)]
+    pub margins: Margins,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,15 +168,15 @@ impl Directory {
     /// As it is signed and stored, behind its version.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode_versioned(self.version(), self);
-        if self.version() == 1 {
-            bytes.truncate(bytes.len() - ADDED_SINCE_VERSION_1.len());
-        }
+        bytes.truncate(bytes.len() - added_since(self.version()).len());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes {
-            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat()),
+            [version @ 1..DIRECTORY_VERSION, fields @ ..] => {
+                codec::decode(&[fields, &added_since(*version)].concat())
+            }
             _ => codec::decode_versioned(DIRECTORY_VERSION, bytes),
         }
     }
@@ -221,7 +223,11 @@ impl Directory {
     }
 
     fn version(&self) -> u8 {
-        if self.group_changes.is_empty() { 1 } else { DIRECTORY_VERSION }
+        match self.margins == Margins::default() {
+            true if self.group_changes.is_empty() => 1,
+            true => 2,
+            false => DIRECTORY_VERSION,
+        }
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -247,6 +253,16 @@ impl Directory {
         if u32::from(self.penalty_window) < MIN_CLAIM_WINDOW_BLOCKS {
             return Err(format!("penalty_window is below {MIN_CLAIM_WINDOW_BLOCKS} blocks"));
         }
+        self.margins.check()?;
         self.check_groups()
+    }
+}
+
+/// The fields that a directory of this version lacks, with the values that it stands for.
+fn added_since(version: u8) -> Vec<u8> {
+    match version {
+        1 => codec::encode(&(Vec::<GroupChange>::new(), Margins::default())),
+        2 => codec::encode(&Margins::default()),
+        _ => Vec::new(),
     }
 }

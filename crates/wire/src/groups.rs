@@ -183,6 +183,7 @@ mod tests {
             chain: String::new(),
             block_ms: 2000,
             penalty_window: 1800,
+            margins: Default::default(),
             relays: Vec::new(),
             towers: (0..3 * groups).map(tower).collect(),
             group_changes: changes.iter().map(change).collect(),

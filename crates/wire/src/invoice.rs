@@ -133,6 +133,7 @@ pub(crate) mod tests {
             block_ms: 2000,
             penalty_window: 1800,
             group_changes: Vec::new(),
+            margins: Default::default(),
             relays: Vec::new(),
             towers: Vec::new(),
         }

@@ -104,6 +104,7 @@ impl Shared {
                     split_fees.hold_value(lock.amount, locked)
                 }
                 ChannelKind::Trunk { .. }
+                | ChannelKind::LateTimeoutTrunk { .. }
                 | ChannelKind::HostPaidTrunk { .. }
                 | ChannelKind::UnwaivableTrunk { .. } => lock.amount + LOCK_SPEND_FEE,
             };
@@ -185,6 +186,7 @@ impl Commitment {
                 (shared.locks, Vec::new())
             }
             ChannelKind::Trunk { .. }
+            | ChannelKind::LateTimeoutTrunk { .. }
             | ChannelKind::HostPaidTrunk { .. }
             | ChannelKind::UnwaivableTrunk { .. } => (Vec::new(), shared.locks),
         };

@@ -38,7 +38,9 @@ pub const fn reserve(kind: ChannelKind) -> Amount {
             let seals = matches!(kind, ChannelKind::Phone) as u64;
             commitment_fee(2 * claims + seals) + (1 + claims) * BUDGET
         }
-        ChannelKind::Trunk { .. } => commitment_fee(0) + BUDGET,
+        ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {
+            commitment_fee(0) + BUDGET
+        }
         ChannelKind::HostPaidTrunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
             let locks = 2 * MAX_TRUNK_LOCKS as u64;
             commitment_fee(locks) + locks * LOCK_SPEND_FEE + BUDGET
@@ -50,7 +52,9 @@ pub const fn reserve(kind: ChannelKind) -> Amount {
 /// the reserve pays.
 pub const fn lock_cost(kind: ChannelKind) -> Amount {
     match kind {
-        ChannelKind::Trunk { .. } => OUTPUT_VBYTES * PREPAID_FEE_RATE + LOCK_SPEND_FEE,
+        ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {
+            OUTPUT_VBYTES * PREPAID_FEE_RATE + LOCK_SPEND_FEE
+        }
         _ => 0,
     }
 }

@@ -8,7 +8,7 @@ use bitcoin::script::{Builder, Instruction};
 use bitcoin::{Script, ScriptBuf, TapNodeHash, TxOut};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Lock, Side, Sides};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::deadlines::{hold_timeout, trunk_timeout};
+use tallyfern_wire::deadlines::hold_timeout;
 use tallyfern_wire::{Height, RevocationHash};
 
 use super::path::{Path, Tweaks, leaf_node, output};
@@ -77,16 +77,12 @@ impl<'a> Scripts<'a> {
     }
 
     pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
-        match kind {
-            ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => Wait {
+        match kind.trunk_timeout(lock.expiry) {
+            Some(until) => Wait { until, blocks: 0 },
+            None => Wait {
                 until: hold_timeout(lock.expiry, self.penalty_window),
                 blocks: self.penalty_window,
             },
-            ChannelKind::Trunk { .. }
-            | ChannelKind::HostPaidTrunk { .. }
-            | ChannelKind::UnwaivableTrunk { .. } => {
-                Wait { until: trunk_timeout(lock.expiry), blocks: 0 }
-            }
         }
     }
 
@@ -95,7 +91,9 @@ impl<'a> Scripts<'a> {
         let (hash, taker, wait) =
             (&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock));
         match kind {
-            ChannelKind::Trunk { .. } => self.secret_waiver_or_wait(hash, taker, wait),
+            ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {
+                self.secret_waiver_or_wait(hash, taker, wait)
+            }
             ChannelKind::HostPaidTrunk { .. } => {
                 self.secret_broad_waiver_or_wait(hash, taker, wait)
             }

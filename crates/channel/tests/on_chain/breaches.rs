@@ -4,6 +4,7 @@ use tallyfern_channel::closing::{Fate, Standing};
 use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::Side::{Guest, Host};
+use tallyfern_wire::deadlines::Margins;
 
 use crate::world::*;
 
@@ -101,7 +102,7 @@ fn a_trunk_cheater_costs_its_victim_no_more_than_the_balance_that_it_must_keep()
     let in_flight_cap = 2 * 100 * 247;
     for cheater in SIDES {
         let (mut ledger, channel) =
-            open(tallyfern_wire::channel::ChannelKind::Trunk { in_flight_cap });
+            open(tallyfern_wire::channel::ChannelKind::trunk(in_flight_cap, Margins::SHORT));
         let locks = (0..200).map(|it| lock(it, 1, 30, SIDES[it as usize % 2])).collect();
         let least = in_flight_cap + 1;
         let guest = if cheater == Guest { least } else { BALANCES - 200 - least };

@@ -3,7 +3,7 @@
 use tallyfern_channel::closing::{Fate, HoldChoice, Published, Standing};
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::Side::{Guest, Host};
-use tallyfern_wire::deadlines::{is_final, trunk_timeout};
+use tallyfern_wire::deadlines::is_final;
 
 use crate::world::*;
 
@@ -158,7 +158,7 @@ fn trunk_locks_of_any_size_are_decided_by_their_expiry() {
         let [host, guest] = finish(&mut ledger, [&host, &guest]);
         assert_eq!(host.locks, guest.locks);
         for (payment, preimage) in (0..200).map(preimage).enumerate() {
-            let timed_out = Fate::TimedOut { height: trunk_timeout(30) + 1 };
+            let timed_out = Fate::TimedOut { height: TRUNK.trunk_timeout(30).unwrap() + 1 };
             let fate =
                 if payment < 100 { Fate::Succeeded { preimage, height: 4 } } else { timed_out };
             assert_eq!(host.locks[&preimage.hash()], fate);
@@ -174,7 +174,7 @@ fn a_rival_spend_stuck_in_the_mempool_holds_up_only_its_own_lock() {
     let locks = vec![lock(1, 90_000, 30, Host), lock(2, 90_000, 30, Host)];
     let state = channel.state(4_000_000, locks, vec![]);
     ledger.submit(channel.commitment(&state, Host)).unwrap();
-    ledger.mine(trunk_timeout(30) + 1 - ledger.height());
+    ledger.mine(TRUNK.trunk_timeout(30).unwrap() + 1 - ledger.height());
     // Past its deadline, this success pays far more than the group of timeouts.
     channel.node(Guest, &state).knowing([1]).act(&mut ledger);
     let host = channel.node(Host, &state);

@@ -10,7 +10,6 @@ use tallyfern_channel::closing::{Fate, Waiver};
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::crypto::{SECP, SignKey, Signature};
-use tallyfern_wire::deadlines::trunk_timeout;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::world::*;
@@ -52,7 +51,10 @@ fn a_waived_lock_of_any_size_goes_back_at_once_and_its_neighbour_waits() {
         let [host, guest] = finish(&mut ledger, [&host, &guest.knowing([0])]);
         assert_eq!(host.locks, guest.locks);
         assert_eq!(host.locks[&hash(0)], Fate::Returned { height });
-        assert_eq!(host.locks[&hash(1)], Fate::TimedOut { height: trunk_timeout(EXPIRY) + 1 });
+        assert_eq!(
+            host.locks[&hash(1)],
+            Fate::TimedOut { height: TRUNK.trunk_timeout(EXPIRY).unwrap() + 1 }
+        );
         assert_eq!((won(&guest), guest.waivers), (4_000_000, vec![]));
         assert_eq!(won(&host), channel.terms.capacity - 4_000_000);
     }
@@ -87,7 +89,7 @@ fn neither_side_can_take_a_lock_early_with_its_own_signatures_alone() {
 #[test]
 fn a_timeout_that_a_miner_dresses_as_a_return_is_still_a_timeout() {
     let (mut ledger, _, host, guest) = waived(TRUNK, Host, 90_000);
-    ledger.mine(trunk_timeout(EXPIRY) - ledger.height());
+    ledger.mine(TRUNK.trunk_timeout(EXPIRY).unwrap() - ledger.height());
     assert_eq!(guest.resolve(&ledger).waivers, vec![]);
     let packages = host.resolve(&ledger).packages.concat();
     let mut tx = packages.into_iter().find(|tx| tx.input.len() == 2).unwrap();

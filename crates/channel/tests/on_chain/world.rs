@@ -13,12 +13,13 @@ use tallyfern_wire::channel::{
     ChannelKind, ClaimLock, Coin, CommitmentSignatures, Contribution, Lock, Side, Sides,
 };
 use tallyfern_wire::crypto::{Secret, SignKey, digest};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::{Amount, Height, Preimage, RevocationSecret, StateNumber};
 
 pub const WINDOW: u16 = 20;
 pub const BALANCES: Amount = 10_000_000;
-pub const TRUNK: ChannelKind = ChannelKind::Trunk { in_flight_cap: 1_000_000 };
+pub const TRUNK: ChannelKind = ChannelKind::trunk(1_000_000, Margins::SHORT);
 pub const HOST_PAID_TRUNK: ChannelKind = ChannelKind::HostPaidTrunk { in_flight_cap: 1_000_000 };
 pub const OLD_TRUNK: ChannelKind = ChannelKind::UnwaivableTrunk { in_flight_cap: 1_000_000 };
 pub const SIDES: [Side; 2] = [Side::Host, Side::Guest];

@@ -16,7 +16,8 @@ use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Expiry, Order, OutgoingStage};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::deadlines::{self, DEFAULT_EXPIRY_BLOCKS, MIN_EXPIRY_BLOCKS};
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{Amount, RelayId};
 
 use self::cast::{Narrator, Person};
@@ -97,7 +98,7 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
         expiry: Expiry::After(blocks),
     };
     let collected = order(1, 25_000, "two sacks of maize", DEFAULT_EXPIRY_BLOCKS);
-    let missed = order(2, 4_000, "bus fare", MIN_EXPIRY_BLOCKS + BLOCKS_TO_COLLECT);
+    let missed = order(2, 4_000, "bus fare", Margins::SHORT.cutoff_blocks() + BLOCKS_TO_COLLECT);
     let after_the_move = order(3, 9_000, "a hen", DEFAULT_EXPIRY_BLOCKS);
 
     say("\n1. Alice pays Bob. Their phones are never online together.")?;
@@ -110,7 +111,7 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     say("\n2. Alice pays again, with a short expiry. This time Bob stays away.")?;
     let id = alice.pay(missed)?;
     alice.visit().await?;
-    let cutoff = deadlines::cutoff(alice.sent(id)?.face.expiry);
+    let cutoff = Margins::SHORT.cutoff(alice.sent(id)?.face.expiry);
     let height = local::wait_until_above(cluster, cutoff).await?;
     narrator.tell("chain", format_args!("block {height}: the time to collect is over"));
     let outcome = alice.visit_for_outcome(id).await?;

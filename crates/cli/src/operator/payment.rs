@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_admin::{Ended, Ending, Findings, Incoming, Outgoing, Sighting};
-use tallyfern_wire::{Reference, RelayId, deadlines};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::{Reference, RelayId};
 
 use super::{Target, block_on};
 use crate::terminal::{harmless, money, say};
@@ -50,7 +51,7 @@ fn page(reference: Reference, findings: &Findings) -> String {
     lines.extend(side("payer", findings.payer_relay, findings.outgoing.map(|it| it.is_online)));
     lines.extend(side("payee", findings.payee_relay, findings.incoming.map(|it| it.is_online)));
     if let (Some((_, expiry)), Some(height), None) = (terms, findings.height, findings.ended) {
-        let cutoff = deadlines::cutoff(expiry);
+        let cutoff = Margins::SHORT.cutoff(expiry);
         let left = money(cutoff.saturating_sub(height).into());
         lines.push(format!("  cutoff   block {cutoff}, in {left} blocks; it is refunded if it is not collected by then"));
     }

@@ -19,7 +19,7 @@ use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::{coin_script, is_commitment};
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, sha256};
-use tallyfern_wire::deadlines::claim_cutoff;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{MARKS, Shell, eventually};
@@ -406,7 +406,7 @@ async fn locks_that_a_release_took_in_advance_pay_nobody_past_the_cutoff() {
     let channels = Vec::from_iter(network.wallets("payee-").iter().map(|it| shell.channel(it)));
     let signed = channels.iter().flat_map(|channel| &channel.newest_state().claims);
     // The last payment is among those that were signed for.
-    let cutoff = signed.map(|claim| claim_cutoff(claim.timeout)).max().unwrap();
+    let cutoff = signed.map(|claim| Margins::SHORT.claim_cutoff(claim.timeout)).max().unwrap();
     let mut chain = shell.start_with_progress("chain --config tallyfern-data/config/chain.toml");
     chain.read_until("listening");
     shell.control().set_block_ms(None).await.unwrap();
@@ -451,7 +451,8 @@ async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_
     let (mut packages, mut deadline) = (Vec::new(), u32::MAX);
     for channel in network.wallets("payee-").iter().map(|name| shell.channel(name)) {
         let claims = channel.live_states().flat_map(|live| &live.state.claims);
-        deadline = claims.map(|claim| claim.payee_deadline()).fold(deadline, u32::min);
+        deadline =
+            claims.map(|claim| Margins::SHORT.payee_deadline(claim)).fold(deadline, u32::min);
         let (key, live) = (channel.keys().signer().clone(), channel.publishable().clone());
         let commitment = Theft::new(channel.terms().clone(), Side::Guest, key, live).commitment();
         packages.push(vec![commitment.clone(), pin_for(shell, &commitment).await]);

@@ -8,7 +8,8 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
 use tallyfern_wire::Amount;
-use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, cutoff};
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::Margins;
 
 use super::churn::Churn;
 use super::{Options, Stream, ms, random};
@@ -33,7 +34,7 @@ fn with_fee(amount: Amount) -> Amount {
 }
 
 fn cutoff_blocks() -> u32 {
-    DEFAULT_EXPIRY_BLOCKS - cutoff(DEFAULT_EXPIRY_BLOCKS)
+    DEFAULT_EXPIRY_BLOCKS - Margins::SHORT.cutoff(DEFAULT_EXPIRY_BLOCKS)
 }
 
 /// The first merchant is the busiest, the second half as busy, and so on.

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, cutoff};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tokio::time::sleep;
 
 use super::Run;
@@ -55,7 +56,8 @@ impl<'a> Pace<'a> {
                 None => MAX_STRIDE,
             };
             // All of a payment's own deadlines lie between its cutoff and its expiry.
-            let next_cutoff = expiries.range(tip..).next().map(|&expiry| cutoff(expiry));
+            let next_cutoff =
+                expiries.range(tip..).next().map(|&expiry| Margins::SHORT.cutoff(expiry));
             let lapsing_stride = if activity.is_some() { 1 } else { LAPSING_STRIDE };
             let safe =
                 next_cutoff.map(|height| (height + 1).saturating_sub(tip).max(lapsing_stride));

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_wire::RelayId;
-use tallyfern_wire::deadlines::MIN_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::Margins;
 
 use super::draft::{Draft, Probe, every, traffic};
 use super::evidence::{Evidence, Waits};
@@ -19,7 +19,7 @@ const CROWDED_CUTOFF: u32 = 8;
 const STAY_MS: Millis = 40_000;
 
 fn expiry(cutoff: u32) -> Option<RunHeight> {
-    Some((cutoff + MIN_EXPIRY_BLOCKS).into())
+    Some((cutoff + Margins::SHORT.cutoff_blocks()).into())
 }
 
 /// An hour's wakes come in half a minute, on top of an ordinary day.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use tallyfern_lab::generate::{self, FaultKind, LinkOptions, Options};
 use tallyfern_lab::script::{Disk, Event, Line, Link, Node, Pay, Reader, Target, World};
-use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::deadlines::Margins;
 
 fn bytes(options: &Options) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -173,7 +173,8 @@ fn the_payee_of_a_short_expiry_sleeps_through_it() {
     for line in &lines {
         match line.event {
             Event::Pay(Pay { to, expiry: Some(expiry), .. }) => {
-                let cutoff_t = line.t + i64::from(cutoff(expiry)) * world.block_ms as i64;
+                let cutoff_t =
+                    line.t + i64::from(Margins::SHORT.cutoff(expiry)) * world.block_ms as i64;
                 cutoffs_t.insert(to, cutoff_t);
             }
             Event::Wake { phone, .. } => {

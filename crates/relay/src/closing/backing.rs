@@ -10,7 +10,7 @@ use bitcoin::OutPoint;
 use tallyfern_channel::closing::{Backing, Bid, Resolution};
 use tallyfern_channel::tx::{COIN_SPEND_FEE, FeeCoin};
 use tallyfern_wire::channel::Coin;
-use tallyfern_wire::deadlines::{CONFIRM_BLOCKS, trunk_timeout};
+use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
 use tallyfern_wire::{Amount, Preimage, Tag};
 
@@ -40,7 +40,9 @@ impl Relay {
     pub(crate) fn on_shown(&mut self, lock: OutPoint, preimage: Preimage) {
         let tag = self.chain.followers(lock.txid).next();
         let Some(tag) = tag.filter(|_| !self.rollback.is_old()) else { return };
-        let timeout = self.payments.get(&preimage.hash()).map(|it| trunk_timeout(it.face.expiry));
+        let timeout = self.payments.get(&preimage.hash()).and_then(|payment| {
+            self.channels.get(&tag)?.channel.terms().kind.trunk_timeout(payment.face.expiry)
+        });
         if timeout.is_some_and(|timeout| self.height() >= timeout + CONFIRM_BLOCKS) {
             self.deliver_over(tag, preimage);
         }

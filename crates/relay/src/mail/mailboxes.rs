@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
@@ -29,13 +30,16 @@ fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
 }
 
 impl Mailboxes {
-    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+    pub fn load(
+        state: &StateView,
+        margins: Margins,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let (mut survey, mut places) = (Survey::new(), Vec::new());
         let (mut due, mut counts) = (Vec::new(), BTreeMap::new());
         let table = PagedTable::load(state, Prefix::Mail, |hash, mail: &Mail| {
             places.push(place_of(mail));
             *counts.entry((mail.payee, mail.origin)).or_default() += 1;
-            due.push(mail.past_cutoff());
+            due.push(mail.past_cutoff(margins));
             survey.note(hash, Some(mail.origin), mail.is_resting())
         })?;
         survey.due = sorted(due);
@@ -140,9 +144,14 @@ impl Mailboxes {
     }
 
     /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
-    pub fn remove_if_over(&mut self, hash: &PaymentHash, height: Height) -> Option<Mail> {
+    pub fn remove_if_over(
+        &mut self,
+        hash: &PaymentHash,
+        height: Height,
+        margins: Margins,
+    ) -> Option<Mail> {
         let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
-        let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff().0;
+        let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff(margins).0;
         (mail.payee_done || has_lapsed).then(|| self.remove(hash))?
     }
 
@@ -195,7 +204,8 @@ mod tests {
 
     #[test]
     fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
-        let (mut mailboxes, _) = Mailboxes::load(&StateView::of(&MemoryStore::default())).unwrap();
+        let (mut mailboxes, _) =
+            Mailboxes::load(&StateView::of(&MemoryStore::default()), Margins::LONG).unwrap();
         let mut fill_from = |origin: u16| {
             let letters = (0u32..).map(|number| {
                 let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));

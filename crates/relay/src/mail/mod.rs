@@ -48,7 +48,7 @@ impl Relay {
         {
             Some(known) => known == face,
             // Its payer's relay will refund it at its next block.
-            None if self.height() > deadlines::cutoff(face.expiry) => true,
+            None if self.height() > self.margins().cutoff(face.expiry) => true,
             None => self.post(origin, face, notice, crowded).is_some(),
         };
         let answer = if taken { ToPeer::NoticeTaken } else { ToPeer::NoticeRefused };
@@ -89,7 +89,7 @@ impl Relay {
 
     fn put_in_mailbox(&mut self, mail: Mail) {
         let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
-        self.chain.due.insert(mail.past_cutoff());
+        self.chain.due.insert(mail.past_cutoff(self.margins()));
         self.mail.post(mail);
         match self.touch(&payee) {
             Some(session) => session.letters.shown.queue((crowded, face.expiry, face.hash)),
@@ -103,7 +103,7 @@ impl Relay {
         let record = || self.channels.current(payee).and_then(|tag| self.channels.get(&tag));
         let with_rivals = || {
             let waiting = self.mail.of(*payee).filter(|it| it.origin == origin);
-            let waiting = waiting.filter(|it| it.is_claimable(self.height()));
+            let waiting = waiting.filter(|it| it.is_claimable(self.height(), self.margins()));
             let amounts = waiting.map(|it| it.letter.face.amount);
             amounts.filter(|&it| it > self.settings.max_room).fold(amount, u64::saturating_add)
         };
@@ -134,7 +134,7 @@ impl Relay {
         if keeps {
             let mail =
                 self.mail.keep_upstream(&face.hash, trunk.map_or(Upstream::Hold, Upstream::Trunk));
-            self.chain.due.insert(mail.past_cutoff());
+            self.chain.due.insert(mail.past_cutoff(self.settings.directory.margins));
         }
         keeps
     }
@@ -146,7 +146,8 @@ impl Relay {
         let Some(mail @ &Mail { origin, payee, upstream: Some(upstream), .. }) = idle else {
             return self.tidy_mail(hash);
         };
-        let (face, is_past_cutoff) = (mail.letter.face, self.height() >= mail.past_cutoff().0);
+        let (face, is_past_cutoff) =
+            (mail.letter.face, self.height() >= mail.past_cutoff(self.margins()).0);
         match upstream {
             Upstream::Hold => self.on_attempt_failed(hash),
             Upstream::Trunk(tag) if self.open_channel(&tag).is_none() => {
@@ -241,13 +242,13 @@ impl Relay {
         else {
             return;
         };
-        let height = self.height();
+        let (height, margins) = (self.height(), self.margins());
         if let Some(session) = self.touch(&payee).filter(|it| it.letters.is_ready(face)) {
             // A payee that has fallen silent must not keep the lock until its trunk closes, nor
             // past the cutoff if it has not released the payment.
             let last = match session.letters.shown.token(&hash) {
-                Some(_) => last_chance(face),
-                None => deadlines::cutoff(face.expiry),
+                Some(_) => last_chance(face, margins),
+                None => margins.cutoff(face.expiry),
             };
             if height <= last {
                 self.chain.due.insert((last + 1, Due::Mail(hash)));
@@ -260,14 +261,16 @@ impl Relay {
 
     fn tidy_mail(&mut self, hash: PaymentHash) {
         let Some(mail) = self.mail.get(&hash) else { return };
-        if self.height() < mail.past_cutoff().0 {
+        if self.height() < mail.past_cutoff(self.margins()).0 {
             // In the middle of a reorg, the cutoff may have been passed once already.
-            self.chain.due.insert(mail.past_cutoff());
+            self.chain.due.insert(mail.past_cutoff(self.margins()));
         }
-        let Some(mail) = self.mail.remove_if_over(&hash, self.height()) else { return };
+        let Some(mail) = self.mail.remove_if_over(&hash, self.height(), self.margins()) else {
+            return;
+        };
         let face = mail.letter.face;
         self.tidy_receipts(&hash);
-        self.chain.due.remove(&mail.past_cutoff());
+        self.chain.due.remove(&mail.past_cutoff(self.margins()));
         self.withdraw_letter(mail.payee, face);
         self.other_relays().for_each(|origin| self.tend_rival((origin, hash)));
     }

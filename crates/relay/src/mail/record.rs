@@ -1,9 +1,10 @@
 //! What the payee's relay stores of one payment.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, deadlines};
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
 use crate::blocks::Due;
 
@@ -52,8 +53,8 @@ impl Mail {
     }
 
     /// Whether a new claim lock could still be made for it. A lock on chain outlasts the cutoff.
-    pub fn is_claimable(&self, height: Height) -> bool {
-        self.is_waiting() && self.claim.is_none() && height < self.past_cutoff().0
+    pub fn is_claimable(&self, height: Height, margins: Margins) -> bool {
+        self.is_waiting() && self.claim.is_none() && height < self.past_cutoff(margins).0
     }
 
     /// Whether the payee has revealed, and has yet to store the verdict.
@@ -79,7 +80,7 @@ impl Mail {
         self.upstream.is_none() && (self.preimage.is_none() || self.verdict.is_some())
     }
 
-    pub fn past_cutoff(&self) -> (Height, Due) {
-        (deadlines::cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
+    pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {
+        (margins.cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
     }
 }

@@ -73,7 +73,7 @@ impl Relay {
 
     pub(super) fn tend_rival(&mut self, name @ (origin, hash): Name) {
         let Some(rival) = self.rivals.table.get(&name) else { return };
-        if self.height() >= rival.past_cutoff().0 {
+        if self.height() >= rival.past_cutoff(self.margins()).0 {
             return drop(self.rivals.remove(name));
         }
         let is_awake = |mail: &Mail| self.sessions.connection_of(&mail.payee).is_some();

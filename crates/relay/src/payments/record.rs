@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Lock, Repayment, Side};
-use tallyfern_wire::deadlines;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::Wish;
 use tallyfern_wire::phone::{Ending, Outcome};
@@ -137,7 +137,7 @@ impl Payment {
             && !self.owes_peer
     }
 
-    pub fn past_cutoff(&self) -> (Height, Due) {
-        (deadlines::cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
+    pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {
+        (margins.cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
@@ -54,7 +53,8 @@ impl Relay {
     }
 
     pub(crate) fn is_far_from_cutoff(&self, face: Face) -> bool {
-        self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry))
+        self.highest_tip()
+            .is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < self.margins().cutoff(face.expiry))
     }
 
     /// `claim` is the preimage, if the payee has been paid already.
@@ -76,7 +76,7 @@ impl Relay {
     pub(crate) fn judge_releases(&mut self, tip: Option<Height>) {
         let tip = tip.filter(|_| self.is_fresh());
         for (expiry, hash, relay) in take(&mut self.releases.asked) {
-            let is_in_time = tip.is_some_and(|tip| tip <= cutoff(expiry));
+            let is_in_time = tip.is_some_and(|tip| tip <= self.margins().cutoff(expiry));
             let face = self.releasable(relay, &hash).filter(|_| is_in_time);
             let claim = self.releases.claims.remove(&hash);
             self.end_release(relay, hash, face, claim);
@@ -118,7 +118,8 @@ impl Relay {
     pub(super) fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
         let held = self.payments.to(relay, hash).filter(|payment| payment.is_held());
         let held = held.filter(|payment| !self.is_unfunded(&payment.channel));
-        held.map(|payment| payment.face).filter(|face| self.height() <= cutoff(face.expiry))
+        held.map(|payment| payment.face)
+            .filter(|face| self.height() <= self.margins().cutoff(face.expiry))
     }
 
     fn take_release(&mut self, relay: RelayId, face @ Face { hash, .. }: Face) {

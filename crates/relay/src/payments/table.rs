@@ -5,6 +5,7 @@ use std::ops::RangeBounds;
 
 use tallyfern_admin::HeldBand;
 use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
@@ -89,13 +90,16 @@ impl Totals {
 }
 
 impl Payments {
-    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+    pub fn load(
+        state: &StateView,
+        margins: Margins,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let (mut survey, mut payers, mut totals) = (Survey::new(), Vec::new(), Totals::default());
         let mut due = Vec::new();
         let table = PagedTable::load(state, Prefix::Payments, |hash, payment: &Payment| {
             payers.push((payment.payer, hash));
             totals.add(Share::of(payment));
-            due.push(payment.past_cutoff());
+            due.push(payment.past_cutoff(margins));
             survey.note(hash, Some(payment.payee_relay), payment.is_resting())
         })?;
         survey.due = sorted(due);

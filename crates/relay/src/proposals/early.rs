@@ -1,7 +1,7 @@
 //! Offers that came in a hello. Any that the phone might now make otherwise, it is told to make again.
 
 use tallyfern_channel::Violation;
-use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, MIN_EXPIRY_BLOCKS};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::phone::{EarlyOffer, ToPhone};
 use tallyfern_wire::{ConnectionId, Height};
 
@@ -36,7 +36,7 @@ impl Relay {
         guess.is_none_or(|guess| {
             guess.abs_diff(height) <= expiry.saturating_sub(guess) / LIFE_TO_ERROR
                 // A block may come while the greeting waits.
-                && (MIN_EXPIRY_BLOCKS + 1..=MAX_EXPIRY_BLOCKS).contains(&expiry.saturating_sub(height))
+                && (self.margins().cutoff_blocks() + 1..=MAX_EXPIRY_BLOCKS).contains(&expiry.saturating_sub(height))
         })
     }
 

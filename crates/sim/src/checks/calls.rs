@@ -4,7 +4,6 @@ use tallyfern_relay::Prefix;
 use tallyfern_replica::Batch;
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::payment::Face;
 
 use crate::history::History;
@@ -13,7 +12,9 @@ use crate::{Env, Party};
 
 impl History {
     pub(super) fn was_released_in_time(&self, face: Face) -> bool {
-        self.releases.get(&face.hash).is_some_and(|it| it.height <= cutoff(face.expiry))
+        self.releases
+            .get(&face.hash)
+            .is_some_and(|it| it.height <= self.margins.cutoff(face.expiry))
     }
 
     /// Whether it was first revealed in a wake that began past its cutoff.
@@ -23,7 +24,7 @@ impl History {
         // A crash at the write loses the event, and a restore can show another much later.
         let sent = self.reveals.get(&face.hash).filter(|(_, sent_ms)| *sent_ms < shown.at_ms);
         let (handset, at_ms) = sent.copied().unwrap_or((shown.handset, shown.at_ms));
-        self.woke_at(handset, at_ms) > Some(cutoff(face.expiry))
+        self.woke_at(handset, at_ms) > Some(self.margins.cutoff(face.expiry))
     }
 
     /// The tip at the start of the handset's last wake before that moment.
@@ -58,8 +59,8 @@ mod tests {
 
     /// The phone wakes at the cutoff at 100 ms, and past it at 200 ms and 300 ms.
     fn is_late(sent_ms: Option<u64>, shown_ms: u64) -> bool {
-        let face = Face { hash: PaymentHash([1; 32]), amount: 1, expiry: 100 };
-        let (party, height) = (Party::Phone(0), cutoff(face.expiry));
+        let face = Face { hash: PaymentHash([1; 32]), amount: 1, expiry: 2000 };
+        let (party, height) = (Party::Phone(0), History::default().margins.cutoff(face.expiry));
         let what = Event::Pending { hash: face.hash, amount: 1, memo: String::new() };
         let history = History {
             events: vec![Noted { at_ms: shown_ms, height, party, handset: party, what }],

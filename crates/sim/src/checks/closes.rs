@@ -4,7 +4,6 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{cutoff, trunk_close};
 use tallyfern_wire::{Height, Tag};
 
 use super::Findings;
@@ -150,7 +149,7 @@ impl World {
                 || self.has_lost_a_store(party)
                 || self.env.history.commitments.iter().any(|it| it.party == party)
                 || !self.is_honest(party);
-        let is_due = |claim: &ClaimLock| claim.payee_deadline() <= close.height;
+        let is_due = |claim: &ClaimLock| self.margins().payee_deadline(claim) <= close.height;
         (had_no_chance || history.chain_is_harsh) && claims(channel).any(is_due)
     }
 
@@ -160,7 +159,8 @@ impl World {
             let (ends, Some(sent)) = (trail.relays, trail.sent) else {
                 return false;
             };
-            let last_blocks = cutoff(sent.face.expiry)..=trunk_close(sent.face.expiry);
+            let last_blocks = self.margins().cutoff(sent.face.expiry)
+                ..=self.margins().trunk_close(sent.face.expiry);
             let had_cause = relays.iter().any(|&it| history.had_outage(it, last_blocks.clone()))
                 || history.chain_is_harsh;
             relays.iter().all(|relay| ends.contains(relay))

@@ -14,7 +14,6 @@ use tallyfern_wallet::{IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
-use tallyfern_wire::deadlines::cutoff;
 
 use super::Findings;
 use super::payments::{Trail, Trails};
@@ -285,7 +284,8 @@ impl World {
             closes.iter().any(|close| match close.locks.get(&face.hash) {
                 Some(&Fate::TimedOut { height }) => {
                     cost(it) <= DUST
-                        || history.had_outage(it.relays[0], cutoff(face.expiry)..=height)
+                        || history
+                            .had_outage(it.relays[0], self.margins().cutoff(face.expiry)..=height)
                 }
                 _ => false,
             })

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
 
 use super::Findings;
 use crate::history::Order;
@@ -226,7 +225,7 @@ impl World {
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
-        let cutoff = cutoff(expiry);
+        let cutoff = self.margins().cutoff(expiry);
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
@@ -295,7 +294,7 @@ impl World {
             let is_due = is_moving
                 && trail.count(IncomingStage::Received) == 0
                 && payee.is_online()
-                && trail.expiry().is_none_or(|expiry| self.height() < cutoff(expiry))
+                && trail.expiry().is_none_or(|expiry| self.height() < self.margins().cutoff(expiry))
                 && self.is_among_honest(&trail)
                 && self.is_in_business(from)
                 && self.is_in_business(to)

@@ -343,7 +343,8 @@ impl Env {
                     "it signs before it has the splits",
                 );
             }
-            ChannelKind::Trunk { in_flight_cap }
+            ChannelKind::Trunk { in_flight_cap, .. }
+            | ChannelKind::LateTimeoutTrunk { in_flight_cap }
             | ChannelKind::HostPaidTrunk { in_flight_cap }
             | ChannelKind::UnwaivableTrunk { in_flight_cap } => {
                 let cost = tallyfern_channel::tx::lock_cost(channel.terms().kind);

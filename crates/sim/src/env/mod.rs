@@ -121,7 +121,7 @@ impl Env {
             rng: ChaCha8Rng::seed_from_u64(shape.seed),
             weather: Weather::default(),
             chain: Chain::new(&shape),
-            history: History::default(),
+            history: History { margins: shape.margins, ..History::default() },
             phone_stores: vec![PhoneStore::new(directory); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
             tower_stores: BTreeMap::new(),

@@ -1,7 +1,6 @@
 //! What the phones' users do: wake, sleep and pay.
 
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::deadlines::MIN_EXPIRY_BLOCKS;
 
 use super::Run;
 use crate::Party;
@@ -67,7 +66,8 @@ impl Run {
         let to = self.any_phone();
         let to = if from == to && self.chance(0.9) { (to + 1) % self.mix.shape.phones } else { to };
         for _ in 0..self.pick(&[1, 1, 1, 1, 2, 4]) {
-            let blocks = MIN_EXPIRY_BLOCKS + self.below(self.mix.lifetime_blocks.into()) as u32;
+            let blocks = self.world.margins().cutoff_blocks()
+                + self.below(self.mix.lifetime_blocks.into()) as u32;
             let at = Expiry::At(self.world.height() + blocks);
             let expiry = self.pick(&[Expiry::After(blocks), Expiry::After(blocks), at]);
             let least = self.pick(&[1, 1000, 1000, 1000]);

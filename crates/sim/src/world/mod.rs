@@ -15,7 +15,7 @@ use tallyfern_replica::StateView;
 use tallyfern_replica::store::MemoryStore;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::deadlines::{Margins, is_final};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, Height, Tag};
 
@@ -124,6 +124,14 @@ impl World {
 
     pub fn now_ms(&self) -> u64 {
         self.env.now_ms()
+    }
+
+    pub fn margins(&self) -> Margins {
+        self.env.shape.margins
+    }
+
+    pub fn cutoff(&self, expiry: Height) -> Height {
+        self.margins().cutoff(expiry)
     }
 
     pub fn height(&self) -> Height {

@@ -323,7 +323,7 @@ fn a_receipt_that_names_no_amount_restores_its_money_and_no_larger_letter() {
 fn a_restored_payee_reveals_nothing_under_a_claim_lock_that_the_lost_one_refused() {
     let (mut world, letter) = with_letter();
     let forger = forger(&mut world, PAYEE);
-    let timeout = tallyfern_wire::deadlines::claim_timeout(letter.face.expiry);
+    let timeout = world.margins().claim_timeout(letter.face.expiry);
     let shaved =
         ClaimLock { hashes: vec![letter.face.hash], amount: 50_000, timeout, window: WINDOW };
     world.wake(PAYEE);

@@ -557,7 +557,7 @@ fn time_out_five_blocks_of_locks(late: Height, takes_one: bool) {
     world.sleep(PAYEE);
     let channel = trunk(&world);
     world.kill_relay(1);
-    world.run_to_height(tallyfern_wire::deadlines::trunk_timeout(expiry) - 1);
+    world.run_to_height(world.margins().trunk_timeout(expiry) - 1);
     world.kill_relay(0);
     world.env.chain.is_mining = false;
     world.mine(1 + late);

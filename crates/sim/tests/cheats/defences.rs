@@ -122,7 +122,7 @@ fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
     let mut plot = Plot::new();
     plot.world.env.chain.is_mining = false;
     let lock = &mut plot.changes.claims[0];
-    lock.timeout -= lock.payee_deadline() - (plot.world.height() + 1);
+    lock.timeout -= plot.world.margins().payee_deadline(lock) - (plot.world.height() + 1);
     let channel = plot.draw_reveal();
     plot.world.run_for(500);
     plot.world.mine(1);
@@ -134,7 +134,7 @@ fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
 fn a_payee_closes_over_a_long_claim_whose_record_came_too_late() {
     let mut plot = Plot::new();
     let lock = &mut plot.changes.claims[0];
-    lock.timeout -= lock.payee_deadline() - (plot.world.height() + 2);
+    lock.timeout -= plot.world.margins().payee_deadline(lock) - (plot.world.height() + 2);
     plot.world.partition(&[&[PHONE], &TOWERS]);
     let channel = plot.draw_reveal();
     plot.world.run_for(5000);
@@ -161,7 +161,7 @@ fn answers_that_the_relay_has_sat_on_give_no_height_to_reveal_by() {
     world.partition(&[&[PHONE], &TOWERS]);
     assert!(world.run_until(70_000, |_| kept.borrow().len() >= 2));
     let (answers, lock) = (kept.take(), &mut changes.claims[0]);
-    lock.timeout -= lock.payee_deadline() - (world.height() + 2);
+    lock.timeout -= world.margins().payee_deadline(lock) - (world.height() + 2);
     world.run_for(8000);
     answers.iter().for_each(|answer| assert!(say(&mut world.env, RELAY, PHONE, answer)));
     forger.propose(&mut world.env, changes);

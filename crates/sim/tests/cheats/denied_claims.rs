@@ -4,7 +4,6 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{Changes, ClaimLock};
-use tallyfern_wire::deadlines::claim_timeout;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::scene::*;
@@ -61,7 +60,7 @@ fn deny_and_offer_again(is_breach: bool, is_letter_first: bool) {
         assert!(say(&mut world.env, RELAY, PHONE, &message));
         world.run_for(200);
     }
-    let (hashes, timeout) = (vec![hash], claim_timeout(expiry));
+    let (hashes, timeout) = (vec![hash], world.margins().claim_timeout(expiry));
     let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     let claimed_twice = |world: &World| world.events(PAYEE).filter(|it| is_pending(it)).count() > 1;

@@ -8,7 +8,7 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, claim_timeout, cutoff};
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -372,7 +372,7 @@ fn slow_robberies(phone_rtt_ms: u64) -> Vec<u64> {
         let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
         let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
         let expiry = hold(&mut world, 60);
-        world.run_to_height(cutoff(expiry) - 11);
+        world.run_to_height(world.cutoff(expiry) - 11);
         world.run_for(delay_ms);
         world.env.shape.phone_rtt_ms = phone_rtt_ms;
         world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -447,7 +447,7 @@ fn claims_held_back_lock(
     let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
     let expiry = hold(&mut world, 60);
-    let timeout = claim_timeout(expiry);
+    let timeout = world.margins().claim_timeout(expiry);
     // The lock is made just late enough for the shortest window, or so many blocks earlier.
     let blocks = 30 + earlier;
     world.run_to_height(timeout - blocks);

@@ -135,7 +135,7 @@ fn a_payee_that_is_told_an_old_height_still_reveals_nothing_past_its_deadline() 
     // The phone's clock cannot know of these blocks, so only its towers stand in the way.
     let (mut world, forger, changes, expiry) = released(NEAR);
     world.partition(&[&[Party::Chain], &[RELAY]]);
-    world.mine(changes.claims[0].payee_deadline() - world.height());
+    world.mine(world.margins().payee_deadline(&changes.claims[0]) - world.height());
     propose(&mut world, &forger, changes);
     assert!(shows(&world, PAYEE, is_pending));
     world.run_for(5000);

@@ -27,7 +27,7 @@ use crate::tools::{purse, spend};
 fn close_at_the_deadline(has_reorg: bool) {
     let mut world = World::new(shape(2));
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
-    let deadline = channel.state().claims[0].payee_deadline();
+    let deadline = world.margins().payee_deadline(&channel.state().claims[0]);
     world.run_to_height(deadline - 1);
     let commitment = Job::new(&channel).commitment(world.ledger());
     world.env.chain.ledger.submit(commitment).unwrap();
@@ -117,7 +117,7 @@ fn a_relay_buys_a_pin_out_that_is_dearer_than_any_of_its_coins() {
 fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
     let mut world = world();
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
-    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    world.run_to_height(world.margins().payee_deadline(&channel.state().claims[0]) - 1);
     world.env.chain.ledger.forget_replaced();
     pin_commitments(&mut world, &[&channel], (400, 20_000));
     claim_after_the_refund(&mut world, (channel, preimage, expiry));
@@ -159,7 +159,7 @@ fn where_refused_offers_compete_no_pin_wins_or_is_paid_for() {
 fn pin_twice(forgets: bool) -> Amount {
     let mut world = World::new(Shape { relay_funds: Some(60 * START), ..shape(1) });
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
-    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    world.run_to_height(world.margins().payee_deadline(&channel.state().claims[0]) - 1);
     let before = purse(&world) + channel.terms().capacity - START;
     if forgets {
         world.env.chain.ledger.forget_replaced();
@@ -190,7 +190,7 @@ fn sit_together(count: usize, forgets: bool) -> (World, Vec<Channel>, Vec<Preima
     let channels: Vec<_> = (1..=count).map(|payee| own_channel(&world, payee)).collect();
     let preimages = (0..count as u64).map(|at| payment_secret(&world, PAYER, at).preimage());
     let preimages = preimages.collect();
-    world.run_to_height(channels[0].state().claims[0].payee_deadline() - 1);
+    world.run_to_height(world.margins().payee_deadline(&channels[0].state().claims[0]) - 1);
     (world, channels, preimages, expiry)
 }
 
@@ -310,7 +310,7 @@ fn a_reorg_of_one_block_does_not_switch_a_claims_deadline_off() {
 fn outwait_a_flood(has_strangers: bool) {
     let mut world = World::new(Shape { assures_room: false, ..shape(1) });
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
-    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    world.run_to_height(world.margins().payee_deadline(&channel.state().claims[0]) - 1);
     if has_strangers {
         leave_openings_unfunded(&mut world);
     }
@@ -349,7 +349,7 @@ fn claim_after_the_refund(
 fn a_new_leader_keeps_fee_coins_that_no_stranger_can_spend() {
     let mut world = World::new(Shape { assures_room: false, ..shape(1) });
     let claim = sit_on_a_claim_lock(&mut world);
-    let deadline = claim.0.state().claims[0].payee_deadline();
+    let deadline = world.margins().payee_deadline(&claim.0.state().claims[0]);
     world.run_to_height(deadline - 1);
     world.env.chain.is_mining = false;
     world.kill_relay(0);

@@ -5,7 +5,6 @@ use tallyfern_sim::{Party, World};
 use tallyfern_wire::backup::{Backup, Receipt};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock};
 use tallyfern_wire::codec;
-use tallyfern_wire::deadlines::claim_timeout;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{Release, ToPhone, ToRelay, Verdict};
 
@@ -36,7 +35,8 @@ fn received() -> (World, Forger, Box<Letter>) {
 }
 
 fn lock_again(world: &mut World, forger: &Forger, letter: &Letter) {
-    let (hashes, timeout) = (vec![letter.face.hash], claim_timeout(letter.face.expiry));
+    let (hashes, timeout) =
+        (vec![letter.face.hash], world.margins().claim_timeout(letter.face.expiry));
     let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     world.run_for(1000);
@@ -82,9 +82,10 @@ fn a_replayed_letter_opens_no_lock_on_chain() {
 fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
+    let timeout = world.margins().claim_timeout(expiry);
     let [early, late] = [0, 1].map(|number| write_letter(&world, PAYEE, number, AMOUNT, expiry));
     let lock = |letter: &Letter| {
-        let (hashes, timeout) = (vec![letter.face.hash], claim_timeout(expiry));
+        let hashes = vec![letter.face.hash];
         ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }
     };
     let hide = |world: &mut World| {

@@ -4,7 +4,6 @@ use tallyfern_sim::cheats::{Job, Miner, Trick};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::limits::MAX_HOLDS;
 
 use crate::scene::*;
@@ -76,7 +75,7 @@ fn stall_a_slow_payee(last: u32) {
     for (blocks_early, pause_ms) in (last..last + 8).flat_map(|it| [(it, 0), (it, 1000)]) {
         let mut world = world();
         let expiry = hold(&mut world, 50);
-        world.run_to_height(cutoff(expiry) - blocks_early);
+        world.run_to_height(world.cutoff(expiry) - blocks_early);
         world.run_for(pause_ms);
         world.env.shape.phone_rtt_ms = 3000;
         world.wake(PAYEE);
@@ -137,7 +136,9 @@ fn a_payee_does_not_close_over_a_long_stalled_claim() {
 fn a_long_claim_that_is_past_its_deadline_is_closed_over_unless_the_relay_settles_it() {
     for is_dead in [true, false] {
         let (mut world, _) = stalled(Trick::Stall, FAR);
-        let deadline = world.hosted_channel(PAYEE).publishable().state.claims[0].payee_deadline();
+        let deadline = world
+            .margins()
+            .payee_deadline(&world.hosted_channel(PAYEE).publishable().state.claims[0]);
         world.sleep(PAYEE);
         world.remove_taps();
         world.run_to_height(deadline);

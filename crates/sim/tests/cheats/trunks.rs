@@ -10,7 +10,6 @@ use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::channel::{Changes, Lock, Repayment, Side};
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Preimage, RefundToken};
@@ -139,7 +138,8 @@ fn a_peer_that_claims_without_the_preimage_is_not_paid() {
 #[test]
 fn a_peer_that_claims_with_no_lock_is_not_paid_past_the_cutoff() {
     let mut world = World::new(shape(2));
-    let cutoff = cutoff(hold(&mut world, NEAR));
+    let expiry = hold(&mut world, NEAR);
+    let cutoff = world.cutoff(expiry);
     let preimage = payment_secret(&world, PAYER, 0).preimage();
     world.run_to_height(cutoff);
     world.run_for(1500);

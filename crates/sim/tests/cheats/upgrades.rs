@@ -3,7 +3,6 @@
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly, Wallet};
 use tallyfern_wire::channel::{Changes, ClaimLock};
-use tallyfern_wire::deadlines::claim_timeout;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, codec};
 
@@ -73,7 +72,8 @@ fn it_reveals_under_no_claim_lock_that_its_relay_offers_unasked() {
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
     world.run_for(500);
-    let (hashes, timeout) = (vec![letter.face.hash], claim_timeout(letter.face.expiry));
+    let (hashes, timeout) =
+        (vec![letter.face.hash], world.margins().claim_timeout(letter.face.expiry));
     let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     world.run_for(2000);

@@ -9,7 +9,6 @@ use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{Height, codec};
@@ -18,7 +17,7 @@ use crate::scene::*;
 
 fn draft_deadline(world: &World) -> Height {
     let channel = world.hosted_channel(PAYEE);
-    channel.drafted_state().unwrap().claims[0].payee_deadline()
+    world.margins().payee_deadline(&channel.drafted_state().unwrap().claims[0])
 }
 
 /// The relay's last complete state, and whether it has signed a later one.
@@ -112,7 +111,7 @@ fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_the_lock_of_an_unseen_dra
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
     miss_draft(&mut world);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     assert_eq!(trunk_locks(&world), 1);
     visit(&mut world, PAYEE);
     visit(&mut world, PAYER);
@@ -125,10 +124,10 @@ fn nor_is_it_if_its_relay_has_yet_to_hear_of_that_block() {
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
     miss_draft(&mut world);
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(world.cutoff(expiry));
     world.run_for(1500);
     world.delay(Party::Chain, PAYEES_RELAY, 1200);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     visit(&mut world, PAYEE);
     visit(&mut world, PAYER);
     assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYEE, Pending)), (1, 0));

@@ -2,7 +2,6 @@
 
 use tallyfern_sim::{Party, Shape};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::deadlines::MIN_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::ToTower;
@@ -112,7 +111,7 @@ fn a_block_during_the_greeting_does_not_get_the_shortest_offer_rejected() {
     let mut world = new_world(Shape { block_ms: 60_000, ..shape() });
     (0..3).for_each(|tower| world.delay(PAYEES_RELAY, Party::Tower(tower), 80));
     let asked = Heard::<ToTower>::between(&mut world, (PAYEES_RELAY, Party::Tower(0)));
-    world.pay(PAYEE, PAYER, AMOUNT, Expiry::After(MIN_EXPIRY_BLOCKS)).unwrap();
+    world.pay(PAYEE, PAYER, AMOUNT, Expiry::After(world.margins().cutoff_blocks())).unwrap();
     world.wake(PAYEE);
     wait(&mut world, |_| asked.count(|it| matches!(it, ToTower::Ask { .. })) == 1);
     world.mine(1);

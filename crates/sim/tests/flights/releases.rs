@@ -4,7 +4,6 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::ReleaseToken;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
 
@@ -62,7 +61,7 @@ fn a_hello_far_from_the_cutoff_does_not_get_a_payee_paid_past_it() {
     say_only_hello(&mut world);
     assert_eq!(trunk_locks(&world), 0);
     world.kill_relay(1);
-    world.run_to_height(cutoff(expiry) + 2);
+    world.run_to_height(world.cutoff(expiry) + 2);
     world.start_relay(1);
     world.run_for(1500);
     assert_eq!(revealed_and_refunded(&mut world), (0, 2));
@@ -87,7 +86,7 @@ fn stored_locks_that_the_payee_never_saw_pay_only_if_it_wakes_by_the_cutoff() {
             let commitment = Job::new(&trunk).commitment(world.ledger());
             world.env.chain.ledger.submit(commitment).unwrap();
         }
-        world.run_to_height(if is_late { cutoff(expiry) + 1 } else { world.height() + 10 });
+        world.run_to_height(if is_late { world.cutoff(expiry) + 1 } else { world.height() + 10 });
         world.start_relay(1);
         world.wake(PAYEE);
         world.run_to_height(expiry + 1);
@@ -105,7 +104,7 @@ fn a_payment_follows_a_payee_that_only_said_hello_to_a_relay_that_then_died() {
     world.kill_relay(1);
     world.close(PAYEE).unwrap();
     world.wake(PAYEE);
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(world.cutoff(expiry));
     visit(&mut world, PAYER);
     assert_eq!((shown!(world, PAYEE, Received), shown!(world, PAYER, Delivered)), (1, 1));
 }
@@ -121,7 +120,7 @@ fn a_draft_that_was_signed_in_time_is_revealed_only_in_a_wake_that_begins_by_the
             lose(&mut world, DOWN, |it| matches!(it, ToPhone::Step(_)));
             world.sleep(PAYEE);
         }
-        world.run_to_height(cutoff(expiry) + blocks_late);
+        world.run_to_height(world.cutoff(expiry) + blocks_late);
         let expected = if blocks_late == 0 { (1, 0) } else { (0, 1) };
         assert_eq!(revealed_and_refunded(&mut world), expected, "{is_heard}, {blocks_late}");
         assert_eq!(closers(&world), []);
@@ -134,7 +133,7 @@ fn a_claim_that_is_cancelled_past_its_cutoff_costs_the_others_in_its_state_nothi
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
     hold(&mut world, PAYER, PAYEE, LONG);
     sign_unheard(&mut world);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     assert_eq!(revealed_and_refunded(&mut world), (1, 1));
     assert_eq!(closers(&world), []);
 }
@@ -147,7 +146,11 @@ fn a_lock_on_chain_is_opened_only_in_a_wake_that_begins_by_the_cutoff() {
         world.wake(PAYEE);
         lose(&mut world, DOWN, |it| matches!(it, ToPhone::Step(_)));
         world.sleep(PAYEE);
-        world.run_to_height(if is_late { cutoff(expiry) + 1 } else { cutoff(expiry) - 8 });
+        world.run_to_height(if is_late {
+            world.cutoff(expiry) + 1
+        } else {
+            world.cutoff(expiry) - 8
+        });
         assert_eq!(closers(&world), [PAYEES_RELAY]);
         assert_eq!(revealed_and_refunded(&mut world), expected);
     }
@@ -166,7 +169,7 @@ fn a_restored_payee_opens_a_lock_on_chain_only_in_a_wake_that_begins_by_the_cuto
             wait(&mut world, |world| shown!(world, PAYEE, Pending) == 1);
         }
         world.sleep(PAYEE);
-        world.run_to_height(cutoff(expiry) + blocks_late);
+        world.run_to_height(world.cutoff(expiry) + blocks_late);
         let is_paid = revealed_and_refunded(&mut world).1 == 0;
         assert_eq!(is_paid, blocks_late == 0, "{has_listed}, {blocks_late}");
     }
@@ -179,7 +182,7 @@ fn a_payee_that_wakes_just_past_the_cutoff_on_a_slow_link_cancels_its_claim_with
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
     sign_unheard(&mut world);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     world.run_to_height(expiry);
@@ -190,11 +193,11 @@ fn a_payee_that_wakes_just_past_the_cutoff_on_a_slow_link_cancels_its_claim_with
 fn a_claim_that_was_revealed_by_the_cutoff_is_finished_past_it() {
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(world.cutoff(expiry));
     world.wake(PAYEE);
     lose(&mut world, UP, is_reveal);
     world.sleep(PAYEE);
-    world.run_to_height(cutoff(expiry) + 2);
+    world.run_to_height(world.cutoff(expiry) + 2);
     visit(&mut world, PAYEE);
     assert_eq!(shown!(world, PAYEE, Received), 1);
     finish_with_no_close(&mut world);
@@ -205,12 +208,12 @@ fn a_claim_that_was_revealed_by_the_cutoff_is_finished_past_it() {
 fn a_release_that_reaches_its_payers_relay_past_the_cutoff_pays_nobody() {
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
-    world.run_to_height(cutoff(expiry) - 1);
+    world.run_to_height(world.cutoff(expiry) - 1);
     let down = Heard::between(&mut world, DOWN);
     world.wake(PAYEE);
     wait(&mut world, |_| down.count(is_welcome) == 1);
     world.set_paused(PAYEES_RELAY, true);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     world.set_paused(PAYEES_RELAY, false);
     assert_eq!(revealed_and_refunded(&mut world), (0, 1));
 }

@@ -2,7 +2,6 @@
 
 use tallyfern_sim::{Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::FromTower;
 use tallyfern_wire::{PaymentHash, codec};
@@ -89,7 +88,7 @@ fn neither_a_cancelled_lock_nor_another_payments_covers_a_bare_preimage() {
     let cancelled = pay(&mut world, Expiry::After(40));
     run_until_dropped(&mut world, is_step);
     world.sleep(1);
-    world.run_to_height(cutoff(last_expiry(&world, 0)) + 1);
+    world.run_to_height(world.cutoff(last_expiry(&world, 0)) + 1);
     world.wake(1);
     world.run_until_quiet();
     assert!(world.wallet(1).channel().is_some_and(|it| it.state().number == 2));

@@ -5,7 +5,6 @@ use tallyfern_wallet::{CloseError, Event, Expiry, Opening, PayError, ReadOnly, W
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::channel::{Open, SPLICE_FEE, Side};
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{RelayId, codec};
@@ -444,7 +443,7 @@ fn a_second_handset_is_paid_by_its_own_wake_and_not_by_the_first_ones() {
     let expiry = world.height() + 31;
     world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
     world.wake(0);
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     world.wake(1);
     world.remove_taps();
     assert!(world.run_until(10_000, |world| shown!(world, 1, Received) == 1));

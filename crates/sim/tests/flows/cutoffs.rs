@@ -7,7 +7,6 @@ use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::{MIN_EXPIRY_BLOCKS, cutoff};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{AMOUNT, BALANCE, hold, shown, visit};
@@ -21,7 +20,8 @@ fn worlds(replicas: usize, expiry: Expiry) -> impl Iterator<Item = (World, Heigh
     [1, 2].into_iter().map(move |relays| {
         let mut world = World::new(Shape { relays, replicas, phones: 2, ..Shape::default() });
         let expiry = hold(&mut world, 0, 1, expiry);
-        (world, cutoff(expiry))
+        let cutoff = world.cutoff(expiry);
+        (world, cutoff)
     })
 }
 
@@ -132,7 +132,7 @@ fn a_relay_in_mid_reorg_takes_no_payment_whose_cutoff_it_has_seen_pass() {
     world.env.weather.disk_ms = 150;
     world.reorg(5);
     world.run_for(100);
-    let expiry = world.height() + MIN_EXPIRY_BLOCKS - 2;
+    let expiry = world.height() + world.margins().cutoff_blocks() - 2;
     world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
     world.run_for(5000);
     assert_eq!((shown!(world, 0, Saved), shown!(world, 0, Rejected)), (0, 1));
@@ -156,11 +156,11 @@ fn a_letter_that_an_awake_payee_never_releases_is_refunded_at_the_cutoff() {
         world.wake(1);
         world.wake(0);
         world.run_until_quiet();
-        let expiry = world.height() + MIN_EXPIRY_BLOCKS + 2;
+        let expiry = world.height() + world.margins().cutoff_blocks() + 2;
         world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
         assert!(world.run_until(1000, |_| told.get() == 2));
         assert!(say(&mut world.env, phone, relay, &ToRelay::Ping));
-        world.run_to_height(cutoff(expiry) + 1);
+        world.run_to_height(world.cutoff(expiry) + 1);
         world.run_for(1000);
         assert_eq!(shown!(world, 0, Refunded), 1);
     }

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use tallyfern_sim::{Action, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
@@ -216,7 +215,7 @@ fn assert_paid_from_one_lock(lives: &[Height]) {
     };
     assert!(world.run_until(5000, is_signed));
     world.vanish(PAYEE);
-    world.run_to_height(cutoff(start + lives[0]) - 30);
+    world.run_to_height(world.cutoff(start + lives[0]) - 30);
     assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, lives.len()));
     world.wake(PAYEE);
     world.run_to_height(start + lives[0] + 10);
@@ -251,7 +250,7 @@ fn paid_near_the_cutoff(payments: usize, round_trip_ms: u64) -> usize {
             .for_each(|_| _ = world.pay(payer, PAYEE, 100, Expiry::At(expiry)).unwrap());
         visit(&mut world, payer);
     }
-    world.run_to_height(cutoff(expiry) - 15);
+    world.run_to_height(world.cutoff(expiry) - 15);
     world.env.shape.phone_rtt_ms = round_trip_ms;
     world.wake(PAYEE);
     world.run_to_height(expiry);
@@ -292,7 +291,7 @@ fn assert_slow_dial_goes_alone(is_in_mid_claim: bool, follows_silent_wake: bool)
         world.run_for(1000);
         world.vanish(PAYEE);
     }
-    world.run_to_height(cutoff(expiry) - 1);
+    world.run_to_height(world.cutoff(expiry) - 1);
     let calls = Rc::new(Cell::new(0));
     let count = calls.clone();
     world.tap(move |frame, _| {

@@ -7,7 +7,6 @@ use tallyfern_relay::{Gate, Input, Output, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::phone::Hello;
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{ConnectionId, Height, codec};
@@ -218,7 +217,7 @@ fn locked_before_the_cutoff(blocks: Height) -> World {
     hold(&mut world, 0, 1, LONG);
     let expiry = hold(&mut world, 0, 1, Expiry::After(40));
     slow_commits(&mut world, 0, 1200);
-    world.run_to_height(cutoff(expiry) - blocks);
+    world.run_to_height(world.cutoff(expiry) - blocks);
     world.wake(1);
     assert!(world.run_until(10_000, |it| it.hosted_channel(1).drafted_state().is_some()));
     world
@@ -249,7 +248,7 @@ fn a_relay_that_is_still_slow_does_not_begin_what_it_had_put_off() {
     let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
     let expiry = hold(&mut world, 0, 1, Expiry::After(40));
     slow_commits(&mut world, 0, 1200);
-    world.run_to_height(cutoff(expiry) - 1);
+    world.run_to_height(world.cutoff(expiry) - 1);
     world.wake(1);
     if world.run_until(20_000, |it| it.hosted_channel(1).drafted_state().is_some()) {
         read_late(&mut world, 2400);
@@ -277,9 +276,9 @@ fn backlog_paid(rtt_ms: u64, blocks: Height) -> usize {
     crate::visit(&mut world, 0);
     slow_commits(&mut world, 0, 700);
     world.env.shape.phone_rtt_ms = rtt_ms;
-    world.run_to_height(cutoff(expiry) - blocks);
+    world.run_to_height(world.cutoff(expiry) - blocks);
     world.wake(1);
-    world.run_to_height(cutoff(expiry) + 8);
+    world.run_to_height(world.cutoff(expiry) + 8);
     assert_eq!(closers(&world), []);
     shown!(world, 1, Received)
 }

@@ -1,6 +1,5 @@
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::phone::ToPhone;
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
@@ -25,11 +24,11 @@ fn a_payment_is_taken_at_its_cutoff_and_refunded_one_block_later() {
     for is_late in [false, true] {
         let mut world = World::new(Shape::default());
         let expiry = hold(&mut world, 0, 1, Expiry::After(36));
-        world.run_to_height(cutoff(expiry) + u32::from(is_late));
+        world.run_to_height(world.cutoff(expiry) + u32::from(is_late));
         visit(&mut world, 1);
         visit(&mut world, 0);
         assert_eq!(shown!(world, 1, Received), usize::from(!is_late));
-        let refund = Event::Refunded { id: 0, decided: cutoff(expiry) + 1 };
+        let refund = Event::Refunded { id: 0, decided: world.cutoff(expiry) + 1 };
         assert_eq!(world.events(0).any(|event| *event == refund), is_late);
         assert_eq!(world.wallet(0).balance().spendable == BALANCE, is_late);
         world.finish();

@@ -7,7 +7,6 @@ use tallyfern_sim::{Action, Death, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Open};
 use tallyfern_wire::codec;
-use tallyfern_wire::deadlines::{claim_timeout, cutoff, payee_deadline};
 use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay};
 
 use crate::{AMOUNT, LONG, hold, shown, visit};
@@ -373,7 +372,7 @@ fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry, more: &[u3
         );
         world.pay(PAYEE, PAYER, AMOUNT, own_expiry(&world)).unwrap();
         world.run_for(4000);
-        world.mine(payee_deadline(claim_timeout(expiry), 5) - blocks_left - world.height());
+        world.mine(world.margins().last_deadline(expiry) - blocks_left - world.height());
         world.run_for(40_000);
         assert_eq!(crate::closers(&world), [], "the channel is closed, with {blocks_left} blocks");
         shown!(world, PAYEE, Received) == 1
@@ -435,7 +434,7 @@ fn lose_reveal_with_leader(blocks_early: u32) {
     let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
     let expiry = world.height() + 50;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - blocks_early);
+    world.run_to_height(world.cutoff(expiry) - blocks_early);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     assert!(
@@ -469,7 +468,7 @@ fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
     let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
         frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(revokes)
     });
-    world.run_to_height(cutoff(expiry) + 1);
+    world.run_to_height(world.cutoff(expiry) + 1);
     assert_cancels_in_time(world, expiry);
 }
 
@@ -519,7 +518,7 @@ fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cu
     let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
     let expiry = world.height() + 60;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - 15);
+    world.run_to_height(world.cutoff(expiry) - 15);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     world.run_to_height(expiry);
@@ -531,7 +530,7 @@ fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cu
 fn collect_after_a_long_dial(mut world: World, delay_ms: u64) {
     let expiry = world.height() + 80;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - 15 - (delay_ms / 2000) as u32);
+    world.run_to_height(world.cutoff(expiry) - 15 - (delay_ms / 2000) as u32);
     let until_ms = world.now_ms() + delay_ms;
     world.tap(move |frame, env| match frame.from {
         Party::Phone(PAYEE) if frame.is_hello && env.now_ms() < until_ms => {
@@ -618,7 +617,7 @@ fn a_slow_payee_with_an_outbox_cancels_a_claim_at_its_cutoff_with_no_close() {
     let (mut world, expiry) = cut_off_in_mid_claim_with_a_hold(move |frame| {
         frame.from == Party::Phone(PAYEE) && !frame.is_hello && frame.messages().iter().any(signs)
     });
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(world.cutoff(expiry));
     (0..4).for_each(|_| _ = world.pay(PAYEE, PAYER, AMOUNT, Expiry::At(expiry + 200)).unwrap());
     assert_cancels_in_time(world, expiry);
 }
@@ -631,7 +630,7 @@ fn at_the_cutoff_in_mid_claim_with_an_outcome(world: World) -> (World, u32) {
     });
     visit(&mut world, PAYER);
     assert_eq!(shown!(world, PAYER, Received), 1);
-    world.run_to_height(cutoff(expiry));
+    world.run_to_height(world.cutoff(expiry));
     (world, expiry)
 }
 
@@ -733,7 +732,7 @@ fn a_payee_near_its_cutoff_is_paid_though_its_relay_is_far_from_the_towers() {
     let mut world = world();
     let expiry = world.height() + 60;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - 4);
+    world.run_to_height(world.cutoff(expiry) - 4);
     world.env.shape.phone_rtt_ms = 800;
     for tower in (0..3).map(Party::Tower) {
         world.delay(Party::Replica(1, 0), tower, 950);
@@ -752,7 +751,7 @@ fn near_the_cutoff_a_narrow_link_is_timed_before_a_backlog_fills_it() {
     let expiry = world.height() + 70;
     (0..30).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, Expiry::At(expiry)).unwrap());
     visit(&mut world, PAYER);
-    world.run_to_height(cutoff(expiry) - 18);
+    world.run_to_height(world.cutoff(expiry) - 18);
     (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (3000, Some(8));
     let asked_ms = Rc::new(Cell::new(None));
     world.tap(move |frame, env| {

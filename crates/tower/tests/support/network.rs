@@ -30,6 +30,7 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
         block_ms: 2000,
         penalty_window,
         group_changes: Vec::new(),
+        margins: Default::default(),
         relays: vec![relay(0), relay(1)],
         towers: towers.iter().enumerate().map(tower).collect(),
     }

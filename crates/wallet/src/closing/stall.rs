@@ -86,8 +86,9 @@ impl Wallet {
         let is_alone = self.is_claim_unguardable();
         // Past the deadline a relay may publish at any time, and so could hoard such claims.
         let height = self.height().map(|it| it.low).max(self.covered_tip()).unwrap_or(0);
-        let is_short =
-            |it: &ClaimLock| it.window < SHORT_WINDOW_BLOCKS || it.payee_deadline() <= height;
+        let is_short = |it: &ClaimLock| {
+            it.window < SHORT_WINDOW_BLOCKS || self.margins().payee_deadline(it) <= height
+        };
         let short = state.filter(|state| is_alone || state.claims.iter().any(is_short));
         let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
         let block_ms = self.setup.directory.block_ms;
@@ -130,10 +131,9 @@ impl Wallet {
         let is_spare = |blocks: &u64| {
             let height = Height::try_from(revealed + blocks).unwrap_or(Height::MAX);
             let rescue = Rescue { height, penalty_window, lag };
-            state
-                .claims
-                .iter()
-                .all(|it| height < it.payee_deadline() && rescue.is_possible(it, batch))
+            state.claims.iter().all(|it| {
+                height < self.margins().payee_deadline(it) && rescue.is_possible(it, batch)
+            })
         };
         let spare = (1..=(slow_ms - usual_ms).div_ceil(block_ms)).rfind(is_spare);
         slow_ms.min(usual_ms + spare.unwrap_or(0) * block_ms)

@@ -185,7 +185,7 @@ impl Wallet {
     }
 
     pub(super) fn mark_saved(&mut self, hash: &PaymentHash) {
-        self.turn.events.extend(self.outgoing.save(hash));
+        self.turn.events.extend(self.outgoing.save(hash, self.setup.directory.margins));
     }
 
     pub(crate) fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {

@@ -4,10 +4,11 @@
 
 use std::ops::Deref;
 
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
-use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber, deadlines};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber};
 
 use super::record::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
 use crate::account::Line;
@@ -115,11 +116,11 @@ impl OutgoingPayments {
     }
 
     #[must_use]
-    pub(super) fn save(&mut self, hash: &PaymentHash) -> Option<Event> {
+    pub(super) fn save(&mut self, hash: &PaymentHash, margins: Margins) -> Option<Event> {
         let sent = self.0.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued)?;
         sent.stage = OutgoingStage::Saved;
         let (id, fee, expiry) = (sent.id, sent.fee, sent.face.expiry);
-        Some(Event::Saved { id, hash: *hash, expiry, cutoff: deadlines::cutoff(expiry), fee })
+        Some(Event::Saved { id, hash: *hash, expiry, cutoff: margins.cutoff(expiry), fee })
     }
 
     #[must_use]
@@ -141,9 +142,14 @@ impl OutgoingPayments {
     }
 
     #[must_use]
-    pub(super) fn deliver(&mut self, preimage: &Preimage, decided: Height) -> [Option<Event>; 2] {
+    pub(super) fn deliver(
+        &mut self,
+        preimage: &Preimage,
+        decided: Height,
+        margins: Margins,
+    ) -> [Option<Event>; 2] {
         let hash = preimage.hash();
-        let saved = self.save(&hash);
+        let saved = self.save(&hash, margins);
         let delivered = self.0.edit(&hash).filter(|sent| sent.is_undecided()).map(|sent| {
             sent.stage = OutgoingStage::Delivered { decided };
             sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
@@ -184,9 +190,13 @@ impl OutgoingPayments {
 
     /// One that is in doubt stays open until its relay has the refund token.
     #[must_use]
-    pub(super) fn refund(&mut self, Outcome { ending, decided }: Outcome) -> [Option<Event>; 2] {
+    pub(super) fn refund(
+        &mut self,
+        Outcome { ending, decided }: Outcome,
+        margins: Margins,
+    ) -> [Option<Event>; 2] {
         let hash = ending.hash();
-        let saved = self.save(&hash);
+        let saved = self.save(&hash, margins);
         let sent = self.selected(&hash);
         sent.stage = OutgoingStage::Refunded { decided };
         let refunded = Event::Refunded { id: sent.id, decided };

@@ -72,7 +72,12 @@ impl Wallet {
 
     /// The preimage is the proof, so this need not wait for the hold to be gone.
     pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
-        self.turn.events.extend(self.outgoing.deliver(preimage, decided).into_iter().flatten());
+        self.turn.events.extend(
+            self.outgoing
+                .deliver(preimage, decided, self.setup.directory.margins)
+                .into_iter()
+                .flatten(),
+        );
     }
 
     pub(crate) fn on_hold_taken(&mut self, preimage: &Preimage) {
@@ -134,7 +139,9 @@ impl Wallet {
         if is_unsaved {
             return self.reject(hash, Rejection::Lapsed);
         }
-        self.turn.events.extend(self.outgoing.refund(outcome).into_iter().flatten());
+        self.turn.events.extend(
+            self.outgoing.refund(outcome, self.setup.directory.margins).into_iter().flatten(),
+        );
         if is_in_doubt {
             self.hand_out_token(*hash);
             self.revisit_soon();

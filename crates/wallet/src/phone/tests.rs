@@ -49,6 +49,7 @@ impl Rig {
             block_ms: 2000,
             penalty_window: 1800,
             group_changes: Vec::new(),
+            margins: Default::default(),
             relays: vec![RelayEntry {
                 status: RelayStatus::Serving,
                 id: RelayId(0),

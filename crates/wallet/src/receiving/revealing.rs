@@ -6,7 +6,7 @@ use tallyfern_channel::rescue::{self, FADE_BLOCKS};
 use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::deadlines::{self, SETTLE_BLOCKS};
+use tallyfern_wire::deadlines::{Margins, SETTLE_BLOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, Height, Preimage};
 
@@ -21,14 +21,15 @@ use crate::reading::Facts;
 pub(crate) struct Leeway {
     tip: Height,
     blocks: Height,
+    margins: Margins,
     penalty_window: u16,
 }
 
 impl Leeway {
     /// It takes half the window that the payment would get alone.
     pub fn serves(self, face: Face) -> bool {
-        let timeout = deadlines::claim_timeout(face.expiry);
-        let window = deadlines::claim_window(timeout, self.tip, self.penalty_window);
+        let timeout = self.margins.claim_timeout(face.expiry);
+        let window = self.margins.claim_window(timeout, self.tip, self.penalty_window);
         is_mortal(face, self.tip) && Height::from(window / 2) <= self.blocks
     }
 }
@@ -94,10 +95,15 @@ impl Wallet {
 
     fn time_left(&self, standing: &StandingLock, tip: Height, age_ms: u64) -> Option<Leeway> {
         let lock = &standing.lock;
-        let is_due = tip <= deadlines::claim_cutoff(lock.timeout) || self.woke_in_time(lock);
+        let is_due = tip <= self.margins().claim_cutoff(lock.timeout) || self.woke_in_time(lock);
         let blocks = self.spare_blocks(standing, tip, age_ms).filter(|_| is_due)?;
         let penalty_window = self.setup.directory.penalty_window;
-        (blocks >= FADE_BLOCKS).then_some(Leeway { tip, blocks, penalty_window })
+        (blocks >= FADE_BLOCKS).then_some(Leeway {
+            tip,
+            blocks,
+            margins: self.margins(),
+            penalty_window,
+        })
     }
 
     /// Whether no fee, and no fresher answer, would let the phone begin this claim any more.

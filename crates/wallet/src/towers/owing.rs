@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::records;
-use tallyfern_wire::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
+use tallyfern_wire::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
 use tallyfern_wire::envelope::{Finding, Record, RecordKind};
 use tallyfern_wire::{GroupId, Height, Preimage, StateNumber};
 
@@ -76,7 +76,9 @@ impl Wallet {
         if errand.claim.is_none() {
             return u64::MAX;
         }
-        let left = |high: Height| deadline(self.home()).saturating_sub(high.saturating_add(1));
+        let left = |high: Height| {
+            deadline(self.home(), self.margins()).saturating_sub(high.saturating_add(1))
+        };
         let blocks = self.height().map_or(MIN_CLAIM_WINDOW_BLOCKS, |it| left(it.high));
         (u64::from(blocks) * self.setup.directory.block_ms / 2).max(1)
     }
@@ -101,15 +103,19 @@ impl Wallet {
     }
 }
 
-pub(super) fn deadline(home: &Home) -> Height {
-    home.channel.state().claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0)
+pub(super) fn deadline(home: &Home, margins: Margins) -> Height {
+    home.channel.state().claims.iter().map(|claim| margins.payee_deadline(claim)).min().unwrap_or(0)
 }
 
 /// For the last complete state, whatever update the relay has begun since.
-pub(super) fn claim_record(home: &Home, preimages: &[Preimage]) -> Record {
+pub(super) fn claim_record(home: &Home, preimages: &[Preimage], margins: Margins) -> Record {
     let channel = &home.channel;
     let live = channel.live_states().next().expect("a channel has a complete state");
     let bytes = records::claim_record(channel.terms(), live, channel.keys().signer(), preimages);
     let bytes = bytes.expect("the record is owed only with all its preimages");
-    Record { state: live.state.number, kind: RecordKind::Claim { deadline: deadline(home) }, bytes }
+    Record {
+        state: live.state.number,
+        kind: RecordKind::Claim { deadline: deadline(home, margins) },
+        bytes,
+    }
 }

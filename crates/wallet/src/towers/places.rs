@@ -78,7 +78,8 @@ impl Wallet {
             return Placing::Placed;
         }
         // The relay closes over a claim that is still open at the deadline.
-        let is_last_chance = height.saturating_add(SETTLE_BLOCKS) >= deadline(self.home());
+        let is_last_chance =
+            height.saturating_add(SETTLE_BLOCKS) >= deadline(self.home(), self.margins());
         let patience_ms = PATIENCE_MS.max(2 * self.longest_try_ms());
         let is_over = |search: &Search| {
             search.state == state.number

@@ -102,7 +102,7 @@ impl Wallet {
             ToRelay::Release(release) => session.inbox.face(&release.hash),
             _ => None,
         });
-        let mut batch = ClaimBatch::new(reckoned.heights.high, self.setup.directory.penalty_window);
+        let mut batch = ClaimBatch::new(reckoned.heights.high, &self.setup.directory);
         faces.min_by_key(|face| face.expiry).into_iter().for_each(|face| batch.add(face));
         if !self.is_tight(&batch.into_locks(), releases.len(), TRIPS_FROM_RELEASE) {
             return;
@@ -148,7 +148,7 @@ impl Wallet {
     /// For a reveal that only the proven lag stands in the way of. Tells whether it should wait.
     pub(crate) fn awaits_timing(&mut self, height: Height) -> bool {
         // The relay closes over a claim that is still open at the deadline.
-        if height.saturating_add(SETTLE_BLOCKS) >= deadline(self.home()) {
+        if height.saturating_add(SETTLE_BLOCKS) >= deadline(self.home(), self.margins()) {
             return false;
         }
         let state = Some(self.home().channel.state().number);

@@ -59,6 +59,7 @@ fn directory() -> Directory {
         block_ms: 2000,
         penalty_window: PENALTY_WINDOW,
         group_changes: Vec::new(),
+        margins: Default::default(),
         relays: vec![relay],
         towers: (0..3).map(tower).collect(),
     }
@@ -135,7 +136,7 @@ fn towers([host, guest]: &[Channel; 2], preimage: Preimage) -> Value {
     let (terms, state, key) = (guest.terms(), guest.state(), guest.keys().signer());
     let penalty = records::penalty_record(terms, state, key, Side::Guest, &host.last_secret());
     let claim = records::claim_record(terms, guest.publishable(), key, &[preimage]).unwrap();
-    let deadline = state.claims[0].payee_deadline();
+    let deadline = directory().margins.payee_deadline(&state.claims[0]);
     let records = [(RecordKind::Penalty, penalty), (RecordKind::Claim { deadline }, claim)]
         .map(|(kind, bytes)| Record { state: state.number, kind, bytes });
     let uploader = DhKey::new(guest.keys().uploader_secret());

@@ -7,7 +7,7 @@ use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, LiveState};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Lock, Side, Step};
-use tallyfern_wire::deadlines::{claim_timeout, claim_window};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -132,8 +132,9 @@ impl Villain {
         }
         for _ in 0..dice.of([1, 1, 2, 0, 4]) {
             let Face { hash, amount, expiry } = forge.value(dice)?;
-            let (timeout, offered_by) = (claim_timeout(expiry), dice.of([Side::Guest, Side::Host]));
-            let window = claim_window(timeout, forge.tip, WINDOW);
+            let (timeout, offered_by) =
+                (Margins::default().claim_timeout(expiry), dice.of([Side::Guest, Side::Host]));
+            let window = Margins::default().claim_window(timeout, forge.tip, WINDOW);
             match dice.below(8) {
                 0 => changes.added.push(Lock { hash, amount, expiry, offered_by }),
                 1 => {

@@ -52,6 +52,7 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         block_ms: 1000,
         penalty_window: WINDOW,
         group_changes: Vec::new(),
+        margins: Default::default(),
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
     })

@@ -61,7 +61,8 @@ impl Faults {
     fn strike_anywhere(&mut self, world: &mut World, Loot { dice, lines, .. }: &mut Loot) {
         let height = world.height();
         let is_eventful = world.ledger().block(height).is_some_and(|it| !it.txs.is_empty());
-        let mut deadlines = lines.values().filter(|it| !it.is_swept).flat_map(|it| it.deadlines());
+        let mut deadlines =
+            lines.values().filter(|it| !it.is_swept).flat_map(|it| it.deadlines(world.margins()));
         let is_near = deadlines.any(|it| (height..height + 3).contains(&it));
         if height >= self.next_flood && is_near && dice.plays(&world.env, Move::Flood) {
             self.flood(world, dice.between(2..=25), dice.of([2.0, 8.0]));

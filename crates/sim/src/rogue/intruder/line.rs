@@ -9,11 +9,8 @@ use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, Completed, State, records};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ClaimEnd, Side, Step};
-use tallyfern_wire::deadlines::{is_final, trunk_close, trunk_timeout};
+use tallyfern_wire::deadlines::{Margins, is_final};
 use tallyfern_wire::{Height, PaymentHash, StateNumber};
-
-/// A claim's payments expire so long after it.
-pub(super) const EXPIRY_BLOCKS: Height = 15;
 
 /// What it keeps back for the rest of a connection.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -139,12 +136,14 @@ impl Line {
         paid.chain(claimed).flatten().copied().collect()
     }
 
-    pub fn deadlines(&self) -> Vec<Height> {
+    pub fn deadlines(&self, margins: Margins) -> Vec<Height> {
         let state = self.channel.newest_state();
-        let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
-        let expiries = state.claims.iter().map(|it| it.timeout + EXPIRY_BLOCKS);
+        let claims = state.claims.iter().flat_map(|it| [margins.payee_deadline(it), it.timeout]);
+        let expiries = state.claims.iter().map(|it| it.timeout + margins.claim_timeout_blocks());
         let expiries = expiries.chain(state.locks.iter().map(|it| it.expiry));
-        claims.chain(expiries.flat_map(|it| [trunk_close(it), trunk_timeout(it), it])).collect()
+        claims
+            .chain(expiries.flat_map(|it| [margins.trunk_close(it), margins.trunk_timeout(it), it]))
+            .collect()
     }
 
     /// The stage that knows most of the commitment that has confirmed, if one has.

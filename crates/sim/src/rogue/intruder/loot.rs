@@ -140,7 +140,7 @@ impl Loot {
 
     /// Soon, or within a few blocks of a deadline of the channel's last state.
     pub fn moment(&mut self, env: &Env, tag: Tag) -> Height {
-        let deadline = self.dice.any(self.lines[&tag].deadlines());
+        let deadline = self.dice.any(self.lines[&tag].deadlines(env.shape.margins));
         let base = deadline.filter(|_| !self.dice.one_in(3)).unwrap_or(env.height());
         (base + self.dice.between(0..=4)).saturating_sub(2)
     }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use tallyfern_channel::Completed;
 use tallyfern_channel::closing::Waiver;
 use tallyfern_wire::channel::{Lock, Repayment, Side};
-use tallyfern_wire::deadlines::{cutoff, trunk_close, trunk_timeout};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::Verdict;
@@ -152,7 +151,7 @@ impl Link {
                 let accomplice = env.shape.seed_of(Party::Phone(self.own.into()));
                 notice.open(&key, face).into_iter().for_each(|it| loot.read(&it.1, &accomplice));
                 self.say(ToPeer::NoticeTaken(face.hash));
-                let late = cutoff(face.expiry) + loot.dice.between(0..=2) - 1;
+                let late = env.shape.margins.cutoff(face.expiry) + loot.dice.between(0..=2) - 1;
                 let at = if loot.dice.one_in(5) { late } else { 0 };
                 let message = match loot.dice.plays(env, Move::ClaimUnlocked) {
                     true => loot.preimage(&face.hash).map(ToPeer::Claimed),
@@ -216,8 +215,12 @@ impl Link {
         for lock in &update.changes.added {
             if loot.dice.one_in(2) && loot.dice.plays(env, Move::Ambush) {
                 let is_own = lock.offered_by == own;
-                let strikes_at = if is_own { trunk_timeout(lock.expiry) } else { lock.expiry + 1 };
-                let (hash, closes_at) = (lock.hash, trunk_close(lock.expiry));
+                let strikes_at = if is_own {
+                    env.shape.margins.trunk_timeout(lock.expiry)
+                } else {
+                    lock.expiry + 1
+                };
+                let (hash, closes_at) = (lock.hash, env.shape.margins.trunk_close(lock.expiry));
                 return loot.line(tag).lie_in(Ambush { hash, closes_at, strikes_at });
             }
             let Some(preimage) = loot.preimage(&lock.hash).filter(|_| lock.offered_by != own)

@@ -10,7 +10,7 @@ use tallyfern_wire::forwarding::Forwarding;
 use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, Height, RefundToken, RelayId, Tag, codec};
 
-use super::line::{Ambush, EXPIRY_BLOCKS, Line, Withheld};
+use super::line::{Ambush, Line, Withheld};
 use super::loot::Loot;
 use super::moves::Move;
 use crate::{Dial, Env, Party};
@@ -242,7 +242,8 @@ impl Handset {
     pub fn hear(&mut self, env: &mut Env, loot: &mut Loot, messages: Vec<ToPhone>) {
         messages.into_iter().for_each(|it| self.on_message(env, loot, it));
         self.flush(env);
-        let has_much = |tag: &Tag| !loot.lines[tag].deadlines().is_empty();
+        let margins = env.shape.margins;
+        let has_much = |tag: &Tag| !loot.lines[tag].deadlines(margins).is_empty();
         if let Some(ambush) = self.tag().and_then(|tag| loot.lines[&tag].ambush) {
             self.silent_until = ambush.strikes_at;
             self.hang_up(env);
@@ -330,8 +331,8 @@ impl Handset {
         let (number, first) = (state.number, state.claims.first().cloned());
         let Some(claim) = first else { return self.reveal_at = None };
         if self.reveal_at.is_none() && loot.dice.plays(env, Move::Ambush) {
-            let (hash, closes_at) = (claim.hashes[0], claim.payee_deadline());
-            let strikes_at = claim.timeout + EXPIRY_BLOCKS + 1;
+            let (hash, closes_at) = (claim.hashes[0], env.shape.margins.payee_deadline(&claim));
+            let strikes_at = claim.timeout + env.shape.margins.claim_timeout_blocks() + 1;
             loot.line(tag).lie_in(Ambush { hash, closes_at, strikes_at });
         } else if loot.dice.plays(env, Move::Cancel) {
             self.say(ToRelay::CancelClaims(number));

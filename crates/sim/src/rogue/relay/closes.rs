@@ -19,7 +19,8 @@ impl Host {
     /// At once, or within a few blocks of a deadline of the channel's last state.
     pub(super) fn moment(&mut self, env: &Env, tag: Tag) -> Height {
         let state = &self.lines[&tag].channel.publishable().state;
-        let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
+        let claims =
+            state.claims.iter().flat_map(|it| [env.shape.margins.payee_deadline(it), it.timeout]);
         let deadlines = claims.chain(state.locks.iter().map(|hold| hold.expiry));
         let deadline = self.dice.any(deadlines.filter(|&it| it < env.height() + 100));
         let base = deadline.filter(|_| self.dice.one_in(3)).unwrap_or(env.height());

@@ -1,6 +1,6 @@
 //! Letters, outcomes and verdicts, true or not.
 
-use tallyfern_wire::deadlines::{MAX_HEIGHT, cutoff};
+use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection, ToPhone, Verdict};
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RefundToken, RelayId};
 
@@ -18,8 +18,9 @@ impl Host {
         for letter in post.letters_to(phone).filter(|it| is_open(&it.face.hash)) {
             let hash = letter.face.hash;
             let is_late = post.late_letters.get(&hash).is_some_and(|&at| env.height() < at);
-            let is_due =
-                !is_late && post.due.contains(&hash) && env.height() <= cutoff(letter.face.expiry);
+            let is_due = !is_late
+                && post.due.contains(&hash)
+                && env.height() <= env.shape.margins.cutoff(letter.face.expiry);
             match self.verdict(hash, session.lies) {
                 Some(verdict) => news.extend((!session.hides_news).then_some(verdict)),
                 None if is_due && !session.hides_letters && session.tag.is_some() => {
@@ -63,10 +64,12 @@ impl Host {
             Some(&preimage) if is_returned == lies => Ending::Delivered(preimage),
             Some(_) => Ending::RefundedInDoubt(hash),
             None if lies => Ending::RefundedInDoubt(hash),
-            None if is_returned || env.height() > cutoff(expiry) => Ending::Refunded(hash),
+            None if is_returned || env.height() > env.shape.margins.cutoff(expiry) => {
+                Ending::Refunded(hash)
+            }
             None => return None,
         };
-        Some(ToPhone::Outcome(Outcome { ending, decided: cutoff(expiry) }))
+        Some(ToPhone::Outcome(Outcome { ending, decided: env.shape.margins.cutoff(expiry) }))
     }
 
     pub(super) fn answer_outcome(

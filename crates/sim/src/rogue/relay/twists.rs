@@ -1,7 +1,7 @@
 //! Changes that add up, and that no honest relay would propose.
 
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side, Step};
-use tallyfern_wire::deadlines::{MAX_HEIGHT, claim_timeout, claim_window};
+use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{PaymentHash, Tag};
 
@@ -10,8 +10,8 @@ use super::{Host, post};
 use crate::Env;
 
 pub(super) fn fair_lock(env: &Env, Face { hash, amount, expiry }: Face) -> ClaimLock {
-    let timeout = claim_timeout(expiry);
-    let window = claim_window(timeout, env.height(), env.shape.penalty_window);
+    let timeout = env.shape.margins.claim_timeout(expiry);
+    let window = env.shape.margins.claim_window(timeout, env.height(), env.shape.penalty_window);
     ClaimLock { hashes: vec![hash], amount, timeout, window }
 }
 

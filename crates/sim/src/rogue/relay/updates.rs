@@ -3,7 +3,7 @@
 use tallyfern_channel::{ClaimBatch, Completed};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Repayment, Side, Step};
-use tallyfern_wire::deadlines::{cutoff, is_final};
+use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{ConnectionId, Tag};
 
@@ -94,7 +94,9 @@ impl Host {
             match post.preimages.get(&hold.hash) {
                 _ if session.keeps_holds => {}
                 Some(&preimage) => changes.settled.push(preimage),
-                None if env.height() > cutoff(hold.expiry) => changes.returned.push(hold.hash),
+                None if env.height() > env.shape.margins.cutoff(hold.expiry) => {
+                    changes.returned.push(hold.hash)
+                }
                 None => {}
             }
         }
@@ -102,7 +104,7 @@ impl Host {
         let letter = |&hash| post.letter(line.phone, hash).map(|it| it.face);
         let mut faces: Vec<_> = session.released.iter().filter_map(letter).collect();
         faces.sort_by_key(|face| (face.expiry, face.hash));
-        let mut batch = ClaimBatch::new(env.height(), env.shape.penalty_window);
+        let mut batch = ClaimBatch::new(env.height(), &env.directory);
         for face in faces {
             if batch.has_place(face.expiry) {
                 batch.add(face);

@@ -6,7 +6,6 @@ use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Open, Side};
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, Preimage};
@@ -125,7 +124,7 @@ fn open_trunks_of_one_unit() -> (usize, Amount, Amount) {
         let answer = heard.borrow().iter().find(|it| is_answer(it)).cloned();
         if let Some(ToPeer::Open(answer)) = answer { Some(*answer) } else { None }
     };
-    let (kind, mut opened) = (ChannelKind::Trunk { in_flight_cap: 0 }, Vec::<OutPoint>::new());
+    let (kind, mut opened) = (ChannelKind::trunk(0, world.margins()), Vec::<OutPoint>::new());
     for (coin, number) in coins.into_iter().zip(0u8..) {
         world.run_to_height(world.height() + 2);
         let keys = ChannelKeys::new(seed.derive("trunk", &[&[number]]));
@@ -148,7 +147,7 @@ fn open_trunks_of_one_unit() -> (usize, Amount, Amount) {
 fn a_host_opens_no_trunk_of_an_older_kind() {
     let in_flight_cap = 20_000_000;
     for (kind, is_opened) in [
-        (ChannelKind::Trunk { in_flight_cap }, true),
+        (ChannelKind::trunk(in_flight_cap, world().margins()), true),
         (ChannelKind::HostPaidTrunk { in_flight_cap }, false),
         (ChannelKind::UnwaivableTrunk { in_flight_cap }, false),
     ] {
@@ -193,7 +192,7 @@ fn a_peer_that_never_finishes_a_trunk_does_not_keep_its_hosts_coins() {
         key.clone(),
     )];
     let guest = Stake::new(keys, 2 * in_flight_cap, coins, key.public()).contribution;
-    let kind = ChannelKind::Trunk { in_flight_cap };
+    let kind = ChannelKind::trunk(in_flight_cap, world.margins());
     let request = Open::Request { kind, guest, host_balance: 1, splice_fee: None };
     let heard = overhear::<ToPeer>(&mut world, (HOST, GUEST));
     let is_answer = |it: &ToPeer| matches!(it, ToPeer::Open(_) | ToPeer::OpenRefused);
@@ -270,7 +269,7 @@ fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk(
     miss_draft(&mut world, GUEST);
     let commitment = Job::new(&trunk(&world, 0)).commitment(world.ledger());
     world.env.chain.ledger.submit(commitment).unwrap();
-    world.run_to_height(cutoff(expiry) + 2);
+    world.run_to_height(world.cutoff(expiry) + 2);
     visit(&mut world, PAYEE);
     assert!(!shows(&world, PAYEE, is_pending), "it is paid two blocks past the cutoff");
 }

@@ -7,7 +7,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
-use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, cutoff};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
@@ -314,7 +314,7 @@ fn a_restore_in_mid_splice_refunds_no_hold_that_its_payee_wakes_in_time_for() {
                 assert!(world.confirm_instead(splice));
             }
             world.env.chain.is_mining = true;
-            world.run_to_height(cutoff(expiry) - 5);
+            world.run_to_height(world.cutoff(expiry) - 5);
             let case = (relays, is_broadcast, blocks, is_undone);
             assert_eq!(shown!(world, 0, Refunded), 0, "{case:?}");
             visit(&mut world, 1);

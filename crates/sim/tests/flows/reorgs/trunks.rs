@@ -9,7 +9,6 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::ToRelay;
@@ -115,7 +114,8 @@ fn paid_on_a_lock_that_a_reorg_took_away() -> (World, Height) {
     world.reorg_and_drop(world.height() - closing);
     assert!(world.confirm_instead(without_lock));
     pass_blocks(&mut world, 6);
-    (world, cutoff(expiry))
+    let cutoff = world.cutoff(expiry);
+    (world, cutoff)
 }
 
 #[test]
@@ -271,7 +271,7 @@ fn a_payment_whose_lock_went_with_a_void_trunk_is_refunded_only_in_doubt() {
         Party::Replica(0, 0),
         &ToPeer::Unclaimed(hash)
     ));
-    world.run_to_height(cutoff(expiry) + 2);
+    world.run_to_height(world.cutoff(expiry) + 2);
     visit(&mut world, 0);
     assert!(world.env.history.doubts.contains(&hash));
     world.finish();

@@ -176,7 +176,8 @@ impl Trunks {
     fn request(&mut self, env: &Env, loot: &mut Loot, in_flight_cap: Amount) {
         let is_time = env.height() >= self.asked_at + FUNDING_BLOCKS && !loot.is_cashing_out;
         if is_time && let Some(stake) = loot.stake(env, env.shape.trunk_balance) {
-            let (kind, guest) = (ChannelKind::Trunk { in_flight_cap }, stake.contribution.clone());
+            let (kind, guest) =
+                (ChannelKind::trunk(in_flight_cap, env.shape.margins), stake.contribution.clone());
             let request = Open::Request { kind, guest, host_balance: 0, splice_fee: None };
             self.link.unsent.push(ToPeer::Open(request.into()));
             self.link.opening = Some(Opening::Requested(kind, stake.into()));
