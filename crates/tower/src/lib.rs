@@ -19,7 +19,7 @@ pub use archive::{Copies, Page, Quotas, ShelfName, Summary, Writer};
 pub use config::Config;
 pub use driver::{Server, run};
 pub use prefill::prefill;
-pub use repair::{FromMate, ToMate};
+pub use repair::{FromMate, Offer, Reply, ToMate};
 pub use stats::Stats;
 pub use store::{Entries, MemoryStore, Store, StoreError, Writes};
 pub use tower::{Input, Output, Settings, Tower};

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Nonce, Secret, sha256};
+use crate::gate::Slot;
 use crate::ids::byte_string;
 use crate::limits::PROTOCOL_VERSION;
 use crate::stamp::Parcel;
@@ -18,7 +19,7 @@ pub const MAX_ENVELOPE_RECORDS: usize = 64;
 pub const MAX_ENVELOPE_BYTES: usize = 192 * 1024;
 
 /// Every key here seals one message.
-const ONLY_MESSAGE: Nonce = [0; 12];
+pub(crate) const ONLY_MESSAGE: Nonce = [0; 12];
 
 byte_string!(
     /// Fresh for each question, so that an old answer cannot be replayed.
@@ -36,7 +37,7 @@ byte_string!(secret Mac, 16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RecordKind {
     Penalty,
-    /// Refused from the payee's deadline on.
+    /// While the funding is unspent, it is refused from the payee's deadline on.
     Claim {
         deadline: Height,
     },
@@ -65,6 +66,8 @@ pub enum Finding {
     Full,
     /// The ticket or the envelope is not valid, or a different record is already stored.
     Denied,
+    /// The claim record's commitment has confirmed. The record is on disk, and came in time to be used.
+    Taken,
 }
 
 /// A tower's answer, which only it and the phone can make.
@@ -118,6 +121,12 @@ impl PairKey {
         Share(self.0.derive("share", &[&subject.0]).0)
     }
 
+    /// For a gated claim record whose sealed part has this `hash`.
+    pub(crate) fn claim_share(&self, slot: Slot, hash: &[u8; 32]) -> Share {
+        let context = [&slot.stamp_key.0[..], &slot.state.to_le_bytes(), hash];
+        Share(self.0.derive("claim share", &context).0)
+    }
+
     /// What is in an envelope whose body is `subject`, if the uploader sealed it.
     pub fn open(&self, subject: &Subject, key: &WrappedKey, body: &[u8]) -> Option<Parcel> {
         if body.len() > MAX_ENVELOPE_BYTES {
@@ -134,12 +143,12 @@ impl PairKey {
     }
 }
 
-fn wrap(under: Secret, key: Secret) -> WrappedKey {
+pub(crate) fn wrap(under: Secret, key: Secret) -> WrappedKey {
     let sealed = under.seal(ONLY_MESSAGE, &[], key.0.to_vec());
     WrappedKey(sealed.try_into().expect("a key and a tag"))
 }
 
-fn unwrap(under: Secret, key: &WrappedKey) -> Option<Secret> {
+pub(crate) fn unwrap(under: Secret, key: &WrappedKey) -> Option<Secret> {
     under.open(ONLY_MESSAGE, &[], &key.0)?.try_into().ok().map(Secret)
 }
 
@@ -170,12 +179,12 @@ pub struct GatedReveal {
     keys: Vec<WrappedKey>,
 }
 
-fn quorums(towers: usize) -> impl Iterator<Item = (usize, usize)> {
+pub(crate) fn quorums(towers: usize) -> impl Iterator<Item = (usize, usize)> {
     let pairs = (0..towers).flat_map(|second| (0..second).map(move |first| (first, second)));
     pairs.chain((towers == 1).then_some((0, 0)))
 }
 
-fn gate_key(first: &Share, second: &Share) -> Secret {
+pub(crate) fn gate_key(first: &Share, second: &Share) -> Secret {
     Secret(first.0).derive("gate key", &[&second.0])
 }
 

@@ -11,6 +11,7 @@ pub mod directory;
 pub mod envelope;
 pub mod forwarding;
 pub mod frame;
+pub mod gate;
 pub mod groups;
 mod ids;
 pub mod invoice;

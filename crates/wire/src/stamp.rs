@@ -7,7 +7,7 @@
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{SignKey, Signature, VerifyKey, digest};
+use crate::crypto::{Secret, SignKey, Signature, VerifyKey, digest};
 use crate::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use crate::ids::byte_string;
 use crate::tower::Ticket;
@@ -48,12 +48,14 @@ pub enum Claim {
     Whole(Record),
     /// All that a tower keeps of it with the run.
     Hashed(RecordHash),
+    /// A gated record and its key, as towers copy it. The stamp does not cover the key.
+    Opened(Record, Secret),
 }
 
 impl Claim {
     pub fn record(&self) -> Option<&Record> {
         match self {
-            Self::Whole(record) => Some(record),
+            Self::Whole(record) | Self::Opened(record, _) => Some(record),
             Self::Absent | Self::Hashed(_) => None,
         }
     }
@@ -61,7 +63,9 @@ impl Claim {
     pub fn hash(&self, tag: &Tag) -> Option<RecordHash> {
         match self {
             Self::Absent => None,
-            Self::Whole(record) => Some(RecordHash::START.then(tag, record)),
+            Self::Whole(record) | Self::Opened(record, _) => {
+                Some(RecordHash::START.then(tag, record))
+            }
             Self::Hashed(hash) => Some(*hash),
         }
     }
@@ -129,7 +133,7 @@ impl Parcel {
 mod tests {
     use super::*;
     use crate::RelayId;
-    use crate::crypto::{DhPublic, Secret};
+    use crate::crypto::DhPublic;
 
     #[test]
     fn a_stamp_vouches_for_any_run_that_ends_at_it_and_for_nothing_else() {

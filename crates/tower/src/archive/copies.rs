@@ -7,7 +7,7 @@ use tallyfern_wire::stamp::Run;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, StateNumber};
 
-use super::{Archive, Bearer, Filed, Page, Shelf, ShelfName, Summary, Writer};
+use super::{Archive, Bearer, Filed, Page, Room, Shelf, ShelfName, Summary, Writer};
 use crate::store::{Result, Store};
 
 /// A page of one shelf.
@@ -50,6 +50,19 @@ impl<S: Store> Archive<S> {
         })
     }
 
+    /// The ticket that a mate's runs for this shelf must be stamped for, if `given` can be it.
+    pub fn ticket_for(
+        &self,
+        directory: &Directory,
+        name: &ShelfName,
+        given: &Ticket,
+    ) -> Result<Option<Ticket>> {
+        match self.shelf(name)?.filter(|_| name.is_stamped()) {
+            Some(shelf) => self.ticket(&shelf).map(Some),
+            None => Ok(Some(*given).filter(|it| it.tag == name.tag && it.is_valid(directory))),
+        }
+    }
+
     /// Passes over a run that it refuses, and stops when it is full. A copy is never late (R15).
     /// `source` is the summary of the shelf that they are from.
     pub fn file_copies(
@@ -67,10 +80,8 @@ impl<S: Store> Archive<S> {
                 return self.file_unstamped(name, *relay, &page.items, completes);
             }
         };
-        let ticket = &match self.shelf(name)? {
-            Some(shelf) => self.ticket(&shelf)?,
-            None if ticket.tag == name.tag && ticket.is_valid(directory) => **ticket,
-            None => return Ok(Filed::Refused),
+        let Some(ticket) = &self.ticket_for(directory, name, ticket)? else {
+            return Ok(Filed::Refused);
         };
         let mut worst = Filed::Needless;
         for run in runs {
@@ -79,7 +90,7 @@ impl<S: Store> Archive<S> {
                 false => Filed::Refused,
             };
             if filed <= Filed::Stored {
-                filed = filed.max(self.file_claim(name, ticket, run)?);
+                filed = filed.max(self.file_claim(name, ticket, run, Room::Quotas)?);
             }
             if filed == Filed::Full {
                 return Ok(filed);

@@ -26,8 +26,12 @@ const SPANS: u64 = 1 << 39;
 const CLAIM_STAMP: u8 = b'D';
 /// Shelf id, state → the record's bytes.
 const PENALTY: u8 = BULK_PREFIX;
-/// Shelf id, state → the deadline and the record's bytes.
+/// Shelf id, state → the deadline, the record's bytes and, if it is gated, its key.
 const CLAIM: u8 = b'C';
+/// A shelf's key → what is kept in memory of its claim record that has no key yet.
+const KEYLESS: u8 = b'G';
+/// Shelf id → the `Run` with that record.
+const KEYLESS_RUN: u8 = b'I';
 /// Tag, relay → `Holder`.
 const HOLDER: u8 = b'L';
 /// Relay → `Edition`.
@@ -114,6 +118,22 @@ pub(super) fn spans_from(shelf_id: u64, from: StateNumber) -> Range<Vec<u8>> {
 
 pub(super) fn claim_stamp(shelf_id: u64, state: StateNumber) -> Vec<u8> {
     place(CLAIM_STAMP, shelf_id, state)
+}
+
+pub(super) fn keyless(name: &ShelfName) -> Vec<u8> {
+    [vec![KEYLESS], shelf(name)].concat()
+}
+
+pub(super) fn all_keyless() -> Range<Vec<u8>> {
+    vec![KEYLESS]..end_of(&[KEYLESS])
+}
+
+pub(super) fn keyless_name(key: &[u8]) -> Result<ShelfName> {
+    shelf_name(key.get(1..).unwrap_or_default())
+}
+
+pub(super) fn keyless_run(shelf_id: u64) -> Vec<u8> {
+    place(KEYLESS_RUN, shelf_id, 0)
 }
 
 pub(super) fn ticket(shelf_id: u64) -> Vec<u8> {

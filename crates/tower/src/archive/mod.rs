@@ -3,6 +3,7 @@
 mod closings;
 mod copies;
 mod editions;
+mod keyless;
 pub(crate) mod keys;
 mod overflow;
 mod places;
@@ -16,12 +17,14 @@ use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
+use keyless::Keyless;
+pub(crate) use keyless::{Funding, Line};
 pub(crate) use places::Holder;
 use places::Places;
 use quick_cache::unsync::Cache;
 pub(crate) use records::Filed;
 pub use records::Page;
-pub(crate) use runs::Bearer;
+pub(crate) use runs::{Bearer, Room, opened_claim};
 use serde::{Deserialize, Serialize};
 pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
@@ -97,6 +100,9 @@ pub(crate) struct Archive<S> {
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
     places: Places,
+    pub keyless: Keyless,
+    /// The mark at which every key that a mate has been promised is on disk.
+    pub keys_mark: u64,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
     /// Earlier stores, until all that can be read of them is in this one.
@@ -128,10 +134,13 @@ impl<S: Store> Archive<S> {
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
             places: Places::default(),
+            keyless: Keyless::default(),
+            keys_mark: 0,
             grown: Vec::new(),
             damaged: Vec::new(),
         };
         archive.load_places()?;
+        archive.load_keyless()?;
         archive.clear_overflow()?;
         Ok(archive)
     }

@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::records::is_earlier_claim_record;
-use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::crypto::{Secret, Signature};
 use tallyfern_wire::envelope::{MAX_ENVELOPE_BYTES, MAX_ENVELOPE_RECORDS, Record, RecordKind};
+use tallyfern_wire::gate::{GatedClaim, is_gated};
 use tallyfern_wire::stamp::{Claim, RecordHash, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, Tag, codec};
@@ -25,6 +26,14 @@ pub(crate) enum Bearer {
     Phone,
     /// A copy never displaces or deletes a record.
     Copier,
+}
+
+/// What a claim record has to fit into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    Quotas,
+    /// For one that takes another's place, or whose commitment has confirmed.
+    Any,
 }
 
 /// A run without its records.
@@ -68,7 +77,45 @@ fn fits_a_run(records: usize, bytes: usize) -> bool {
     records <= MAX_ENVELOPE_RECORDS && bytes <= MAX_ENVELOPE_BYTES
 }
 
+/// As it is stored: a gated record is followed by its key. `None` if it has none that opens it.
+fn stored_claim(claim: &Claim) -> Option<Record> {
+    match claim {
+        Claim::Whole(record) if !is_gated(&record.bytes) => Some(record.clone()),
+        Claim::Opened(record, key) => {
+            GatedClaim::read(&record.bytes)?.open(*key)?;
+            Some(Record { bytes: [&record.bytes[..], &key.0].concat(), ..*record })
+        }
+        _ => None,
+    }
+}
+
+/// The gated record and the key in a stored claim record's bytes, unless it is of an earlier release.
+fn split_key(stored: &[u8]) -> Option<(&[u8], Secret)> {
+    let (gated, key) = stored.split_last_chunk().filter(|_| is_gated(stored))?;
+    Some((gated, Secret(*key)))
+}
+
+/// A stored claim record's bytes, without their gate if they have one.
+pub(crate) fn opened_claim(stored: &[u8]) -> Option<Vec<u8>> {
+    match split_key(stored) {
+        Some((gated, key)) => GatedClaim::read(gated)?.open(key),
+        None => Some(stored.to_vec()),
+    }
+}
+
 impl<S: Store> Archive<S> {
+    pub fn is_revoked(&self, name: &ShelfName, state: StateNumber) -> Result<bool> {
+        let Some(shelf) = self.shelf(name)? else { return Ok(false) };
+        Ok(self.record(&shelf, RecordKind::Penalty, state)?.is_some())
+    }
+
+    /// Whether it has a claim record that it can use, for a state that is not revoked.
+    pub fn has_claim(&self, name: &ShelfName, state: StateNumber) -> Result<bool> {
+        let shelf = self.shelf(name)?.filter(|shelf| shelf.summary.claims > 0);
+        let Some(shelf) = shelf else { return Ok(false) };
+        Ok(self.record(&shelf, CLAIMS, state)?.is_some() && !self.is_revoked(name, state)?)
+    }
+
     /// The ticket that the shelf's stamps name.
     pub fn ticket(&self, shelf: &Shelf) -> Result<Ticket> {
         let row = self.staged.get(&keys::ticket(shelf.id))?;
@@ -176,37 +223,56 @@ impl<S: Store> Archive<S> {
         Ok(changes)
     }
 
-    /// For a run whose penalty records have been filed.
-    pub fn file_claim(&mut self, name: &ShelfName, ticket: &Ticket, run: &Run) -> Result<Filed> {
-        let Some(claim) = run.claim.record() else { return Ok(Filed::Needless) };
+    /// For a run whose penalty records have been filed. A gated record must come with its key.
+    pub fn file_claim(
+        &mut self,
+        name: &ShelfName,
+        ticket: &Ticket,
+        run: &Run,
+        room: Room,
+    ) -> Result<Filed> {
+        let Some(state) = run.claim.record().map(|it| it.state) else { return Ok(Filed::Needless) };
+        let Some(claim) = stored_claim(&run.claim).filter(|_| state < STATE_LIMIT) else {
+            return Ok(Filed::Refused);
+        };
         let old = self.shelf(name)?;
         let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
-        let is_revoked = self.record(&new, RecordKind::Penalty, claim.state)?.is_some();
-        if is_revoked || self.is_buried(&name.tag)? {
+        if self.is_revoked(name, state)? || self.is_buried(&name.tag)? {
             return Ok(Filed::Needless);
         }
-        if let Some(held) = self.record(&new, CLAIMS, claim.state)? {
-            // A phone that was upgraded in mid-claim writes its record anew. Either takes its locks.
-            let is_rewritten = held.kind == claim.kind
-                && is_earlier_claim_record(&held.bytes) != is_earlier_claim_record(&claim.bytes);
-            return Ok(if held == *claim || is_rewritten {
+        if let Some(held) = self.record(&new, CLAIMS, state)? {
+            // A phone writes its record anew for another group, or after an upgrade in mid-claim.
+            // Either takes the state's locks.
+            let is_rewritten = is_gated(&held.bytes)
+                || is_gated(&claim.bytes)
+                || (held.kind == claim.kind
+                    && is_earlier_claim_record(&held.bytes)
+                        != is_earlier_claim_record(&claim.bytes));
+            return Ok(if held == claim || is_rewritten {
                 Filed::Needless
             } else {
                 Filed::Refused
             });
         }
-        new.count_record(claim.kind, claim.state, claim.bytes.len());
+        new.count_record(claim.kind, state, claim.bytes.len());
         new.bytes += STAMP_BYTES;
-        if !self.has_room(name, old.as_ref(), &new) {
+        let replaces_keyless = self.keyless.state(name) == Some(state);
+        if room == Room::Quotas && !replaces_keyless && !self.has_room(name, old.as_ref(), &new) {
             return Ok(Filed::Full);
         }
         let proof = (run.before.then_all(&name.tag, &run.penalties), run.stamp);
-        self.staged.put(keys::record(new.id, CLAIMS, claim.state), encode_record(claim));
-        self.staged.put(keys::claim_stamp(new.id, claim.state), codec::encode(&proof));
-        Ok(self.save_stamped(name, ticket, old.as_ref(), &new, 1))
+        self.staged.put(keys::record(new.id, CLAIMS, state), encode_record(&claim));
+        self.staged.put(keys::claim_stamp(new.id, state), codec::encode(&proof));
+        self.save_stamped(name, ticket, old.as_ref(), &new, 1);
+        if replaces_keyless {
+            // It was counted when it came.
+            self.totals.records_added -= 1;
+            self.drop_keyless(name, state)?;
+        }
+        Ok(Filed::Stored)
     }
 
-    fn save_stamped(
+    pub(super) fn save_stamped(
         &mut self,
         name: &ShelfName,
         ticket: &Ticket,
@@ -279,7 +345,11 @@ impl<S: Store> Archive<S> {
         let row = self.staged.get(&keys::claim_stamp(shelf.id, claim.state))?;
         let row = row.ok_or_else(|| StoreError::Damaged("a stamp is missing".into()))?;
         let (before, stamp) = codec::decode(&row)?;
-        Ok(Run { before, penalties: Vec::new(), claim: Claim::Whole(claim), stamp })
+        let claim = match split_key(&claim.bytes) {
+            Some((gated, key)) => Claim::Opened(Record { bytes: gated.to_vec(), ..claim }, key),
+            None => Claim::Whole(claim),
+        };
+        Ok(Run { before, penalties: Vec::new(), claim, stamp })
     }
 }
 

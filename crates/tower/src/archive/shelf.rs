@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{DhPublic, VerifyKey, digest, sha256};
 use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::gate::Slot;
 use tallyfern_wire::{RelayId, StateNumber, Tag, TowerId, codec};
 
 use super::runs::Span;
@@ -37,6 +38,12 @@ pub enum Writer {
 impl ShelfName {
     pub(crate) fn is_stamped(&self) -> bool {
         matches!(self.writer, Writer::Stamp(_))
+    }
+
+    /// `None` unless it is stamped.
+    pub(crate) fn slot(&self, state: StateNumber) -> Option<Slot> {
+        let Writer::Stamp(stamp_key) = self.writer else { return None };
+        Some(Slot { stamp_key, state })
     }
 
     pub(crate) fn mate(&self) -> Option<TowerId> {

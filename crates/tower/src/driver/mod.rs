@@ -121,7 +121,7 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
     let roles = settings.clone();
     let limits_for = move |key: &_| match roles.role_of(key) {
         Role::Phone => Some(Limits::phones()),
-        Role::Relay(_) | Role::Mate | Role::Heir => Some(Limits::towers()),
+        Role::Relay(_) | Role::Mate(_) | Role::Heir => Some(Limits::towers()),
     };
     Ok(board.listen_for_phones(address, Arc::new(settings.seed.link_key()), limits_for).await?)
 }

@@ -5,9 +5,12 @@
 //!
 //! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
+mod offers;
 mod puller;
 mod supplier;
 
+pub(crate) use offers::{MAX_OFFERS, MAX_UNANSWERED, Offerer, Ripeness, take_offer};
+pub use offers::{Offer, Reply};
 pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
@@ -19,14 +22,15 @@ use crate::archive::{Copies, ShelfName, Summary};
 const MAX_SHELVES: usize = 256;
 pub(crate) const PAGE_BYTES: usize = 128 << 10;
 
-/// One to a frame, and one at a time.
+/// One to a frame. Answers come in order, and only offers are sent before the last is in.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToMate {
     List,
     /// Each shelf's records from a state on.
     Fetch(Vec<(ShelfName, StateNumber)>),
-    /// `List`, from the first shelf again. An older mate closes the link, to the same effect.
+    /// `List`, from the first shelf again.
     ListAgain,
+    Offer(Vec<Offer>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,4 +41,6 @@ pub enum FromMate {
     },
     /// For the first shelves of a fetch, in order. `None` for one that has gone.
     Copies(Vec<Option<(Summary, Copies)>>),
+    /// One for each offer.
+    Replies(Vec<Reply>),
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::StateNumber;
 
-use super::{FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
+use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
 use crate::archive::{Archive, CACHED_CHANNELS, ShelfName};
 use crate::store::{Result, Store};
 
@@ -60,8 +60,16 @@ impl Supplier {
         archive: &mut Archive<S>,
         now_ms: u64,
         request: ToMate,
+        mut take_offer: impl FnMut(&mut Archive<S>, Offer) -> Result<Reply>,
     ) -> Result<FromMate> {
         match request {
+            ToMate::Offer(offers) => {
+                let offers = offers.into_iter().take(if self.is_for_heir { 0 } else { MAX_OFFERS });
+                offers
+                    .map(|it| take_offer(archive, it))
+                    .collect::<Result<_>>()
+                    .map(FromMate::Replies)
+            }
             ToMate::List => self.list(archive, now_ms),
             ToMate::ListAgain => {
                 self.sweep = Sweep::After(None);
@@ -103,6 +111,8 @@ impl Supplier {
             };
             more |= shelves.len() == MAX_SHELVES;
         }
+        // An heir cannot open what was sealed for this group, so it has all only once each has its key.
+        more |= self.is_for_heir && archive.keyless.awaits_keys();
         Ok(FromMate::Listing { shelves, more })
     }
 }

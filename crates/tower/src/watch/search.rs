@@ -6,18 +6,19 @@ use bitcoin::Transaction;
 use tallyfern_channel::records::{Remedy, stamp_key, state_number};
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::gate::MAX_GATE_BYTES;
 
 use super::case::Case;
 use super::rounds::MAX_CASES_AT_HAND;
 use crate::archive::keys::CLAIMS;
-use crate::archive::{Archive, Closing, ShelfName, Writer};
+use crate::archive::{Archive, Closing, ShelfName, Writer, opened_claim};
 use crate::store::{Result, Store};
 
 /// A few milliseconds of work in all, so that uploads hardly wait.
 pub(super) const CLOSINGS_AT_ONCE: usize = 12 * CLOSINGS_PER_THREAD;
 const CLOSINGS_PER_THREAD: usize = 16;
 /// Only a claim of over 20 payments has more. Its remedy takes several times as much memory.
-const LARGE_RECORD_BYTES: usize = 2048;
+const LARGE_RECORD_BYTES: usize = 2048 + MAX_GATE_BYTES;
 
 /// A case for each closing that has one, in order. Reads of a cold disk and signature checks are
 /// most of a mass breach's work, so threads share them.
@@ -52,7 +53,11 @@ pub(super) fn find_cases<S: Store>(
 
 pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> Option<Case> {
     let commitment = closing.commitment.as_ref()?;
-    let remedy = Remedy::new(commitment, record.kind, &record.bytes, penalty_window)?;
+    let remedy = |bytes: &[u8]| Remedy::new(commitment, record.kind, bytes, penalty_window);
+    let remedy = match record.kind {
+        RecordKind::Penalty => remedy(&record.bytes)?,
+        RecordKind::Claim { .. } => remedy(&opened_claim(&record.bytes)?)?,
+    };
     Some(Case::new(closing.height, remedy, record.bytes.len() > LARGE_RECORD_BYTES, penalty_window))
 }
 

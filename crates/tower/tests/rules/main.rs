@@ -11,6 +11,7 @@ mod claim_ladders;
 mod coins;
 mod copying;
 mod doors;
+mod gates;
 mod ladders;
 mod lookups;
 mod pins;

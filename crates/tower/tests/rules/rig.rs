@@ -289,6 +289,24 @@ impl Rig {
         self.settle();
     }
 
+    /// What a tower sends now on a link that the test holds the other end of.
+    pub fn overhear(&mut self, tower: usize, link: ConnectionId) -> Vec<Vec<u8>> {
+        let mut frames = Vec::new();
+        for _ in 0..2 {
+            for output in self.nodes[tower].tower.as_mut().unwrap().take_outputs() {
+                match output {
+                    Output::Send(to, bytes) if to == link => frames.push(bytes),
+                    output => self.carry_out(tower, output),
+                }
+            }
+            if !self.nodes[tower].slow_disk {
+                self.finish_write(tower);
+            }
+        }
+        frames.retain(|frame| !frame.is_empty());
+        frames
+    }
+
     pub fn answer(&mut self, tower: usize, question: &Question) -> Option<Finding> {
         self.nodes[tower].answers.pop().map(|answer| question.finding(&answer))
     }

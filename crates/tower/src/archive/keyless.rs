@@ -1,0 +1,231 @@
+//! Gated claim records whose keys the tower has yet to get (R15).
+//!
+//! A shelf has at most one, for its latest state. It is in no summary and no copy, as a tower that
+//! cannot open a record must not get it late. Nearly all go within a second, with their penalty record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::records::{stamp_key, state_number};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::gate::Slot;
+use tallyfern_wire::stamp::Run;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId, codec};
+
+use super::{Archive, Filed, Room, ShelfName, Writer, keys};
+use crate::store::{Result, Store, StoreError};
+
+/// For one relay's tickets, of those that came through it and of the others. It bounds the memory.
+const MAX_RECORDS: usize = 65_536;
+/// What the two rows take on disk besides the run.
+const OVERHEAD_BYTES: u64 = 80;
+
+/// Whether a channel's funding is spent, and by what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Funding {
+    Unspent,
+    /// By the commitment of this slot, in this block.
+    Published(Slot, Height),
+    Other,
+}
+
+impl Funding {
+    /// The block that has `slot`'s commitment.
+    pub fn published(self, slot: Slot) -> Option<Height> {
+        match self {
+            Self::Published(published, height) if published == slot => Some(height),
+            _ => None,
+        }
+    }
+}
+
+/// The records that are worth offering, in the order in which they became so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Line {
+    Published,
+    Unspent,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Row {
+    state: StateNumber,
+    /// The ticket's relay, and whether the record came through it.
+    sender: (RelayId, bool),
+    bytes: u64,
+}
+
+struct Entry {
+    row: Row,
+    /// `None` while something else has spent the funding.
+    place: Option<(Line, u64)>,
+    /// The archive's mark once it was staged.
+    mark: u64,
+    /// The mates that will never take it.
+    declined_by: BTreeSet<TowerId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Keyless {
+    entries: BTreeMap<ShelfName, Entry>,
+    lines: BTreeMap<(Line, u64), ShelfName>,
+    counts: BTreeMap<(RelayId, bool), usize>,
+    next_number: u64,
+}
+
+impl Keyless {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Whether any record may still get its key.
+    pub fn awaits_keys(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    /// Above the number of every record that is in a line.
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    pub fn state(&self, name: &ShelfName) -> Option<StateNumber> {
+        self.entries.get(name).map(|entry| entry.row.state)
+    }
+
+    /// The first in `line` from number `from` on that `mate` has not declined, with its number and mark.
+    pub fn next(&self, line: Line, from: u64, mate: TowerId) -> Option<(ShelfName, u64, u64)> {
+        self.lines.range((line, from)..(line, u64::MAX)).find_map(|(&(_, number), name)| {
+            let entry = &self.entries[name];
+            (!entry.declined_by.contains(&mate)).then_some((*name, number, entry.mark))
+        })
+    }
+
+    /// Gives how many mates have declined the record.
+    pub fn decline(&mut self, name: &ShelfName, mate: TowerId) -> usize {
+        self.entries.get_mut(name).map_or(0, |entry| {
+            entry.declined_by.insert(mate);
+            entry.declined_by.len()
+        })
+    }
+
+    fn names_of(&self, tag: Tag) -> Vec<ShelfName> {
+        let name = |byte| ShelfName { tag, writer: Writer::Stamp(VerifyKey([byte; 32])) };
+        self.entries.range(name(0)..=name(u8::MAX)).map(|(name, _)| *name).collect()
+    }
+
+    fn insert(&mut self, name: ShelfName, row: Row, mark: u64, funding: Funding) {
+        let is_published = name.slot(row.state).and_then(|it| funding.published(it)).is_some();
+        let line = match funding {
+            Funding::Unspent => Some(Line::Unspent),
+            _ => is_published.then_some(Line::Published),
+        };
+        let place = line.map(|line| (line, self.next_number));
+        self.next_number += 1;
+        self.lines.extend(place.map(|place| (place, name)));
+        *self.counts.entry(row.sender).or_default() += 1;
+        self.entries.insert(name, Entry { row, place, mark, declined_by: BTreeSet::new() });
+    }
+
+    fn remove(&mut self, name: &ShelfName) -> Option<Entry> {
+        let entry = self.entries.remove(name)?;
+        entry.place.inspect(|place| _ = self.lines.remove(place));
+        self.counts.entry(entry.row.sender).and_modify(|count| *count -= 1);
+        Some(entry)
+    }
+}
+
+impl<S: Store> Archive<S> {
+    pub(super) fn load_keyless(&mut self) -> Result<()> {
+        let rows = self.staged.range(keys::all_keyless()).map(|entry| {
+            let (key, row) = entry?;
+            Ok((keys::keyless_name(&key)?, codec::decode(&row)?))
+        });
+        for (name, row) in rows.collect::<Result<Vec<(ShelfName, Row)>>>()? {
+            let funding = self.funding(name.tag)?;
+            self.keyless.insert(name, row, 0, funding);
+        }
+        Ok(())
+    }
+
+    pub fn funding(&mut self, tag: Tag) -> Result<Funding> {
+        let Some(spent) = self.spent(&tag)? else { return Ok(Funding::Unspent) };
+        let commitment = self.closing(tag)?.filter(|_| !spent.buried).and_then(|it| it.commitment);
+        let slot = commitment
+            .and_then(|tx| Some(Slot { stamp_key: stamp_key(&tx)?, state: state_number(&tx)? }));
+        Ok(slot.map_or(Funding::Other, |slot| Funding::Published(slot, spent.height)))
+    }
+
+    /// After the funding has been spent, or a reorg has undone that.
+    pub fn realign_keyless(&mut self, tag: Tag) -> Result<()> {
+        let names = self.keyless.names_of(tag);
+        let funding = if names.is_empty() { return Ok(()) } else { self.funding(tag)? };
+        for name in names {
+            let Entry { row, mark, .. } = self.keyless.remove(&name).expect("it was just listed");
+            self.keyless.insert(name, row, mark, funding);
+        }
+        Ok(())
+    }
+
+    /// For a run with a gated claim record, whose penalty records have been filed. Any two records
+    /// of one state take the same locks, so the first stays.
+    pub fn file_keyless(
+        &mut self,
+        name: &ShelfName,
+        (ticket, is_vouched): (&Ticket, bool),
+        run: &Run,
+        room: Room,
+    ) -> Result<Filed> {
+        let Some(state) = run.claim.record().map(|it| it.state) else { return Ok(Filed::Needless) };
+        // A phone claims in a later state only once this one is revoked, or can no longer be published.
+        if self.keyless.state(name) >= Some(state)
+            || self.has_claim(name, state)?
+            || self.is_revoked(name, state)?
+            || self.is_buried(&name.tag)?
+        {
+            return Ok(Filed::Needless);
+        }
+        let before = run.before.then_all(&name.tag, &run.penalties);
+        let run = Run { before, penalties: Vec::new(), claim: run.claim.clone(), stamp: run.stamp };
+        let (run, sender) = (codec::encode(&run), (ticket.relay, is_vouched));
+        let row = Row { state, sender, bytes: OVERHEAD_BYTES + run.len() as u64 };
+        let old = self.shelf(name)?;
+        let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
+        new.bytes += row.bytes;
+        new.bytes -= self.keyless.entries.get(name).map_or(0, |entry| entry.row.bytes);
+        let has_place = self.keyless.counts.get(&sender).is_none_or(|&it| it < MAX_RECORDS);
+        if room == Room::Quotas && !(has_place && self.has_room(name, old.as_ref(), &new)) {
+            return Ok(Filed::Full);
+        }
+        self.staged.put(keys::keyless(name), codec::encode(&row));
+        self.staged.put(keys::keyless_run(new.id), run);
+        self.save_stamped(name, ticket, old.as_ref(), &new, 0);
+        self.totals.records_added += 1;
+        let funding = self.funding(name.tag)?;
+        self.keyless.remove(name);
+        self.keyless.insert(*name, row, self.mark(), funding);
+        Ok(Filed::Stored)
+    }
+
+    /// For a shelf that has such a record.
+    pub fn keyless_run(&self, name: &ShelfName) -> Result<(Ticket, Run)> {
+        let missing = || StoreError::Damaged("a claim record is missing".into());
+        let shelf = self.shelf(name)?.ok_or_else(missing)?;
+        let row = self.staged.get(&keys::keyless_run(shelf.id))?.ok_or_else(missing)?;
+        Ok((self.ticket(&shelf)?, codec::decode(&row)?))
+    }
+
+    /// Deletes the shelf's record, if it has one for a state up to `last`.
+    pub fn drop_keyless(&mut self, name: &ShelfName, last: StateNumber) -> Result<()> {
+        if self.keyless.state(name).is_some_and(|state| state <= last)
+            && let Some(old) = self.shelf(name)?
+            && let Some(entry) = self.keyless.remove(name)
+        {
+            self.staged.delete(keys::keyless(name));
+            self.staged.delete(keys::keyless_run(old.id));
+            let mut new = old;
+            new.bytes -= entry.row.bytes;
+            self.save_shelf(name, Some(&old), Some(&new));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! A claim record that takes two towers to open (R15).
+//!
+//! The record is sealed under a key of its own, which is wrapped for each pair of the group's towers.
+//! A tower gives its share to its mates only once it has the record. So whoever can read the
+//! preimages has had the share of an honest tower, which gets the key from the other honest one.
+//!
+//! The number of wrapped keys (1 byte), the earliest timeout (4) and the shortest window (2) of the
+//! record's locks, the wrapped keys, and the sealed record. Its length is odd, as no earlier one's is.
+
+use crate::crypto::{SEAL_OVERHEAD_BYTES, Secret, VerifyKey, sha256};
+use crate::envelope::{ONLY_MESSAGE, PairKey, Share, WrappedKey, gate_key, quorums, unwrap, wrap};
+use crate::{Height, StateNumber};
+
+/// For a group of five, the largest.
+const MAX_KEYS: usize = 10;
+const HEADER_BYTES: usize = 7;
+const KEY_BYTES: usize = size_of::<WrappedKey>();
+/// The most that the gate adds to a record.
+pub const MAX_GATE_BYTES: usize = HEADER_BYTES + MAX_KEYS * KEY_BYTES + SEAL_OVERHEAD_BYTES;
+
+/// Whether a claim record is gated. Releases before 0.7.0 wrote none that is.
+pub fn is_gated(record: &[u8]) -> bool {
+    !record.len().is_multiple_of(2)
+}
+
+/// Where a record belongs. A share is good only there, as a breach looks nowhere else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    pub stamp_key: VerifyKey,
+    pub state: StateNumber,
+}
+
+/// How long the first of a state's claim locks stands, once its commitment has confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Term {
+    pub timeout: Height,
+    pub window: u16,
+}
+
+impl Term {
+    /// Whether a tower still takes the record from a phone. It then has a third of the window to
+    /// reach a mate.
+    pub fn admits_upload(self, published: Height, tip: Height) -> bool {
+        self.has_over_thirds(2, published, tip)
+    }
+
+    /// Whether a tower still takes the record from a mate. It then has a third of the window to claim.
+    pub fn admits_offer(self, published: Height, tip: Height) -> bool {
+        self.has_over_thirds(1, published, tip)
+    }
+
+    fn has_over_thirds(self, thirds: u64, published: Height, tip: Height) -> bool {
+        let window_end = published.saturating_add(Height::from(self.window).saturating_sub(1));
+        let left = window_end.max(self.timeout).saturating_sub(tip);
+        3 * u64::from(left) > thirds * u64::from(self.window)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct GatedClaim<'a> {
+    term: Term,
+    keys: &'a [[u8; KEY_BYTES]],
+    sealed: &'a [u8],
+}
+
+impl<'a> GatedClaim<'a> {
+    /// `secret` is the phone's alone. The same arguments give the same bytes. `record` has an even length.
+    pub fn seal(
+        secret: Secret,
+        record: Vec<u8>,
+        (slot, term): (Slot, Term),
+        towers: &[PairKey],
+    ) -> Vec<u8> {
+        let key = secret.derive("claim key", &[&sha256(&record)]);
+        let sealed = key.seal(ONLY_MESSAGE, &[], record);
+        let hash = sha256(&sealed);
+        let shares: Vec<_> = towers.iter().map(|tower| tower.claim_share(slot, &hash)).collect();
+        let mut bytes = vec![quorums(shares.len()).count() as u8];
+        bytes.extend(term.timeout.to_le_bytes());
+        bytes.extend(term.window.to_le_bytes());
+        for (first, second) in quorums(shares.len()) {
+            bytes.extend(wrap(pair_gate(shares[first], shares[second]), key).0);
+        }
+        bytes.extend(sealed);
+        bytes
+    }
+
+    /// `None` for a record of an earlier release, and for one that no phone would write.
+    pub fn read(record: &'a [u8]) -> Option<Self> {
+        let (&[count, t0, t1, t2, t3, w0, w1], rest) = record.split_first_chunk()?;
+        let (keys, sealed) = rest.split_at_checked(usize::from(count) * KEY_BYTES)?;
+        let (timeout, window) =
+            (Height::from_le_bytes([t0, t1, t2, t3]), u16::from_le_bytes([w0, w1]));
+        let claim = Self { term: Term { timeout, window }, keys: keys.as_chunks().0, sealed };
+        (is_gated(record) && (1..=MAX_KEYS).contains(&count.into())).then_some(claim)
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn share(&self, tower: &PairKey, slot: Slot) -> Share {
+        tower.claim_share(slot, &sha256(self.sealed))
+    }
+
+    /// The record's key, if these are the shares of two towers of its group, in any order.
+    pub fn key(&self, own: Share, other: Share) -> Option<Secret> {
+        let gate = pair_gate(own, other);
+        let key = self.keys.iter().find_map(|key| unwrap(gate, &WrappedKey(*key)))?;
+        self.open(key).map(|_| key)
+    }
+
+    /// The record's key, if it is for a development group of this one tower.
+    pub fn sole_key(&self, tower: &PairKey, slot: Slot) -> Option<Secret> {
+        let share = (self.keys.len() == 1).then(|| self.share(tower, slot))?;
+        self.key(share, share)
+    }
+
+    /// The record as earlier releases wrote it: still encrypted under its commitment's txid.
+    pub fn open(&self, key: Secret) -> Option<Vec<u8>> {
+        key.open(ONLY_MESSAGE, &[], self.sealed)
+    }
+}
+
+/// A tower need not know its place in the phone's directory.
+fn pair_gate(first: Share, second: Share) -> Secret {
+    if first.0 <= second.0 { gate_key(&first, &second) } else { gate_key(&second, &first) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tag;
+    use crate::crypto::DhKey;
+
+    const SLOT: Slot = Slot { stamp_key: VerifyKey([1; 32]), state: 7 };
+    const TERM: Term = Term { timeout: 1000, window: 900 };
+
+    fn sealed_for(count: u8) -> (Vec<u8>, Vec<PairKey>) {
+        let uploader = DhKey::new(Secret([9; 32]));
+        let pair =
+            |it| PairKey::new(&uploader, &Secret([it; 32]).link_key().public(), &Tag([1; 16]));
+        let towers: Vec<_> = (1..=count).filter_map(pair).collect();
+        (GatedClaim::seal(Secret([8; 32]), vec![5; 520], (SLOT, TERM), &towers), towers)
+    }
+
+    #[test]
+    fn any_two_towers_open_a_record_and_no_one_does() {
+        for count in 2..=5 {
+            let (bytes, towers) = sealed_for(count);
+            let claim = GatedClaim::read(&bytes).unwrap();
+            assert!(claim.term() == TERM && bytes.len() <= 520 + MAX_GATE_BYTES);
+            for (at, tower) in towers.iter().enumerate() {
+                assert!(claim.sole_key(tower, SLOT).is_none());
+                for (other_at, other) in towers.iter().enumerate() {
+                    let key = claim.key(claim.share(tower, SLOT), claim.share(other, SLOT));
+                    let opened = key.and_then(|key| claim.open(key));
+                    assert_eq!(opened, (at != other_at).then(|| vec![5; 520]));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_only_tower_of_a_group_opens_a_record_alone() {
+        let (bytes, towers) = sealed_for(1);
+        assert!(GatedClaim::read(&bytes).unwrap().sole_key(&towers[0], SLOT).is_some());
+    }
+
+    #[test]
+    fn a_share_for_another_shelf_or_state_opens_nothing() {
+        let (bytes, towers) = sealed_for(3);
+        let claim = GatedClaim::read(&bytes).unwrap();
+        for slot in [Slot { stamp_key: VerifyKey([2; 32]), ..SLOT }, Slot { state: 8, ..SLOT }] {
+            assert!(
+                claim.key(claim.share(&towers[0], SLOT), claim.share(&towers[1], slot)).is_none()
+            );
+        }
+    }
+
+    #[test]
+    fn a_phone_has_the_first_third_of_the_window_and_a_mate_the_second() {
+        // Published at 500, the lock stands up to block 1,399.
+        let last = |admits: fn(Term, Height, Height) -> bool, published| {
+            (0..2000).rfind(|&tip| admits(TERM, published, tip)).unwrap()
+        };
+        assert_eq!((last(Term::admits_upload, 500), last(Term::admits_offer, 500)), (798, 1098));
+        assert_eq!((last(Term::admits_upload, 10), last(Term::admits_offer, 10)), (399, 699));
+    }
+}
