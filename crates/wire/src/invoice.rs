@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Secret, Signature, VerifyKey, digest};
 use crate::directory::Directory;
+use crate::text::{NoCode, Pasted, find_code};
 use crate::{PhoneId, RelayId, codec};
 
 const PREFIX: &str = "tally";
 const VERSION: u8 = 1;
-/// Well above any invoice, with room for stray spaces.
-const MAX_TEXT_BYTES: usize = 2048;
+/// Well above any invoice, with room for the message that it came in.
+pub(crate) const MAX_TEXT_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invoice {
@@ -37,6 +38,8 @@ pub struct Payee {
 pub enum InvoiceError {
     #[error("this is not an invoice: invoices start with {PREFIX}1")]
     NotAnInvoice,
+    #[error("the text has more than one invoice: give only the one to pay")]
+    Several,
     #[error("the invoice has a character that no invoice has: {0:?}")]
     Character(char),
     #[error("the invoice is mistyped or cut short: its checksum does not match")]
@@ -97,27 +100,37 @@ impl fmt::Display for Invoice {
     }
 }
 
-/// Takes either letter case, and ignores spaces and line breaks.
+/// Takes either letter case, and ignores spaces, line breaks and the text round it.
 impl FromStr for Invoice {
     type Err = InvoiceError;
 
     fn from_str(text: &str) -> Result<Self, InvoiceError> {
+        Ok(Self::find(text)?.0)
+    }
+}
+
+impl Invoice {
+    pub(crate) fn find(text: &str) -> Result<(Self, Pasted<'_>), InvoiceError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(InvoiceError::Unreadable(format!("it is over {MAX_TEXT_BYTES} bytes")));
         }
-        let text = crate::text::squeezed(text);
-        let data = text.strip_prefix(PREFIX).and_then(|rest| rest.strip_prefix('1'));
-        let data = data.ok_or(InvoiceError::NotAnInvoice)?;
-        if let Some(stray) = data.chars().find(|&c| bech32::Fe32::from_char(c).is_err()) {
-            return Err(InvoiceError::Character(stray));
-        }
-        let checked = CheckedHrpstring::new::<Bech32m>(&text).or(Err(InvoiceError::Checksum))?;
+        let pasted = find_code(text, &format!("{PREFIX}1")).map_err(|cause| match cause {
+            NoCode::Missing => InvoiceError::NotAnInvoice,
+            NoCode::Several => InvoiceError::Several,
+            NoCode::Damaged(word) => {
+                let mut data = word.chars().skip(PREFIX.len() + 1);
+                let stray = data.find(|&it| bech32::Fe32::from_char(it).is_err());
+                stray.map_or(InvoiceError::Checksum, InvoiceError::Character)
+            }
+        })?;
+        let checked =
+            CheckedHrpstring::new::<Bech32m>(&pasted.code).or(Err(InvoiceError::Checksum))?;
         let bytes: Vec<u8> = checked.byte_iter().collect();
         let invoice: Invoice = codec::decode_versioned(VERSION, &bytes)
             .map_err(|error| InvoiceError::Unreadable(error.to_string()))?;
         let signed =
             invoice.payee.identity_key.verifies(invoice.payee.digest(), &invoice.signature);
-        if signed { Ok(invoice) } else { Err(InvoiceError::Signature) }
+        if signed { Ok((invoice, pasted)) } else { Err(InvoiceError::Signature) }
     }
 }
 

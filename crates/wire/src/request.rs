@@ -6,13 +6,16 @@ use std::str::FromStr;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 use crate::Amount;
-use crate::invoice::{Invoice, InvoiceError};
+use crate::invoice::{Invoice, InvoiceError, MAX_TEXT_BYTES};
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
-use crate::text::{numeral, squeezed};
+use crate::text::{Pasted, numeral, squeezed, visible};
 
 const SCHEME: &str = "tallyfern";
-/// Well above any request, with room for stray spaces.
-const MAX_TEXT_BYTES: usize = 4096;
+
+/// No URI has these, so they end one.
+const CLOSERS: [char; 9] = ['"', '>', '`', ']', '”', '“', '’', '»', '」'];
+/// At the end of a link, these belong to the sentence.
+const PUNCTUATION: &str = ".,;:!?)'*_…。।";
 
 /// Only the invoice is signed. The amount and the memo are for the payer to confirm.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub enum RequestError {
     BrokenAmount,
     #[error("the request's memo must be text of up to {MAX_MEMO_BYTES} bytes")]
     Memo,
+    #[error("the request's memo runs on past a line break; copy the request alone")]
+    BrokenMemo,
     #[error("the request gives its {0} twice")]
     Repeated(String),
     #[error("the request needs {0:?}, which this wallet does not know")]
@@ -103,8 +108,8 @@ impl fmt::Display for PaymentRequest {
     }
 }
 
-/// Takes a URI or a bare invoice, in either letter case and with stray spaces and line breaks.
-/// Only the memo keeps its case and its inner spaces, and the amount may have none.
+/// Takes a URI or a bare invoice, in either letter case and with stray spaces and line breaks, alone
+/// or within other text. Only the memo keeps its case and its inner spaces.
 impl FromStr for PaymentRequest {
     type Err = RequestError;
 
@@ -112,19 +117,19 @@ impl FromStr for PaymentRequest {
         if text.len() > MAX_TEXT_BYTES {
             return Err(RequestError::TooLong);
         }
-        let (head, query) = text.split_once('?').unwrap_or((text, ""));
-        let head = squeezed(head);
-        let invoice = match head.split_once(':') {
-            Some((SCHEME, rest)) => rest.trim_matches('/').parse()?,
-            _ => head.parse()?,
+        let (invoice, Pasted { before, after, .. }) = Invoice::find(text)?;
+        let is_alone = ["", SCHEME].contains(&squeezed(before).trim_end_matches([':', '/']));
+        let query = match after.split_once('?') {
+            Some((gap, query)) if squeezed(gap).trim_matches('/').is_empty() => query,
+            _ => "",
         };
         let (mut amount, mut memo) = (None, None);
-        for field in query.split('&') {
+        for field in query.replace("&amp;", "&").split('&') {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
             let name = squeezed(name);
             let is_repeat = match name.as_str() {
                 "amount" => amount.replace(read_amount(value)?).is_some(),
-                "memo" => memo.replace(read_memo(value)?).is_some(),
+                "memo" => memo.replace(read_memo(value, is_alone)?).is_some(),
                 // As in BIP 21, only this prefix makes an unknown field matter.
                 _ if name.starts_with("req-") => return Err(RequestError::Unknown(name)),
                 _ => false,
@@ -137,17 +142,38 @@ impl FromStr for PaymentRequest {
     }
 }
 
-/// Digits after a gap may be the rest of the amount, or other text that was copied with it.
+/// Punctuation and words may follow it. Digits after a gap may be the rest of the amount, or other
+/// text that was copied with it.
 fn read_amount(value: &str) -> Result<Amount, RequestError> {
-    match numeral(value) {
-        digits if digits.contains(char::is_whitespace) => Err(RequestError::BrokenAmount),
-        digits => digits.parse().or(Err(RequestError::Amount)),
+    let value = numeral(value);
+    let rest = value.trim_start_matches(|it: char| it.is_ascii_digit());
+    let gap = &rest[..rest.find(char::is_alphanumeric).unwrap_or(rest.len())];
+    match (gap.contains(char::is_whitespace), rest[gap.len()..].chars().next()) {
+        (true, Some(next)) if next.is_numeric() => Err(RequestError::BrokenAmount),
+        (false, Some(next)) if next.is_numeric() || !gap.starts_with(CLOSERS) => {
+            Err(RequestError::Amount)
+        }
+        _ => value[..value.len() - rest.len()].parse().or(Err(RequestError::Amount)),
     }
 }
 
-/// Many URI libraries write a space as `+`.
-fn read_memo(value: &str) -> Result<String, RequestError> {
-    let value = value.trim().replace(['\r', '\n'], "").replace('+', " ");
+/// A request that stands alone may have been typed, with plain spaces in its memo. Any other ends
+/// as a link in a sentence does. Many URI libraries write a space as `+`.
+fn read_memo(value: &str, is_alone: bool) -> Result<String, RequestError> {
+    let value = value.trim();
+    let word = value.split([' ', '\t']).next().unwrap_or_default();
+    let value = if is_alone {
+        let is_encoded = word.contains("%20");
+        (if is_encoded { word } else { value }).replace(['\r', '\n'], "")
+    } else {
+        let link = visible(word.split(CLOSERS).next().unwrap_or_default());
+        let link = link.trim_end_matches(|it: char| it.is_whitespace() || PUNCTUATION.contains(it));
+        if link.contains(['\r', '\n']) {
+            return Err(RequestError::BrokenMemo);
+        }
+        link.into()
+    };
+    let value = value.replace('+', " ");
     Ok(percent_decode_str(&value).decode_utf8().or(Err(RequestError::Memo))?.into())
 }
 
@@ -184,7 +210,7 @@ mod tests {
     #[test]
     fn a_doubtful_request_is_refused_and_never_guessed() {
         let error = |query| format!("{}?{query}", invoice()).parse::<PaymentRequest>().unwrap_err();
-        for amount in ["", "0", "-5", "2.500", "2,500", "1e3", "2100000000000001"] {
+        for amount in ["", "0", "-5", "2.500", "2,500", "2’500", "1e3", "2100000000000001"] {
             assert_eq!(error(format!("amount={amount}")), RequestError::Amount, "{amount}");
         }
         assert_eq!(error("amount=1&AMOUNT=2".into()), RequestError::Repeated("amount".into()));
@@ -192,8 +218,45 @@ mod tests {
         assert_eq!(error(format!("memo={}", "x".repeat(141))), RequestError::Memo);
         assert_eq!(error("req-by=9".into()), RequestError::Unknown("req-by".into()));
         assert_eq!(error("x".repeat(5000)), RequestError::TooLong);
-        let foreign = format!("bitcoin:{}", invoice()).parse::<PaymentRequest>();
+        let foreign = "bitcoin:bc1qqq?amount=5".parse::<PaymentRequest>();
         assert_eq!(foreign, Err(InvoiceError::NotAnInvoice.into()));
+    }
+
+    #[test]
+    fn a_request_is_found_within_a_message() {
+        for asked in [request(None, ""), request(Some(25), ""), request(Some(25), "Hot tea, 2.")] {
+            for message in [
+                "<@>",
+                "\"@\"",
+                "'@'",
+                "“@”",
+                "(@).",
+                "[pay](@)",
+                "`@`",
+                "Pay me here: @.",
+                "Can you pay @? Thanks",
+                "Lipa:@, asante sana",
+                "My tally 1 day ago was wrong.\r\nUse @ and tell me when it's done & dusted",
+                "@ thanks",
+                "<a href=\"@\">pay</a>",
+            ] {
+                let message = message.replace('@', &asked.to_string());
+                assert_eq!(message.parse(), Ok(asked.clone()), "{message}");
+                assert_eq!(message.replace('&', "&amp;").parse(), Ok(asked.clone()), "{message}");
+                assert_eq!(message.parse(), Ok(invoice()), "{message}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_message_that_leaves_a_doubt_is_refused_with_its_cause() {
+        let error = |text: String| text.parse::<PaymentRequest>().unwrap_err();
+        let (bare, tea) = (invoice().to_string(), request(None, "tea"));
+        assert_eq!(error(format!("{bare} or {bare}")), InvoiceError::Several.into());
+        assert_eq!(error(format!("{} or {bare}", &bare[..99])), InvoiceError::Several.into());
+        assert_eq!(error(format!("Pay {} now", &bare[..99])), InvoiceError::Checksum.into());
+        assert_eq!(error(format!("Pay {tea}\nThanks")), RequestError::BrokenMemo);
+        assert_eq!(error(format!("> {bare}?amount=25\n> 00")), RequestError::BrokenAmount);
     }
 
     #[test]

@@ -1,5 +1,13 @@
 //! Text as people paste it, with the invisible marks that editors, chat apps and web pages add.
 
+use bitcoin::bech32::Bech32m;
+use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+
+/// Longer than any invoice or address.
+const MAX_CODE_CHARACTERS: usize = 400;
+/// No word of a sentence begins as a code does and is this long.
+const MAX_WORD_CHARACTERS: usize = 20;
+
 /// What follows it is shown backwards, digits too.
 const RIGHT_TO_LEFT_OVERRIDE: char = '\u{202e}';
 
@@ -29,4 +37,61 @@ pub fn numeral(text: &str) -> String {
 /// In lower case, with no space or line break. Only for text whose length or checksum shows a stray part.
 pub fn squeezed(text: &str) -> String {
     visible(text).replace(char::is_whitespace, "").to_ascii_lowercase()
+}
+
+/// An invoice or an address, and the text that was pasted with it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Pasted<'a> {
+    pub before: &'a str,
+    /// Squeezed, and with a sound checksum.
+    pub code: String,
+    pub after: &'a str,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum NoCode {
+    Missing,
+    /// Its first unbroken word.
+    Damaged(String),
+    Several,
+}
+
+/// The one bech32m code in `text` that starts with `prefix`. It may be wrapped over lines, so
+/// its checksum tells where it ends.
+pub fn find_code<'a>(text: &'a str, prefix: &str) -> Result<Pasted<'a>, NoCode> {
+    let mut found = text.char_indices().filter_map(|(at, it)| {
+        let is_start = prefix.starts_with(it.to_ascii_lowercase());
+        is_start.then(|| read_code(text, at, prefix)).flatten()
+    });
+    match (found.next(), found.next()) {
+        (None, _) => Err(NoCode::Missing),
+        (Some(only), None) => only,
+        (Some(_), Some(_)) => Err(NoCode::Several),
+    }
+}
+
+/// `None` if nothing but ordinary words starts at `start`.
+fn read_code<'a>(text: &'a str, start: usize, prefix: &str) -> Option<Result<Pasted<'a>, NoCode>> {
+    let (mut code, mut first_word) = (String::new(), None);
+    let characters = text[start..].char_indices().chain([(text.len() - start, '.')]);
+    for (at, it) in characters.filter(|&(_, it)| !has_no_width(it) && !marks_direction(it)) {
+        if it.is_ascii_alphanumeric() {
+            code.push(it.to_ascii_lowercase());
+        } else if code.starts_with(prefix) && CheckedHrpstring::new::<Bech32m>(&code).is_ok() {
+            return Some(Ok(Pasted { before: &text[..start], code, after: &text[start + at..] }));
+        } else if it.is_whitespace() {
+            first_word.get_or_insert(code.len());
+        } else {
+            break;
+        }
+        if code.len() > MAX_CODE_CHARACTERS
+            || !code.starts_with(prefix) && !prefix.starts_with(&code)
+        {
+            break;
+        }
+    }
+    code.truncate(first_word.unwrap_or(code.len()));
+    let is_alone = visible(&text[..start]).trim().is_empty();
+    let is_meant = code.starts_with(prefix) && (is_alone || code.len() > MAX_WORD_CHARACTERS);
+    is_meant.then_some(Err(NoCode::Damaged(code)))
 }
