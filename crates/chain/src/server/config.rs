@@ -74,7 +74,8 @@ impl Config {
         Ok(config)
     }
 
-    pub(super) fn check(&self) -> Result<(), Refusal> {
+    /// Says which value is out of range.
+    pub fn check(&self) -> Result<(), Refusal> {
         check_block_ms(self.block_ms)?;
         check_block_txs(self.block_txs)?;
         Refusal::unless_within("max_mempool_mib", self.max_mempool_mib.into(), u32::MAX.into())

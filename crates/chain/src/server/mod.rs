@@ -102,7 +102,7 @@ impl Server {
 }
 
 async fn listen(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))
+    Ok(tallyfern_net::bind(address).await?.0)
 }
 
 async fn accept<R, F>(

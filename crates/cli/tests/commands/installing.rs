@@ -65,6 +65,8 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         ("init hosts.txt --key new.key --data new --towers 5", "5 hosts are needed"),
         ("init hosts.txt --key new.key --data new --rehearsal", "which a.example is not"),
         ("init hosts.txt --key new.key --data new --root /usr", "a folder of its own"),
+        ("init hosts.txt --key new.key --data new --root /home/pay", "is in /home, where"),
+        ("init hosts.txt --key new.key --data new --root /var/tmp/pay", "is in /var/tmp, where"),
         ("init hosts.txt --key new.key --data new --first-port 65520", "past 65535"),
         ("init signing.key --key new.key --data new", "line 1"),
         ("init hosts.txt --key new.key --data new --towers 2", "3 or more"),
@@ -82,9 +84,14 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         shell.fails(&format!("deploy {line}"), 1, cause);
     }
     assert!(!shell.path("new").exists() && !shell.path("new.key").exists());
-    for (settings, cause) in
-        [("[relay]\nmax_rom = 5", "max_rom"), ("[tower]\nid = 5", "`id` cannot be set")]
-    {
+    for (settings, cause) in [
+        ("[relay]\nmax_rom = 5", "max_rom"),
+        ("[tower]\nid = 5", "`id` cannot be set"),
+        ("[tower]\nbury_blocks = 1000", "below the penalty window"),
+        ("[relay]\ntrunk_balance = 5", "trunk_balance must be within"),
+        ("[relay]\nmax_room = 9_000_000_000_000_000_000", "max_room must be at most"),
+        ("[chain]\nmax_mempool_mib = 0", "max_mempool_mib"),
+    ] {
         fs::write(folder.join("settings.toml"), settings).unwrap();
         shell.fails("deploy apply --ssh false", 1, cause);
     }
@@ -117,7 +124,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     assert_eq!(tallyfern_tower::Config::read(&config).unwrap().max_disk_mib.unwrap().get(), 77);
     assert_eq!(config.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert!(on_host("units/tallyfern-tower-0.service").exists());
-    assert!(!shell.path(&hosts[0]).exists());
+    assert_eq!(files_in(&shell.path(&hosts[0])), [] as [PathBuf; 0]);
 
     // Units do not name their network, so a second one under another root must leave them alone.
     let unit = fs::read(on_host("units/tallyfern-tower-0.service")).unwrap();
@@ -165,13 +172,11 @@ fn a_disk_that_was_put_back_is_given_to_the_nodes_user() {
 }
 
 #[test]
-#[should_panic(expected = "the disk is still root's")]
 fn a_start_gives_a_disk_that_was_put_back_to_the_nodes_user() {
     assert_a_disk_is_given_to_the_nodes_user_by("start");
 }
 
 #[test]
-#[should_panic(expected = "nothing is synced")]
 fn an_install_is_synced_before_its_nodes_are_started() {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
@@ -181,5 +186,8 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     shell.fails("deploy apply chain --ssh 'sh remote.sh'", 1, "exit status: 9");
     let done = shell.read("done.log");
     assert!(done.contains("start tallyfern-chain"), "{done}");
-    assert!(done.contains("synced"), "nothing is synced: {done}");
+    let before = done.split("start tallyfern-chain").next().unwrap();
+    for file in ["bin/next", "incoming/config/chain.toml", "incoming/directory.toml", "config"] {
+        assert!(before.contains(&format!("synced {file}\n")), "{file} is not synced: {done}");
+    }
 }

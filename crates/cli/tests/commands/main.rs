@@ -24,6 +24,7 @@ mod old_disks;
 mod outages;
 mod outdated;
 mod paying;
+mod preflight;
 mod relays;
 mod releases;
 mod remote;

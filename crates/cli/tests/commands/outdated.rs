@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use tallyfern_deploy::deployment::{Deployment, PlanCopy};
 use tallyfern_net::own_loopback;
 
 use crate::installing::{REMOTE_SHELL, files_in};
@@ -59,8 +60,10 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     // As 0.2.0 wrote it.
-    let text = shell.read(STATE).replacen("version = 2", "version = 1", 1);
-    let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("edits")));
+    let text = shell.read(STATE).replacen("version = 3", "version = 1", 1);
+    let lines = Vec::from_iter(
+        text.lines().filter(|line| !line.starts_with("edits") && !line.starts_with("[settings")),
+    );
     fs::write(shell.path(STATE), lines.join("\n")).unwrap();
     fs::remove_dir_all(shell.path("tallyfern-data/hosts")).unwrap();
     let line =
@@ -133,61 +136,74 @@ fn set(shell: &Shell, data: &str, line: &str) {
 
 #[test]
 fn a_setting_leaves_the_hosts_only_if_the_operator_says_so() {
-    let (shell, apply) = (with_a_later_setting(""), format!("{APPLY} --data theirs"));
-    shell.fails(&apply, 1, "max_disk_mib = 77");
-    set(&shell, "theirs", "max_disk_mib = \"default\"");
-    shell.fails(&apply, 1, INSTALLED);
-    set(&shell, "theirs", "");
-    shell.fails(&apply, 1, INSTALLED);
-}
-
-#[test]
-fn no_plan_is_fetched_without_its_settings() {
-    let shell = with_a_later_setting("max_disk_mib = 5");
-    shell.ok("deploy add-relay --key signing.key");
+    let shell = with_a_later_setting("");
+    shell.fails(&format!("{APPLY} --data theirs"), 1, "max_disk_mib = 77");
+    fs::remove_file(shell.path("tallyfern-data/settings.toml")).unwrap();
+    shell.fails(APPLY, 1, "max_disk_mib = 77");
+    set(&shell, "tallyfern-data", "max_disk_mib = \"default\"");
     shell.fails(APPLY, 1, INSTALLED);
-    let fetch = "deploy fetch --data theirs --ssh 'sh remote.sh'";
-    shell.fails(fetch, 1, "max_disk_mib = 77");
-    set(&shell, "theirs", "max_disk_mib = 77");
-    assert!(shell.ok(fetch).contains("Took the plan"));
-    shell.fails(&format!("{APPLY} --data theirs"), 1, INSTALLED);
+    set(&shell, "tallyfern-data", "");
+    shell.fails(APPLY, 1, INSTALLED);
 }
 
-const FETCH: &str = "deploy fetch --data theirs --ssh 'sh remote.sh'";
+/// Takes the newest plan to the second folder and applies it. Gives tower 0's `max_disk_mib` then.
+fn quota_after_a_fetch(shell: &Shell) -> Option<u32> {
+    let fetched = shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
+    assert!(fetched.contains("Took the plan"), "{fetched}");
+    shell.fails(&format!("{APPLY} --data theirs"), 1, INSTALLED);
+    let hosts = shell.read("hosts.txt");
+    let config = shell.path(hosts.lines().next().unwrap()).join("config/tower-0.toml");
+    tallyfern_tower::Config::read(config).unwrap().max_disk_mib.map(Into::into)
+}
 
 #[test]
-fn no_plan_is_fetched_with_a_setting_that_was_taken_back() {
+fn a_plan_is_fetched_with_its_settings() {
+    let shell = with_a_later_setting("max_disk_mib = 5");
+    assert_eq!(quota_after_a_fetch(&shell), Some(77));
+    assert!(shell.read("theirs/settings-outdated.toml").contains("max_disk_mib = 5"));
+}
+
+#[test]
+fn a_setting_that_was_taken_back_does_not_return_with_a_fetch() {
     let shell = with_a_later_setting("max_disk_mib = 5");
     set(&shell, "tallyfern-data", "max_disk_mib = \"default\"");
-    shell.ok("deploy add-relay --key signing.key");
     shell.fails(APPLY, 1, INSTALLED);
-    shell.fails(FETCH, 1, "has no `max_disk_mib`");
-    set(&shell, "theirs", "max_disk_mib = \"default\"");
-    assert!(shell.ok(FETCH).contains("Took the plan"));
+    assert_eq!(quota_after_a_fetch(&shell), None);
 }
 
 #[test]
 fn a_host_that_lags_does_not_vouch_for_an_old_setting() {
     let shell = with_a_later_setting("max_disk_mib = 77");
     set(&shell, "tallyfern-data", "max_disk_mib = 100");
-    shell.ok("deploy add-relay --key signing.key");
     shell.fails(&format!("{APPLY} tower-1"), 1, INSTALLED);
-    shell.fails(FETCH, 1, "max_disk_mib = 100");
-    set(&shell, "theirs", "max_disk_mib = 100");
-    assert!(shell.ok(FETCH).contains("Took the plan"));
+    assert_eq!(quota_after_a_fetch(&shell), Some(100));
 }
 
-/// With no change to the plan, nothing tells an old value from a new one.
 #[test]
-#[should_panic(expected = "the old value is back")]
+fn a_plan_that_has_no_settings_is_fetched_with_those_of_its_hosts() {
+    let shell = with_a_later_setting("max_disk_mib = 5");
+    let secret = Deployment::open(&shell.path("theirs")).unwrap().shape().secret;
+    // As 0.6.2 wrote it.
+    for host in shell.read("hosts.txt").lines() {
+        let path = format!("{host}/deployment.sealed");
+        let mut copy = PlanCopy::open(&shell.read(&path), &secret).unwrap();
+        let is_old = |it: &&str| !it.starts_with("[settings") && !it.starts_with("max_disk_mib");
+        let lines = Vec::from_iter(copy.deployment.lines().filter(is_old));
+        copy.deployment = lines.join("\n").replacen("version = 3", "version = 2", 1);
+        fs::write(shell.path(&path), copy.seal(&secret)).unwrap();
+    }
+    assert_eq!(quota_after_a_fetch(&shell), Some(77));
+}
+
+#[test]
 fn an_old_value_of_a_setting_does_not_replace_a_later_one() {
     let shell = with_a_later_setting("max_disk_mib = 5");
     let said = shell.feed(&format!("{APPLY} --data theirs"), "").unwrap_err();
     assert!(!said.contains(INSTALLED), "the old value is back");
+    assert!(said.contains("is outdated") && said.contains("max_disk_mib = 77"), "{said}");
 }
 
 #[test]
-#[should_panic(expected = "the new host has no settings")]
 fn a_dead_hosts_successor_gets_the_settings_of_its_mates() {
     let shell = with_a_later_setting("");
     let hosts = shell.read("hosts.txt");

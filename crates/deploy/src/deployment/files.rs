@@ -4,18 +4,22 @@ use std::fmt::Write;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use tallyfern_admin::{ALERT_RULES, Access};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::Directory;
 
 use super::outdated::EVIDENCE;
-use super::settings::{DEFAULT, PLANNED_SETTING};
 use super::{Deployment, PlanCopy, make_folder};
 use crate::Folder;
 use crate::Node;
 use crate::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
 use crate::process::{remove, role};
+
+/// The file in a host's folder that says which host it is for.
+pub(super) const HOST_NAME: &str = "host-name";
+/// Only a unit with a capability can listen on a lower port.
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
 pub(super) fn unit_name(node: Node) -> String {
     format!("tallyfern-{node}.service")
@@ -37,7 +41,7 @@ impl Deployment {
     /// With `key`, it signs the directory anew. The state is written only once that is safely beside it.
     pub(super) fn save(&mut self, key: Option<&SignKey>) -> anyhow::Result<()> {
         // A mistake in the settings must stop the change before any of it is kept.
-        self.nodes().into_iter().try_for_each(|node| self.config_of(node).map(drop))?;
+        self.state.settings = Some(self.checked_settings()?);
         if let Some(key) = key {
             replace_file(&self.signed_path(), &self.directory().signed_toml(key), PUBLIC)?;
         }
@@ -90,6 +94,7 @@ impl Deployment {
         ["config", "systemd"].iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
         replace_file(&folder.0.join(EVIDENCE[1]), sealed, SECRET)?;
         replace_file(&folder.directory(), signed_directory, PUBLIC)?;
+        replace_file(&folder.0.join(HOST_NAME), &format!("{host}\n"), PUBLIC)?;
         self.remove_unknown_nodes(&folder)?;
         for node in self.shape().nodes() {
             if self.host(node) != host || self.is_removed(node) {
@@ -127,52 +132,20 @@ impl Deployment {
         config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)
     }
 
-    pub(super) fn settings_path(&self) -> PathBuf {
-        self.folder.0.join("settings.toml")
-    }
-
-    pub(super) fn settings_of(&self, node: Node) -> anyhow::Result<toml::Table> {
-        let path = self.settings_path();
-        if !path.exists() {
-            return Ok(toml::Table::new());
-        }
-        let settings: Settings = tallyfern_wire::config::read_toml(&path)?;
-        Ok(match node {
-            Node::Chain => settings.chain,
-            Node::Tower(_) => settings.tower,
-            Node::Replica(..) => settings.relay,
-        })
-    }
-
-    /// Adds the operator's optional keys, from `settings.toml`.
-    fn with_settings(&self, node: Node, planned: &str) -> anyhow::Result<String> {
-        let (path, mut own) = (self.settings_path(), self.settings_of(node)?);
-        own.retain(|_, value| value.as_str() != Some(DEFAULT));
-        if own.is_empty() {
-            return Ok(planned.into());
-        }
-        let mut config: toml::Table = planned.parse()?;
-        for (key, value) in own {
-            let is_free = config.insert(key.clone(), value).is_none() || key == PLANNED_SETTING;
-            ensure!(is_free && key != "control", "{}: `{key}` cannot be set", path.display());
-        }
-        let checked = match node {
-            Node::Chain => config.clone().try_into::<tallyfern_chain::Config>().map(drop),
-            Node::Tower(_) => config.clone().try_into::<tallyfern_tower::Config>().map(drop),
-            Node::Replica(..) => config.clone().try_into::<tallyfern_relay::Config>().map(drop),
-        };
-        checked.with_context(|| format!("{}: [{}]", path.display(), role(node)))?;
-        Ok(config.to_string())
-    }
-
     fn unit(&self, node: Node) -> String {
-        let (root, role) = (self.state.site.root.trim_end_matches('/'), role(node));
+        let (root, role) = (self.root(), role(node));
+        let disk = Folder(root.into()).data(node).display().to_string();
+        // A node's public port is its lowest.
+        let capabilities = match self.state.plan.public(node).port() {
+            FIRST_UNPRIVILEGED_PORT.. => "",
+            _ => "CAP_NET_BIND_SERVICE",
+        };
         format!(
             "[Unit]
 Description=Tallyfern {node}
 Wants=network-online.target
 After=network-online.target
-RequiresMountsFor={root}/data {root}/chain
+RequiresMountsFor={disk}
 # A node that is down costs slack, so it is never given up on.
 StartLimitIntervalSec=0
 
@@ -184,13 +157,15 @@ RestartSec=1
 LimitNOFILE=65536
 LimitCORE=0
 UMask=0077
-ReadWritePaths={root}/data {root}/chain
+# Its own disk may be a link to another file system.
+ReadWritePaths={root}/data {root}/chain -{disk}
 ProtectSystem=strict
 ProtectHome=yes
 PrivateTmp=yes
 PrivateDevices=yes
 NoNewPrivileges=yes
-CapabilityBoundingSet=
+CapabilityBoundingSet={capabilities}
+AmbientCapabilities={capabilities}
 
 [Install]
 WantedBy=multi-user.target
@@ -245,13 +220,4 @@ WantedBy=multi-user.target
         }
         Ok(text)
     }
-}
-
-/// Optional keys for every config of a role.
-#[derive(Default, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Settings {
-    chain: toml::Table,
-    tower: toml::Table,
-    relay: toml::Table,
 }

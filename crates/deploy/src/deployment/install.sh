@@ -1,24 +1,20 @@
 # shellcheck shell=sh disable=SC2154
-# Runs as root on one host, with its folder as a tar on standard input and the program in $root/bin/next.
+# Runs as root on one host, and puts in place what stage.sh has checked.
 set -eu
 umask 022
 units=/etc/systemd/system
 cd "$root"
-chmod 755 . bin bin/next
-# Nothing is changed if the program cannot run here, or the folder does not arrive whole.
-bin/next --version
-rm -rf incoming
-mkdir -m 700 incoming
-tar -xo -C incoming
-mv incoming/deployment.sealed .
-
 id tallyfern >/dev/null 2>&1 || useradd --system --no-create-home --shell /usr/sbin/nologin tallyfern
+chown -R tallyfern incoming/config
+# Each file is synced before it gets its name, so a power cut leaves the old one or the new.
+find bin/next incoming -type f | while read -r file; do sync "$file"; done
+mv incoming/deployment.sealed incoming/host-name .
+
 mkdir -p config systemd data chain
 chown tallyfern data chain
 # A disk that was put back has another owner. A running node's files come and go, which is no failure.
-chown -fR tallyfern data/ chain/ || true
+chown -fR tallyfern data/ data/*/ chain/ || true
 chmod 700 data chain
-chown -R tallyfern incoming/config
 
 for unit in systemd/*.service; do
     [ -e "$unit" ] && [ ! -e "incoming/$unit" ] || continue
@@ -36,9 +32,19 @@ for unit in incoming/systemd/*.service; do
     node=${unit#incoming/systemd/tallyfern-}
     mv "incoming/config/${node%.service}.toml" config
     # A copy, as $root may not be mounted when systemd reads its units.
-    cp "$unit" "$units"
+    cp "$unit" "$units/tallyfern.next"
+    # systemd follows no link when it looks for the mounts to wait for.
+    disk=$(sed -n 's/^RequiresMountsFor=//p' "$unit")
+    if real=$(realpath "$disk" 2>/dev/null) && [ "$real" != "$disk" ]; then
+        printf '\n[Unit]\nRequiresMountsFor="%s"\n' "$real" >>"$units/tallyfern.next"
+    fi
+    sync "$units/tallyfern.next"
+    mv "$units/tallyfern.next" "$units/tallyfern-$node"
     mv "$unit" systemd
     systemctl enable --no-reload "tallyfern-$node"
 done
 rm -r incoming
+for folder in .. . bin config systemd "$units" "$units/multi-user.target.wants"; do
+    [ ! -d "$folder" ] || sync "$folder"
+done
 systemctl daemon-reload

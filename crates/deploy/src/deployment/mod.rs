@@ -5,8 +5,11 @@
 
 mod changes;
 mod files;
+mod installing;
 mod machines;
+mod node_config;
 mod outdated;
+mod preflight;
 mod rehearsal;
 mod remote;
 mod running;
@@ -19,6 +22,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 pub use machines::Machine;
+pub use preflight::check_host;
 pub use remote::Shell;
 pub use running::Operation;
 pub use sealed::PlanCopy;
@@ -29,14 +33,15 @@ use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::directory::Directory;
 
+use self::settings::Settings;
 use super::admin::NodeList;
 use super::folder::{SECRET, replace_file};
 use super::plan::Plan;
 use super::{Folder, Hosts, Shape, Stage};
 use crate::Node;
 
-/// Version 1 is the same, with no `edits`.
-const VERSION: u8 = 2;
+/// Version 2 has no `settings` and no sites, and version 1 no `edits` either.
+const VERSION: u8 = 3;
 const KEY_VERSION: u8 = 1;
 const STATE_FILE: &str = "deployment.toml";
 
@@ -63,6 +68,8 @@ struct State {
     /// A random number for each change, so that two files which have parted ways can be told apart.
     #[serde(default)]
     edits: Vec<u32>,
+    /// What `settings.toml` had at the last change. `None` if the plan does not know.
+    settings: Option<Settings>,
     site: Site,
     plan: Plan,
 }
@@ -97,6 +104,7 @@ impl Deployment {
     /// Replaces the shape's secret with a random one, and writes every file.
     pub fn create(dir: &Path, key_path: &Path, shape: Shape, site: Site) -> anyhow::Result<Self> {
         site.check()?;
+        preflight::check_is_usable(site.root.as_ref()).context("--root")?;
         shape.check()?;
         ensure!(shape.towers >= 3, "--towers must be 3 or more, so that one can be restarted");
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
@@ -127,6 +135,7 @@ impl Deployment {
             authority: authority.public(),
             tower_changes: 0,
             edits: Vec::new(),
+            settings: None,
             site,
             plan,
         };
@@ -240,6 +249,11 @@ impl Deployment {
         }
         nodes.retain(|&node| names.is_empty() || names.iter().any(|name| means(name, node)));
         Ok(nodes)
+    }
+
+    /// Where each host keeps its folder.
+    fn root(&self) -> &str {
+        self.state.site.root.trim_end_matches('/')
     }
 
     fn host_folder(&self, host: &str) -> Folder {

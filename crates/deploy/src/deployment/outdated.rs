@@ -6,7 +6,7 @@
 use std::fs;
 use std::io::ErrorKind;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tallyfern_wire::directory::SignedDirectory;
 
 use super::{Deployment, PlanCopy, Shell, State};
@@ -31,10 +31,28 @@ impl Deployment {
     }
 
     pub(super) fn check_against_host(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
-        if !self.state.site.is_rehearsal {
-            shell.units(host, self.state.site.root.trim_end_matches('/'))?;
+        if self.state.site.is_rehearsal {
+            return self.check_against(host, &self.written_for(host)?);
         }
-        self.check_against(host, &self.installed_on(host, shell)?)
+        let units = shell.units(host, self.root())?;
+        self.check_against(host, &self.installed_on(host, shell)?)?;
+        self.check_is_no_other_host(host, &units, shell)
+    }
+
+    /// A host that has no plan yet cannot tell that ours is outdated, so the others are asked.
+    pub(super) fn check_for_new_hosts(&self, hosts: &[&str], shell: &Shell) -> anyhow::Result<()> {
+        let is_new =
+            |host: &&str| self.installed_on(host, shell).is_ok_and(|it| it[0].trim().is_empty());
+        if hosts.len() == self.hosts().count() || !hosts.iter().any(is_new) {
+            return Ok(());
+        }
+        for other in self.hosts().filter(|it| !hosts.contains(it)) {
+            // A dead host must not hold up the replacing of another.
+            let Ok(evidence) = self.installed_on(other, shell) else { continue };
+            self.check_against(other, &evidence)?;
+            self.check_no_setting_is_dropped(other, shell)?;
+        }
+        Ok(())
     }
 
     /// They also speak for the hosts that a command leaves alone.
@@ -68,12 +86,9 @@ impl Deployment {
         };
         let kept = self.folder.0.join("deployment-outdated.toml");
         let outdated = std::mem::replace(&mut self.state, state);
-        if let Err(error) = self.check_settings_are_current(shell) {
-            self.state = outdated;
-            return Err(error);
-        }
         replace_file(&kept, &toml::to_string(&outdated)?, SECRET)?;
         replace_file(&self.signed_path(), &signed_directory, PUBLIC)?;
+        self.adopt_settings(shell)?;
         self.write_state().map(|()| Some(host))
     }
 
@@ -96,10 +111,12 @@ impl Deployment {
                 self.outdated(format!("{host} has another directory {}", ours.serial))
             );
         }
-        let is_known =
-            self.copy_in(host, evidence)?.is_none_or(|it| self.state.includes(&it.state));
-        ensure!(is_known, self.outdated(format!("{host} has changes that it lacks")));
-        Ok(())
+        let newer = self.copy_in(host, evidence)?.filter(|it| !self.state.includes(&it.state));
+        let Some(Found { state, .. }) = newer else { return Ok(()) };
+        let ours = self.state.settings.clone().unwrap_or_default();
+        let setting = state.settings.unwrap_or_default().beyond(&ours).into_iter().next();
+        let example = setting.map_or(String::new(), |it| format!(", such as {it}"));
+        bail!(self.outdated(format!("{host} has changes that it lacks{example}")))
     }
 
     fn check_serial(&self, holder: &str, theirs: u32) -> anyhow::Result<()> {
@@ -132,7 +149,7 @@ impl Deployment {
         read().with_context(|| format!("the {} of {host} is in the way", EVIDENCE[1]))
     }
 
-    fn hosts(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn hosts(&self) -> impl Iterator<Item = &str> {
         self.state.site.machines.iter().map(|machine| &*machine.name)
     }
 
@@ -150,7 +167,7 @@ impl Deployment {
     fn installed_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Evidence> {
         match self.state.site.is_rehearsal {
             true => self.written_for(host),
-            false => shell.read(host, self.state.site.root.trim_end_matches('/'), EVIDENCE),
+            false => shell.read(host, self.root(), EVIDENCE),
         }
     }
 }

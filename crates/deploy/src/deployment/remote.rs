@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 
-use super::files::unit_name;
+use super::files::{HOST_NAME, unit_name};
 use super::outdated::EVIDENCE;
 use crate::Folder;
 use crate::Node;
@@ -14,9 +14,8 @@ use crate::Node;
 pub struct Shell(pub Vec<String>);
 
 impl Shell {
-    /// Makes the host's configs and units those of `folder`. Nodes that it no longer has are
-    /// stopped, and their data stays.
-    pub(super) fn install(
+    /// Takes `folder` and the program to the host, and checks that its nodes could run there.
+    pub(super) fn stage(
         &self,
         host: &str,
         root: &str,
@@ -31,18 +30,41 @@ impl Shell {
             binary.into(),
         )?;
         let mut tar = Command::new("tar");
-        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(["config", "systemd"]);
+        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args([HOST_NAME, "config", "systemd"]);
         let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
-        let script = format!("root={root}\n{}", include_str!("install.sh"));
-        let installed = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
+        let script = format!("root={root}\n{}", include_str!("stage.sh"));
+        let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
         let packed = tar.wait()?;
-        installed?;
+        staged?;
         ensure!(packed.success(), "`tar` could not pack {}", folder.0.display());
         Ok(())
     }
 
-    pub(super) fn systemctl(&self, host: &str, verb: &str, node: Node) -> anyhow::Result<()> {
-        self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null()).map(drop)
+    pub(super) fn unstage(&self, host: &str, root: &str) -> anyhow::Result<()> {
+        self.run(host, &format!("rm -rf {root}/incoming {root}/bin/next"), Stdio::null()).map(drop)
+    }
+
+    /// Makes the host's program, configs and units those that were staged. Nodes that it no longer
+    /// has are stopped, and their data stays.
+    pub(super) fn install(&self, host: &str, root: &str) -> anyhow::Result<()> {
+        let script = format!("root={root}\n{}", include_str!("install.sh"));
+        self.run(host, &script, Stdio::null()).map(drop)
+    }
+
+    pub(super) fn systemctl(
+        &self,
+        host: &str,
+        root: &str,
+        verb: &str,
+        node: Node,
+    ) -> anyhow::Result<()> {
+        let mut script = format!("systemctl {verb} {}", unit_name(node));
+        if verb != "stop" {
+            // A disk that was put back has another owner.
+            let disk = Folder(root.into()).data(node);
+            script = format!("chown -fR tallyfern {}/; {script}", disk.display());
+        }
+        self.run(host, &script, Stdio::null()).map(drop)
     }
 
     /// The names of the host's units. They do not name their network, so another's are an error.

@@ -46,7 +46,7 @@ impl Deployment {
         if self.state.site.is_rehearsal {
             nodes.retain(|&node| rehearsal::is_running(&self.host_folder(host), node));
         } else {
-            let units = shell.units(host, self.state.site.root.trim_end_matches('/'))?;
+            let units = shell.units(host, self.root())?;
             nodes.retain(|&node| units.contains(&unit_name(node)));
         }
         Ok(nodes)
@@ -62,13 +62,12 @@ impl Operation<'_> {
         let is_whole = nodes == deployment.nodes();
         let has_any =
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
-        let hosts = deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any);
-        self.check_not_outdated(hosts.clone()).await?;
-        hosts.clone().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
+        let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
+        self.check_not_outdated(hosts.iter().copied()).await?;
+        deployment.check_for_new_hosts(&hosts, &self.shell)?;
+        hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
         self.check_chains_disk(nodes).await?;
-        for host in hosts {
-            self.install(host)?;
-        }
+        self.install(&hosts)?;
         let overview = deployment.network().overview().await;
         let status = |node: &Node| overview.report(&node.to_string())?.status.as_ref();
         let (missing, old): (Vec<_>, Vec<_>) = (
@@ -221,7 +220,7 @@ impl Operation<'_> {
         let has_data = if site.is_rehearsal {
             self.deployment.host_folder(host).0.join(CHAIN_STORE).exists()
         } else {
-            let [text] = self.shell.read(host, site.root.trim_end_matches('/'), [CHAIN_STORE])?;
+            let [text] = self.shell.read(host, self.deployment.root(), [CHAIN_STORE])?;
             !text.trim().is_empty()
         };
         anyhow::ensure!(
@@ -324,22 +323,6 @@ impl Operation<'_> {
         relays.filter_map(lack).collect()
     }
 
-    fn install(&self, host: &str) -> anyhow::Result<()> {
-        let (deployment, folder) = (self.deployment, self.deployment.host_folder(host));
-        if !deployment.state.site.is_rehearsal {
-            (self.tell)(format!("Installing on {host}"));
-            return self.shell.install(
-                host,
-                deployment.state.site.root.trim_end_matches('/'),
-                &folder,
-                self.program,
-            );
-        }
-        let mut gone =
-            deployment.shape().nodes().into_iter().filter(|&node| !folder.config(node).exists());
-        gone.try_for_each(|node| rehearsal::stop(&folder, node))
-    }
-
     fn control(&self, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         self.control_on(self.deployment.host(node), doing, verb, node)
     }
@@ -347,7 +330,7 @@ impl Operation<'_> {
     fn control_on(&self, host: &str, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         (self.tell)(format!("{doing} {node} on {host}"));
         if !self.deployment.state.site.is_rehearsal {
-            return self.shell.systemctl(host, verb, node);
+            return self.shell.systemctl(host, self.deployment.root(), verb, node);
         }
         let folder = self.deployment.host_folder(host);
         if verb != "start" {

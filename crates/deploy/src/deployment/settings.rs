@@ -1,81 +1,150 @@
-//! Telling that `settings.toml` lacks what the hosts have, as their copy of the plan does not hold it.
+//! The operator's optional config keys. `settings.toml` is where they are edited, and the plan
+//! records each change, so that an old value cannot pass for a new one.
 
-use anyhow::bail;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::read_toml;
 use toml::Table;
 
+use super::node_config::NodeConfig;
 use super::{Deployment, Shell};
 use crate::Node;
+use crate::folder::{PUBLIC, replace_file};
 use crate::process::role;
 
 /// The one optional key that every planned config of its role has.
-pub(super) const PLANNED_SETTING: &str = "max_mempool_mib";
+const PLANNED_SETTING: &str = "max_mempool_mib";
 /// The value that takes a setting back.
-pub(super) const DEFAULT: &str = "default";
+const DEFAULT: &str = "default";
+
+/// Optional keys for every config of a role.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Settings {
+    chain: Table,
+    tower: Table,
+    relay: Table,
+}
+
+impl Settings {
+    fn of(&mut self, node: Node) -> &mut Table {
+        match node {
+            Node::Chain => &mut self.chain,
+            Node::Tower(_) => &mut self.tower,
+            Node::Replica(..) => &mut self.relay,
+        }
+    }
+
+    /// Its values that `other` does not have, in words.
+    pub fn beyond(&self, other: &Self) -> Vec<String> {
+        let roles = [
+            ("chain", &self.chain, &other.chain),
+            ("tower", &self.tower, &other.tower),
+            ("relay", &self.relay, &other.relay),
+        ];
+        let differences = roles.into_iter().flat_map(|(role, own, other)| {
+            let new = own.iter().filter(|&(key, value)| other.get(key) != Some(value));
+            new.map(move |(key, value)| format!("`{key} = {value}` under [{role}]"))
+        });
+        differences.collect()
+    }
+}
 
 impl Deployment {
-    /// Before `apply` replaces the host's configs.
+    /// Makes an edit of `settings.toml` a change to the plan, and gives the new values.
+    pub fn record_settings(&mut self) -> anyhow::Result<Vec<String>> {
+        let (new, old) =
+            (self.checked_settings()?, self.state.settings.clone().unwrap_or_default());
+        if new != old {
+            self.save(None)?;
+        }
+        Ok(new.beyond(&old))
+    }
+
+    /// Those of `settings.toml`, if every node would start with them.
+    pub(super) fn checked_settings(&self) -> anyhow::Result<Settings> {
+        self.nodes().into_iter().try_for_each(|node| self.config_of(node).map(drop))?;
+        self.read_settings()
+    }
+
+    pub(super) fn with_settings(&self, node: Node, planned: &str) -> anyhow::Result<String> {
+        let (path, mut own) = (self.settings_path(), self.read_settings()?.of(node).clone());
+        own.retain(|_, value| value.as_str() != Some(DEFAULT));
+        let (mut config, is_planned): (Table, _) = (planned.parse()?, own.is_empty());
+        for (key, value) in own {
+            let is_free = config.insert(key.clone(), value).is_none() || key == PLANNED_SETTING;
+            ensure!(is_free && key != "control", "{}: `{key}` cannot be set", path.display());
+        }
+        if is_planned {
+            return Ok(planned.into());
+        }
+        let checked = NodeConfig::parse(role(node), config.clone());
+        let checked = checked.and_then(|it| it.check(&self.directory()));
+        checked.with_context(|| format!("{}: [{}]", path.display(), role(node)))?;
+        Ok(config.to_string())
+    }
+
+    /// A `settings.toml` that was lost must not take the hosts' settings with it.
     pub(super) fn check_no_setting_is_dropped(
         &self,
         host: &str,
         shell: &Shell,
     ) -> anyhow::Result<()> {
+        let mut ours = self.read_settings()?;
         for node in self.nodes().into_iter().filter(|&node| self.host(node) == host) {
-            let ours = self.settings_of(node)?;
             let mut dropped = self.installed_settings(node, shell)?.unwrap_or_default();
-            dropped.retain(|key, _| !ours.contains_key(key));
-            if !dropped.is_empty() {
+            dropped.retain(|key, _| !ours.of(node).contains_key(key));
+            let lines = Vec::from_iter(dropped.iter().map(|(key, it)| format!("`{key} = {it}`")));
+            if !lines.is_empty() {
                 bail!(
-                    "{}, or set it to \"{DEFAULT}\" there to take it back",
-                    self.lack_of(node, &dropped)
+                    "{node} on {host} has {}, which {} lacks. Nothing was changed. Put that under \
+                     [{}], or set it to \"{DEFAULT}\" there to take it back",
+                    lines.join(", "),
+                    self.settings_path().display(),
+                    role(node)
                 );
             }
         }
         Ok(())
     }
 
-    /// Before `fetch` takes a plan. Hosts differ after an `apply` to only some, so one node
-    /// of a role that agrees is enough. Hosts that lack the plan count only if no other tells.
-    pub(super) fn check_settings_are_current(&self, shell: &Shell) -> anyhow::Result<()> {
-        let nodes = self.nodes();
-        'roles: for family in nodes.chunk_by(|&one, &next| role(one) == role(next)) {
-            let mut found = Vec::new();
-            for &node in family {
-                // `fetch` has told of the hosts that do not answer.
-                let Ok(Some(theirs)) = self.installed_settings(node, shell) else { continue };
-                match (self.has_this_plan(self.host(node), shell), self.difference(node, theirs)?) {
-                    (true, None) => continue 'roles,
-                    verdict => found.push(verdict),
-                }
+    /// Gives `settings.toml` the values of a plan that has just been fetched.
+    pub(super) fn adopt_settings(&mut self, shell: &Shell) -> anyhow::Result<()> {
+        let settings = self.state.settings.clone().unwrap_or_else(|| self.hosts_settings(shell));
+        let path = self.settings_path();
+        if self.read_settings().ok().as_ref() != Some(&settings) {
+            if path.exists() {
+                fs::copy(&path, path.with_file_name("settings-outdated.toml"))?;
             }
-            let best = found.into_iter().max_by_key(|(has_plan, it)| (*has_plan, it.is_none()));
-            if let Some((_, Some(difference))) = best {
-                bail!("{difference}, and fetch again");
-            }
+            replace_file(&path, &toml::to_string(&settings)?, PUBLIC)?;
         }
+        self.state.settings = Some(settings);
         Ok(())
     }
 
-    /// What to change in `settings.toml` so that it gives the node `theirs`.
-    fn difference(&self, node: Node, mut theirs: Table) -> anyhow::Result<Option<String>> {
-        let ours = self.settings_of(node)?;
-        let planned: Table = self.planned_config(node)?.parse()?;
-        let extra = ours.iter().find(|&(key, value)| {
-            let is_usual = value.as_str() == Some(DEFAULT) || planned.get(key) == Some(value);
-            !is_usual && !theirs.contains_key(key)
-        });
-        theirs.retain(|key, value| ours.get(key) != Some(value));
-        if !theirs.is_empty() {
-            return Ok(Some(self.lack_of(node, &theirs)));
+    /// For a plan that does not know them: what the hosts with that plan run on. A role with no
+    /// such host keeps the file's.
+    fn hosts_settings(&self, shell: &Shell) -> Settings {
+        let mut settings = self.read_settings().unwrap_or_default();
+        for nodes in self.nodes().chunk_by(|&one, &next| role(one) == role(next)) {
+            let mut current = nodes.iter().filter(|&&it| self.has_this_plan(self.host(it), shell));
+            if let Some(theirs) = current.find_map(|&it| self.installed_settings(it, shell).ok()?) {
+                *settings.of(nodes[0]) = theirs;
+            }
         }
-        Ok(extra.map(|(key, _)| {
-            format!(
-                "{node} on {} has no `{key}`, which {} sets. Nothing was changed. Take that out \
-                 of [{}]",
-                self.host(node),
-                self.settings_path().display(),
-                role(node)
-            )
-        }))
+        settings
+    }
+
+    fn settings_path(&self) -> PathBuf {
+        self.folder.0.join("settings.toml")
+    }
+
+    fn read_settings(&self) -> anyhow::Result<Settings> {
+        let path = self.settings_path();
+        Ok(if path.exists() { read_toml(&path)? } else { Settings::default() })
     }
 
     /// `None` if the host has no config for it, or a damaged one, which `apply` mends.
@@ -84,8 +153,7 @@ impl Deployment {
         if self.state.site.is_rehearsal {
             return Ok(None);
         }
-        let root = self.state.site.root.trim_end_matches('/');
-        let [text] = shell.read(self.host(node), root, [&format!("config/{node}.toml")])?;
+        let [text] = shell.read(self.host(node), self.root(), [&format!("config/{node}.toml")])?;
         let planned: Table = self.planned_config(node)?.parse()?;
         let config = text.parse::<Table>().ok().filter(|it| !it.is_empty());
         Ok(config.map(|mut config| {
@@ -94,16 +162,5 @@ impl Deployment {
             });
             config
         }))
-    }
-
-    fn lack_of(&self, node: Node, settings: &Table) -> String {
-        let lines = Vec::from_iter(settings.iter().map(|(key, it)| format!("`{key} = {it}`")));
-        format!(
-            "{node} on {} has {}, which {} lacks. Nothing was changed. Put that under [{}]",
-            self.host(node),
-            lines.join(", "),
-            self.settings_path().display(),
-            role(node)
-        )
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use options::Options;
 use options::{Command, Init, Key, Nodes};
-use tallyfern_deploy::deployment::{Deployment, Machine, Operation, Shell, Site};
+use tallyfern_deploy::deployment::{Deployment, Machine, Operation, Shell, Site, check_host};
 use tallyfern_deploy::{GroupStep, Node, Shape, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::groups::GroupStatus;
@@ -28,8 +28,15 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Init(wishes) => init(&options.data, wishes)?,
         Command::List => say(list(&open()?))?,
         Command::Fetch => say(fetch(options)?)?,
-        Command::Apply { .. }
-        | Command::Start { .. }
+        Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
+        Command::Apply { .. } => {
+            let mut deployment = open()?;
+            for setting in deployment.record_settings()? {
+                say(format_args!("The plan now has {setting}"))?;
+            }
+            say(block_on(operate(&deployment, options))?)?;
+        }
+        Command::Start { .. }
         | Command::Stop { .. }
         | Command::Restart { .. }
         | Command::Fund { .. } => {
@@ -110,7 +117,9 @@ fn fetch(options: &Options) -> anyhow::Result<String> {
     let source = deployment.fetch(&shell(options)?, &|line| drop(say(line)))?;
     let serial = deployment.directory().serial;
     Ok(match source {
-        Some(host) => format!("Took the plan of {host}, with directory {serial}. Back it up."),
+        Some(host) => format!(
+            "Took the plan of {host}, with its settings and directory {serial}. Back it up."
+        ),
         None => "No host that answered keeps a newer plan.".into(),
     })
 }

@@ -69,6 +69,9 @@ pub enum Command {
     },
     /// Replace an outdated deployment.toml with the newest that the hosts were given.
     Fetch,
+    /// What `apply` runs on each host, before it changes any.
+    #[command(hide = true)]
+    CheckHost { root: PathBuf, running_units: Vec<String> },
     /// Add a host, or give one a new private address.
     Host {
         /// Its DNS name or IP address.
