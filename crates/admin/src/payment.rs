@@ -20,6 +20,7 @@ pub struct Trace {
 pub struct Sighting<Stage> {
     pub stage: Stage,
     pub amount: Amount,
+    pub cutoff: Height,
     pub expiry: Height,
     pub other_relay: RelayId,
     /// This relay's own phone is connected.

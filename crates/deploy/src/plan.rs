@@ -175,7 +175,7 @@ impl Plan {
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
             group_changes: self.group_changes(),
-            margins: Default::default(),
+            margins: shape.margins,
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
@@ -24,6 +25,9 @@ pub struct Shape {
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
+    /// Only a script's world can have other margins than the default.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub margins: Margins,
     /// All that a relay owns outside its phones' channels. `None` means plenty.
     pub relay_funds: Option<Amount>,
     /// The most that a relay puts into one phone's channel. `None` means its default.
@@ -35,6 +39,10 @@ pub struct Shape {
     /// Each tower's group, where towers can be added. If empty, their numbers decide.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tower_groups: Vec<GroupId>,
+}
+
+fn is_default(margins: &Margins) -> bool {
+    *margins == Margins::default()
 }
 
 impl Shape {
@@ -155,6 +163,7 @@ impl Shape {
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,
+            margins: Margins::LONG,
             relay_funds: None,
             max_room: None,
             assured_room: None,

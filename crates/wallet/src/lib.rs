@@ -49,7 +49,9 @@ pub use invariants::Broken;
 pub use io::*;
 pub use mark::Mark;
 pub use opening::{OpenError, Opening};
-pub use paying::{Expiry, Order, Outgoing, OutgoingStage, PayError};
+pub use paying::{
+    Expiry, Life, LifeError, Order, Outgoing, OutgoingStage, PayError, Span, SpanError,
+};
 pub use payment::{Direction, Payment};
 pub use receiving::{Incoming, IncomingStage};
 pub use wallet::{Balance, Setup, Wallet};

@@ -90,6 +90,7 @@ impl Wallet {
         let known = &self.setup.directory;
         require(newer.authority == known.authority, "a directory belongs to another network")?;
         if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
+            require(newer.margins == known.margins, "a directory has other margins")?;
             // Nothing would have handed the records of the missing groups on.
             require(newer.has_groups_of(known), "a directory has other tower groups")?;
             let is_regrouped = newer.group_changes != known.group_changes;

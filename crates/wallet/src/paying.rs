@@ -1,6 +1,7 @@
 //! The payer's side: taking an order, and how the parts of paying fit together.
 
 mod early;
+mod life;
 mod offering;
 mod offers;
 mod open;
@@ -19,6 +20,7 @@ use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::{Amount, Height};
 
 pub(crate) use self::early::{LastHeight, OfferedEarly};
+pub use self::life::{Life, LifeError, Span, SpanError};
 pub(crate) use self::offers::Offers;
 pub(crate) use self::open::OutgoingPayments;
 use self::open::Terms;

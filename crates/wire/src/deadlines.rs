@@ -21,7 +21,7 @@ pub const MIN_CLAIM_WINDOW_BLOCKS: Height = SETTLE_BLOCKS + 2 * SKEW_BLOCKS;
 /// So that a payment's deadlines take a small part of its longest life.
 const MAX_MARGIN_BLOCKS: u16 = 10_000;
 
-/// Blocks from locking to expiry when the payer does not choose: 24 hours.
+/// 24 hours: the time that a payee has to collect when the payer does not choose.
 pub const DEFAULT_EXPIRY_BLOCKS: Height = 43_200;
 /// The longest that a relay holds a payment: 30 days.
 pub const MAX_EXPIRY_BLOCKS: Height = 30 * DEFAULT_EXPIRY_BLOCKS;
@@ -44,7 +44,8 @@ pub struct Margins {
 impl Margins {
     /// The cutoff is 1,200 blocks before the expiry.
     pub const LONG: Self = Self { window: 900, margin: 45, grace: 25 };
-    /// The cutoff is 30 blocks before the expiry. A flood of a few blocks can then rob a payee.
+    /// The cutoff is 30 blocks before the expiry. For tests only, as a flood of a few blocks can
+    /// then rob a payee.
     pub const SHORT: Self =
         Self { window: MIN_CLAIM_WINDOW_BLOCKS as u16, margin: CONFIRM_BLOCKS as u16, grace: 8 };
 
@@ -111,6 +112,11 @@ impl Margins {
         expiry.saturating_sub(self.cutoff_blocks())
     }
 
+    /// Of a payment's `life`, the blocks up to its cutoff.
+    pub fn blocks_to_collect(self, life: Height) -> Height {
+        self.cutoff(life)
+    }
+
     /// The first cutoff among the payments of a claim lock with this timeout.
     pub fn claim_cutoff(self, claim_timeout: Height) -> Height {
         self.cutoff(claim_timeout.saturating_add(self.claim_timeout_blocks()))
@@ -149,10 +155,10 @@ impl Margins {
     }
 }
 
-/// Those of a directory that names none.
+/// A directory from before 0.7.0 names no margins, and so has these without being signed again.
 impl Default for Margins {
     fn default() -> Self {
-        Self::SHORT
+        Self::LONG
     }
 }
 

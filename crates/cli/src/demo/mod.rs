@@ -13,11 +13,9 @@ use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::World;
 use tallyfern_lab::thief::Loot;
 use tallyfern_wallet::phone::Status;
-use tallyfern_wallet::{Expiry, Order, OutgoingStage};
+use tallyfern_wallet::{Life, Order, OutgoingStage};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{Amount, RelayId};
 
 use self::cast::{Narrator, Person};
@@ -29,7 +27,7 @@ const BLOCK_MS: u64 = 500;
 const BALANCE: Amount = 100_000;
 const ROOM: Amount = 100_000;
 /// From the second payment's locking to its cutoff.
-const BLOCKS_TO_COLLECT: u32 = 12;
+const BLOCKS_TO_COLLECT: u32 = 15;
 /// Ten times what the story takes on an idle machine.
 const PATIENCE: Duration = Duration::from_secs(200);
 
@@ -90,16 +88,15 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     let mut bob = Person::new("Bob", cluster, RelayId(1), narrator)?;
     tokio::try_join!(alice.open_channel(BALANCE, ROOM), bob.open_channel(BALANCE, ROOM))?;
     let before_he_was_paid = Loot::new(Side::Host, bob.channel()?);
-    let order = |id, amount, memo: &str, blocks| Order {
-        id,
-        invoice: bob.phone.wallet().invoice(),
-        amount,
-        memo: memo.into(),
-        expiry: Expiry::After(blocks),
+    let (wallet, margins) = (bob.phone.wallet(), bob.phone.wallet().margins());
+    let order = |id, amount, memo: &str, life: Life| {
+        let expiry = life.expiry(wallet.directory())?;
+        anyhow::Ok(Order { id, invoice: wallet.invoice(), amount, memo: memo.into(), expiry })
     };
-    let collected = order(1, 25_000, "two sacks of maize", DEFAULT_EXPIRY_BLOCKS);
-    let missed = order(2, 4_000, "bus fare", Margins::SHORT.cutoff_blocks() + BLOCKS_TO_COLLECT);
-    let after_the_move = order(3, 9_000, "a hen", DEFAULT_EXPIRY_BLOCKS);
+    let collected = order(1, 25_000, "two sacks of maize", Life::Usual)?;
+    let missed =
+        order(2, 4_000, "bus fare", Life::Blocks(margins.cutoff_blocks() + BLOCKS_TO_COLLECT))?;
+    let after_the_move = order(3, 9_000, "a hen", Life::Usual)?;
 
     say("\n1. Alice pays Bob. Their phones are never online together.")?;
     let id = alice.pay(collected)?;
@@ -108,10 +105,10 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;
     alice.visit_for_delivery(id).await?;
 
-    say("\n2. Alice pays again, with a short expiry. This time Bob stays away.")?;
+    say("\n2. Alice pays again, with little time to collect. This time Bob stays away.")?;
     let id = alice.pay(missed)?;
     alice.visit().await?;
-    let cutoff = Margins::SHORT.cutoff(alice.sent(id)?.face.expiry);
+    let cutoff = margins.cutoff(alice.sent(id)?.face.expiry);
     let height = local::wait_until_above(cluster, cutoff).await?;
     narrator.tell("chain", format_args!("block {height}: the time to collect is over"));
     let outcome = alice.visit_for_outcome(id).await?;

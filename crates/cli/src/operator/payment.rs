@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_admin::{Ended, Ending, Findings, Incoming, Outgoing, Sighting};
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{Reference, RelayId};
 
 use super::{Target, block_on};
@@ -41,8 +40,8 @@ pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<Exit
 
 fn page(reference: Reference, findings: &Findings) -> String {
     let mut lines = vec![format!("Payment {reference} {}", story(findings))];
-    let terms = findings.outgoing.map(|it| (it.amount, it.expiry));
-    let terms = terms.or(findings.incoming.map(|it| (it.amount, it.expiry)));
+    let terms = findings.outgoing.map(|it| (it.amount, it.cutoff));
+    let terms = terms.or(findings.incoming.map(|it| (it.amount, it.cutoff)));
     lines.extend(terms.map(|(amount, _)| format!("  amount   {}", money(amount))));
     let side = |name, relay: Option<RelayId>, is_online: Option<bool>| {
         let phone = is_online.map_or("", |is| if is { ", online" } else { ", offline" });
@@ -50,8 +49,7 @@ fn page(reference: Reference, findings: &Findings) -> String {
     };
     lines.extend(side("payer", findings.payer_relay, findings.outgoing.map(|it| it.is_online)));
     lines.extend(side("payee", findings.payee_relay, findings.incoming.map(|it| it.is_online)));
-    if let (Some((_, expiry)), Some(height), None) = (terms, findings.height, findings.ended) {
-        let cutoff = Margins::SHORT.cutoff(expiry);
+    if let (Some((_, cutoff)), Some(height), None) = (terms, findings.height, findings.ended) {
         let left = money(cutoff.saturating_sub(height).into());
         lines.push(format!("  cutoff   block {cutoff}, in {left} blocks; it is refunded if it is not collected by then"));
     }

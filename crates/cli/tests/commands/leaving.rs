@@ -41,8 +41,9 @@ async fn a_small_hold_that_came_back_after_a_close_leaves_too() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
-    shell.ok(&format!("wallet pay -w alice {bob} 500 --expiry 90"));
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --expiry 1260"));
     shell.ok("wallet close -w alice --wait 90");
+    shell.control().mine(1170).await.unwrap();
     let before = shell.sync_until("alice", |it| {
         it["sending"] == 0 && it["closing"] == 0 && it["spendable"] != 0 && it["on_chain"] != 0
     });
@@ -218,17 +219,18 @@ async fn a_deposit_after_a_leave_that_was_cut_short_stays() {
     assert_eq!(worth(&shell, to).await, 2_000_000 - SPLICE_FEE);
 }
 
-#[test]
-fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
+#[tokio::test]
+async fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
-    shell.ok(&format!("wallet pay -w alice {bob} 5000 --expiry 60 --wait 90"));
+    shell.ok(&format!("wallet pay -w alice {bob} 5000 --expiry 1230 --wait 90"));
     shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "still held");
     shell.copy_wallet("alice", "copy");
     std::fs::remove_dir_all(shell.path(MARKS)).unwrap();
 
     shell.ok("wallet close -w copy --unchecked --wait 90");
+    shell.control().mine(1170).await.unwrap();
     let balance = shell.sync_until("copy", |it| it["closing"] == 0 && it["sending"] == 0);
     let kept = ["spendable", "on_chain"].map(|it| balance[it].as_u64().unwrap());
     assert!(kept.iter().sum::<u64>() > 990_000, "it has gone to the old address: {balance}");

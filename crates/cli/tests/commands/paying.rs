@@ -73,7 +73,7 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let shell = Shell::new();
     let up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let bob = shell.alice_and_bob();
-    shell.ok(&format!("wallet pay -w alice {bob} 700 --expiry 50"));
+    shell.ok(&format!("wallet pay -w alice {bob} 700 --expiry 1220"));
     shell.sync_until("alice", |balance| balance["spendable"] == 1_000_000);
     assert_eq!(shell.statuses("alice"), ["refunded"]);
 

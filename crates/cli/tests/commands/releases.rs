@@ -10,7 +10,6 @@ use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{Amount, OutPoint, TapSighashType, Transaction, TxIn, TxOut};
-use rustix::process::Signal;
 use serde_json::Value;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::{Loot, Theft};
@@ -390,31 +389,13 @@ fn with_locks_in_advance() -> Network {
     network
 }
 
-#[tokio::test]
-async fn locks_that_a_release_took_in_advance_pay_payees_that_wake_by_the_cutoff() {
-    let network = with_locks_in_advance();
-    let (shell, _up) = (&network.shell, network.shell.up(""));
-    shell.control().set_block_ms(None).await.unwrap();
-    network.assert_payees_are_paid(0);
-    assert_eq!(shell.force_closes().await, 0);
-}
-
+/// They were made to live 55 blocks, so the upgrade puts them past their cutoff.
 #[tokio::test]
 async fn locks_that_a_release_took_in_advance_pay_nobody_past_the_cutoff() {
     let network = with_locks_in_advance();
     let shell = &network.shell;
-    let channels = Vec::from_iter(network.wallets("payee-").iter().map(|it| shell.channel(it)));
-    let signed = channels.iter().flat_map(|channel| &channel.newest_state().claims);
-    // The last payment is among those that were signed for.
-    let cutoff = signed.map(|claim| Margins::SHORT.claim_cutoff(claim.timeout)).max().unwrap();
-    let mut chain = shell.start_with_progress("chain --config tallyfern-data/config/chain.toml");
-    chain.read_until("listening");
-    shell.control().set_block_ms(None).await.unwrap();
-    shell.control().mine(cutoff + 1 - shell.chain().tip().await.unwrap().height).await.unwrap();
-    chain.stop(Signal::TERM);
-
     let _up = shell.up("");
-    // A slow start may reach the locks' deadline, and a closing channel's sync does not end.
+    // The locks' deadline has come, and a closing channel's sync does not end.
     network.each("payee-", |name| drop(shell.feed(&format!("wallet sync -w {name}"), "")));
     shell.control().set_block_ms(Some(200)).await.unwrap();
     shell.sync_until("payer", |it| it["spendable"] == 1_000_000);
@@ -451,8 +432,7 @@ async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_
     let (mut packages, mut deadline) = (Vec::new(), u32::MAX);
     for channel in network.wallets("payee-").iter().map(|name| shell.channel(name)) {
         let claims = channel.live_states().flat_map(|live| &live.state.claims);
-        deadline =
-            claims.map(|claim| Margins::SHORT.payee_deadline(claim)).fold(deadline, u32::min);
+        deadline = claims.map(|claim| Margins::LONG.payee_deadline(claim)).fold(deadline, u32::min);
         let (key, live) = (channel.keys().signer().clone(), channel.publishable().clone());
         let commitment = Theft::new(channel.terms().clone(), Side::Guest, key, live).commitment();
         packages.push(vec![commitment.clone(), pin_for(shell, &commitment).await]);

@@ -28,7 +28,7 @@ fn answer(shell: &Shell, reference: &str, words: &str) -> String {
 fn support_finds_a_payment_while_it_is_held_and_after_its_records_and_its_leader_are_gone() {
     let shell = Rehearsal::start("--block-ms 100");
     let bob = shell.alice_and_bob();
-    let lapsing = send(&shell, &bob, "--expiry 60");
+    let lapsing = send(&shell, &bob, "--expiry 1230");
     answer(&shell, &lapsing, "was refunded at block");
     let paid = send(&shell, &bob, "--memo lunch");
     let held = answer(&shell, &paid.to_uppercase(), "waits for the payee's wallet to sync");

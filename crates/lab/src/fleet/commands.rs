@@ -7,7 +7,6 @@ use tallyfern_wallet::{Expiry, Input, Opening, Order};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{RelayId, codec};
@@ -238,9 +237,11 @@ impl Shard {
             survey.unsaved += handset.unsaved() as u64;
             for Undecided { to, expiry, .. } in handset.undecided.values() {
                 survey.deadlines.extend(expiry.map(|expiry| Deadline { expiry, payer_closed }));
-                survey
-                    .payees
-                    .extend(expiry.is_none_or(|it| tip <= Margins::SHORT.cutoff(it)).then_some(to));
+                survey.payees.extend(
+                    expiry
+                        .is_none_or(|it| tip <= self.common.world.margins().cutoff(it))
+                        .then_some(to),
+                );
             }
         }
         survey

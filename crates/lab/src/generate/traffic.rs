@@ -8,7 +8,6 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
 use tallyfern_wire::Amount;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::deadlines::Margins;
 
 use super::churn::Churn;
@@ -31,10 +30,6 @@ const TRIES: usize = 16;
 /// A generous guess at a relay's fee.
 fn with_fee(amount: Amount) -> Amount {
     amount + amount / 100 + 10
-}
-
-fn cutoff_blocks() -> u32 {
-    DEFAULT_EXPIRY_BLOCKS - Margins::SHORT.cutoff(DEFAULT_EXPIRY_BLOCKS)
 }
 
 /// The first merchant is the busiest, the second half as busy, and so on.
@@ -113,7 +108,7 @@ impl<'a> Traffic<'a> {
             let &(to, wake_t) = churn.storm.choose(&mut self.rng).expect("the storm has phones");
             let offset = self.rng.random_range(-NEAR_CUTOFF_BLOCKS..=NEAR_CUTOFF_BLOCKS);
             let cutoff = (wake_t / options.block_ms as Millis + offset).max(NEAR_CUTOFF_BLOCKS);
-            let expires_at = Some(cutoff + RunHeight::from(cutoff_blocks()));
+            let expires_at = Some(cutoff + RunHeight::from(Margins::LONG.cutoff_blocks()));
             emit(Pay { expires_at, ..self.pay(to, |rng| churn.any_ordinary(rng)) })?;
         }
         Ok(())
@@ -127,7 +122,7 @@ impl<'a> Traffic<'a> {
         let mut expiry = None;
         let to = if self.rng.random_bool(self.options.expiring_share) {
             let blocks = self.rng.random_range(SHORT_HOLD_BLOCKS);
-            expiry = Some(blocks + cutoff_blocks());
+            expiry = Some(blocks + Margins::LONG.cutoff_blocks());
             let until_t = t + Millis::from(blocks + 1) * self.options.block_ms as Millis;
             self.payee(churn, |phone| churn.sleeps_through(phone, t, until_t))
         } else if let Some(merchants) = &self.merchants

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -102,7 +101,7 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
             return Ok(());
         }
         let refund_due = |&Deadline { expiry, payer_closed }: &Deadline| {
-            !payer_closed && (Margins::SHORT.cutoff(expiry) + 1..=expiry).contains(&tip)
+            !payer_closed && (run.world.margins().cutoff(expiry) + 1..=expiry).contains(&tip)
         };
         let patience =
             if survey.deadlines.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
@@ -122,7 +121,8 @@ fn stops(run: &Run, survey: &Survey, tip: Height) -> BTreeSet<Height> {
     let window = Height::from(run.world.penalty_window);
     let mut stops = BTreeSet::from([run.seen.borrow().last_used + SETTLE_BLOCKS]);
     for &Deadline { expiry, payer_closed } in &survey.deadlines {
-        stops.extend([Margins::SHORT.cutoff(expiry) + 1, expiry.saturating_add(SETTLE_BLOCKS)]);
+        stops
+            .extend([run.world.margins().cutoff(expiry) + 1, expiry.saturating_add(SETTLE_BLOCKS)]);
         stops.extend(payer_closed.then_some(expiry.saturating_add(window + 1)));
     }
     for &height in &run.seen.borrow().activity {

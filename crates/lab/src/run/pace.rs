@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tokio::time::sleep;
 
@@ -57,7 +56,7 @@ impl<'a> Pace<'a> {
             };
             // All of a payment's own deadlines lie between its cutoff and its expiry.
             let next_cutoff =
-                expiries.range(tip..).next().map(|&expiry| Margins::SHORT.cutoff(expiry));
+                expiries.range(tip..).next().map(|&expiry| self.run.world.margins().cutoff(expiry));
             let lapsing_stride = if activity.is_some() { 1 } else { LAPSING_STRIDE };
             let safe =
                 next_cutoff.map(|height| (height + 1).saturating_sub(tip).max(lapsing_stride));

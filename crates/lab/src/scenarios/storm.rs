@@ -19,7 +19,7 @@ const CROWDED_CUTOFF: u32 = 8;
 const STAY_MS: Millis = 40_000;
 
 fn expiry(cutoff: u32) -> Option<RunHeight> {
-    Some((cutoff + Margins::SHORT.cutoff_blocks()).into())
+    Some((cutoff + Margins::LONG.cutoff_blocks()).into())
 }
 
 /// An hour's wakes come in half a minute, on top of an ordinary day.

@@ -14,7 +14,7 @@ pub use node::Target;
 pub use reader::{Checked, Reader, check};
 pub use tallyfern_deploy::Node;
 pub(crate) use world::MAX_DELAY_MS;
-pub use world::World;
+pub use world::{MarginsName, World};
 
 /// A script's copy in a run's folder.
 pub const FILE_NAME: &str = "script.jsonl";

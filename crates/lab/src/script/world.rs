@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_deploy::{MAX_RELAYS, MAX_TOWERS, Shape};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
+use tallyfern_wire::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
 
@@ -15,6 +15,17 @@ const MAX_PHONES: u32 = 100_000_000;
 const LARGE_ROOM: Amount = 1_000_000_000;
 pub(crate) const MAX_DELAY_MS: u32 = 3_600_000;
 
+/// Which [`Margins`] a world has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarginsName {
+    /// For a script that names none, as its payments may live only 30 blocks.
+    #[default]
+    Short,
+    /// A real network's.
+    Long,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct World {
     pub phones: u32,
@@ -25,6 +36,8 @@ pub struct World {
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
+    #[serde(default)]
+    pub margins: MarginsName,
     pub phone_balance: Amount,
     pub phone_inbound: Amount,
     /// All that a relay owns outside its phones' channels. `None` means plenty.
@@ -41,7 +54,7 @@ pub struct World {
 }
 
 impl World {
-    /// The defaults for all but the number of phones.
+    /// A script's defaults for all but the number of phones, with a real network's margins.
     pub fn new(phones: u32) -> Self {
         Self {
             phones,
@@ -51,6 +64,7 @@ impl World {
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,
+            margins: MarginsName::Long,
             phone_balance: 1_000_000,
             phone_inbound: 1_000_000,
             relay_funds: None,
@@ -59,6 +73,13 @@ impl World {
             links: None,
             tower_history: 0,
             seed: 0,
+        }
+    }
+
+    pub fn margins(&self) -> Margins {
+        match self.margins {
+            MarginsName::Short => Margins::SHORT,
+            MarginsName::Long => Margins::LONG,
         }
     }
 
@@ -91,6 +112,7 @@ impl World {
             block_ms: keys.optional("block_ms")?.unwrap_or(usual.block_ms),
             block_txs: keys.optional("block_txs")?.unwrap_or(usual.block_txs),
             penalty_window: keys.optional("penalty_window")?.unwrap_or(usual.penalty_window),
+            margins: keys.choice("margins")?.unwrap_or_default(),
             phone_balance: keys.optional("phone_balance")?.unwrap_or(usual.phone_balance),
             phone_inbound: keys.optional("phone_inbound")?.unwrap_or(usual.phone_inbound),
             relay_funds: keys.optional("relay_funds")?,
@@ -166,6 +188,7 @@ impl From<&World> for Shape {
             block_ms: world.block_ms,
             block_txs: world.block_txs,
             penalty_window: world.penalty_window,
+            margins: world.margins(),
             relay_funds: world.relay_funds,
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             assured_room: Some(world.phone_inbound),

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap};
 
 use tallyfern_lab::generate::{self, FaultKind, LinkOptions, Options};
 use tallyfern_lab::script::{Disk, Event, Line, Link, Node, Pay, Reader, Target, World};
-use tallyfern_wire::deadlines::Margins;
 
 fn bytes(options: &Options) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -174,7 +173,7 @@ fn the_payee_of_a_short_expiry_sleeps_through_it() {
         match line.event {
             Event::Pay(Pay { to, expiry: Some(expiry), .. }) => {
                 let cutoff_t =
-                    line.t + i64::from(Margins::SHORT.cutoff(expiry)) * world.block_ms as i64;
+                    line.t + i64::from(world.margins().cutoff(expiry)) * world.block_ms as i64;
                 cutoffs_t.insert(to, cutoff_t);
             }
             Event::Wake { phone, .. } => {

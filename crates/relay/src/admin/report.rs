@@ -81,6 +81,7 @@ impl Relay {
         let outgoing = self.payments.range(reference.hashes()).next().map(|payment| Sighting {
             stage: outgoing_stage(payment),
             amount: payment.face.amount,
+            cutoff: self.margins().cutoff(payment.face.expiry),
             expiry: payment.face.expiry,
             other_relay: payment.payee_relay,
             is_online: self.sessions.connection_of(&payment.payer).is_some(),
@@ -88,6 +89,7 @@ impl Relay {
         let incoming = self.mail.range(reference.hashes()).next().map(|mail| Sighting {
             stage: incoming_stage(mail),
             amount: mail.letter.face.amount,
+            cutoff: self.margins().cutoff(mail.letter.face.expiry),
             expiry: mail.letter.face.expiry,
             other_relay: mail.origin,
             is_online: self.sessions.connection_of(&mail.payee).is_some(),

@@ -7,7 +7,7 @@ use tallyfern_wire::{ConnectionId, Height};
 
 use crate::Relay;
 
-/// A guess of the height may change a payment's life by one part in this many.
+/// A guess of the height may change a payee's time to collect by one part in this many.
 const LIFE_TO_ERROR: Height = 100;
 
 impl Relay {
@@ -34,7 +34,7 @@ impl Relay {
     fn is_guessed_well(&self, EarlyOffer { offer, guess }: &EarlyOffer) -> bool {
         let (height, expiry) = (self.height(), offer.face.expiry);
         guess.is_none_or(|guess| {
-            guess.abs_diff(height) <= expiry.saturating_sub(guess) / LIFE_TO_ERROR
+            guess.abs_diff(height) <= self.margins().cutoff(expiry).saturating_sub(guess) / LIFE_TO_ERROR
                 // A block may come while the greeting waits.
                 && (self.margins().cutoff_blocks() + 1..=MAX_EXPIRY_BLOCKS).contains(&expiry.saturating_sub(height))
         })

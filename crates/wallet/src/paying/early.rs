@@ -9,7 +9,7 @@ use tallyfern_wire::{Height, PaymentHash, codec};
 use crate::moving::Lookups;
 use crate::{Expiry, Wallet};
 
-/// The clock may add one part in this many to a payment's life. The relay checks the guess, so only
+/// The clock may add one part in this many to a payee's time to collect. The relay checks the guess, so only
 /// a wrong clock and a dishonest relay together can stretch a hold, and by no more.
 const LIFE_TO_GUESS: Height = 8;
 /// A newer height is worth a write when the stored one is this old, or this far out.
@@ -90,7 +90,8 @@ impl Wallet {
         } else {
             let last = self.account.last_height?;
             let blocks = last.blocks_since(self.now_ms, self.setup.directory.block_ms)?;
-            (blocks <= life / LIFE_TO_GUESS).then(|| last.height.saturating_add(blocks))?
+            (blocks <= self.margins().blocks_to_collect(life) / LIFE_TO_GUESS)
+                .then(|| last.height.saturating_add(blocks))?
         };
         Some((height, Some(height)))
     }

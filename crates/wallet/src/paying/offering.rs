@@ -63,7 +63,9 @@ impl Wallet {
 
     fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
         match self.outgoing.get(hash).and_then(|sent| Some(sent.sealing()?.expiry)) {
-            Some(Expiry::After(life)) => reckoning.start_of(life, self.covered_tip()),
+            Some(Expiry::After(life)) => {
+                reckoning.start_of(life, self.margins(), self.covered_tip())
+            }
             _ => Some(reckoning.heights.low),
         }
     }
@@ -73,7 +75,9 @@ impl Wallet {
     pub(crate) fn doubts_height(&mut self) -> bool {
         let is_short = |sent: &Outgoing| match sent.sealing().map(|it| it.expiry) {
             Some(Expiry::After(life)) if sent.face.expiry == 0 => {
-                u64::from(life / 100) * self.setup.directory.block_ms < NEWS_MS
+                u64::from(self.margins().blocks_to_collect(life) / 100)
+                    * self.setup.directory.block_ms
+                    < NEWS_MS
             }
             _ => false,
         };

@@ -1,7 +1,7 @@
 //! The height that towers last gave, and how long it serves.
 
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, Margins};
 
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const LIFETIME_MS: u64 = 60_000;
@@ -31,9 +31,11 @@ pub(crate) struct Reckoning {
 
 impl Reckoning {
     /// The height to count a payment's life from, or `None` if towers must be asked first. Had the
-    /// chain stood still, the life would be 1% longer at most. `tip` is the last that the chain gave.
-    pub fn start_of(self, life: Height, tip: Option<Height>) -> Option<Height> {
-        let trusted = (life / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
+    /// chain stood still, the time to collect would be 1% longer at most. `tip` is the last that the
+    /// chain gave.
+    pub fn start_of(self, life: Height, margins: Margins, tip: Option<Height>) -> Option<Height> {
+        let trusted =
+            (margins.blocks_to_collect(life) / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
         let untrusted = self.counted.saturating_sub(trusted);
         let low = self.heights.low;
         (untrusted == 0 || self.is_news).then(|| tip.unwrap_or(0).clamp(low - untrusted, low))
