@@ -10,6 +10,7 @@ use crate::overview::During;
 use crate::{Network, Overview, RelayView, Report};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+const TOWER_QUORUM: usize = 2;
 
 impl Network {
     /// The chain, and the relay or group that `node` is in. A group comes with all relays, as only
@@ -69,13 +70,17 @@ impl Network {
             let before = (family.wait_until(patience, |it| it.why_not_restart(name)).await)
                 .with_context(|| format!("{name} cannot be spared, and was left alone"))?;
             restart(node)?;
-            (family.wait_until(patience, |it| it.why_not_back(name, before.run_of(name))).await)
-                .with_context(|| {
-                    format!("{name} has not come back, so no other node was touched")
-                })?;
+            (family.wait_until(patience, |it| it.why_not_back(name, &before)).await).with_context(
+                || format!("{name} has not come back, so no other node was touched"),
+            )?;
         }
         Ok(())
     }
+}
+
+/// A tower that watches the chain, but takes no records.
+fn is_full(report: &Report) -> bool {
+    report.tower().is_some_and(|it| it.is_fresh && !it.acknowledges())
 }
 
 /// These are for an overview [`Network::around`] the node.
@@ -83,35 +88,37 @@ impl Overview {
     /// Empty if its relay or group can do without it. A replica that restarts needs both others
     /// (R17), and a tower all its mates.
     pub fn why_needed(&self, node: &str) -> Vec<String> {
-        self.problems_beside(node, During::Service, |_| false)
+        self.problems_beside(node, |_| false)
     }
 
-    /// An added or moved tower cannot catch up until its mates have restarted, and know it. Only a
-    /// restart may pass over such a tower, as it keeps the records.
+    /// A restart keeps the records, so it may pass over two kinds of mate. An added or moved tower
+    /// cannot catch up until its mates have restarted, and know it. And a full one is waited for
+    /// only if the group has a quorum that this restart would take away.
     fn why_not_restart(&self, node: &str) -> Vec<String> {
         let serial = |report: &Report| report.status.as_ref()?.directory_serial();
         let oldest = self.family().filter_map(serial).min();
-        self.problems_beside(node, During::Restarts, |report| {
-            serial(report) > oldest && report.tower().is_some_and(|it| it.acknowledges())
+        let acknowledges = |report: &Report| report.tower().is_some_and(|it| it.acknowledges());
+        let is_in_quorum = self.report(node).is_some_and(acknowledges)
+            && self.family().filter(|it| acknowledges(it)).count() == TOWER_QUORUM;
+        self.problems_beside(node, |report| {
+            (serial(report) > oldest && acknowledges(report)) || (is_full(report) && !is_in_quorum)
         })
     }
 
-    fn why_not_back(&self, node: &str, old_run: Option<u32>) -> Vec<String> {
-        let is_old = old_run.is_some() && self.run_of(node) == old_run;
+    /// A tower that was full before is back once it watches again.
+    fn why_not_back(&self, node: &str, before: &Self) -> Vec<String> {
+        let is_old = before.run_of(node).is_some() && self.run_of(node) == before.run_of(node);
         let old = is_old.then(|| format!("the old process of {node} still answers"));
-        let own = self.report(node).into_iter().flat_map(Report::problems);
+        let was_full = before.report(node).is_some_and(is_full);
+        let own = self.report(node).filter(|it| !(was_full && is_full(it)));
+        let own = own.into_iter().flat_map(Report::problems);
         own.chain(old).chain(self.stragglers()).chain(self.links_awaited_by(node)).collect()
     }
 
-    fn problems_beside(
-        &self,
-        node: &str,
-        during: During,
-        is_excused: impl Fn(&Report) -> bool,
-    ) -> Vec<String> {
+    fn problems_beside(&self, node: &str, is_excused: impl Fn(&Report) -> bool) -> Vec<String> {
         let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
         let others = self.family().filter(|it| it.node != node && !is_excused(it));
-        let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node, during));
+        let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node, During::Service));
         let stragglers = self.stragglers().filter(|_| is_sound);
         others.flat_map(Report::problems).chain(stragglers).chain(links).collect()
     }

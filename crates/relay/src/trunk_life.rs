@@ -224,6 +224,9 @@ impl Relay {
         if cap > self.settings.in_flight_cap() || self.peers[relay].trunks.is_resting(self.height())
         {
             return None;
+        } else if self.purse.total() == 0 && self.channels.len() == 0 {
+            // A new relay's first coins are on their way, and a shortage would outlast them.
+            return None;
         } else if wanted.is_none() && cost(cap, 1) >= self.funds() / 4 * 3 {
             self.note_shortage();
             return None;

@@ -294,3 +294,40 @@ async fn a_node_that_is_silent_as_apply_looks_is_given_the_directory_too() {
     assert!(apply.wait().unwrap().success() && is_taken_for_missing);
     assert_eq!(status(&shell)["groups"][0]["towers"][2]["status"]["directory_serial"], 1);
 }
+
+#[test]
+fn a_relay_that_is_asked_for_a_trunk_before_its_first_coins_is_not_short() {
+    let shell = Rehearsal::plan("--block-ms 200 --replicas 1");
+    shell.ok("deploy apply chain group-0 relay-0");
+    let config = on_some_host(&shell, "config/relay-1.0.toml");
+    let _unfunded = shell.start(&format!("relay --config '{}'", config.display()));
+    let height = || status(&shell)["chain"]["status"]["height"].as_u64().unwrap();
+    let is_linked = |relay: &Value| leader(relay)["peers"][0]["is_linked"] == true;
+    eventually(|| is_linked(&status(&shell)["relays"][1]).then_some(()).ok_or("no link".into()));
+    let linked_at = height();
+    while height() < linked_at + 10 {
+        let status = status(&shell);
+        assert_ne!(leader(&status["relays"][1])["liquidity"]["is_short"], true, "{status}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    shell.ok("deploy fund relay-1 800000000000");
+    eventually(|| {
+        let relay = leader(&status(&shell)["relays"][1]).clone();
+        assert_ne!(relay["liquidity"]["is_short"], true, "{relay}");
+        (relay["liquidity"]["trunk_spare"].as_u64() > Some(0))
+            .then_some(())
+            .ok_or(relay.to_string())
+    });
+}
+
+#[test]
+fn one_apply_moves_a_tower_and_adds_a_relay() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    shell.ok(&format!("deploy host {}", shell.host(6)));
+    shell.ok(&format!("deploy move-tower 1 {} --key signing.key", shell.host(6)));
+    shell.ok("deploy add-relay --key signing.key");
+    let said = shell.ok("deploy apply");
+    let steps = ["Starting tower-1", "Restarting relay-0", "Restarting tower-", "Starting relay-1"];
+    let spans = steps.map(|it| [said.find(it), said.rfind(it)].map(|at| at.expect(&said)));
+    assert!(spans.as_flattened().is_sorted(), "{said}");
+}

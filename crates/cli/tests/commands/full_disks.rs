@@ -80,3 +80,24 @@ fn apply_publishes_the_directory_beside_a_full_group_once_every_node_has_it() {
         if is_done { Ok(said) } else { Err(said) }
     });
 }
+
+#[test]
+fn the_towers_of_a_full_group_are_restarted_one_at_a_time() {
+    let shell = Rehearsal::start("--block-ms 300 --relays 1");
+    shell.ok("deploy stop --force group-0");
+    let script = format!(
+        r#"{APPLY_TO_FULL_TOWERS}
+        for _ in $(seq 900); do
+            said=$("$0" status | grep -e 'its disk is full' -e 'tower-.* tip')
+            [ "$(echo "$said" | grep -c full)" = 3 ] && [ "$(echo "$said" | wc -l)" = 3 ] && break
+            sleep .1
+        done
+        "$0" deploy restart group-0 && "$0" status"#
+    );
+    let mut command = shell.command_of("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+    let output = command.arg(env!("CARGO_BIN_EXE_tallyfern")).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert_eq!(said.matches("Restarting tower-").count(), 3, "{output:?}");
+    assert_eq!(said.matches("its disk is full").count(), 3, "{output:?}");
+}

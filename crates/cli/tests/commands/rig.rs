@@ -345,11 +345,17 @@ impl Rehearsal {
     }
 
     pub fn start(options: &str) -> Self {
+        let shell = Self::plan(options);
+        shell.ok("deploy apply");
+        shell
+    }
+
+    /// With no node running yet.
+    pub fn plan(options: &str) -> Self {
         let shell = Self(Shell::new(), Hosts::new());
         std::fs::write(shell.path("hosts.txt"), [2, 3, 4, 5].map(|it| shell.host(it)).join("\n"))
             .unwrap();
         shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));
-        shell.ok("deploy apply");
         shell
     }
 }

@@ -179,7 +179,6 @@ fn edit_tower(nodes: &Nodes, name: &str, change: impl FnOnce(&mut TowerStatus)) 
 }
 
 #[test]
-#[should_panic(expected = "it is kept for a quorum that is gone")]
 fn a_tower_of_a_full_group_can_be_restarted() {
     let nodes = Nodes::start(1, 1);
     assert!(nodes.would_restart("tower-0"));
@@ -189,9 +188,18 @@ fn a_tower_of_a_full_group_can_be_restarted() {
     assert!(nodes.would_restart("tower-0"), "it is kept for a quorum that is gone");
 }
 
-/// Tower 0 has not moved, which no status tells yet.
 #[test]
-#[should_panic(expected = "the relay is left with one tower")]
+fn a_quorum_is_kept_beside_a_full_tower_and_a_full_group_keeps_its_watchers() {
+    let nodes = Nodes::start(1, 1);
+    edit_tower(&nodes, "tower-0", |it| it.is_writable = false);
+    assert!(nodes.would_restart("tower-0") && !nodes.would_restart("tower-1"));
+    edit_tower(&nodes, "tower-1", |it| it.record_bytes = it.quota_bytes);
+    assert!(nodes.would_restart("tower-1") && nodes.would_restart("tower-2"));
+    edit_tower(&nodes, "tower-0", |it| it.is_fresh = false);
+    assert!(!nodes.would_restart("tower-1") && !nodes.would_restart("tower-2"));
+}
+
+#[test]
 fn a_needed_tower_is_not_restarted_after_its_unreached_mate() {
     let nodes = Nodes::start(1, 1);
     nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(0)]);

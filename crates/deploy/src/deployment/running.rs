@@ -80,16 +80,24 @@ impl Operation<'_> {
         let (old_replicas, mut old_towers): (Vec<_>, Vec<_>) =
             old.into_iter().partition(is_replica);
         self.launch(&new_others).await?;
-        // Towers must know a new relay before it has phones. Otherwise they go last: until the
-        // relays know where a moved tower is, its group has no slack.
+        // Towers must know a new relay before it has phones, so it starts after them.
         let is_all_new =
             |&node: &Node| deployment.shape().family_of(node).iter().all(|it| missing.contains(it));
-        if new_replicas.iter().any(is_all_new) {
+        let (of_new_relays, new_replicas): (Vec<_>, Vec<_>) =
+            new_replicas.into_iter().partition(is_all_new);
+        // Until the relays know where a moved tower is, its group has no slack.
+        let mut leaders = overview.relays.iter().filter_map(RelayView::leader_status);
+        let may_have_moved =
+            !new_others.is_empty() || leaders.any(|it| !it.towers_unreached.is_empty());
+        if !of_new_relays.is_empty() && !may_have_moved {
             self.roll(&std::mem::take(&mut old_towers)).await?;
         }
-        self.launch(&new_replicas).await?;
+        let (early, late) =
+            of_new_relays.split_at(if old_towers.is_empty() { of_new_relays.len() } else { 0 });
+        self.launch(&[early, &new_replicas].concat()).await?;
         self.roll(&old_replicas).await?;
         self.roll(&old_towers).await?;
+        self.launch(late).await?;
         let settled = self.settle(nodes).await;
         if is_whole && settled.is_ok() {
             self.wait_for_trunks().await?;
