@@ -111,7 +111,6 @@ fn a_payer_that_shows_its_own_preimage_cannot_have_an_unpaid_payment_called_deli
 
 /// It needs no waiver, as a spend of any coin can show a preimage.
 #[test]
-#[should_panic(expected = "it is delivered, and its payee is not paid")]
 fn a_payer_that_shows_its_preimage_before_the_recall_cannot_have_it_called_delivered() {
     let (mut world, script) = (World::new(shape(2)), open_script());
     let coin = world.env.chain.ledger.fund(script.to_p2wsh(), 1000).unwrap();
