@@ -99,6 +99,8 @@ pub struct RelayStore {
     /// The newest term that has had a leader, and that leader.
     term: u64,
     pub(crate) leader: usize,
+    /// The last height that a leader has been told is the tip. It may not act before that (R6).
+    pub(crate) told_tip: Height,
     /// This term's proposals that may or may not survive, by sequence number.
     proposed: BTreeMap<u64, Batch>,
     /// For each earlier term, its first write that did not survive.

@@ -8,7 +8,7 @@ use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height};
 
-use crate::account::{OwnCoin, Payout, Wish};
+use crate::account::{Home, OwnCoin, Payout, Wish};
 use crate::opening::payout_secret;
 use crate::reading::Facts;
 use crate::{Event, FundsError, Wallet};
@@ -215,7 +215,13 @@ impl Wallet {
             let may_spend = |own: &OwnCoin| wish.amount.is_none() || !self.may_vanish(own, facts);
             let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin) && may_spend(own));
             if !wish.is_covered_by(&chosen) {
-                if !self.awaits_deep_coins(facts) && !self.expects_coins_back(facts.tip) {
+                // Another copy may have put the coins into that channel.
+                let is_paying_out = |home: &Home| home.is_restored() && !home.is_closed();
+                let awaits_close = wish.amount.is_some() && self.account.homes().any(is_paying_out);
+                if !awaits_close
+                    && !self.awaits_deep_coins(facts)
+                    && !self.expects_coins_back(facts.tip)
+                {
                     self.drop_payout(wish);
                 }
                 return;

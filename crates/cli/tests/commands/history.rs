@@ -50,7 +50,7 @@ fn the_history_adds_up_after_any_command_however_it_ends() {
             }
             0 => format!("deposit --faucet {amount}"),
             1 => format!("withdraw {amount} {}", to.trim()),
-            2 => format!("pay {bob} {amount} --expiry 50"),
+            2 => format!("pay {bob} {amount} --expiry 1220"),
             3 => "close".into(),
             4 => "leave".into(),
             5 => "deposit".into(),
@@ -89,7 +89,6 @@ fn a_memo_cannot_pass_for_a_second_receipt() {
 
 /// The old file first wakes when the close is over.
 #[test]
-#[should_panic(expected = "both files show the money")]
 fn a_superseded_file_shows_no_coin_that_its_successor_has_spent() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));

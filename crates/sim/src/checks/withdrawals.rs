@@ -28,7 +28,7 @@ impl Env {
             && closes.any(|(channel, _)| self.stands_after_reorg(channel));
         // Another copy may have spent the coins.
         let is_short = text.starts_with(SHORTAGE)
-            && self.history.lost_payments.contains_key(&phone)
+            && self.history.lost_payments.contains_key(&(phone % self.shape.phones))
             && free + wallet.balance().spendable < amount + SPLICE_FEE;
         if is_undone || is_short {
             self.history.cancellations.push(self.noted(Party::Phone(phone), amount));

@@ -45,7 +45,8 @@ impl Env {
     pub(super) fn note_outages(&mut self, blocks: u32) {
         let tip = self.height();
         for relay in 0..self.shape.relays {
-            let is_up = self.relay_stores[usize::from(relay)].height() == tip
+            let store = &self.relay_stores[usize::from(relay)];
+            let is_up = (store.height(), store.told_tip) == (tip, tip)
                 && self.is_in_touch(relay)
                 && self.leader(relay).is_some_and(|it| !self.is_paused(it));
             let missed = tip + u32::from(is_up)..tip + blocks;

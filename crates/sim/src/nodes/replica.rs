@@ -233,7 +233,8 @@ impl ReplicaNode {
         if self.term.is_none() {
             return;
         }
-        if matches!(event, ChainEvent::AtTip { .. }) {
+        if let ChainEvent::AtTip { height } = event {
+            env.relay_stores[usize::from(self.relay)].told_tip = height;
             perform(env, self.me, Output::Broadcast(Vec::new()));
             self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
             if let Some(term) = self.term.as_ref().filter(|it| it.relay.status().is_unconfirmed) {

@@ -499,31 +499,18 @@ fn withdrawal_from_a_coin_in_a_closing_channel() -> (World, usize) {
 }
 
 #[test]
-#[should_panic(expected = "as the chain lacks the wallet's coins")]
 fn a_restored_copys_withdrawal_waits_for_the_close_that_has_its_coin() {
-    let (world, _) = withdrawal_from_a_coin_in_a_closing_channel();
-    let trouble = world.events(0).find(|it| matches!(it, Event::Trouble(_)));
-    assert!(trouble.is_none(), "{trouble:?}");
-}
-
-#[test]
-fn a_restored_copys_withdrawal_is_cancelled_or_paid_and_loses_nothing() {
     let (mut world, twin) = withdrawal_from_a_coin_in_a_closing_channel();
     world.run_to_height(world.height() + 120);
-    if shown!(world, 0, Trouble) > 0 {
-        assert!(paid_to_bank(&world).is_empty(), "it is paid, though it was cancelled");
-        world.withdraw(twin, AMOUNT).unwrap();
-        world.run_to_height(world.height() + 10);
-    }
+    let trouble = world.events(0).find(|it| matches!(it, Event::Trouble(_)));
+    assert!(trouble.is_none(), "{trouble:?}");
     assert_eq!(paid_to_bank(&world), [AMOUNT]);
-    // The close's payout comes after the next channel, and is spliced in for a fee of its own.
-    assert_eq!(world.wallet(twin).holdings().total(), BALANCE - AMOUNT - 2 * SPLICE_FEE);
+    assert_eq!(world.wallet(twin).holdings().total(), BALANCE - AMOUNT - SPLICE_FEE);
 }
 
 /// The wallet has left, and a deep reorg shows a second handset one of its old coins for a while.
-/// The wallet is right to cancel. The check allows for that only on a phone's first handset.
+/// The wallet is right to cancel.
 #[test]
-#[should_panic(expected = "as the chain lacks the wallet's coins")]
 fn a_second_handset_may_cancel_a_withdrawal_of_money_that_has_left() {
     let mut world = World::new(Shape::default());
     world.env.history.chain_is_harsh = true;
@@ -549,7 +536,5 @@ fn a_second_handset_may_cancel_a_withdrawal_of_money_that_has_left() {
     assert!(world.run_until(60_000, |world| shown!(world, 0, Trouble) == 1));
     world.drain();
     assert_eq!(paid_to_bank(&world), [BALANCE]);
-    let findings = world.check();
-    assert!(findings.iter().all(|it| it.check == "violation"), "another check fails");
-    assert_eq!(findings, []);
+    assert_eq!(world.check(), []);
 }

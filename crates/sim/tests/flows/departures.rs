@@ -161,7 +161,6 @@ fn an_heir_tells_the_old_relay_of_a_refund_from_before_the_handover() {
 }
 
 #[test]
-#[should_panic(expected = "the old relay keeps a channel")]
 fn an_heir_tells_the_old_relay_of_a_refund_that_came_with_the_handover() {
     hand_over_after_a_refund_on_chain(true);
 }

@@ -167,7 +167,6 @@ fn a_refund_comes_by_its_expiry_though_the_payers_relay_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "it is shown twice")]
 fn a_hold_that_has_come_back_on_chain_is_not_also_sending() {
     let mut world = world();
     let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(80));

@@ -6,7 +6,7 @@ use tallyfern_wire::Amount;
 use super::{Address, Error, Holdings, Phone, Status};
 use crate::account::{Home, Wish};
 use crate::choosing::was_cheated;
-use crate::{Event, FundsError};
+use crate::{Event, FundsError, Outgoing};
 
 /// What has been done for a wallet with no channel in this coverage.
 #[derive(Default)]
@@ -64,12 +64,15 @@ impl Phone {
 
     /// Whether a close may yet pay this wallet. One that has paid all can stay open for the relay's part.
     pub fn awaits_payout(&self) -> bool {
-        let Holdings { closing, sending, pending, .. } = self.wallet.holdings();
+        let Holdings { closing, pending, .. } = self.wallet.holdings();
+        let is_sending = self.wallet.outgoing.iter().any(Outgoing::is_undecided);
         let is_open_ended = |home: &Home| {
             home.phase.is_unconfirmed() || (home.phase.is_closing() && was_cheated(home))
         };
         self.wallet.is_closing()
-            && (closing + sending + pending > 0 || self.wallet.account.homes().any(is_open_ended))
+            && (closing + pending > 0
+                || is_sending
+                || self.wallet.account.homes().any(is_open_ended))
     }
 
     /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.

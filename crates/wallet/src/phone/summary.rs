@@ -171,7 +171,10 @@ impl Wallet {
         let Balance { spendable, sending, pending, channel, stuck, .. } = self.balance();
         let (status, withdrawing) = (self.status(), self.awaited_withdrawal());
         let mut closing = self.awaited_from_closes();
-        let mut on_chain = self.plain_money(|_| true) + self.spliced_in();
+        // The restored wallet spends these coins, and this file no longer looks at them.
+        let is_written_off = status == Status::Superseded && !self.is_closing();
+        let mut on_chain =
+            if is_written_off { 0 } else { self.plain_money(|_| true) + self.spliced_in() };
         // Pending money and a withdrawal are shown apart, wherever they lie.
         let mut apart = (self.held_back() + withdrawing).saturating_sub(channel + self.coming());
         let has_channel = self.account.home.is_some();
