@@ -82,9 +82,11 @@ impl From<Error> for WalletError {
             | Error::Open(_)
             | Error::Close(_) => Self::NotReady,
             Error::Chain(_) => Self::Chain,
-            Error::Pay(_) | Error::Funds(_) | Error::UnknownRelay(_) | Error::UnknownEvent(_) => {
-                Self::BadInput
-            }
+            Error::Pay(_)
+            | Error::Funds(_)
+            | Error::UnknownRelay(_)
+            | Error::UnknownEvent(_)
+            | Error::UnknownChannel(_) => Self::BadInput,
         };
         kind(error.to_string())
     }

@@ -77,8 +77,11 @@ impl phone::Keystore for AppKeystore {
         self.0.read(name.into()).map_err(io::Error::other)?.map(read_mark).transpose()
     }
 
+    /// A callback that is interrupted, as by Ctrl-C in Python, returns as if it had run.
     fn write(&self, name: &str, mark: Mark) -> io::Result<()> {
-        self.0.write(name.into(), mark.0.to_vec()).map_err(io::Error::other)
+        self.0.write(name.into(), mark.0.to_vec()).map_err(io::Error::other)?;
+        let is_kept = self.read(name)? == Some(mark);
+        is_kept.then_some(()).ok_or_else(|| io::Error::other("it has not kept what was written"))
     }
 
     fn lock_folder(&self) -> io::Result<PathBuf> {

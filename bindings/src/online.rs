@@ -153,7 +153,7 @@ fn outcome_so_far(phone: &Phone) -> SyncOutcome {
     let outage = phone.relay_outage().or(phone.chain_outage()).map(|outage| outage.cause.clone());
     let cause = outage
         .or(phone.unanswered_dial())
-        .or(phone.wallet().obstacle().map(|obstacle| obstacle.to_string()));
+        .or(phone.obstacle().map(|obstacle| obstacle.to_string()));
     let is_heard = phone.wallet().has_reached_relay();
     let otherwise = if is_heard { "the time ran out" } else { "the relay has not answered" };
     SyncOutcome::Unfinished { cause: cause.unwrap_or_else(|| otherwise.into()) }

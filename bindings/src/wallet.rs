@@ -82,7 +82,8 @@ impl Wallet {
         Ok(self.reader().wallet()?.fee(amount))
     }
 
-    /// What others pay. It is reusable, and keeps working for good.
+    /// What others pay. It is reusable, and keeps working for good. A new wallet has none until a
+    /// sync has opened its channel.
     #[uniffi::method(default(amount = None, memo = ""))]
     fn request(&self, amount: Option<u64>, memo: String) -> Result<Request, WalletError> {
         let wallet = self.reader().wallet()?;
@@ -91,7 +92,7 @@ impl Wallet {
             return Err(Error::from(cause).into());
         }
         if !wallet.knows_its_relay() {
-            let cause = "the restore has yet to reach the relays, or to open a channel";
+            let cause = "no relay knows this wallet yet: sync until its channel is open";
             return Err(WalletError::NotReady(cause.into()));
         }
         if wallet.has_left_in_mid_move() {
@@ -152,21 +153,10 @@ impl Wallet {
     }
 
     /// The next sync pays `amount` on chain. It returns the withdrawal as it stands. An `id` is paid
-    /// once. With none, the same call pays nothing more until `Withdrawn` has been acknowledged, or
-    /// a repeat has returned the withdrawal as done.
-    #[uniffi::method(default(id = None))]
-    fn withdraw(
-        &self,
-        amount: u64,
-        address: String,
-        id: Option<u64>,
-    ) -> Result<Withdrawal, WalletError> {
+    /// once, however often and however late the call is repeated.
+    fn withdraw(&self, amount: u64, address: String, id: u64) -> Result<Withdrawal, WalletError> {
         let to = address.parse()?;
-        let order = |phone: &mut Phone| match id {
-            Some(id) => phone.withdraw_as(id, amount, to),
-            None => phone.withdraw(amount, to),
-        };
-        Ok(self.change(order)?.into())
+        Ok(self.change(|phone| phone.withdraw_as(id, amount, to))?.into())
     }
 
     /// Once every payment has ended, syncs send all the money on chain and keep no channel. Safe to

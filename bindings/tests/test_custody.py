@@ -56,6 +56,34 @@ def test_nothing_is_sent_until_the_apps_keystore_has_the_mark(
     sync_until(bob, lambda: bob.balance().spendable == 40)
 
 
+class InterruptedKeystore(AppKeystore):
+    """Once it is armed, a write is lost, or meets Ctrl-C before it has reached the disk."""
+
+    fault = ""
+
+    def write(self, name: str, mark: bytes) -> None:
+        if self.fault != "lost":
+            super().write(name, mark)
+        if self.fault == "Ctrl-C":
+            raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("fault", ["lost", "Ctrl-C"])
+def test_a_write_that_did_not_finish_does_not_count(
+    fault: str, tmp_path: Path, network: Network
+) -> None:
+    path, keystore = str(tmp_path / "w"), InterruptedKeystore(tmp_path)
+    wallet = Wallet.create(path, KEY, keystore, network)
+    keystore.fault = fault
+    with pytest.raises(WalletError.Keystore) as raised:
+        wallet.sync(PATIENCE_MS)
+    del wallet, raised
+    keystore.fault = ""
+    wallet = Wallet.open(path, KEY, keystore)
+    assert wallet.sync(PATIENCE_MS).is_finished()
+    assert wallet.balance().status == Status.OPEN
+
+
 class CollectingKeystore(AppKeystore):
     """Lets go of `garbage` in a write, as a collector may at any allocation."""
 

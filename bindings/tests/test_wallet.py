@@ -48,7 +48,7 @@ def test_an_order_is_paid_once_and_both_sides_hear_of_each_step(make: Make) -> N
 def test_an_uncollected_payment_is_refunded(make: Make) -> None:
     alice, bob = make("alice", 50_000), make("bob")
     before = alice.balance().spendable
-    alice.pay(1, bob.request().invoice, 900, expiry_blocks=50)
+    alice.pay(1, bob.request().invoice, 900, expiry_blocks=1220)
     sync_until(alice, lambda: "REFUNDED" in kinds(alice))
     assert alice.balance().spendable == before
 
@@ -132,7 +132,7 @@ def test_unknown_words_are_reported(tmp_path: Path, network: Network) -> None:
 
 def test_money_leaves_for_the_chain_and_comes_back(make: Make) -> None:
     alice, bob = make("alice", 50_000), make("bob")
-    alice.withdraw(20_000, bob.address())
+    alice.withdraw(20_000, bob.address(), 1)
     sync_until(alice, lambda: "WITHDRAWN" in kinds(alice))
     left = alice.balance().spendable
     alice.leave(bob.address())
@@ -150,7 +150,7 @@ def test_a_wallet_with_no_channel_pays_out_its_coins_in_one_sync(make: Make) -> 
     alice.leave(alice.address())
     sync_until(alice, lambda: alice.balance().status == Status.CLOSED)
     alice.find_deposits(PATIENCE_MS)
-    alice.withdraw(20_000, bob.address())
+    alice.withdraw(20_000, bob.address(), 1)
     assert alice.sync(PATIENCE_MS).is_finished()
     assert "WITHDRAWN" in kinds(alice)
     alice.leave(bob.address())
@@ -159,33 +159,31 @@ def test_a_wallet_with_no_channel_pays_out_its_coins_in_one_sync(make: Make) -> 
     assert bob.balance().on_chain == 50_000 - 3 * DEPOSIT_FEE
 
 
-def test_a_withdrawal_is_made_once_until_the_app_has_heard_of_it(make: Make) -> None:
+def test_a_withdrawal_is_made_once_for_each_id(make: Make) -> None:
     alice, to = make("alice", 50_000), make("bob").address()
 
-    def withdraw(id: int | None = None) -> TransferStatus:
+    def withdraw(id: int) -> TransferStatus:
         status = alice.withdraw(1000, to, id).status
         assert alice.sync(PATIENCE_MS).is_finished()
         return status
 
-    assert alice.withdraw(1000, to).status == withdraw() == TransferStatus.WITHDRAWING
-    assert withdraw() == TransferStatus.WITHDRAWN
-    assert withdraw() == TransferStatus.WITHDRAWING, "the last call told of the first"
+    assert alice.withdraw(1000, to, 6).status == withdraw(6) == TransferStatus.WITHDRAWING
     alice.acknowledge(alice.events()[-1].number)
-    assert withdraw() == TransferStatus.WITHDRAWING, "the event told of the second"
+    assert withdraw(6) == TransferStatus.WITHDRAWN
     assert withdraw(7) == TransferStatus.WITHDRAWING
     assert withdraw(7) == withdraw(7) == TransferStatus.WITHDRAWN
     with pytest.raises(WalletError.IdTaken):
         alice.withdraw(1001, to, 7)
 
     lines = alice.history()
-    assert [line.address for line in lines] == [to] * 4 + [None] * 2
-    left = 50_000 - DEPOSIT_FEE - 4 * (1000 + DEPOSIT_FEE)
+    assert [line.address for line in lines] == [to] * 2 + [None] * 2
+    left = 50_000 - DEPOSIT_FEE - 2 * (1000 + DEPOSIT_FEE)
     assert sum(line.change for line in lines) == alice.balance().spendable == left
 
 
 def test_leaving_takes_the_coins_at_the_address_along(make: Make) -> None:
     alice, bob = make("alice", 50_000), make("bob")
-    alice.withdraw(20_000, bob.address())
+    alice.withdraw(20_000, bob.address(), 1)
     assert alice.sync(PATIENCE_MS).is_finished()
     for _ in range(2):
         bob.leave(alice.address())
@@ -233,7 +231,11 @@ def test_a_mistake_gets_its_kind_of_error_with_the_cause(
         (lambda: wallet.pay(1, uri, 6), bad, "asks for 5"),
         (lambda: wallet.pay(1, wallet.request().uri, 2**64 - 1), bad, "amount"),
         (lambda: wallet.pay(1, uri[:99]), bad, "cut short"),
-        (lambda: wallet.withdraw(2**64 - 1, wallet.address()), WalletError.TooLittleMoney, "needs"),
+        (
+            lambda: wallet.withdraw(2**64 - 1, wallet.address(), 1),
+            WalletError.TooLittleMoney,
+            "needs",
+        ),
         (lambda: wallet.find_deposits(PATIENCE_MS, 2**64 - 1), WalletError.Chain, ""),
         (lambda: wallet.request(0), bad, "amount"),
         (lambda: wallet.acknowledge(2**64 - 1), bad, "no event"),
@@ -247,8 +249,18 @@ def test_a_mistake_gets_its_kind_of_error_with_the_cause(
     assert wallet.history(2**64 - 1) == []
 
 
-def test_another_decoder_scans_the_qr_code(tmp_path: Path, network: Network) -> None:
-    request = Wallet.create(str(tmp_path / "w"), KEY, MARKS, network).request(2500, "Tea & चाय")
+def test_a_new_wallet_gives_no_request_until_its_relay_knows_it(
+    tmp_path: Path, network: Network
+) -> None:
+    wallet = Wallet.create(str(tmp_path / "w"), KEY, MARKS, network)
+    with pytest.raises(WalletError.NotReady):
+        wallet.request()
+    assert wallet.sync(PATIENCE_MS).is_finished()
+    assert wallet.request().invoice
+
+
+def test_another_decoder_scans_the_qr_code(make: Make, tmp_path: Path) -> None:
+    request = make("w").request(2500, "Tea & चाय")
     (tmp_path / "qr.png").write_bytes(qr_png(request.uri))
     scanned = subprocess.check_output(["zbarimg", "-q", "--raw", "--nodbus", tmp_path / "qr.png"])
     assert read_request(scanned.decode()) == request

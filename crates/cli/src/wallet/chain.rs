@@ -1,12 +1,13 @@
 //! `deposit`, `withdraw`, `leave` and `close`: the commands that move money on chain.
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{anyhow, bail};
 use tallyfern_wallet::ReadOnly;
-use tallyfern_wallet::phone::{Address, Intent, Obstacle, Phone, Status, TransferStatus};
+use tallyfern_wallet::phone::{Address, Intent, Obstacle, OwnId, Phone, Status, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
-use super::line::Line;
+use super::equal::EqualOrder;
+use super::line::{Id, Line};
 use super::online::{Needs, Online, is_synced};
 use crate::terminal::{money, warn};
 
@@ -14,17 +15,20 @@ fn unfinished(what: &str) -> impl Fn(String) -> anyhow::Error {
     move |cause| anyhow!("{what} is not finished: {cause}. It is stored, and a sync carries on.")
 }
 
-pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::Result<()> {
+pub async fn deposit(
+    mut online: Online<'_>,
+    faucet: Option<Amount>,
+    id: Option<u64>,
+) -> anyhow::Result<()> {
     online.refuse_read_only()?;
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     end_leave(&mut online).await?;
     end_withdrawal(&mut online).await?;
+    let mut taken = None;
     if let Some(amount) = faucet {
-        let id = online.order_id(None, &Intent::faucet(amount))?;
+        let OwnId { id, is_taken } = online.order_id(id, &Intent::faucet(amount))?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
-        if online.phone.follows_past_close(id)? {
-            online.phone.forget_past_close()?;
-        }
+        taken = is_taken.then_some(id);
     }
     online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();
@@ -46,7 +50,7 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
             "A deposit costs {fee}, so coins wait until they are worth over {least}."
         ));
     }
-    Ok(())
+    taken.map_or(Ok(()), |id| online.stop_at_equal(&format!("has had the faucet's coin, as {id}")))
 }
 
 /// What a `leave` has begun to send goes first, as it would take any coins that are found meanwhile.
@@ -110,18 +114,18 @@ pub async fn withdraw(
     id: Option<u64>,
 ) -> anyhow::Result<()> {
     let needs = prepare(&mut online).await?;
-    let id = online.order_id(id, &Intent::withdraw(amount, to))?;
+    let OwnId { id, is_taken } = online.order_id(id, &Intent::withdraw(amount, to))?;
     let is_repeat = online.phone.store().withdrawal(id)?.is_some();
     if !is_repeat {
         online.printer.line(&Line::quote(amount, SPLICE_FEE));
     }
     let status = online.phone.withdraw_as(id, amount, to)?.status;
     if is_repeat {
-        online.printer.line(&Line::Repeated { id, status: status.name(), what: "Withdrawal" });
-    }
-    // A close ends every withdrawal, so one that is under way is the next channel's.
-    if status == TransferStatus::Withdrawing {
-        online.phone.forget_past_close()?;
+        online.printer.line(&Line::Repeated {
+            id: Id(id),
+            status: status.name(),
+            what: "Withdrawal",
+        });
     }
     let is_over = |phone: &Phone| {
         status != TransferStatus::Withdrawing || phone.wallet().awaited_withdrawal() == 0
@@ -131,6 +135,9 @@ pub async fn withdraw(
     online.finish().await;
     over.map_err(unfinished("the withdrawal"))?;
     match online.phone.store().withdrawal(id)?.map(|withdrawal| withdrawal.status) {
+        Some(TransferStatus::Withdrawn) if is_taken => {
+            online.stop_at_equal(&format!("was made as withdrawal {id}, and is withdrawn"))
+        }
         Some(TransferStatus::Withdrawn) => Ok(()),
         Some(TransferStatus::Elsewhere) => bail!(
             "another copy of this wallet may have made the withdrawal, or a reorg has undone its \
@@ -186,38 +193,33 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn close(mut online: Online<'_>, unchecked: bool, next: bool) -> anyhow::Result<()> {
+pub async fn close(
+    mut online: Online<'_>,
+    unchecked: bool,
+    channel: Option<u32>,
+) -> anyhow::Result<()> {
     let was_stuck = online.phone.wallet().balance().stuck > 0;
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
         bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
-    let is_last_resort = unchecked && online.phone.wallet().check_last_resort().is_ok();
-    // The repeat of a close that was never reported gets its answer below.
-    if unchecked && (next || online.phone.unreported_close()?.is_none()) {
-        online.phone.wallet().check_last_resort()?;
+    let (present, earlier) = (online.phone.channel_number(), online.phone.last_closed_number()?);
+    // With no number, a close is the first one, or its repeat.
+    let number = channel.or(earlier).or(present);
+    match number {
+        _ if unchecked => online.phone.close_channel_unchecked()?,
+        Some(number) => online.phone.close_numbered(number)?,
+        None => online.phone.close_channel()?,
     }
-    if next {
-        online.phone.forget_past_close()?;
-    }
-    let is_writer = online.phone.wallet().read_only().is_none();
-    if let Some(id) = online.phone.unreported_close()?.filter(|_| is_writer && !is_last_resort) {
-        ensure!(
-            !online.phone.has_used_next_channel()?,
-            "the close that was ordered before is made, and a newer channel has been paid since. \
-             Nothing more was closed; to close that one too, give --next"
-        );
-        online.printer.report.set(Some(online.phone.report(id)?));
-        warn(
-            "The close that was ordered before is made. To close a newer channel, run `close` again.",
-        );
+    if let Some((closed, present)) = number.zip(present).filter(|it| it.0 != it.1 && !unchecked) {
+        let is_made =
+            |it: &Phone| it.wallet().status() != Status::Open || !it.wallet().is_publishing();
+        let made = online.until(Needs::Chain, is_made).await?;
+        online.refuse_read_only()?;
         online.finish().await;
-        return Ok(());
+        made.map_err(unfinished("the close"))?;
+        let is_named = channel.is_some();
+        return if is_named { Ok(()) } else { Err(EqualOrder::of_close(closed, present).into()) };
     }
-    if let Some(intent) = online.phone.close_intent() {
-        online.phone.forget_past_close()?;
-        online.order_id(None, &intent)?;
-    }
-    if unchecked { online.phone.close_channel_unchecked() } else { online.phone.close_channel() }?;
     let has_ended = |phone: &Phone| !phone.wallet().is_publishing();
     if let Err(cause) = online.until(Needs::Chain, has_ended).await? {
         online.phone.go_offline().await;

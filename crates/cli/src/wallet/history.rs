@@ -8,7 +8,7 @@ use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::phone::{HistoryLine, PaymentSummary};
 use tallyfern_wire::{Amount, PaymentHash};
 
-use super::line::Line;
+use super::line::{Id, Line};
 use crate::terminal::money;
 
 /// The end of the year 9999, past which a date cannot be printed.
@@ -25,7 +25,7 @@ pub struct Row {
     amount: Amount,
     fee: Amount,
     change: i64,
-    id: Option<u64>,
+    id: Option<Id>,
     #[serde(flatten)]
     details: Details,
 }
@@ -45,7 +45,7 @@ enum Details {
     },
 }
 
-fn time(unix_ms: u64) -> String {
+pub fn time(unix_ms: u64) -> String {
     let moment = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_DATE_MS));
     humantime::format_rfc3339_seconds(moment).to_string()
 }
@@ -74,7 +74,7 @@ impl From<HistoryLine> for Line {
                     amount,
                     fee,
                     change,
-                    id,
+                    id: id.map(Id),
                     details,
                 })
             }
@@ -86,7 +86,7 @@ impl From<HistoryLine> for Line {
                 amount: transfer.amount.unsigned_abs(),
                 fee: transfer.fee,
                 change,
-                id: transfer.id,
+                id: transfer.id.map(Id),
                 details: Details::Transfer { address: transfer.address().map(|it| it.to_string()) },
             }),
         }

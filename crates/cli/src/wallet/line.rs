@@ -2,15 +2,32 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tallyfern_wallet::phone::text::{escape_steering, quoted};
 use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::custody::{Custody, read_only_advice};
+use super::equal::EqualOrder;
 use super::history::Row;
 use crate::terminal::{harmless, money};
+
+/// In JSON it is a string, as JavaScript and jq round a number above 2^53 to another order's id.
+#[derive(Clone, Copy, Debug)]
+pub struct Id(pub u64);
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Serialize for Id {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -53,6 +70,8 @@ pub enum Line {
         amount: Amount,
         fee: Amount,
         total: Amount,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        lacking: Option<Amount>,
     },
     Invoice {
         invoice: String,
@@ -63,13 +82,13 @@ pub enum Line {
         as_uri: bool,
     },
     Queued {
-        id: u64,
+        id: Id,
         amount: Amount,
         fee: Amount,
     },
     /// The order was given before.
     Repeated {
-        id: u64,
+        id: Id,
         status: String,
         /// "Payment" or "Withdrawal".
         #[serde(skip)]
@@ -77,15 +96,15 @@ pub enum Line {
     },
     /// The command ends with the payment still in the outbox.
     Waiting {
-        id: u64,
+        id: Id,
         cause: String,
     },
     Rejected {
-        id: u64,
+        id: Id,
         reason: String,
     },
     Saved {
-        id: u64,
+        id: Id,
         hash: PaymentHash,
         reference: String,
         fee: Amount,
@@ -93,11 +112,11 @@ pub enum Line {
         expiry: Height,
     },
     Delivered {
-        id: u64,
+        id: Id,
         decided: Height,
     },
     Refunded {
-        id: u64,
+        id: Id,
         decided: Height,
     },
     Pending {
@@ -115,7 +134,7 @@ pub enum Line {
         amount: Amount,
     },
     Elsewhere {
-        id: Option<u64>,
+        id: Option<Id>,
         hash: PaymentHash,
     },
     Closing,
@@ -137,6 +156,7 @@ pub enum Line {
     Error {
         message: String,
     },
+    EqualOrder(EqualOrder),
     Balance(Holdings),
     Payment(Row),
     Transfer(Row),
@@ -149,22 +169,24 @@ impl Line {
     pub fn of_event(event: Event) -> Option<Self> {
         Some(match event {
             Event::Opened => Self::Opened,
-            Event::Queued { id, amount, fee } => Self::Queued { id, amount, fee },
-            Event::Rejected { id, reason } => Self::Rejected { id, reason: reason.to_string() },
+            Event::Queued { id, amount, fee } => Self::Queued { id: Id(id), amount, fee },
+            Event::Rejected { id, reason } => {
+                Self::Rejected { id: Id(id), reason: reason.to_string() }
+            }
             Event::Saved { id, hash, expiry, cutoff, fee } => Self::Saved {
-                id,
+                id: Id(id),
                 hash,
                 reference: hash.reference().to_string(),
                 fee,
                 cutoff,
                 expiry,
             },
-            Event::Delivered { id, decided } => Self::Delivered { id, decided },
-            Event::Refunded { id, decided } => Self::Refunded { id, decided },
+            Event::Delivered { id, decided } => Self::Delivered { id: Id(id), decided },
+            Event::Refunded { id, decided } => Self::Refunded { id: Id(id), decided },
             Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
             Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
-            Event::Elsewhere { id, hash } => Self::Elsewhere { id, hash },
+            Event::Elsewhere { id, hash } => Self::Elsewhere { id: id.map(Id), hash },
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
@@ -183,7 +205,14 @@ impl Line {
     }
 
     pub fn quote(amount: Amount, fee: Amount) -> Self {
-        Self::Quote { amount, fee, total: amount.saturating_add(fee) }
+        Self::quote_from(None, amount, fee)
+    }
+
+    /// With what the total exceeds `spendable` by, if anything.
+    pub fn quote_from(spendable: Option<Amount>, amount: Amount, fee: Amount) -> Self {
+        let total = amount.saturating_add(fee);
+        let lacking = spendable.filter(|it| *it < total).map(|it| total - it);
+        Self::Quote { amount, fee, total, lacking }
     }
 
     /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
@@ -214,6 +243,7 @@ impl fmt::Display for Line {
             }
             Self::Rekeyed { key } => write!(f, "The wallet is now encrypted under {key}."),
             Self::Event { number, event } => write!(f, "{number:>6}  {event}"),
+            Self::EqualOrder(equal) => equal.fmt(f),
             Self::Error { message } => f.write_str(message),
             Self::Refused { reason } => {
                 write!(f, "The relay refused the channel: {}.", quoted(reason))
@@ -238,9 +268,12 @@ impl fmt::Display for Line {
                 write!(f, "Moving from {from} to {to}. Invoices that you gave out keep working.")
             }
             Self::Left { address, amount } => write!(f, "Sent {} to {address}.", money(*amount)),
-            Self::Quote { amount, fee, total } => {
+            Self::Quote { amount, fee, total, lacking } => {
                 let [amount, fee, total] = [*amount, *fee, *total].map(money);
-                write!(f, "{amount} and a fee of {fee} make {total} in all.")
+                write!(f, "{amount} and a fee of {fee} make {total} in all.")?;
+                lacking.map_or(Ok(()), |it| {
+                    write!(f, " That is {} more than you can spend.", money(it))
+                })
             }
             Self::Queued { id, .. } => write!(f, "Payment {id} queued."),
             Self::Repeated { id, status, what } => {

@@ -2,6 +2,7 @@
 
 mod chain;
 mod custody;
+mod equal;
 mod handover;
 mod history;
 mod keys;
@@ -11,14 +12,14 @@ mod offline;
 mod online;
 mod options;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail};
 use tallyfern_wallet::phone::{
-    Error, Intent, PaymentStatus, Phone, Problem, Report, Status, Store,
+    Error, Intent, OwnId, PaymentStatus, PaymentSummary, Phone, Problem, Status, Store,
 };
 use tallyfern_wallet::{Event, Expiry, Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
@@ -29,7 +30,8 @@ use tracing::level_filters::LevelFilter;
 pub use options::Options;
 
 use self::custody::read_only_advice;
-use self::line::Line;
+use self::equal::EqualOrder;
+use self::line::{Id, Line};
 use self::online::{Needs, Online, is_synced};
 use self::options::{Budget, Command, Common, Pay};
 use crate::process;
@@ -42,8 +44,6 @@ const MAX_INPUT_BYTES: u64 = 64 * 1024;
 struct Printer {
     json: bool,
     failure: OnceCell<io::Error>,
-    /// For the command's order, if the command succeeds.
-    report: Cell<Option<Report>>,
 }
 
 impl Printer {
@@ -64,20 +64,23 @@ impl Printer {
 
 pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     process::start_logging(LevelFilter::WARN);
-    let printer = Printer { json: common.json, failure: OnceCell::new(), report: Cell::new(None) };
+    let printer = Printer { json: common.json, failure: OnceCell::new() };
     let runtime = process::runtime(NonZeroUsize::MIN)?;
     let outcome = runtime.block_on(carry_out(command, common, &printer)).map_err(advise);
     runtime.shutdown_background();
+    if let Some(equal) = outcome.as_ref().err().and_then(|it| it.downcast_ref::<EqualOrder>()) {
+        if printer.json {
+            printer.line(&Line::EqualOrder(equal.clone()));
+        }
+        warn(format_args!("note: {equal}"));
+        return Ok(equal::EXIT_CODE.into());
+    }
     if let (Err(error), true) = (&outcome, printer.json) {
         printer.line(&Line::Error { message: format!("{error:#}") });
     }
     outcome?;
     let failure = printer.failure.into_inner();
-    failure.map_or(Ok(()), Err).context("it is done, but could not be printed")?;
-    let Some(report) = printer.report.into_inner() else { return Ok(ExitCode::SUCCESS) };
-    // A kill after this would hide the success, so the bare `_exit` follows, with no drop or exit hook.
-    report.make().context("it is done, but that could not be noted")?;
-    signal_hook::low_level::exit(0)
+    failure.map_or(Ok(ExitCode::SUCCESS), Err).context("it is done, but could not be printed")
 }
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
@@ -113,26 +116,22 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
         Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
-        Command::Deposit { faucet, budget, .. } => chain::deposit(phone(budget)?, *faucet).await,
+        Command::Deposit { faucet, id, budget, .. } => {
+            chain::deposit(phone(budget)?, *faucet, *id).await
+        }
         Command::Withdraw { amount, address, id, budget } => {
             chain::withdraw(phone(budget)?, *amount, *address, *id).await
         }
         Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
-        Command::Close { unchecked, next, budget } => {
-            chain::close(phone(budget)?, *unchecked, *next).await
+        Command::Close { unchecked, channel, budget } => {
+            chain::close(phone(budget)?, *unchecked, *channel).await
         }
     }
 }
 
 fn open_phone(common: &Common) -> anyhow::Result<Phone> {
     let keystore = keys::keystore()?;
-    let phone =
-        common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))?;
-    // A `withdraw` may have been killed between storing its order and this.
-    if phone.wallet().awaited_withdrawal() > 0 {
-        phone.forget_past_close()?;
-    }
-    Ok(phone)
+    common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))
 }
 
 /// The words and the history must stay readable whatever else is wrong.
@@ -202,7 +201,8 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
         online.catch_up().await?;
     }
     online.refuse_read_only()?;
-    let id = online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
+    let OwnId { id, is_taken } =
+        online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
         online.printer.line(&Line::quote(amount, online.phone.wallet().fee(amount)));
@@ -212,9 +212,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
         let status = PaymentStatus::from(sent.stage).name();
-        online.printer.line(&Line::Repeated { id, status, what: "Payment" });
-    } else {
-        online.phone.forget_past_close()?;
+        online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
     }
     let mut cause = "--offline was given".into();
     if sent.stage == OutgoingStage::Queued && !options.offline {
@@ -224,7 +222,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
     }
     match online.phone.sent(id)?.map(|sent| sent.stage) {
-        Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id, cause }),
+        Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
         Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
         Some(OutgoingStage::Refunded { .. }) => bail!(
             "the payment was refunded, as its payee could not take it; pay again with a new id"
@@ -235,7 +233,10 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
              not, pay with a new --id"
         ),
     }
-    Ok(())
+    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
+    let PaymentSummary { created_ms, status, .. } = entry.into();
+    let (time, status) = (history::time(created_ms), status.name());
+    online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
 }
 
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {

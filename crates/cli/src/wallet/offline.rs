@@ -28,8 +28,9 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
     let wallet = store.wallet()?;
     ensure!(
         wallet.knows_its_relay(),
-        "this wallet learns its relay, and so its invoice, only with `inherit`, or once its \
-         restore has reached the relays and found or opened a channel"
+        "no relay knows this wallet yet, so payments to it would be refunded. A new wallet has an \
+         invoice once its first channel is open, an heir only with `inherit`, and a restored one \
+         once its restore has reached the relays and found or opened a channel"
     );
     ensure!(
         !wallet.has_left_in_mid_move(),
@@ -71,7 +72,8 @@ pub fn quote(
     if let Err(error @ InvoiceError::Network) = invoice.payee.check_network(wallet.directory()) {
         return Err(error.into());
     }
-    printer.line(&Line::quote(amount, wallet.fee(amount)));
+    let fee = wallet.fee(amount);
+    printer.line(&Line::quote_from(Some(wallet.holdings().spendable), amount, fee));
     Ok(())
 }
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::bail;
 use tallyfern_wallet::phone::text::quoted;
-use tallyfern_wallet::phone::{Error, Intent, Outage, Phone};
+use tallyfern_wallet::phone::{Error, Intent, Outage, OwnId, Phone};
 use tallyfern_wallet::{Event, ReadOnly};
 use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
+use super::equal::EqualOrder;
 use super::line::Line;
 use crate::terminal::warn;
 
@@ -36,14 +37,15 @@ impl Online<'_> {
         self.printer.line(&Line::balance(self.phone.wallet()));
     }
 
-    /// With no `--id`, an identical order whose success was never reported is resumed.
-    pub fn order_id(&mut self, given: Option<u64>, intent: &Intent) -> anyhow::Result<u64> {
-        let Some(id) = given else {
-            let id = self.phone.id_for(intent)?;
-            self.printer.report.set(Some(self.phone.report(id)?));
-            return Ok(id);
-        };
-        Ok(id)
+    /// An id that the user has given leaves no doubt, so it never counts as taken.
+    pub fn order_id(&mut self, given: Option<u64>, intent: &Intent) -> anyhow::Result<OwnId> {
+        let Some(id) = given else { return Ok(self.phone.id_for(intent)?) };
+        Ok(OwnId { id, is_taken: false })
+    }
+
+    /// Ends a command whose id was taken. `story` continues "an equal order".
+    pub fn stop_at_equal(&self, story: &str) -> anyhow::Result<()> {
+        Err(EqualOrder::of_id(story, self.phone.unused_id()?).into())
     }
 
     /// Syncs for half of the time at most. The relay may know of a restore, but its silence stops
@@ -120,7 +122,7 @@ impl Online<'_> {
             self.refuse_read_only()?;
         }
         let suspects = if needs == Needs::Nobody { Needs::RelayAndChain } else { needs };
-        let obstacle = self.phone.wallet().obstacle().map(|obstacle| obstacle.to_string());
+        let obstacle = self.phone.obstacle().map(|obstacle| obstacle.to_string());
         let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone());
         let dial = self.phone.unanswered_dial().filter(|_| suspects == Needs::RelayAndChain);
         let cause = cause.or(dial).or(obstacle);

@@ -1,9 +1,12 @@
 //! The wallet commands' arguments and help.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Subcommand, value_parser};
+use clap::builder::{StringValueParser, TypedValueParser};
+use clap::error::ErrorKind;
+use clap::{Arg, Args, Subcommand, value_parser};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::Amount;
@@ -176,6 +179,9 @@ pub enum Command {
         /// First have the simulated chain's faucet send this much.
         #[arg(long, value_name = "AMOUNT", value_parser = amount, allow_negative_numbers = true)]
         faucet: Option<Amount>,
+        /// Your own number for the faucet's coin. The same id and amount get one coin.
+        #[arg(long, requires = "faucet")]
+        id: Option<u64>,
         // Off, as a deposit needs the network to reach the channel. It answers with no coverage:
         // use it to hand out the address. The gain was not measured, and no journal entry covers
         // it.
@@ -219,11 +225,9 @@ pub enum Command {
         /// The last resort for a copy whose relay is gone. If the copy is old, all its money is lost.
         #[arg(long)]
         unchecked: bool,
-        // Off, so that a script's repeat cannot close a second channel. It settles that doubt: give
-        // it when `close` asks for it. The gain was not measured (journal 834).
-        /// This is no repeat of an earlier close that did not succeed: close the present channel.
-        #[arg(long)]
-        next: bool,
+        /// The channel's number. Once one has been closed, `close` needs it, and says which it is.
+        #[arg(long, value_name = "NUMBER", conflicts_with = "unchecked")]
+        channel: Option<u32>,
         #[command(flatten)]
         budget: Budget,
     },
@@ -274,6 +278,7 @@ pub struct Request {
     pub amount: Option<Amount>,
     /// Suggest a memo to the payer. It makes the invoice a URI.
     #[arg(long, short, default_value = "", hide_default_value = true)]
+    #[arg(allow_hyphen_values = true, value_parser = Memo)]
     pub memo: String,
     // Off, as the plain form is shorter. A URI can be a link: use it on a page. The gain was not
     // measured, and no journal entry covers it.
@@ -306,7 +311,7 @@ pub struct Pay {
     #[arg(hide = true, value_name = "MORE", value_parser = stray_word)]
     _stray_words: Vec<String>,
     /// A note that only the payee can read [default: the URI's]
-    #[arg(long, short)]
+    #[arg(long, short, allow_hyphen_values = true, value_parser = Memo)]
     pub memo: Option<String>,
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
@@ -326,6 +331,33 @@ pub struct Pay {
     pub quote: bool,
     #[command(flatten)]
     pub budget: Budget,
+}
+
+/// It may start with a hyphen. But after `--memo $EMPTY`, it must not swallow `--quote` or `--id=7`.
+#[derive(Clone)]
+struct Memo;
+
+impl TypedValueParser for Memo {
+    type Value = String;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        argument: Option<&Arg>,
+        value: &OsStr,
+    ) -> Result<String, clap::Error> {
+        let memo = StringValueParser::new().parse_ref(command, argument, value)?;
+        let name = memo.split('=').next().unwrap_or_default();
+        let is_named = |option: &Arg| {
+            option.get_long().is_some_and(|it| name == format!("--{it}"))
+                || option.get_short().is_some_and(|it| name == format!("-{it}"))
+        };
+        if command.get_arguments().any(is_named) {
+            let cause = format!("--memo has no text: {name} is an option\n");
+            return Err(clap::Error::raw(ErrorKind::InvalidValue, cause).with_cmd(command));
+        }
+        Ok(memo)
+    }
 }
 
 fn amount_after_invoice(text: &str) -> Result<Amount, String> {

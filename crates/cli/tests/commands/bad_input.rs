@@ -52,7 +52,7 @@ fn an_error_names_its_cause_once() {
 async fn a_damaged_wallet_is_named_and_never_replaced() {
     let shell = Shell::new();
     let _cluster = lone_wallet(&shell).await;
-    let (good, invoice) = (fs::read(shell.path(WALLET)).unwrap(), shell.invoice("default"));
+    let (good, words) = (fs::read(shell.path(WALLET)).unwrap(), shell.ok("wallet words"));
     let name = b"directory";
     let mut flipped = good.clone();
     // The row's value follows its name.
@@ -73,7 +73,8 @@ async fn a_damaged_wallet_is_named_and_never_replaced() {
         assert_eq!(fs::read(shell.path(WALLET)).unwrap(), bytes);
     }
     fs::write(shell.path(WALLET), good).unwrap();
-    assert_eq!(shell.invoice("default"), invoice);
+    assert_eq!(shell.ok("wallet words"), words);
+    assert_eq!(shell.balance("default")["status"], "no_channel");
 }
 
 #[tokio::test]
@@ -90,7 +91,7 @@ async fn a_changed_directory_makes_no_wallet() {
 async fn a_closed_pipe_is_no_error() {
     let shell = Shell::new();
     let _cluster = lone_wallet(&shell).await;
-    for line in ["generate", "wallet balance", "wallet history", "wallet invoice"] {
+    for line in ["generate", "wallet balance", "wallet history", "wallet deposit --offline"] {
         let (reader, writer) = std::io::pipe().unwrap();
         drop(reader);
         let mut command = shell.command(line);

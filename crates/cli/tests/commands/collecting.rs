@@ -1,5 +1,7 @@
 //! A sync that succeeds has left nothing to collect.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -52,6 +54,29 @@ fn a_wallet_that_has_left_collects_what_is_held_for_it() {
     shell.ok(&format!("wallet leave -w bob {} --wait 90", to.trim()));
     pay(&shell, "bob", 40);
     assert!(shell.ok("wallet deposit -w bob --wait 90").contains("Received 40"));
+}
+
+#[test]
+fn a_till_whose_time_runs_out_in_mid_payment_blames_no_server() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let is_over = AtomicBool::new(false);
+    let endings: Vec<_> = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for id in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                shell.ok(&format!("wallet pay -w alice {bob} 10 --id {id}"));
+            }
+        });
+        let stay = |_| shell.feed("wallet sync -w bob --stay --wait 6", "");
+        let endings = (0..4).map(stay).filter_map(Result::err).collect();
+        is_over.store(true, Relaxed);
+        endings
+    });
+    for said in endings {
+        assert!(!said.contains("watchtowers") && !said.contains("is down"), "{said}");
+    }
+    assert!(!shell.statuses("bob").is_empty());
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 
 use crate::old_disks::on_some_host;
-use crate::rig::{Rehearsal, Shell, eventually, wait_for_page};
+use crate::rig::{Rehearsal, Shell, eventually, new_id, wait_for_page};
 use crate::theft::PENALTY_WINDOW;
 
 const BALANCE: u64 = 1_000_000;
@@ -58,7 +58,11 @@ impl<'a> Phones<'a> {
                     {
                         let invoice = &self.invoices[(n + step) % count];
                         let paid = self.shell.feed(
-                            &format!("wallet pay -w p{n} {invoice} {} --wait 90", 10 + step),
+                            &format!(
+                                "wallet pay -w p{n} {invoice} {} {} --wait 90",
+                                10 + step,
+                                new_id()
+                            ),
                             "",
                         );
                         if let Some(said) = paid.err().filter(|it| !it.contains("was refunded")) {

@@ -4,13 +4,13 @@ use rustix::process::Signal;
 use tallyfern_chain::MAX_SMALL_GRANT;
 use tallyfern_channel::tx::recoin;
 use tallyfern_lab::cluster::Cluster;
-use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
+use tallyfern_wallet::phone::Address;
 use tallyfern_wire::chain;
 use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
-use crate::rig::{SMALL_CLUSTER, Shell, eventually};
+use crate::rig::{SMALL_CLUSTER, Shell};
 
 #[tokio::test]
 async fn an_empty_wallet_is_paid_any_amount_and_money_goes_on_and_off_the_chain() {
@@ -144,121 +144,4 @@ async fn a_wallet_that_is_given_most_of_all_money_goes_on() {
     shell.ok("wallet deposit -w alice --wait 90");
     shell.ok(&format!("wallet pay -w alice {bob} 2500"));
     shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
-}
-
-#[tokio::test]
-async fn an_order_that_pays_nothing_does_not_make_a_repeated_close_a_new_one() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    let bob = shell.alice_and_bob();
-    let to = shell.ok("wallet deposit -w bob --offline");
-    shell.control().set_block_ms(None).await.unwrap();
-    eventually(|| {
-        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
-        let balance = shell.balance("alice");
-        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
-    });
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
-
-    for order in [format!("pay {bob} 5000000"), format!("withdraw 5000000 {}", to.trim())] {
-        shell.feed(&format!("wallet {order} -w alice --wait 90"), "").unwrap_err();
-    }
-    shell.ok("wallet close -w alice --wait 90");
-    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 1, "the next channel was closed too");
-}
-
-#[tokio::test]
-async fn the_repeat_of_an_old_deposit_does_not_make_a_repeated_close_a_new_one() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    shell.alice_and_bob();
-    shell.control().set_block_ms(None).await.unwrap();
-    shell.feed("wallet deposit -w alice --faucet 5000 --wait 2", "").unwrap_err();
-    eventually(|| {
-        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
-        let balance = shell.balance("alice");
-        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
-    });
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    shell.sync_until("alice", |it| it["spendable"].as_u64() > Some(990_000) && it["closing"] == 0);
-
-    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
-    shell.ok("wallet close -w alice --wait 90");
-    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 1, "the next channel was closed too");
-}
-
-#[tokio::test]
-async fn a_deposit_that_needed_a_repeat_makes_the_next_close_a_new_one() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    shell.alice_and_bob();
-    shell.control().set_block_ms(None).await.unwrap();
-    eventually(|| {
-        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
-        let balance = shell.balance("alice");
-        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
-    });
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
-
-    shell.control().set_block_ms(None).await.unwrap();
-    shell.feed("wallet deposit -w alice --faucet 5000 --wait 2", "").unwrap_err();
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
-    shell.ok("wallet close -w alice --wait 90");
-    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 2, "it succeeds, and closes nothing");
-}
-
-/// Alice's `close` was never reported, and she has her next channel. A withdrawal from that was
-/// killed when it was stored, before the close was forgotten. Gives its command.
-async fn withdrawal_that_was_killed_after_a_close(shell: &Shell) -> String {
-    shell.alice_and_bob();
-    let to: Address = shell.ok("wallet deposit -w bob --offline").parse().unwrap();
-    shell.control().set_block_ms(None).await.unwrap();
-    eventually(|| {
-        shell.feed("wallet close -w alice --wait 2", "").unwrap_err();
-        let balance = shell.balance("alice");
-        if balance["status"] == "closing" { Ok(()) } else { Err(balance.to_string()) }
-    });
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    shell.sync_until("alice", |it| it["spendable"].as_u64() > Some(990_000) && it["closing"] == 0);
-
-    let key = serde_json::from_value(shell.read("config/tallyfern/wallet.key").trim().into());
-    let marks = std::sync::Arc::new(FolderKeystore::new(shell.path("state/tallyfern/marks")));
-    let mut phone =
-        Phone::open(&shell.wallet_file("alice"), &Key::Raw(key.unwrap()), marks).unwrap();
-    phone.withdraw_as(7, 5000, to).unwrap();
-    assert!(phone.unreported_close().unwrap().is_some());
-    format!("wallet withdraw -w alice 5000 {to} --id 7")
-}
-
-fn assert_the_next_close_is_a_new_one(shell: &Shell, withdraw: &str) {
-    shell.ok(&format!("{withdraw} --wait 90"));
-    shell.ok("wallet close -w alice --wait 90");
-    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 2, "it succeeds, and closes nothing");
-}
-
-#[tokio::test]
-async fn a_withdrawal_that_is_repeated_while_under_way_makes_the_next_close_a_new_one() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    let withdraw = withdrawal_that_was_killed_after_a_close(&shell).await;
-    shell.control().set_block_ms(None).await.unwrap();
-    shell.fails(&format!("{withdraw} --wait 2"), 1, "the withdrawal");
-    shell.control().set_block_ms(Some(200)).await.unwrap();
-    assert_the_next_close_is_a_new_one(&shell, &withdraw);
-}
-
-/// The repeat first catches up with its relay, and that finishes the splice.
-#[tokio::test]
-async fn a_withdrawal_that_its_repeat_finishes_at_once_makes_the_next_close_a_new_one() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    let withdraw = withdrawal_that_was_killed_after_a_close(&shell).await;
-    assert_the_next_close_is_a_new_one(&shell, &withdraw);
 }

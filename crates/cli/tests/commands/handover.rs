@@ -66,7 +66,7 @@ async fn a_handover_that_is_killed_at_every_step_leaves_one_writer_with_everythi
     shell.fails("wallet inherit -w twin my.estate", 1, "this is a copy");
     assert_eq!(shell.payments("new"), shell.payments("alice"));
     assert_eq!(shell.invoice("new"), alice);
-    assert!(shell.ok(&format!("{unreported} -w new")).contains("is not paid twice"));
+    shell.fails(&format!("{unreported} -w new"), 3, "an equal order");
     shell.ok(&format!("wallet pay -w new {bob} 500 --id 1 --memo rent"));
     shell.ok(&format!("wallet pay -w new {bob} 100"));
     shell.ok("wallet inherit -w new my.estate");

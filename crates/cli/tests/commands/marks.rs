@@ -83,16 +83,16 @@ fn a_new_key_and_acknowledged_events_neither_make_a_copy_the_writer_nor_cost_a_f
         shell.fails(&format!("wallet sync -w {wallet}"), 1, COPY);
     };
     shell.copy_wallet("alice", "old");
-    let pay = format!("wallet pay -w alice {bob} 5 --wait 90");
-    shell.ok(&pay);
+    let pay = |id| shell.ok(&format!("wallet pay -w alice {bob} 5 --id {id} --wait 90"));
+    pay(1);
     tidy("old");
-    shell.ok(&pay);
+    pay(2);
 
     let (marks, aside) = (shell.path(MARKS), shell.path("aside"));
     fs::rename(&marks, &aside).unwrap();
     tidy("alice");
     fs::remove_dir_all(&marks).and_then(|()| fs::rename(&aside, &marks)).unwrap();
-    shell.ok(&pay);
+    pay(3);
     assert_eq!(shell.statuses("alice"), ["saved"; 3]);
 }
 
@@ -145,7 +145,6 @@ fn an_old_file_under_a_later_log_is_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it writes")]
 fn an_old_file_whose_open_payment_has_ended_since_is_a_copy() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::rig::{SMALL_CLUSTER, Shell, command_line, eventually};
+use crate::rig::{SMALL_CLUSTER, Shell, command_line, eventually, new_id};
 
 /// Alice pays `invoice` 10 again and again while `work` runs.
 fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
@@ -14,7 +14,7 @@ fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         let payer = scope.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
-                shell.ok(&format!("wallet pay -w alice {invoice} 10 --wait 90"));
+                shell.ok(&format!("wallet pay -w alice {invoice} 10 {} --wait 90", new_id()));
                 std::thread::sleep(Duration::from_millis(100));
             }
         });

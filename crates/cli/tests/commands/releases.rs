@@ -194,7 +194,13 @@ fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
             let shown = shell.read(&format!("shown/{name}"));
             assert_eq!(rows.len(), shown.lines().count(), "{name}");
             for (now, then) in rows.iter().zip(shown.lines()) {
-                let Ok(Value::Object(then)) = serde_json::from_str(then) else { panic!("{then}") };
+                let Ok(Value::Object(mut then)) = serde_json::from_str(then) else {
+                    panic!("{then}")
+                };
+                // Before 0.7.0 an id was a number.
+                if let Some(id @ Value::Number(_)) = then.get_mut("id") {
+                    *id = id.to_string().into();
+                }
                 assert!(then.iter().all(|(key, value)| now[key] == *value), "{now} was {then:?}");
             }
         }
@@ -521,7 +527,7 @@ async fn the_repeat_of_a_cut_unchecked_close_of_a_release_swallows_no_later_clos
     let _up = shell.up("");
     shell.sync_until("victim", |it| it["status"] == "open");
 
-    shell.fails("wallet close -w victim --unchecked --wait 90", 0, "ordered before is made");
+    shell.fails("wallet close -w victim --unchecked --wait 90", 1, "nothing was closed");
     let said = shell.json("wallet close -w victim --wait 90");
     assert!(said.iter().any(|it| it["kind"] == "published"), "{said:?}");
 }

@@ -59,6 +59,59 @@ fn a_wallet_whose_restore_has_reached_no_relay_gives_no_invoice() {
 }
 
 #[test]
+fn a_wallet_that_was_made_with_no_coverage_gives_no_invoice_until_its_relay_knows_it() {
+    let shell = Shell::new();
+    shell.up(SMALL_CLUSTER).stop(Signal::TERM);
+    shell.fails("wallet new -w trader --balance 0 --wait 1", 1, "run `new` again");
+    shell.fails("wallet invoice -w trader", 1, "no relay knows this wallet yet");
+    let _up = shell.up("");
+    shell.ok("wallet new -w buyer --wait 90");
+    shell.sync_until("trader", |it| it["status"] == "open");
+    shell.ok(&format!("wallet pay -w buyer {} 1500", shell.invoice("trader")));
+    shell.sync_until("trader", |it| it["spendable"] == 1500);
+}
+
+#[test]
+fn an_id_is_text_in_json_so_that_no_reader_rounds_it() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let (bob, id) = (shell.alice_and_bob(), ((1_u64 << 53) + 1).to_string());
+    let to = shell.ok("wallet deposit -w bob --offline");
+    let pay = format!("wallet pay -w alice {bob} 5 --id {id}");
+    let withdraw = format!("wallet withdraw -w alice 5000 {to} --id {id} --wait 90");
+    let mut lines = Vec::new();
+    for command in [&format!("{pay} --offline"), &pay, &withdraw, &withdraw] {
+        lines.extend(shell.json(command));
+    }
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_005);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    lines.extend(shell.json("wallet history -w alice"));
+    lines.extend(shell.json("wallet events -w alice").iter().map(|it| it["event"].clone()));
+    lines.retain(|line| !line["id"].is_null());
+    assert!(lines.iter().all(|line| line["id"] == *id), "{lines:?}");
+    for kind in ["queued", "waiting", "repeated", "saved", "delivered", "payment", "transfer"] {
+        assert!(lines.iter().any(|line| line["kind"] == kind), "{kind}");
+    }
+}
+
+#[test]
+fn a_memo_may_start_with_a_hyphen_and_a_quote_says_what_is_lacking() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let pay = format!("wallet pay -w alice {}", shell.alice_and_bob());
+    assert!(shell.ok("wallet invoice -w bob --memo -tea").ends_with("memo=%2Dtea\n"));
+    for option in ["--quote", "--id=7", "--json", "-w"] {
+        shell.fails(&format!("{pay} 5 --memo {option}"), 2, "--memo has no text");
+    }
+    let quote = shell.json(&format!("{pay} 1000000 --quote")).remove(0);
+    assert_eq!(quote["lacking"], quote["fee"]);
+    assert!(shell.ok(&format!("{pay} 1000000 --quote")).contains("more than you can spend"));
+    shell.ok(&format!("{pay} 5 --memo -tea --offline"));
+    let memos: Vec<_> = shell.payments("alice").iter().map(|it| it["memo"].clone()).collect();
+    assert_eq!(memos, ["-tea"]);
+}
+
+#[test]
 fn with_json_a_failure_is_json_too() {
     let output = Shell::new().command("wallet balance --json").output().unwrap();
     let line: Value = serde_json::from_slice(&output.stdout).unwrap();

@@ -1,6 +1,6 @@
 //! Lost phones, old copies, and one wallet in two places.
 
-use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell};
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, new_id};
 
 const COPY: &str = "this is a copy";
 
@@ -37,7 +37,7 @@ async fn the_words_alone_bring_back_the_balance_and_the_payments_that_are_under_
     shell.sync_until("carol", |balance| balance["spendable"] == 70);
     shell.sync_until("bob2", |balance| balance["sending"] == 0);
     let history = shell.json("wallet history -w bob2");
-    let rent = history.iter().find(|row| row["id"] == 4).unwrap();
+    let rent = history.iter().find(|row| row["id"] == "4").unwrap();
     assert_eq!([&rent["memo"], &rent["status"]], ["rent", "delivered"]);
 
     shell.fails("wallet sync -w bob --wait 90", 1, "restored on another phone");
@@ -67,7 +67,9 @@ async fn of_two_copies_only_one_ever_pays_and_the_other_is_restored_with_its_his
     let paid = std::thread::scope(|scope| {
         let payers = ["alice", "twin"].map(|name| {
             let (shell, pay) = (&shell, format!("wallet pay -w {name} {bob} 100 --wait 90"));
-            scope.spawn(move || (0..2).filter(|_| shell.feed(&pay, "").is_ok()).count())
+            scope.spawn(move || {
+                (0..2).filter(|_| shell.feed(&format!("{pay} {}", new_id()), "").is_ok()).count()
+            })
         });
         payers.map(|payer| payer.join().unwrap())
     });

@@ -1,11 +1,12 @@
-//! Orders that are given again, because their user never saw them succeed.
+//! Orders that are given again. No command can tell whether its user saw the last one succeed.
 
 use std::fs::File;
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tallyfern_wire::channel::SPLICE_FEE;
 
-use crate::rig::{Running, SMALL_CLUSTER, Shell, command_line};
+use crate::rig::{MARKS, Running, SMALL_CLUSTER, Shell, command_line};
 
 /// Does `work` while Alice's relay stands still.
 fn without_relay(up: &Running, work: impl FnOnce()) {
@@ -24,8 +25,21 @@ fn unheard(shell: &Shell, line: &str) {
     assert!(String::from_utf8_lossy(&said).contains("it is done, but could not be printed"));
 }
 
+/// Gives the option that makes it a new order.
+#[track_caller]
+fn is_equal(shell: &Shell, line: &str) -> String {
+    let output = shell.command(&format!("{line} --json")).output().unwrap();
+    let [out, err] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert_eq!(output.status.code(), Some(3), "{out}{err}");
+    let last: Value = serde_json::from_str(out.lines().last().unwrap()).unwrap();
+    let option = err.rsplit_once("add ").unwrap().1.trim();
+    assert_eq!(last["kind"], "equal_order");
+    assert_eq!(last["next"].as_str(), option.split(' ').nth(1));
+    option.into()
+}
+
 #[test]
-fn a_withdrawal_is_made_once_until_its_success_has_been_reported() {
+fn an_equal_withdrawal_finishes_the_first_and_pays_again_only_with_an_id() {
     let shell = Shell::new();
     let up = shell.up(SMALL_CLUSTER);
     shell.alice_and_bob();
@@ -40,26 +54,21 @@ fn a_withdrawal_is_made_once_until_its_success_has_been_reported() {
     };
 
     cut_short(&plain);
-    assert!(shell.ok(&plain).contains("is not paid twice"));
+    is_equal(&shell, &plain);
+    assert_eq!(shell.transfers("alice")[1].0, "withdrawn");
+    let numbered = format!("{plain} {}", is_equal(&shell, &plain));
     assert_eq!(times(), 1);
 
-    cut_short(&plain);
-    assert_eq!(times(), 2, "a sync finishes it");
-    assert!(shell.ok(&plain).contains("is withdrawn"));
-    unheard(&shell, &plain);
-    shell.ok(&plain);
-    assert_eq!(times(), 3);
-
-    let numbered = format!("{plain} --id 1");
     cut_short(&numbered);
-    (0..2).for_each(|_| drop(shell.ok(&numbered)));
-    shell.fails(&numbered.replace("10000", "9"), 1, "id 1 already names");
-    assert_eq!(times(), 4);
-    assert_eq!(shell.transfers("alice")[1..], vec![("withdrawn".into(), -10_700); 4]);
+    assert_eq!(times(), 2, "a sync finishes it");
+    (0..2).for_each(|_| assert!(shell.ok(&numbered).contains("is withdrawn")));
+    shell.fails(&numbered.replacen("10000", "9", 1), 1, "already names");
+    assert_eq!(times(), 2);
+    assert_eq!(shell.transfers("alice")[1..], vec![("withdrawn".into(), -10_700); 2]);
 }
 
 #[test]
-fn a_payment_or_a_deposit_with_no_id_is_new_only_after_its_success_has_been_reported() {
+fn an_equal_payment_or_deposit_is_new_only_with_an_id_or_once_the_first_has_failed() {
     let shell = Shell::new();
     let up = shell.up(SMALL_CLUSTER);
     let pay = format!("wallet pay -w alice {} 100 --wait 90", shell.alice_and_bob());
@@ -70,83 +79,89 @@ fn a_payment_or_a_deposit_with_no_id_is_new_only_after_its_success_has_been_repo
         paying.read_until("queued");
         paying.stop(Signal::KILL);
     });
-    shell.ok(&format!("{pay} --memo other"));
-    assert!(shell.ok(&pay).contains("is not paid twice"));
+    is_equal(&shell, &pay);
+    assert_eq!(shell.statuses("alice"), ["saved"]);
+    let other = format!("{pay} --memo other");
+    shell.ok(&other);
+    shell.sync_until("bob", |balance| balance["spendable"] == 1_000_200);
+    shell.sync_until("alice", |balance| balance["sending"] == 0);
+    is_equal(&shell, &other);
+    let numbered = format!("{pay} {}", is_equal(&shell, &pay));
     assert_eq!(times(), 2);
-
-    unheard(&shell, &pay);
+    (0..2).for_each(|_| drop(shell.ok(&numbered)));
     assert_eq!(times(), 3);
-    shell.sync_until("bob", |balance| balance["spendable"] == 1_000_300);
-    shell.ok(&pay);
-    assert_eq!(times(), 3);
-    (0..2).for_each(|_| drop(shell.ok(&pay)));
-    assert_eq!(times(), 5);
 
-    let lapsing = format!("{pay} --memo late --expiry 50");
+    let lapsing = format!("{pay} --memo late --expiry 1220");
     unheard(&shell, &lapsing);
-    shell.sync_until("alice", |_| shell.statuses("alice")[5] == "refunded");
-    assert!(shell.ok(&lapsing).contains("saved"), "one that has come back is made anew");
+    shell.sync_until("alice", |_| shell.statuses("alice")[3] == "refunded");
+    let lasting = format!("{pay} --memo late");
+    assert!(shell.ok(&lasting).contains("saved"), "one that has come back is made anew");
+    is_equal(&shell, &lasting);
+    assert_eq!(times(), 5);
 
     let deposit = "wallet deposit -w alice --faucet 5000";
     let deposits = || shell.transfers("alice").iter().filter(|it| it.1 == 5000).count();
     without_relay(&up, || shell.fails(&format!("{deposit} --wait 1"), 1, ""));
-    shell.ok(deposit);
+    let numbered = format!("{deposit} {}", is_equal(&shell, deposit));
     assert_eq!(deposits(), 1);
-    shell.ok(deposit);
+    (0..2).for_each(|_| drop(shell.ok(&numbered)));
     assert_eq!(deposits(), 2);
 }
 
 #[test]
-fn a_close_whose_success_was_never_reported_is_not_made_again() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    shell.ok("wallet new -w bob --wait 90");
-    unheard(&shell, "wallet close -w bob --wait 90");
-    shell.sync_until("bob", |it| it["spendable"] != 0 && it["closing"] == 0);
-    shell.ok("wallet close -w bob --wait 90");
-    let closes = || shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes() == 1, "the next channel is closed too");
-    shell.ok("wallet close -w bob --wait 90");
-    assert_eq!(closes(), 2, "once that is reported, a close is a new order");
-}
-
-#[test]
-fn a_close_is_no_repeat_once_the_next_channel_has_been_paid_from() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    let bob = shell.alice_and_bob();
-    unheard(&shell, "wallet close -w alice --wait 90");
-    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
-    shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
-    shell.ok("wallet close -w alice --wait 90");
-    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 2, "it succeeds, and closes nothing");
-}
-
-#[test]
-fn a_close_is_no_repeat_once_the_next_channel_has_been_paid() {
-    let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
-    let bob = shell.alice_and_bob();
-    unheard(&shell, "wallet close -w bob --wait 90");
-    shell.sync_until("bob", |it| it["spendable"] != 0 && it["closing"] == 0);
-    shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
-    shell.ok("wallet sync -w bob --wait 90");
-    let is_done = shell.feed("wallet close -w bob --wait 90", "").is_ok();
-    let closes = shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(!is_done || closes == 2, "it succeeds, and closes nothing");
-    shell.fails("wallet close -w bob --wait 90", 1, "give --next");
-    shell.ok("wallet close -w bob --next --wait 90");
-    assert_eq!(shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count(), 2);
-}
-
-#[test]
-fn a_renamed_wallet_does_not_take_a_new_order_for_a_repeat() {
+fn an_equal_order_is_known_after_a_rename_and_after_a_restore_from_the_file_or_the_words() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
+    let pay = format!("wallet pay {} 100 --wait 90 -w", shell.alice_and_bob());
+    shell.ok(&format!("{pay} alice"));
+    let words = shell.ok("wallet words -w alice");
+    std::fs::rename(shell.wallet_file("alice"), shell.wallet_file("renamed")).unwrap();
+    is_equal(&shell, &format!("{pay} renamed"));
+    std::fs::remove_dir_all(shell.path(MARKS)).unwrap();
+    for wallet in ["renamed", "found"] {
+        shell.feed(&format!("wallet restore -w {wallet} --wait 90"), &words).unwrap();
+        is_equal(&shell, &format!("{pay} {wallet}"));
+        assert_eq!(shell.payments(wallet).len(), 1);
+    }
+}
+
+#[test]
+fn a_second_close_names_its_channel() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
     let bob = shell.alice_and_bob();
+    let close = "wallet close -w alice --wait 90";
+    let closes = || shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
+    let reopen = || shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
+    unheard(&shell, close);
+    reopen();
+    let second = format!("{close} {}", is_equal(&shell, close));
+
+    // Nothing that the next channel does tells whether the first close was seen to succeed.
     shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
-    std::fs::rename(shell.wallet_file("alice"), shell.wallet_file("alicia")).unwrap();
-    let is_done = shell.feed(&format!("wallet pay -w alicia {bob} 100 --wait 90"), "").is_ok();
-    assert!(!is_done || shell.payments("alicia").len() == 2, "it succeeds, and pays nothing");
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_100);
+    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
+    shell.ok(&format!("wallet pay -w bob {} 100 --wait 90", shell.invoice("alice")));
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    is_equal(&shell, close);
+    shell.fails(&format!("{close} --channel 9"), 1, "no channel with the number 9");
+    assert_eq!(closes(), 1);
+
+    shell.ok(&second);
+    reopen();
+    shell.ok(&second);
+    assert_ne!(format!("{close} {}", is_equal(&shell, close)), second);
+    assert_eq!(closes(), 2);
+}
+
+#[tokio::test]
+async fn a_close_that_ran_out_of_time_is_finished_by_its_repeat() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new --wait 90");
+    shell.control().set_block_ms(None).await.unwrap();
+    (0..2).for_each(|_| shell.fails("wallet close --wait 2", 1, "the close is not finished"));
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.ok("wallet close --wait 90");
+    assert_eq!(shell.force_closes().await, 1);
 }

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Lines, Read, Seek, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -225,6 +226,12 @@ impl Shell {
         assert_eq!(Some(sum), parts.iter().map(|it| it.as_i64()).sum(), "{balance} {transfers:?}");
         transfers.iter().map(|row| (row["status"].as_str().unwrap().into(), change(row))).collect()
     }
+}
+
+/// The option that makes an order a new one, though it equals an earlier one.
+pub fn new_id() -> String {
+    static NEXT: AtomicU64 = AtomicU64::new(1_000_000);
+    format!("--id {}", NEXT.fetch_add(1, Ordering::Relaxed))
 }
 
 #[track_caller]

@@ -166,10 +166,6 @@ impl Books {
         Some(given.number)
     }
 
-    pub(super) fn sum(&self) -> i64 {
-        self.sum
-    }
-
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
         self.open.get(&Topic::Close(line))
     }
@@ -393,7 +389,7 @@ impl Page<'_> {
     }
 }
 
-pub(super) fn line_of(payment: &Payment) -> Line {
+fn line_of(payment: &Payment) -> Line {
     match &payment.direction {
         Direction::Outgoing(sent) => sent.line,
         Direction::Incoming(got) => got.line,

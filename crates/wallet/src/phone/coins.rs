@@ -57,10 +57,10 @@ impl Phone {
     /// Has the simulated chain's faucet pay the wallet's address, and then finds the coins. The
     /// repeat of a call that did not succeed gets the same coin.
     pub async fn ask_faucet(&mut self, amount: Amount) -> Result<(), Error> {
-        let id = self.id_for(&Intent::faucet(amount))?;
+        let id = self.id_for(&Intent::faucet(amount))?.id;
         self.ask_faucet_as(id, amount).await?;
         self.find_coins().await?;
-        self.store.mark_reported(id)
+        self.store.forget_note(id)
     }
 
     /// The same id and amount always get the same coin. It calls a leave off, as any deposit does.

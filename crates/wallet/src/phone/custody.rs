@@ -42,7 +42,6 @@ impl Store {
             wallet.account.disown(Marks::default());
             return Ok((wallet, None));
         }
-        self.take_reports(lock.as_ref())?;
         Ok((wallet, lock))
     }
 
@@ -126,7 +125,6 @@ impl Phone {
         if self.mark.is_none() && turn.mark.is_some() {
             let name = MarkName::random();
             self.mark = Some(self.store.lock_mark(&self.keystore, name)?);
-            self.store.take_reports(None)?;
             extras.mark_name = Some(name);
         }
         self.store.write_with(turn, booked, &extras, now_ms)?;

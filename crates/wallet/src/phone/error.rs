@@ -26,6 +26,8 @@ pub enum Error {
     IdUnchecked(u64),
     #[error("id {0} already names a withdrawal with another amount or address")]
     WithdrawalIdTaken(u64),
+    #[error("this wallet has had no channel with the number {0}")]
+    UnknownChannel(u32),
     #[error("no event has had the number {0} yet")]
     UnknownEvent(u64),
     #[error("this device's keystore cannot be used: {0}")]
@@ -87,6 +89,8 @@ pub enum Problem {
     Unwiped(Box<Problem>),
     /// What is in memory may be ahead of the disk, so it must not act (R7).
     WriteFailedEarlier,
+    /// What is in memory is behind the disk, as a forked process has written since.
+    Overtaken,
 }
 
 impl fmt::Display for Problem {
@@ -108,6 +112,11 @@ impl fmt::Display for Problem {
             Self::Unwiped(cause) => write!(
                 f,
                 "is now encrypted under the new key, and its next opening wipes out the old one. For now it {cause}"
+            ),
+            Self::Overtaken => write!(
+                f,
+                "has been changed by another process since this one opened it. After a fork, only \
+                 one process can use an open wallet"
             ),
             Self::WriteFailedEarlier => {
                 write!(f, "must be opened again, as a write has failed or a step was cut short")

@@ -13,6 +13,7 @@ mod leaving;
 mod orders;
 mod qr;
 mod radio;
+mod standstill;
 mod status;
 mod store;
 mod summary;
@@ -39,11 +40,11 @@ pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
 pub use heir::{CodeError, MAX_ESTATE_BYTES, Will};
 pub use keystore::{FolderKeystore, Keystore};
-pub use orders::Intent;
+pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
-pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Report, Store};
+pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Store};
 pub use summary::{Holdings, PaymentStatus, PaymentSummary};
 pub use transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
@@ -52,6 +53,7 @@ use self::clock::Clock;
 use self::keystore::LockedMark;
 use self::leaving::Errands;
 use self::radio::Radio;
+use self::standstill::Standstill;
 use self::store::{Booked, Extras};
 use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, Wallet};
 
@@ -72,6 +74,7 @@ pub struct Phone {
     /// Where the wallet is leaving to.
     exit: Option<Address>,
     errands: Errands,
+    standstill: Standstill,
     chain: ChainClient,
     radio: Option<Radio>,
     clock: Clock,
@@ -165,6 +168,7 @@ impl Phone {
             books,
             exit,
             errands,
+            standstill: Standstill::new(),
             chain,
             radio,
             clock,
@@ -321,6 +325,7 @@ impl Phone {
 
     fn start_coverage(&mut self) {
         (self.clock, self.errands) = (Clock::now(), Errands::default());
+        self.standstill = Standstill::new();
         self.radio = Some(Radio::new(self.chain.clone()));
         self.wallet.handle(self.clock.unix_ms(), Input::Online);
     }
@@ -391,6 +396,8 @@ impl Phone {
             turn.outputs.into_iter().for_each(|output| radio.carry_out(output, &self.wallet));
         }
         self.errands.follow(&turn.events);
+        let is_waiting = self.wallet.obstacle().is_some();
+        self.standstill.follow(Instant::now().into_std(), is_waiting, &turn.events);
         self.events.extend(turn.events);
         self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));
         Ok(())

@@ -5,9 +5,8 @@ use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, codec};
 
-use super::books::line_of;
 use super::store::Extras;
-use super::{Address, Error, Phone, Problem, Report, Transfer, TransferStatus};
+use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
 use crate::OutgoingStage;
 use crate::account::Line;
 
@@ -20,10 +19,32 @@ pub struct Intent(Kind);
 /// A wallet's file keeps digests of these, so a new one goes at the end.
 #[derive(Serialize)]
 enum Kind {
-    Pay { payee: DhPublic, amount: Amount, memo: String },
-    Withdraw { amount: Amount, to: VerifyKey },
-    Faucet { amount: Amount },
-    Close { line: Line },
+    Pay {
+        payee: DhPublic,
+        amount: Amount,
+        memo: String,
+    },
+    Withdraw {
+        amount: Amount,
+        to: VerifyKey,
+    },
+    Faucet {
+        amount: Amount,
+    },
+    /// Only earlier releases noted it.
+    UnreportedClose {
+        line: Line,
+    },
+    /// Its id is the number of the last channel that was to be closed.
+    Close,
+}
+
+/// The id of an order that came with none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnId {
+    pub id: u64,
+    /// An equal order has it already, and has not failed.
+    pub is_taken: bool,
 }
 
 impl Intent {
@@ -44,87 +65,102 @@ impl Intent {
     }
 }
 
-pub(super) fn draw_id() -> u64 {
-    let draw = u64::from_le_bytes(*Secret::random().0.first_chunk().expect("a secret is longer"));
+fn own_id(bytes: Secret) -> u64 {
+    let draw = u64::from_le_bytes(*bytes.0.first_chunk().expect("a secret is longer"));
     OWN_IDS.start + draw % (OWN_IDS.end - OWN_IDS.start)
 }
 
+pub(super) fn draw_id() -> u64 {
+    own_id(Secret::random())
+}
+
 impl Phone {
-    /// The id for an order that comes with none: that of an identical order whose success was never
-    /// reported, or else a new one. Tell the wallet of a report with [`super::Store::mark_reported`].
-    pub fn id_for(&mut self, intent: &Intent) -> Result<u64, Error> {
+    /// Equal orders get one id until that order has failed, so they are paid once. It follows from
+    /// the words and the terms, so any wallet that has the order knows it again.
+    pub fn id_for(&mut self, intent: &Intent) -> Result<OwnId, Error> {
         self.wallet.check_writer()?;
-        if let Some(id) = self.store.unreported(intent)?
-            && !self.has_failed(id)?
-        {
-            return Ok(id);
+        let noted = self.store.noted(intent)?;
+        if let Kind::Faucet { .. } = intent.0 {
+            let id = noted.unwrap_or_else(draw_id);
+            return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
         }
+        if let Some(id) = noted
+            && self.is_live(intent, id)? == Some(true)
+        {
+            return Ok(OwnId { id, is_taken: true });
+        }
+        let (seed, terms) = (&self.wallet.setup.seed, intent.encode());
+        for attempt in 0_u64.. {
+            let id = own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &terms]));
+            match self.is_live(intent, id)? {
+                Some(false) => {}
+                is_live => return Ok(OwnId { id, is_taken: is_live.is_some() }),
+            }
+        }
+        unreachable!("a wallet has fewer orders than there are attempts")
+    }
+
+    /// `None` if `id` is free. False if its order has other terms, or has ended with its money back.
+    fn is_live(&self, intent: &Intent, id: u64) -> Result<Option<bool>, Error> {
+        Ok(match &intent.0 {
+            Kind::Pay { amount, memo, .. } => self.sent(id)?.map(|sent| {
+                let has_failed = matches!(
+                    sent.stage,
+                    OutgoingStage::Rejected(_) | OutgoingStage::Refunded { .. }
+                );
+                (sent.face.amount, &sent.memo) == (*amount, memo) && !has_failed
+            }),
+            Kind::Withdraw { amount, to } => self.store.withdrawal(id)?.map(|known| {
+                (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
+                    && known.status != TransferStatus::Cancelled
+            }),
+            Kind::Faucet { .. } | Kind::UnreportedClose { .. } | Kind::Close => None,
+        })
+    }
+
+    /// One that no payment or withdrawal has.
+    pub fn unused_id(&self) -> Result<u64, Error> {
         loop {
             let id = draw_id();
             if self.sent(id)?.is_none() && self.store.withdrawal(id)?.is_none() {
-                return self.store.keep_unreported(intent, id).map(|()| id);
+                return Ok(id);
             }
         }
     }
 
-    /// Whether this unreported order was first given after [`Self::unreported_close`].
-    pub fn follows_past_close(&self, id: u64) -> Result<bool, Error> {
-        let Some(close) = self.unreported_close()? else { return Ok(false) };
-        Ok(self.store.place_of(id)? > self.store.place_of(close)?)
+    /// A wallet numbers its channels in rising order, and a splice keeps the number.
+    pub fn channel_number(&self) -> Option<u32> {
+        self.wallet.account.home.as_ref().map(|home| home.line)
     }
 
-    /// The order to close the present channel, if this wallet has one that it can use.
-    pub fn close_intent(&self) -> Option<Intent> {
-        let home = self.wallet.account.home.as_ref().filter(|_| self.wallet.read_only().is_none());
-        home.map(|home| Intent(Kind::Close { line: home.line }))
+    /// The number of the last channel that was given to [`Self::close_numbered`].
+    pub fn last_closed_number(&self) -> Result<Option<u32>, Error> {
+        if let Some(number) = self.store.noted(&Intent(Kind::Close))? {
+            return Ok(number.try_into().ok());
+        }
+        let Some(line) = self.wallet.account.ended.last().map(|it| it.line) else {
+            return Ok(None);
+        };
+        Ok(self.store.noted(&Intent(Kind::UnreportedClose { line }))?.map(|_| line))
     }
 
-    /// The id of the order that closed the last channel, if its success was never reported.
-    pub fn unreported_close(&self) -> Result<Option<u64>, Error> {
-        let last = self.wallet.account.ended.last().filter(|it| !it.is_restored());
-        last.map_or(Ok(None), |it| self.store.unreported(&Intent(Kind::Close { line: it.line })))
-    }
-
-    /// Whether the present channel has had a payment since the last one closed.
-    pub fn has_used_next_channel(&self) -> Result<bool, Error> {
-        let latest = self.store.payments(None, 1)?.pop();
-        let line = self.wallet.account.home.as_ref().map(|home| home.line);
-        Ok(latest.is_some_and(|it| Some(line_of(&it.payment)) == line))
-    }
-
-    /// Whoever gives an order to the next channel has seen that the last one is closed.
-    pub fn forget_past_close(&self) -> Result<(), Error> {
-        let past = self.unreported_close()?.filter(|_| self.close_intent().is_some());
-        past.map_or(Ok(()), |id| self.store.mark_reported(id))
-    }
-
-    /// As [`super::Store::mark_reported`], for a process that reports by how it exits.
-    pub fn report(&self, id: u64) -> Result<Report, Error> {
-        self.store.report(id, self.mark.as_ref())
-    }
-
-    /// Whether the order has ended with its money back in the wallet.
-    fn has_failed(&self, id: u64) -> Result<bool, Error> {
-        let stage = self.sent(id)?.map(|sent| sent.stage);
-        Ok(matches!(stage, Some(OutgoingStage::Rejected(_) | OutgoingStage::Refunded { .. }))
-            || self.store.withdrawal(id)?.is_some_and(|it| it.status == TransferStatus::Cancelled))
+    /// As [`Self::close_channel`], and safe to repeat: an earlier channel needs nothing more.
+    pub fn close_numbered(&mut self, number: u32) -> Result<(), Error> {
+        if self.channel_number() == Some(number) {
+            // Before the close, as a repeat that did not know of it could close the next channel.
+            if self.wallet.read_only().is_none() {
+                self.store.note(&Intent(Kind::Close), number.into())?;
+            }
+            return self.close_channel();
+        }
+        let newest = self.wallet.account.homes().map(|home| home.line).max();
+        let is_past = newest.max(self.last_closed_number()?).is_some_and(|it| number <= it);
+        if is_past { Ok(()) } else { Err(Error::UnknownChannel(number)) }
     }
 
     /// Resolves to pay `amount` on chain, and returns the withdrawal as it stands.
-    /// [`crate::Event::Spliced`] follows under coverage. Until that event is acknowledged, or a
-    /// repeat has returned the withdrawal as done, the same call pays nothing more.
-    pub fn withdraw(&mut self, amount: Amount, to: Address) -> Result<Transfer, Error> {
-        self.wallet.check_writer()?;
-        self.store.mark_acknowledged()?;
-        let id = self.id_for(&Intent::withdraw(amount, to))?;
-        let withdrawal = self.withdraw_as(id, amount, to)?;
-        if withdrawal.status != TransferStatus::Withdrawing {
-            self.store.mark_reported(id)?;
-        }
-        Ok(withdrawal)
-    }
-
-    /// As [`Self::withdraw`]. An id that was used before, however long ago, pays nothing more.
+    /// [`crate::Event::Spliced`] follows under coverage. An id that was used before, however long ago,
+    /// pays nothing more.
     pub fn withdraw_as(&mut self, id: u64, amount: Amount, to: Address) -> Result<Transfer, Error> {
         if let Some(known) = self.store.withdrawal(id)? {
             let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));

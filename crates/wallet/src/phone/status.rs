@@ -68,19 +68,13 @@ pub enum Obstacle {
 }
 
 impl Wallet {
-    /// Until then its invoice may name the wrong relay, and what is paid to that is refunded.
+    /// Until its relay knows the phone, what is paid to its invoice is refunded. A restore may have
+    /// yet to learn which relay that is.
     pub fn knows_its_relay(&self) -> bool {
-        self.account.recovery.is_none()
-            && self.read_only() != Some(ReadOnly::Awaiting)
-            && !self.has_guessed_relay()
-    }
-
-    /// Whether a restore has found no channel, and turned to a relay that has never heard of the phone.
-    fn has_guessed_relay(&self) -> bool {
         let account = &self.account;
-        account.generation > 0
-            && account.homes().next().is_none()
-            && !account.named_indexes.contains_key(&account.relay)
+        let is_known =
+            account.homes().next().is_some() || account.named_indexes.contains_key(&account.relay);
+        is_known && account.recovery.is_none() && self.read_only() != Some(ReadOnly::Awaiting)
     }
 
     /// Whether a leave has called off the channel that was to tell of a move. Payments then go to a

@@ -20,8 +20,8 @@ const CHECKSUM_BYTES: usize = 8;
 const PAGE_BYTES: usize = 4096;
 
 struct Samples {
-    /// Of versions 1 to 4.
-    files: [Vec<u8>; 4],
+    /// Of versions 1 to 5.
+    files: [Vec<u8>; 5],
     row_key: Secret,
 }
 
@@ -31,8 +31,8 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     fs::write(&path, VERSION_1).unwrap();
     let seed = Store::open(&path, &KEY).unwrap().words().seed();
     fs::copy(&path, &older).unwrap();
-    let unbook = "DROP TABLE transfers; DROP TABLE unreported; DROP TABLE received;
-        DELETE FROM parts WHERE name = 'books'; PRAGMA user_version = 2";
+    let unbook = "DROP INDEX spare_payments; DROP TABLE transfers; DROP TABLE unreported; DROP TABLE received;
+        DELETE FROM parts WHERE name IN ('books', 'tally'); PRAGMA user_version = 2";
     Connection::open(&older).unwrap().execute_batch(unbook).unwrap();
     let mut phone = open(&path).unwrap();
     phone.id_for(&Intent::faucet(5)).unwrap();
@@ -49,9 +49,16 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     let keep = "INSERT INTO parts VALUES ('hosts', ?)";
     Connection::open(&path).unwrap().execute(keep, [[&[0; 12], &hosts[..]].concat()]).unwrap();
     let (bookless, current) = (fs::read(older).unwrap(), fs::read(&path).unwrap());
-    let unindex = "DROP TABLE received; PRAGMA user_version = 3";
-    Connection::open(&path).unwrap().execute_batch(unindex).unwrap();
-    let files = [VERSION_1.into(), bookless, fs::read(path).unwrap(), current];
+    let go_back = |statements: &str| {
+        Connection::open(&path).unwrap().execute_batch(statements).unwrap();
+        fs::read(&path).unwrap()
+    };
+    let untallied = go_back(
+        "DROP INDEX spare_payments; DROP INDEX spare_transfers;
+        DELETE FROM parts WHERE name = 'tally'; PRAGMA user_version = 4",
+    );
+    let unindexed = go_back("DROP TABLE received; PRAGMA user_version = 3");
+    let files = [VERSION_1.into(), bookless, unindexed, untallied, current];
     Samples { files, row_key }
 });
 
@@ -61,7 +68,7 @@ fn open(path: &Path) -> Option<Phone> {
 
 /// Damaged in its pages, or in one row, outside its seal or checksum or inside.
 pub fn file(dice: &mut Dice) -> Option<()> {
-    let (dir, version) = (TempDir::new().unwrap(), 1 + dice.below(4));
+    let (dir, version) = (TempDir::new().unwrap(), 1 + dice.below(5));
     let (path, mut bytes) = (dir.path().join("w"), SAMPLES.files[version - 1].clone());
     let is_torn = dice.one_in(4);
     for _ in 0..if is_torn { 1 + dice.below(4) } else { 0 } {

@@ -7,16 +7,16 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec;
+use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::sha256;
 
+use super::birth::Birth;
 use super::{Keystore, naming};
 use crate::Mark;
 
-const MARK_VERSION: u8 = 1;
+const MARK_VERSION: u8 = 2;
 const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 8;
 
@@ -27,9 +27,9 @@ struct Record {
     /// It lies in page `count % 2`.
     count: u64,
     mark: Mark,
-    /// When its file was made, if the file system says. People do back up their whole home
-    /// folder, and a mark that comes back from there is in a later file.
-    born_ns: Option<u128>,
+    /// Of its file. People do back up their whole home folder, and a mark that comes back from there
+    /// is in another file.
+    birth: Birth,
 }
 
 impl Record {
@@ -45,8 +45,16 @@ impl Record {
     fn of_page(page: &[u8]) -> Option<io::Result<Self>> {
         let (&length, rest) = page.split_first()?;
         let (body, checksum) = rest.split_at_checked(length.into())?;
-        let decode = || codec::decode_versioned(MARK_VERSION, body).map_err(io::Error::other);
+        let decode = || Self::decode(body).map_err(io::Error::other);
         checksum.starts_with(&sha256(body)[..CHECKSUM_BYTES]).then(decode)
+    }
+
+    fn decode(body: &[u8]) -> Result<Self, DecodeError> {
+        if !body.starts_with(&[1]) {
+            return codec::decode_versioned(MARK_VERSION, body);
+        }
+        let (count, mark, born_ns) = codec::decode_versioned(1, body)?;
+        Ok(Self { count, mark, birth: Birth::at(born_ns) })
     }
 
     fn latest(file: impl Read) -> io::Result<Self> {
@@ -79,14 +87,13 @@ impl FolderKeystore {
             Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
             synced => synced?,
         }
-        let is_copy = record.born_ns.zip(born_ns(&file)?).is_some_and(|(then, now)| then != now);
-        Ok((!is_copy).then_some(record.mark))
+        Ok(record.birth.may_be(Birth::of(&file)?).then_some(record.mark))
     }
 
     fn write_file(&self, path: &Path, mark: Mark) -> io::Result<()> {
         let Some(file) = open(path, true)? else { return self.make_file(path, mark) };
         let count = Record::latest(&file)?.count.wrapping_add(1);
-        let page = Record { count, mark, born_ns: born_ns(&file)? }.page();
+        let page = Record { count, mark, birth: Birth::of(&file)? }.page();
         file.write_all_at(&page, count % 2 * PAGE_BYTES as u64)?;
         file.sync_data()
     }
@@ -96,7 +103,7 @@ impl FolderKeystore {
         let draft = path.with_extension("new");
         let file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        let first = Record { count: 0, mark, born_ns: born_ns(&file)? }.page();
+        let first = Record { count: 0, mark, birth: Birth::of(&file)? }.page();
         file.write_all_at(&[first, vec![0; PAGE_BYTES]].concat(), 0)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
@@ -109,11 +116,6 @@ fn open(path: &Path, to_write: bool) -> io::Result<Option<File>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         file => file.map(Some),
     }
-}
-
-fn born_ns(file: &File) -> io::Result<Option<u128>> {
-    let born = file.metadata()?.created().ok();
-    Ok(born.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map(|it| it.as_nanos()))
 }
 
 impl Keystore for FolderKeystore {

@@ -1,5 +1,6 @@
 //! Where a device keeps its wallets' marks (R8).
 
+mod birth;
 mod folder;
 
 use std::fs::{DirBuilder, File};
@@ -51,7 +52,7 @@ impl MarkName {
 pub(super) struct LockedMark {
     keystore: Arc<dyn Keystore>,
     name: MarkName,
-    lock: File,
+    _lock: File,
 }
 
 impl LockedMark {
@@ -66,11 +67,7 @@ impl LockedMark {
             let path = folder.join(name.text()).with_extension("lock");
             lock_file(&path).map_err(naming(&path))
         });
-        Ok(lock.map_err(Error::Keystore)?.map(|lock| Self { keystore, name, lock }))
-    }
-
-    pub fn lock(&self) -> &File {
-        &self.lock
+        Ok(lock.map_err(Error::Keystore)?.map(|lock| Self { keystore, name, _lock: lock }))
     }
 
     pub fn write(&self, mark: Mark) -> Result<(), Error> {

@@ -16,10 +16,12 @@ use rustix::io::Errno;
 use crate::phone::Problem;
 
 pub const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFwl");
-pub const SCHEMA_VERSION: i64 = 4;
+pub const SCHEMA_VERSION: i64 = 5;
 pub const OWNER_ONLY: u32 = 0o600;
 /// Long enough for another command to finish a payment.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
+/// A program that this process starts has its locks too, for a moment.
+const CLOSING_WAIT: Duration = Duration::from_millis(100);
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,30 +33,61 @@ pub enum Format {
     Bookless,
     /// Version 3, with no index of what it has received.
     Unindexed,
+    /// Version 4, with no tally.
+    Untallied,
     Current,
 }
 
-/// A connection that leaves the log alone as it closes, if another has the wallet's lock. SQLite's
-/// own locks are lost if the writer's process so much as copies the files, and it would then
-/// remove a log that is still being written.
+/// A connection that leaves the log alone as it closes, if another process has the wallet's lock or
+/// shares it through a fork. SQLite's own locks are not inherited, and are lost if the writer's
+/// process so much as copies the files. SQLite would then remove a log that is still being written.
 pub struct Database {
     connection: Connection,
-    /// `None` if there is no need to look at it.
-    lock_path: Option<PathBuf>,
+    wallet: PathBuf,
+    /// A log that no writer has, and that may belong to another file, stays too.
+    has_unchecked_log: bool,
+    /// After the connection, so that it is released last.
+    lock: Option<File>,
 }
 
 impl Database {
-    pub fn note_own_lock(&mut self) {
-        self.lock_path = None;
+    fn new(connection: Connection, wallet: PathBuf) -> Self {
+        let has_unchecked_log = has_log(&wallet) && share_lock(&wallet, Duration::ZERO).is_ok();
+        Self { connection, wallet, has_unchecked_log, lock: None }
+    }
+
+    /// Makes this the one connection that may write the wallet.
+    pub fn take_lock(&mut self) -> Result<(), Problem> {
+        self.lock = Some(lock(&self.wallet)?);
+        self.has_unchecked_log = has_log(&self.wallet);
+        Ok(())
+    }
+
+    pub fn has_unchecked_log(&self) -> bool {
+        self.has_unchecked_log
+    }
+
+    pub fn trust_log(&mut self) {
+        self.has_unchecked_log = false;
+    }
+
+    /// The lock's file stays, as another process may be waiting on it.
+    pub fn remove(mut self) -> Result<(), Problem> {
+        let connection = std::mem::replace(&mut self.connection, Connection::open_in_memory()?);
+        drop(connection);
+        Ok(fs::remove_file(&self.wallet)?)
     }
 }
 
 impl Drop for Database {
     fn drop(&mut self) {
-        let Some(lock) = self.lock_path.as_ref().and_then(|it| File::open(it).ok()) else { return };
-        if flock(&lock, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) {
+        // Only by letting go can a writer tell whether a forked process has its lock too.
+        let wait = self.lock.take().map_or(Duration::ZERO, |_own| CLOSING_WAIT);
+        let shared = share_lock(&self.wallet, wait);
+        if shared.is_err() || self.has_unchecked_log {
             let _ = self.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true);
         }
+        self.lock = shared.ok().flatten();
     }
 }
 
@@ -81,10 +114,8 @@ pub fn connect(path: &Path) -> Result<Database, Problem> {
     if !path.is_file() {
         return Err(Problem::NotAWallet);
     }
-    let connection = Database {
-        lock_path: Some(lock_path(&path)?),
-        connection: Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?,
-    };
+    let connection = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection = Database::new(connection, path);
     connection.busy_timeout(LOCK_WAIT)?;
     // On Apple's systems a plain fsync stops at the drive's cache. Android has no folder for
     // temporary files, and during an upgrade they would hold plain text.
@@ -96,17 +127,16 @@ pub fn connect(path: &Path) -> Result<Database, Problem> {
 
 /// For a disk that takes no write, and so no index of the log. It takes no lock either.
 pub fn connect_read_only(path: &Path) -> Result<Database, Problem> {
-    let path = fs::canonicalize(path)?.into_os_string();
-    let mut log = path.clone();
-    log.push("-wal");
+    let path = fs::canonicalize(path)?;
+    let log = beside(&path, "-wal");
     // SQLite cannot read without a log unless it is told that the file never changes.
     let options = if fs::exists(log)? { "vfs=unix-none" } else { "immutable=1" };
-    let escaped = percent_encode(path.as_encoded_bytes(), NON_ALPHANUMERIC);
+    let escaped = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
     let connection = Connection::open_with_flags(format!("file:{escaped}?{options}"), flags)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY")?;
-    Ok(Database { connection, lock_path: None })
+    Ok(Database::new(connection, path))
 }
 
 /// An error for any database but a wallet that this release can read.
@@ -119,6 +149,7 @@ pub fn format(connection: &Connection) -> Result<Format, Problem> {
         (APPLICATION_ID, 1, _) => Ok(Format::Unencrypted),
         (APPLICATION_ID, 2, _) => Ok(Format::Bookless),
         (APPLICATION_ID, 3, _) => Ok(Format::Unindexed),
+        (APPLICATION_ID, 4, _) => Ok(Format::Untallied),
         (APPLICATION_ID, SCHEMA_VERSION, _) => Ok(Format::Current),
         (APPLICATION_ID, found, _) => Err(Problem::Version { found, supported: SCHEMA_VERSION }),
         _ => Err(Problem::NotAWallet),
@@ -145,9 +176,24 @@ pub fn lock_if_free(wallet: &Path) -> Result<Option<File>, Problem> {
 }
 
 fn lock_path(wallet: &Path) -> io::Result<PathBuf> {
-    let mut path = fs::canonicalize(wallet)?.into_os_string();
-    path.push("-lock");
-    Ok(path.into())
+    Ok(beside(&fs::canonicalize(wallet)?, "-lock"))
+}
+
+fn beside(wallet: &Path, suffix: &str) -> PathBuf {
+    let mut path = wallet.as_os_str().to_owned();
+    path.push(suffix);
+    path.into()
+}
+
+fn has_log(wallet: &Path) -> bool {
+    fs::metadata(beside(wallet, "-wal")).is_ok_and(|it| it.len() > 0)
+}
+
+/// Keeps writers out, and fails if there is one. `None` if the wallet has no lock that can be used.
+fn share_lock(wallet: &Path, wait: Duration) -> Result<Option<File>, Problem> {
+    let Ok(file) = File::open(beside(wallet, "-lock")) else { return Ok(None) };
+    let shared = flock_within(file, FlockOperation::NonBlockingLockShared, wait);
+    shared.map_or(Ok(None), |file| file.map(Some).ok_or(Problem::InUse))
 }
 
 /// `None` if another keeps it for too long.
@@ -158,10 +204,14 @@ pub fn lock_file(path: &Path) -> io::Result<Option<File>> {
 fn lock_within(path: &Path, wait: Duration) -> io::Result<Option<File>> {
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).mode(OWNER_ONLY).open(path)?;
+    flock_within(file, FlockOperation::NonBlockingLockExclusive, wait)
+}
+
+fn flock_within(file: File, how: FlockOperation, wait: Duration) -> io::Result<Option<File>> {
     let started = Instant::now();
     loop {
         // The standard library's `try_lock` is not implemented on every phone's system.
-        match flock(&file, FlockOperation::NonBlockingLockExclusive) {
+        match flock(&file, how) {
             Ok(()) => return Ok(Some(file)),
             Err(Errno::WOULDBLOCK) if started.elapsed() >= wait => return Ok(None),
             Err(Errno::WOULDBLOCK) => std::thread::sleep(LOCK_PAUSE),

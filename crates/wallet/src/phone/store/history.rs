@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Params, params};
 
-use super::sealing::{Cipher, Place};
-use super::{Entry, Store, at, find_surely, put_part};
+use super::sealing::Place;
+use super::tally::{Table, Writing};
+use super::{Entry, Store, at};
 use crate::Turn;
 use crate::phone::{Books, Error, Keystore, Problem, Transfer};
 
@@ -61,18 +62,20 @@ pub struct Booked<'a> {
 }
 
 impl Booked<'_> {
-    pub(super) fn put(&self, to: &Connection, cipher: &Cipher, now_ms: u64) -> Result<(), Problem> {
+    pub(super) fn put(&self, writing: &mut Writing, now_ms: u64) -> Result<(), Problem> {
         if let Some(books) = self.books {
-            put_part(to, cipher, "books", &books.encode())?;
+            writing.put_part("books", &books.encode())?;
         }
         for transfer in self.transfers {
+            let its_row = ("WHERE number = ?", params![transfer.number]);
             if transfer.is_void() {
-                to.execute("DELETE FROM transfers WHERE number = ?", [transfer.number])?;
+                let delete = ("DELETE FROM transfers WHERE number = ?", [transfer.number]);
+                writing.change(Table::Transfers, its_row, delete)?;
                 continue;
             }
-            let body = cipher.seal(Place::Transfer(transfer.number), &transfer.encode());
+            let body = writing.cipher().seal(Place::Transfer(transfer.number), &transfer.encode());
             let row = (transfer.number, transfer.id.map(u64::cast_signed), now_ms, body);
-            to.prepare_cached(PUT_TRANSFER)?.execute(row)?;
+            writing.change(Table::Transfers, its_row, (PUT_TRANSFER, row))?;
         }
         Ok(())
     }
@@ -129,15 +132,14 @@ impl Store {
     /// The withdrawal that this wallet made under `id`, finished or not.
     pub fn withdrawal(&self, id: u64) -> Result<Option<Transfer>, Error> {
         let find = |filter: &str| Ok(self.transfers(filter, [id.cast_signed()])?.pop());
-        let found = at(&self.path, || find_surely("WHERE order_id = ?", find))?;
-        Ok(found.map(|(_, transfer)| transfer))
+        Ok(self.find_order("transfers", find)?.map(|(_, transfer)| transfer))
     }
 
     pub(in crate::phone) fn books(&self) -> Result<Books, Error> {
         at(&self.path, || Ok(Books::decode(&self.part("books")?)?))
     }
 
-    pub(super) fn transfers(
+    fn transfers(
         &self,
         filter: &str,
         values: impl Params,

@@ -56,7 +56,7 @@ fn shows(dir: &Path, value: &[u8]) -> bool {
     files.any(|bytes| bytes.windows(TRACE_BYTES).any(|stretch| traces.contains(stretch)))
 }
 
-fn problem<T>(result: Result<T, Error>) -> Problem {
+pub(super) fn problem<T>(result: Result<T, Error>) -> Problem {
     match result.err() {
         Some(Error::Store { problem, .. }) => problem,
         other => panic!("{other:?}"),
@@ -255,7 +255,7 @@ fn a_writer_starts_only_once_all_that_it_reads_is_in_the_synced_file() {
 }
 
 /// Stores a saved payment whose hash follows from its amount.
-fn saved(number: u8, id: u64, amount: u8) -> Turn {
+pub(super) fn saved(number: u8, id: u64, amount: u8) -> Turn {
     let face = Face { hash: PaymentHash([amount; 32]), amount: amount.into(), expiry: 900 };
     let sent = Outgoing {
         id,
@@ -302,21 +302,28 @@ fn an_id_stays_with_its_first_payment_which_a_restore_may_number_afresh() {
     assert_eq!((numbers, store.order(7).unwrap().unwrap().payment.number), (vec![4, 3], 4));
 }
 
-#[test]
-fn a_damaged_index_does_not_hide_an_orders_id() {
-    let old = OldFile::new();
-    assert!(Store::open(&old.path, &KEY).unwrap().order(2).unwrap().is_some());
-    let connection = Connection::open(&old.path).unwrap();
+/// Leaves only the first entry of an index that has one page.
+pub(super) fn cut_index_short(path: &Path, index: &str) {
+    let connection = Connection::open(path).unwrap();
     let query = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size
-        WHERE name = 'sqlite_autoindex_payments_1'";
-    let page: usize = connection.query_row(query, [], |row| row.get(0)).unwrap();
+        WHERE name = ?";
+    let page: usize = connection.query_row(query, [index], |row| row.get(0)).unwrap();
     connection.close().unwrap();
-    let mut bytes = fs::read(&old.path).unwrap();
+    let mut bytes = fs::read(path).unwrap();
     // The low byte of the page's count of entries.
     bytes[page + 4] = 1;
-    fs::write(&old.path, bytes).unwrap();
-    let last = Store::open(&old.path, &KEY).and_then(|store| store.order(2));
-    assert!(!matches!(last, Ok(None)), "a used id is taken for a new one");
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_damaged_index_does_not_hide_an_orders_id() {
+    for index in ["sqlite_autoindex_payments_1", "spare_payments"] {
+        let old = OldFile::new();
+        assert!(Store::open(&old.path, &KEY).unwrap().order(2).unwrap().is_some());
+        cut_index_short(&old.path, index);
+        let last = Store::open(&old.path, &KEY).and_then(|store| store.order(2));
+        assert!(!matches!(last, Ok(None)), "a used id is taken for a new one");
+    }
 }
 
 #[test]

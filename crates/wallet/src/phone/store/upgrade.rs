@@ -4,7 +4,8 @@ use rusqlite::{Connection, TransactionBehavior};
 
 use super::file::{Format, SCHEMA_VERSION, empty_log, format};
 use super::sealing::{Cipher, Key, Place, SealedWords, parse_words, without_checksum};
-use super::{Booked, PUT_PART, Store, events, history, put_part, raw_part, received, unreported};
+use super::tally::Writing;
+use super::{Booked, PUT_PART, SPARE_INDEXES, Store, events, history, noted, raw_part, received};
 use crate::phone::{Books, Clock, Intent, Problem, Words, orders};
 use crate::{Payment, Turn, Wallet};
 
@@ -45,19 +46,19 @@ pub fn encrypt(connection: &mut Connection, key: &Key) -> Result<(), Problem> {
 impl Store {
     /// From version 2, in one transaction. The caller holds the lock.
     pub(super) fn add_books(&self) -> Result<(), Problem> {
-        let upgrading = self.begin()?;
-        if format(&upgrading)? != Format::Bookless {
+        let mut upgrading = Writing::first(self)?;
+        if format(&self.connection)? != Format::Bookless {
             return Ok(());
         }
-        upgrading.execute_batch(history::SCHEMA)?;
-        upgrading.execute_batch(unreported::SCHEMA)?;
+        self.connection.execute_batch(history::SCHEMA)?;
+        self.connection.execute_batch(noted::SCHEMA)?;
         match self.read_wallet() {
             // Its words can still be read, and restore it.
             Err(Problem::Damaged(_)) => {}
-            wallet => self.bring_forward(wallet?)?,
+            wallet => self.bring_forward(&mut upgrading, wallet?)?,
         }
-        upgrading.pragma_update(None, "user_version", 3)?;
-        Ok(upgrading.commit()?)
+        self.connection.pragma_update(None, "user_version", 3)?;
+        upgrading.commit()
     }
 
     /// From version 3, in one transaction. The caller holds the lock.
@@ -68,11 +69,23 @@ impl Store {
         }
         upgrading.execute_batch(received::SCHEMA)?;
         received::note_all(&upgrading, &self.seed)?;
-        upgrading.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        upgrading.pragma_update(None, "user_version", 4)?;
         Ok(upgrading.commit()?)
     }
 
-    fn bring_forward(&self, mut wallet: Wallet) -> Result<(), Problem> {
+    /// From version 4, in one transaction. The caller holds the lock.
+    pub(super) fn add_tally(&self) -> Result<(), Problem> {
+        let mut upgrading = Writing::first(self)?;
+        if format(&self.connection)? != Format::Untallied {
+            return Ok(());
+        }
+        self.connection.execute_batch(SPARE_INDEXES)?;
+        upgrading.recount()?;
+        self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        upgrading.commit()
+    }
+
+    fn bring_forward(&self, upgrading: &mut Writing, mut wallet: Wallet) -> Result<(), Problem> {
         let (mut finished, mut turn, id) = (0, Turn::default(), orders::draw_id());
         let mut query =
             self.connection.prepare("SELECT number, body FROM payments WHERE NOT is_open")?;
@@ -83,15 +96,16 @@ impl Store {
         }
         let (books, transfers) = Books::start(&mut wallet, finished, id, &mut turn);
         if let Some(account) = turn.account {
-            put_part(&self.connection, &self.cipher, "account", &account)?;
+            upgrading.put_part("account", &account)?;
         }
-        // Nobody has been told that a withdrawal under way has succeeded.
+        // The order of a withdrawal that is under way may be given again.
         let withdrawal = transfers.iter().find(|it| it.id.is_some());
         if let Some((withdrawal, to)) = withdrawal.and_then(|it| Some((it, it.address()?))) {
-            self.put_unreported(&Intent::withdraw(withdrawal.amount.unsigned_abs(), to), id)?;
+            let intent = Intent::withdraw(withdrawal.amount.unsigned_abs(), to);
+            self.put_note(upgrading.connection(), &intent, id)?;
         }
         let booked = Booked { books: Some(&books), transfers: &transfers };
-        booked.put(&self.connection, &self.cipher, Clock::now().unix_ms())
+        booked.put(upgrading, Clock::now().unix_ms())
     }
 }
 

@@ -1,0 +1,43 @@
+//! An order with no id that equals an earlier one. No process can tell whether its user saw that
+//! one succeed, so the command finishes it, does nothing new, and has an exit code of its own.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::line::Id;
+
+pub const EXIT_CODE: u8 = 3;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct EqualOrder {
+    message: String,
+    /// What the option that the message names must be, for a new order.
+    next: Id,
+}
+
+impl EqualOrder {
+    /// `story` continues "an equal order".
+    pub fn of_id(story: &str, unused_id: u64) -> Self {
+        let message = format!(
+            "an equal order {story}. Nothing more was paid. To pay again, add --id {unused_id}"
+        );
+        Self { message, next: Id(unused_id) }
+    }
+
+    pub fn of_close(closed: u32, present: u32) -> Self {
+        let message = format!(
+            "an equal order has closed channel {closed}, and nothing more was closed. To close the \
+             present one too, add --channel {present}"
+        );
+        Self { message, next: Id(present.into()) }
+    }
+}
+
+impl fmt::Display for EqualOrder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for EqualOrder {}
