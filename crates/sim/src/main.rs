@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use tallyfern_sim::{random, rogue};
+use tallyfern_wire::deadlines::Margins;
 
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
@@ -29,6 +30,9 @@ struct Options {
     /// In place of faults, this party signs whatever it likes, and no check stands down.
     #[arg(long)]
     cheat: Option<rogue::Role>,
+    /// The network's margins, for runs with faults. A cheat always meets the long ones.
+    #[arg(long, value_enum, default_value_t = MarginsName::Short)]
+    margins: MarginsName,
     // Off, as it buries the findings. It shows how one came about: use it on a seed that fails. The
     // gain was not measured; journal 045 covers the simulator.
     /// Print every frame, event, fault and transaction.
@@ -39,8 +43,20 @@ struct Options {
     max_failures: Option<u64>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum MarginsName {
+    /// A cutoff 30 blocks before the expiry, so that faults reach every deadline.
+    Short,
+    /// A real network's.
+    Long,
+}
+
 fn main() -> ExitCode {
     let options = Options::parse();
+    let margins = match options.margins {
+        MarginsName::Short => Margins::SHORT,
+        MarginsName::Long => Margins::LONG,
+    };
     let (started, next) = (Instant::now(), AtomicU64::new(0));
     // Seeds run side by side, and a panic does not say whose it is.
     let report_panic = std::panic::take_hook();
@@ -61,7 +77,7 @@ fn main() -> ExitCode {
                     SEED.set(seed);
                     let report = match options.cheat {
                         Some(role) => rogue::run(role, seed, options.trace),
-                        None => random::run(seed, options.trace),
+                        None => random::run_with(margins, seed, options.trace),
                     };
                     sender.send((seed, report)).expect("main listens");
                 }

@@ -15,6 +15,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tallyfern_channel::records;
 use tallyfern_wallet::Event;
+use tallyfern_wire::deadlines::Margins;
 
 use crate::{Finding, Party, World};
 use ambush::Ambush;
@@ -32,7 +33,16 @@ pub struct Report {
 
 /// A panic, in the product or here, is a finding.
 pub fn run(seed: u64, trace: bool) -> Report {
-    or_panic(|| Run::new(Mix::new(seed), trace).play())
+    run_with(Margins::SHORT, seed, trace)
+}
+
+/// Long margins add 1,200 blocks to a run that leaves a payment unfinished.
+pub fn run_with(margins: Margins, seed: u64, trace: bool) -> Report {
+    or_panic(|| {
+        let mut mix = Mix::new(seed);
+        mix.shape.margins = margins;
+        Run::new(mix, trace).play()
+    })
 }
 
 /// The seed's world, with no life event and no need of a splice.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{Height, PaymentHash};
 
 use self::judge::Judge;
@@ -19,10 +20,16 @@ use crate::{Shape, World};
 
 /// Users and the cheat get a turn this often.
 const TURN_MS: u64 = 250;
-/// Long enough for a claim window that does not count as short.
+const IDLE_BLOCKS: Height = 4;
 const PENALTY_WINDOW: u16 = 32;
+const MARGINS: Margins = Margins::LONG;
 /// The longest life of a payment.
-const LIFETIME_BLOCKS: Height = 150;
+const LIFETIME_BLOCKS: Height = life(120);
+
+/// Of a payment that has so many blocks to its cutoff.
+const fn life(blocks_to_collect: Height) -> Height {
+    blocks_to_collect + MARGINS.cutoff_blocks()
+}
 
 /// Who cheats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -66,6 +73,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         trace,
         phones: rng.random_range(2..=3),
         penalty_window: PENALTY_WINDOW,
+        margins: MARGINS,
         phone_rtt_ms: [40, 100, 300][rng.random_range(0..3)],
         ..Shape::default()
     };
@@ -81,6 +89,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     let mut judge = Judge::seat(&mut world);
     let busy_blocks = rng.random_range(20..100);
     let mut users = Users::new(&mut world, rng);
+    let last_cutoff = world.height() + busy_blocks + MARGINS.blocks_to_collect(LIFETIME_BLOCKS);
     let mut live = |world: &mut World, cheat: &mut dyn Cheat, blocks: Height, is_busy: bool| {
         let end = world.height() + blocks;
         while world.height() < end {
@@ -88,6 +97,9 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
             cheat.turn(world);
             judge.watch(world);
             world.run_for(TURN_MS);
+            if !is_busy && world.height() > last_cutoff && is_chain_idle(world) {
+                world.mine(1);
+            }
         }
     };
     live(&mut world, &mut *cheat, busy_blocks, true);
@@ -108,4 +120,11 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         finding.detail += " (on a ledger that forgets)";
     }
     Report { findings, digest: world.env.digest(), counts }
+}
+
+/// Blocks then come with every turn, or the claim window would take most of a run's time.
+fn is_chain_idle(world: &World) -> bool {
+    let (ledger, tip) = (world.ledger(), world.height());
+    let mut recent = (tip - IDLE_BLOCKS..=tip).filter_map(|height| ledger.block(height));
+    ledger.mempool_len() == 0 && recent.all(|block| block.txs.is_empty())
 }

@@ -10,7 +10,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height};
 
-use super::{LIFETIME_BLOCKS, PENALTY_WINDOW, TURN_MS};
+use super::{LIFETIME_BLOCKS, MARGINS, PENALTY_WINDOW, TURN_MS, life};
 use crate::{Party, World};
 
 /// Far above a close's fees, so that those hide no theft. Few, so that payments can be mixed up.
@@ -25,7 +25,7 @@ const CLOSING_BLOCKS: Height = 40;
 const SHOWER_PAYMENTS: usize = 400;
 const PROBE_AMOUNT: Amount = 1000;
 /// For a restore, a close, its sweeps, a burial and the next channel.
-const SETTLING_BLOCKS: u64 = 300;
+const SETTLING_BLOCKS: u64 = 300 + MARGINS.cutoff_blocks() as u64;
 
 pub(super) struct Users {
     rng: ChaCha8Rng,
@@ -158,7 +158,7 @@ impl Users {
         let amount = *AMOUNTS.choose(&mut self.rng).expect("there is a choice");
         let lifetime = match self.rng.random_range(0..3) {
             0 => LIFETIME_BLOCKS,
-            _ => self.rng.random_range(34..LIFETIME_BLOCKS),
+            _ => self.rng.random_range(life(4)..LIFETIME_BLOCKS),
         };
         world.pay(from, to, amount, Expiry::After(lifetime)).ok();
     }
@@ -196,7 +196,7 @@ pub(super) fn cash_out(world: &mut World) -> Vec<(usize, Option<u64>)> {
     };
     let served: Vec<_> = phones.iter().filter(is_served).copied().collect();
     let pairs = served.iter().zip(served.iter().cycle().skip(1)).filter(|(from, to)| from != to);
-    let mut pay = |from, to| world.pay(from, to, PROBE_AMOUNT, Expiry::After(60)).ok();
+    let mut pay = |from, to| world.pay(from, to, PROBE_AMOUNT, Expiry::After(life(30))).ok();
     let probes = pairs.map(|(&from, &to)| (from, pay(from, to))).collect();
     settle(world);
     // A relay that has closed for a restored phone has yet to sweep.

@@ -49,7 +49,8 @@ impl World {
         phones.iter().for_each(|&phone| self.sleep(phone));
         let open: Vec<_> = phones.iter().filter(|&&it| self.funding_is_unspent(it)).collect();
         for (&&from, &&to) in open.iter().zip(open.iter().cycle().skip(1)) {
-            self.pay(from, to, PROBE_AMOUNT, Expiry::After(60)).ok();
+            self.pay(from, to, PROBE_AMOUNT, Expiry::After(self.margins().cutoff_blocks() + 30))
+                .ok();
         }
         phones.iter().for_each(|&phone| self.wake(phone));
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());

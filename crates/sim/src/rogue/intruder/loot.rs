@@ -16,7 +16,7 @@ use tallyfern_wire::{
 use super::line::{Line, Withheld};
 use super::mempool::Coins;
 use super::moves::{Dice, Move};
-use crate::rogue::LIFETIME_BLOCKS;
+use crate::rogue::{self, LIFETIME_BLOCKS};
 use crate::{Env, Party};
 
 /// Far above all fees, so that those hide no theft.
@@ -103,7 +103,7 @@ impl Loot {
         let fresh = || PaymentSecret::for_payer(&key, &payee).expect("its key is sound");
         let secret = reused.unwrap_or_else(fresh);
         let (mut life, mut amount) =
-            (self.dice.between(31..=LIFETIME_BLOCKS - 30), self.dice.of(AMOUNTS));
+            (self.dice.between(rogue::life(1)..=LIFETIME_BLOCKS - 30), self.dice.of(AMOUNTS));
         let bend = self.dice.plays(env, Move::BendOffer).then(|| self.dice.between(0..=4));
         match bend {
             Some(0) => amount = self.dice.of([0, 1, 300, 6000, 500_000, 990_000]),

@@ -203,7 +203,11 @@ impl Link {
         if loot.dice.plays(env, Move::BendLock) {
             match loot.dice.one_in(2) {
                 true => lock.amount = 1,
-                false => lock.expiry -= loot.dice.between(1..=25),
+                false => {
+                    let most = env.shape.margins.cutoff_blocks() - 5;
+                    let early = loot.dice.between(1..=most);
+                    lock.expiry -= loot.dice.of([1, early]);
+                }
             }
         }
         self.say(ToPeer::Wish(tag, Wish::Add(lock)));

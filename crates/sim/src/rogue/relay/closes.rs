@@ -14,6 +14,7 @@ use super::updates::Withheld;
 use super::{Host, ME, Stage};
 use crate::Env;
 use crate::cheats::{Job, Miner};
+use crate::rogue::life;
 
 impl Host {
     /// At once, or within a few blocks of a deadline of the channel's last state.
@@ -22,7 +23,7 @@ impl Host {
         let claims =
             state.claims.iter().flat_map(|it| [env.shape.margins.payee_deadline(it), it.timeout]);
         let deadlines = claims.chain(state.locks.iter().map(|hold| hold.expiry));
-        let deadline = self.dice.any(deadlines.filter(|&it| it < env.height() + 100));
+        let deadline = self.dice.any(deadlines.filter(|&it| it < env.height() + life(70)));
         let base = deadline.filter(|_| self.dice.one_in(3)).unwrap_or(env.height());
         (base + self.dice.between(0..=6)).saturating_sub(3)
     }

@@ -7,6 +7,7 @@ use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RefundToken, RelayId};
 use super::moves::Move;
 use super::{Host, Stage};
 use crate::Env;
+use crate::rogue::life;
 
 impl Host {
     /// All that a fair relay would have said by now.
@@ -121,8 +122,10 @@ impl Host {
         if self.stage == Stage::Hosting && self.dice.plays_rarely(env, Move::OwnLetter) {
             // So few secrets that two letters often have one hash.
             let secret = self.seed.derive("letter", &[&phone.0, &[self.dice.of([0, 1, 2, 3])]]);
-            let (soon, amount) =
-                (env.height() + self.dice.between(30..=150), self.dice.of([1, 40_000, 300_000]));
+            let (soon, amount) = (
+                env.height() + self.dice.between(life(0)..=life(120)),
+                self.dice.of([1, 40_000, 300_000]),
+            );
             let expiry = self.dice.of([soon, soon, soon, MAX_HEIGHT]);
             self.post.write(env, phone, secret, (amount, expiry));
         }

@@ -3,7 +3,7 @@
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side, Step};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{PaymentHash, Tag};
+use tallyfern_wire::{Height, PaymentHash, Tag};
 
 use super::moves::Move;
 use super::{Host, post};
@@ -41,7 +41,10 @@ impl Host {
                 self.bend(env, lock);
             }
             if self.twists(env, Move::PadLock) {
-                let expiry = lock.timeout.saturating_add(15).min(MAX_HEIGHT);
+                let expiry = lock
+                    .timeout
+                    .saturating_add(env.shape.margins.claim_timeout_blocks())
+                    .min(MAX_HEIGHT);
                 for _ in 0..self.dice.of([1, 1, 1, 3, 3, 40]) {
                     let face = self.post.write(env, phone, self.dice.secret(), (1, expiry));
                     lock.hashes.push(face.hash);
@@ -113,10 +116,19 @@ impl Host {
             0..=2 => lock.amount = 1,
             3 => lock.amount = lock.amount.div_ceil(2),
             4 => {
-                lock.window =
-                    self.dice.of([5, lock.window.div_ceil(2).max(5), env.shape.penalty_window])
+                lock.window = self.dice.of([
+                    5,
+                    lock.window.div_ceil(2).max(5),
+                    lock.window.max(6) - 1,
+                    u16::MAX,
+                ])
             }
-            5 => lock.timeout = env.height() + self.dice.between(0..=30),
+            5 => {
+                // Near now, or so that the payee's deadline is.
+                let margins = env.shape.margins;
+                let lead = self.dice.of([0, Height::from(margins.window()) + margins.margin()]);
+                lock.timeout = env.height() + lead + self.dice.between(0..=30);
+            }
             6 => (lock.timeout, lock.window) = (1, 5),
             _ => lock.timeout = self.dice.of([(lock.timeout + 20).min(MAX_HEIGHT), MAX_HEIGHT]),
         }
