@@ -115,6 +115,7 @@ impl Relay {
                 let (session, party) =
                     (self.session(connection), Party::Phone { id, ticket, index, unused: [0; 16] });
                 session.offered = Some(Box::new(Offered { draft, party, replaces, until_ms }));
+                session.pages.ticket = Some(ticket);
                 session.tell(&ToPhone::Ticket(Box::new(ticket)));
                 session.tell(&ToPhone::Open(Box::new(answer)));
             }

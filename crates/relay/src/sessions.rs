@@ -23,6 +23,7 @@ use crate::proposals::Agenda;
 use crate::relay::Timer;
 use crate::splicing::Splice;
 use crate::switching::Switch;
+use crate::towers::Pages;
 
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
@@ -52,6 +53,7 @@ pub(crate) struct Session {
     pub letters: Letters,
     pub splice: Splice,
     pub switch: Switch,
+    pub pages: Pages,
     /// The phone has asked for one.
     pub wants_splice: bool,
     pub offered: Option<Box<Offered>>,
@@ -97,6 +99,7 @@ impl Session {
             letters: Letters::inheriting(locked),
             splice: Splice::NotBefore(0),
             switch: Switch::None,
+            pages: Pages::default(),
             wants_splice: false,
             offered: None,
             hello: Some(Box::new(hello)),
@@ -269,6 +272,9 @@ impl Relay {
             ToRelay::Upload(upload) => {
                 self.note_upload(connection, &upload);
                 return self.upload(connection, *upload);
+            }
+            ToRelay::Page { request, group, upload } => {
+                return self.carry_page(connection, (request, group), *upload);
             }
             ToRelay::Reveal(preimages) => {
                 tag.into_iter().for_each(|tag| self.on_reveal(tag, &preimages))

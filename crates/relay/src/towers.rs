@@ -1,6 +1,7 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
 mod allowances;
+mod pages;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,8 @@ use tallyfern_wire::places::{self, PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId};
 
-use self::allowances::Allowances;
+use self::allowances::{Allowances, Cargo};
+pub(crate) use self::pages::Pages;
 use crate::Relay;
 use crate::channels::Party;
 use crate::relay::Timer;
@@ -169,7 +171,12 @@ impl Relay {
         let bytes = bytes as u64 + SHELVING_BYTES;
         self.channels.get(&tag).is_none_or(|record| {
             record.funding().is_none_or(|funding| funding.is_in_a_block())
-                && self.towers.allowances.take(tag, &record.channel, bytes, self.now_ms)
+                && self.towers.allowances.take(
+                    (tag, Cargo::Records),
+                    &record.channel,
+                    bytes,
+                    self.now_ms,
+                )
         })
     }
 
@@ -279,6 +286,9 @@ impl Relay {
     }
 
     pub(crate) fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
+        if self.on_page_answer(answer.request, tower, answer.attestation) {
+            return;
+        }
         let FromTower { request: RequestId { session, number }, attestation, share } = answer;
         self.towers.silences[usize::from(tower.0)].end();
         let (connection, directory) = (ConnectionId(session), &self.settings.directory);

@@ -18,6 +18,8 @@ pub struct Stats {
     pub records_added: u64,
     /// What the quotas count.
     pub bytes: u64,
+    /// Of wallets' diaries, which have quotas of their own.
+    pub diary_bytes: u64,
     pub height: Height,
     /// Published commitments with a penalty or claim still to confirm.
     pub open_cases: u64,

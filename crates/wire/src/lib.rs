@@ -7,6 +7,7 @@ pub mod codec;
 pub mod config;
 pub mod crypto;
 pub mod deadlines;
+pub mod diary;
 pub mod directory;
 pub mod envelope;
 pub mod forwarding;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::backup::{Generation, Receipt};
 use crate::channel::{Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
+use crate::diary::PageUpload;
 use crate::directory::SignedDirectory;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal, Share};
 use crate::forwarding::{Bucket, Forwarding};
@@ -170,6 +171,12 @@ pub enum ToRelay {
     SwitchAhead(Tag),
     /// How many letters the phone's link can carry at once.
     ShowAtMost(u16),
+    /// For a group of towers. Pages have request numbers of their own.
+    Page {
+        request: u32,
+        group: GroupId,
+        upload: Box<PageUpload>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +257,13 @@ pub enum ToPhone {
     MoreOutcomes(bool),
     /// Alone in its frame: the next has this many bytes, so a narrow link may be silent for long.
     LongFrame(u32),
+    PageAttestation {
+        request: u32,
+        tower: TowerId,
+        attestation: Attestation,
+    },
+    /// The relay cannot reach that group, or carries no more pages for this phone.
+    PageUncarried(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhPublic, SignKey, Signature, digest};
+use crate::diary::DiaryRequest;
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
 use crate::peer::Edition;
@@ -51,7 +52,12 @@ pub struct RequestId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToTower {
     /// Asks for the height, and whether the funding is unspent. Stores nothing.
-    Ask { request: RequestId, tag: Tag, uploader: DhPublic, challenge: Challenge },
+    Ask {
+        request: RequestId,
+        tag: Tag,
+        uploader: DhPublic,
+        challenge: Challenge,
+    },
     /// An envelope's body, with the key that was wrapped for this tower.
     Upload {
         request: RequestId,
@@ -61,9 +67,15 @@ pub enum ToTower {
         body: Vec<u8>,
     },
     /// Only from a relay, whose own places it is about (R20).
-    Places { request: RequestId, tag: Tag, uploader: DhPublic, wish: PlaceWish },
+    Places {
+        request: RequestId,
+        tag: Tag,
+        uploader: DhPublic,
+        wish: PlaceWish,
+    },
     /// From a relay, to be shown to it on each new link (R24). It has no answer.
     Keep(Edition),
+    Diary(Box<DiaryRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -116,7 +116,7 @@ impl Liar {
             ToTower::Upload { request, ticket, body, .. } => {
                 (*request, ticket.tag, ticket.uploader, Subject::of_body(body))
             }
-            ToTower::Keep(_) => return vec![message],
+            ToTower::Keep(_) | ToTower::Diary(_) => return vec![message],
             ToTower::Places { request, tag, uploader, wish } => {
                 let Some(relay) = asker.relay() else { return vec![message] };
                 (*request, *tag, *uploader, wish.subject(tallyfern_wire::RelayId(relay)))

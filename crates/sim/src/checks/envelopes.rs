@@ -53,7 +53,7 @@ impl Env {
             ToTower::Places { request, tag, wish, .. } => {
                 return envelopes.places.note_wish(frame, request, tag, wish);
             }
-            ToTower::Keep(_) => return,
+            ToTower::Keep(_) | ToTower::Diary(_) => return,
             ToTower::Upload { request, ticket, key, body } => {
                 let agree = || {
                     PairKey::new(

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tallyfern_wire::crypto::{DhPublic, VerifyKey};
+use tallyfern_wire::diary::PageId;
 use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId};
 
@@ -34,6 +35,10 @@ const KEYLESS: u8 = b'G';
 const KEYLESS_RUN: u8 = b'I';
 /// Tag, relay → `Holder`.
 const HOLDER: u8 = b'L';
+/// A diary's key → `Diary`.
+const DIARY: u8 = b'J';
+/// In place of a penalty's shelf id, as no shelf has it: half a diary's key, page id → `DiaryPage`.
+const DIARY_PAGES: [u8; 5] = [u8::MAX; 5];
 /// Relay → `Edition`.
 const EDITION: u8 = b'E';
 /// Tag → `Spent`, for ever.
@@ -160,6 +165,19 @@ pub(super) fn holders() -> Range<Vec<u8>> {
 
 pub(super) fn holder_name(key: &[u8]) -> Result<(Tag, RelayId)> {
     Ok((Tag(field(key, 1)?), RelayId(u16::from_be_bytes(field(key, 17)?))))
+}
+
+pub(super) fn diary(key: &VerifyKey) -> Vec<u8> {
+    [&[DIARY][..], &key.0].concat()
+}
+
+pub(super) fn diaries_after(key: Option<VerifyKey>) -> Range<Vec<u8>> {
+    key.map_or(vec![DIARY], |key| [diary(&key), vec![0]].concat())..end_of(&[DIARY])
+}
+
+pub(super) fn diary_page(key: &VerifyKey, PageId { volume, number }: PageId) -> Vec<u8> {
+    let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
+    [&[BULK_PREFIX][..], &DIARY_PAGES, &key.0[..16], &volume, &number].concat()
 }
 
 pub(super) fn edition(relay: RelayId) -> Vec<u8> {

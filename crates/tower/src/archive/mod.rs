@@ -2,6 +2,7 @@
 
 mod closings;
 mod copies;
+mod diaries;
 mod editions;
 mod keyless;
 pub(crate) mod keys;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
+pub use diaries::Contents;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
 pub(crate) use places::Holder;
@@ -29,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{RelayId, Tag, TowerId, codec, upgrade};
 
 use crate::store::{Result, Staged, Store, Writes};
@@ -71,11 +74,17 @@ pub(crate) struct Totals {
     relay_bytes: BTreeMap<RelayId, u64>,
     /// Of unstamped copies, which no relay's ticket vouches for.
     mate_bytes: BTreeMap<TowerId, u64>,
+    #[serde(with = "upgrade::added")]
+    diary_bytes: BTreeMap<RelayId, u64>,
 }
 
 impl Totals {
     pub fn fullest_relay_bytes(&self) -> u64 {
         self.relay_bytes.values().copied().max().unwrap_or(0)
+    }
+
+    pub fn all_diary_bytes(&self) -> u64 {
+        self.diary_bytes.values().sum()
     }
 
     pub fn is_new(&self) -> bool {
@@ -105,6 +114,8 @@ pub(crate) struct Archive<S> {
     pub keys_mark: u64,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
+    /// Likewise.
+    pub grown_diaries: Vec<VerifyKey>,
     /// Earlier stores, until all that can be read of them is in this one.
     pub damaged: Vec<Arc<Self>>,
 }
@@ -123,6 +134,7 @@ impl<S: Store> Archive<S> {
                 bytes: 0,
                 relay_bytes: BTreeMap::new(),
                 mate_bytes: BTreeMap::new(),
+                diary_bytes: BTreeMap::new(),
             },
         };
         keys::check_shelf_id(totals.next_shelf_id)?;
@@ -137,6 +149,7 @@ impl<S: Store> Archive<S> {
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),
+            grown_diaries: Vec::new(),
             damaged: Vec::new(),
         };
         archive.load_places()?;

@@ -111,7 +111,7 @@ pub(super) async fn run(
         } else if fits
             && is_due
             && damage.is_none()
-            && chores.store.is_wasteful(latest.bytes, place_in_group)
+            && chores.store.is_wasteful(latest.bytes + latest.diary_bytes, place_in_group)
         {
             retry_after = if is_new { FIRST_RETRY } else { retry_after.saturating_mul(4) };
             (busy_at, began_at) = (Instant::now(), Instant::now());

@@ -5,6 +5,7 @@
 //!
 //! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
+mod diaries;
 mod offers;
 mod puller;
 mod supplier;
@@ -15,8 +16,11 @@ pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
 use tallyfern_wire::StateNumber;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::diary::{Excerpt, Wanted};
+use tallyfern_wire::tower::Ticket;
 
-use crate::archive::{Copies, ShelfName, Summary};
+use crate::archive::{Contents, Copies, ShelfName, Summary};
 
 /// In one listing or fetch. This and the page size bound how long copying holds up uploads.
 const MAX_SHELVES: usize = 256;
@@ -30,6 +34,7 @@ pub enum ToMate {
     Fetch(Vec<(ShelfName, StateNumber)>),
     /// `List`, from the first shelf again.
     ListAgain,
+    FetchDiaries(Vec<(VerifyKey, Wanted)>),
     Offer(Vec<Offer>),
 }
 
@@ -41,6 +46,10 @@ pub enum FromMate {
     },
     /// For the first shelves of a fetch, in order. `None` for one that has gone.
     Copies(Vec<Option<(Summary, Copies)>>),
+    /// Answers every other `List`, while there are diaries to list.
+    Diaries(Vec<(VerifyKey, Contents)>),
+    /// For the first diaries of a fetch, in order.
+    DiaryCopies(Vec<Option<(Ticket, Excerpt)>>),
     /// One for each offer.
     Replies(Vec<Reply>),
 }

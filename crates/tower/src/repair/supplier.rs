@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tallyfern_wire::StateNumber;
+use tallyfern_wire::crypto::VerifyKey;
 
+use super::diaries::{self, DiarySupplier};
 use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
 use crate::archive::{Archive, CACHED_CHANNELS, ShelfName};
 use crate::store::{Result, Store};
@@ -17,6 +19,8 @@ pub(crate) struct Supplier {
     grown: BTreeSet<ShelfName>,
     /// What is left of an earlier `grown`. It goes first, so that no shelves can hide the others.
     overdue: BTreeSet<ShelfName>,
+    diaries: DiarySupplier,
+    has_listed_diaries_last: bool,
 }
 
 /// A pass over all shelves.
@@ -32,6 +36,8 @@ impl Supplier {
             is_for_heir: false,
             grown: BTreeSet::new(),
             overdue: BTreeSet::new(),
+            diaries: DiarySupplier::new(),
+            has_listed_diaries_last: false,
         }
     }
 
@@ -55,6 +61,10 @@ impl Supplier {
         }
     }
 
+    pub fn note_diary_growth(&mut self, key: VerifyKey) {
+        self.diaries.note_growth(key);
+    }
+
     pub fn answer<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
@@ -72,10 +82,12 @@ impl Supplier {
             }
             ToMate::List => self.list(archive, now_ms),
             ToMate::ListAgain => {
+                self.diaries = DiarySupplier::new();
                 self.sweep = Sweep::After(None);
                 self.list(archive, now_ms)
             }
             ToMate::Fetch(wants) => copy(archive, wants),
+            ToMate::FetchDiaries(wants) => diaries::copy(archive, &wants),
         }
     }
 
@@ -91,7 +103,13 @@ impl Supplier {
         if !self.is_for_heir
             && matches!(self.sweep, Sweep::Ended { at_ms } if now_ms >= at_ms + SWEEP_INTERVAL_MS)
         {
-            self.sweep = Sweep::After(None);
+            (self.sweep, self.diaries) = (Sweep::After(None), DiarySupplier::new());
+        }
+        if !std::mem::take(&mut self.has_listed_diaries_last)
+            && let Some(diaries) = self.diaries.list(archive)?
+        {
+            self.has_listed_diaries_last = true;
+            return Ok(diaries);
         }
         let mut shelves = Vec::new();
         // Half at most, so that steady uploads cannot keep a sweep from ending.
@@ -113,7 +131,7 @@ impl Supplier {
         }
         // An heir cannot open what was sealed for this group, so it has all only once each has its key.
         more |= self.is_for_heir && archive.keyless.awaits_keys();
-        Ok(FromMate::Listing { shelves, more })
+        Ok(FromMate::Listing { shelves, more: more || self.diaries.has_backlog() })
     }
 }
 
@@ -138,7 +156,6 @@ fn copy<S: Store>(
 
 #[cfg(test)]
 mod tests {
-    use tallyfern_wire::crypto::VerifyKey;
     use tallyfern_wire::{RelayId, Tag};
 
     use super::*;

@@ -10,6 +10,7 @@ mod burial;
 mod claim_ladders;
 mod coins;
 mod copying;
+mod diaries;
 mod doors;
 mod gates;
 mod ladders;

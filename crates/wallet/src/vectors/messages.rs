@@ -8,6 +8,7 @@ use serde_reflection::{
 use tallyfern_wire::backup::Backup;
 use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Open, Side};
 use tallyfern_wire::codec;
+use tallyfern_wire::diary::{DiaryRequest, Excerpt};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::envelope::{Finding, Record, RecordKind};
 use tallyfern_wire::groups::GroupStatus;
@@ -90,7 +91,7 @@ fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
     let (types, lines) = sample! {
         Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, Open,
         ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Claim, Finding,
-        RelayStatus, GroupStatus, PlaceWish
+        RelayStatus, GroupStatus, PlaceWish, DiaryRequest, Excerpt
     };
     assert_published("wire-messages.jsonl", &lines);
 

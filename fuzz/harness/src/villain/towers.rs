@@ -22,7 +22,7 @@ impl Villain {
             ToTower::Upload { request, ticket, body, .. } => {
                 (request, ticket.tag, ticket.uploader, Subject::of_body(&body))
             }
-            ToTower::Keep(_) => return false,
+            ToTower::Keep(_) | ToTower::Diary(_) => return false,
             ToTower::Places { request, tag, uploader, wish } => {
                 let Who::Relay(relay) = route.to else { return false };
                 (request, tag, uploader, wish.subject(RelayId(relay as u16)))

@@ -1,0 +1,139 @@
+//! Answering those who write and read diaries. The chain has no say in it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use quick_cache::unsync::Cache;
+use tallyfern_net::ConnectionId;
+use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
+use tallyfern_wire::diary::{
+    DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, pair_key, reading_digest,
+};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::envelope::{Finding, PairKey, Subject};
+use tallyfern_wire::tower::{FromTower, RequestId, Ticket};
+
+use super::unvouched::Unvouched;
+use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed};
+use crate::store::{Result, Store};
+
+pub(crate) struct DiaryDesk {
+    directory: Arc<Directory>,
+    link_key: DhKey,
+    /// Its heirs may have finished copying.
+    is_retiring: bool,
+    pair_keys: Cache<(VerifyKey, DhPublic), PairKey>,
+    unvouched: Unvouched,
+    /// Pages on their way to the disk, each with the archive's mark at its arrival.
+    waiting: VecDeque<(u64, Reply)>,
+    answers: Vec<(ConnectionId, FromTower)>,
+    excerpts: Vec<(ConnectionId, Excerpt)>,
+}
+
+struct Reply {
+    connection: ConnectionId,
+    request: RequestId,
+    pair_key: PairKey,
+    subject: Subject,
+}
+
+impl DiaryDesk {
+    pub fn new(directory: Arc<Directory>, link_key: DhKey, is_retiring: bool) -> Self {
+        let (unvouched, waiting, answers, excerpts) = Default::default();
+        let pair_keys = Cache::new(CACHED_CHANNELS);
+        Self { directory, link_key, is_retiring, pair_keys, unvouched, waiting, answers, excerpts }
+    }
+
+    /// Tells whether this asker may ask such a thing.
+    pub fn handle<S: Store>(
+        &mut self,
+        archive: &mut Archive<S>,
+        (connection, is_relay): (ConnectionId, bool),
+        request: &DiaryRequest,
+    ) -> Result<bool> {
+        match *request {
+            DiaryRequest::Write { request, ticket, is_funded, ref upload } => {
+                // A relay passes on any key that its phone names.
+                let Some(pair_key) = self.pair_key(upload) else { return Ok(true) };
+                let reply = Reply { connection, request, pair_key, subject: upload.page.subject() };
+                match self.file(archive, (&ticket, is_relay && is_funded), upload)? {
+                    Filed::Full => self.answer(archive, &reply, Finding::Full),
+                    Filed::Refused => self.answer(archive, &reply, Finding::Denied),
+                    // A repeat waits too, as its first copy may not be durable yet.
+                    Filed::Needless | Filed::Stored => {
+                        self.waiting.push_back((archive.mark(), reply))
+                    }
+                }
+            }
+            DiaryRequest::Read { diary: key, proof, ref wanted, most_bytes } => {
+                if is_relay
+                    || wanted.held.run_count() > MAX_HELD_RUNS
+                    || !key.verifies(reading_digest(&self.link_key.public()), &proof)
+                {
+                    return Ok(false);
+                }
+                let mut budget_bytes = most_bytes.min(MAX_READ_BYTES).into();
+                let read = |diary| archive.excerpt((&key, &diary), wanted, &mut budget_bytes);
+                let excerpt = archive.diary(&key)?.map(read).transpose()?;
+                self.excerpts.push((connection, excerpt.unwrap_or_default()));
+            }
+        }
+        Ok(true)
+    }
+
+    fn file<S: Store>(
+        &mut self,
+        archive: &mut Archive<S>,
+        (ticket, is_vouched): (&Ticket, bool),
+        PageUpload { diary, page, .. }: &PageUpload,
+    ) -> Result<Filed> {
+        let (quota, height) = (archive.diary_quota_of_a_relay(), archive.totals.cursor.height);
+        if !is_vouched && !ticket.is_valid(&self.directory) {
+            return Ok(Filed::Refused);
+        }
+        if self.is_retiring || !(is_vouched || self.unvouched.has_room(ticket.relay, quota, height))
+        {
+            return Ok(Filed::Full);
+        }
+        let before = archive.totals.all_diary_bytes();
+        let filed = archive.file_page(&self.directory, (diary, ticket), page)?;
+        if !is_vouched {
+            let growth = archive.totals.all_diary_bytes().saturating_sub(before);
+            self.unvouched.add(ticket.relay, growth);
+        }
+        Ok(filed)
+    }
+
+    fn pair_key(&mut self, PageUpload { diary, writer, .. }: &PageUpload) -> Option<PairKey> {
+        let agree = || pair_key(&self.link_key, writer, diary).ok_or(());
+        self.pair_keys.get_or_insert_with(&(*diary, *writer), agree).ok()?.copied()
+    }
+
+    /// Answers the pages whose wait is over.
+    pub fn release<S: Store>(&mut self, archive: &Archive<S>) {
+        let failed = archive.disk == DiskState::Failed;
+        while let Some((_, reply)) =
+            self.waiting.pop_front_if(|(mark, _)| failed || archive.is_durable(*mark))
+        {
+            self.answer(archive, &reply, if failed { Finding::Full } else { Finding::Good });
+        }
+    }
+
+    fn answer<S: Store>(&mut self, archive: &Archive<S>, reply: &Reply, finding: Finding) {
+        let Reply { connection, request, pair_key, subject } = *reply;
+        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding);
+        self.answers.push((connection, FromTower { request, attestation, share: None }));
+    }
+
+    pub fn waiting_count(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn take_answers(&mut self) -> Vec<(ConnectionId, FromTower)> {
+        std::mem::take(&mut self.answers)
+    }
+
+    pub fn take_excerpts(&mut self) -> Vec<(ConnectionId, Excerpt)> {
+        std::mem::take(&mut self.excerpts)
+    }
+}

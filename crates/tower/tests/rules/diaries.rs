@@ -1,0 +1,222 @@
+//! Diaries are stored, copied, served and let go, and cost no record its place.
+
+use tallyfern_net::{ConnectionId, Event};
+use tallyfern_tower::{FromMate, Input, MemoryStore, Output, Quotas};
+use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::diary::{
+    DiaryPage, DiaryRequest, Excerpt, MAX_READ_BYTES, MIN_PAGE_BYTES, PageId, PageSet, PageUpload,
+    Wanted, pair_key, reading_digest,
+};
+use tallyfern_wire::envelope::Finding::{self, Denied, Full, Good};
+use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
+use tallyfern_wire::{GroupId, RelayId, Tag, codec};
+
+use crate::rig::{BURY_BLOCKS, RELAY, Rig};
+use crate::support::network::seed;
+
+const READER: ConnectionId = ConnectionId(50);
+
+fn key(wallet: usize) -> SignKey {
+    seed("diary", wallet).identity_key()
+}
+
+fn id(number: u32) -> PageId {
+    PageId { volume: 0, number }
+}
+
+fn page(wallet: usize, number: u32, keep_from: u32) -> DiaryPage {
+    DiaryPage::new(&key(wallet), id(number), id(keep_from), vec![number as u8; MIN_PAGE_BYTES])
+}
+
+fn ticket(relay: u16) -> Ticket {
+    let (identity, uploader) = (seed("relay", relay.into()).identity_key(), seed("uploader", 0));
+    Ticket::new(RelayId(relay), &identity, Tag([3; 16]), uploader.link_key().public())
+}
+
+fn tell(rig: &mut Rig, tower: usize, connection: ConnectionId, request: DiaryRequest) {
+    let bytes = codec::encode(&ToTower::Diary(Box::new(request)));
+    rig.tell(tower, Input::Link(Event::Frame { connection, bytes }));
+}
+
+/// `None` while the tower has not answered.
+fn offer(
+    rig: &mut Rig,
+    tower: usize,
+    (wallet, ticket): (usize, Ticket),
+    page: DiaryPage,
+) -> Option<Finding> {
+    let (diary, writer, subject) =
+        (key(wallet).public(), seed("diary", wallet).link_key(), page.subject());
+    let (request, upload) =
+        (RequestId { session: 0, number: 0 }, PageUpload { diary, writer: writer.public(), page });
+    tell(rig, tower, RELAY, DiaryRequest::Write { request, ticket, is_funded: true, upload });
+    rig.settle();
+    let attestation = rig.nodes[tower].answers.pop()?.attestation;
+    let pair = pair_key(&writer, &seed("tower", tower).link_key().public(), &diary).unwrap();
+    assert!(pair.verifies(&subject, &attestation));
+    Some(attestation.finding)
+}
+
+fn write(rig: &mut Rig, tower: usize, wallet: usize, page: DiaryPage) -> Finding {
+    offer(rig, tower, (wallet, ticket(0)), page).expect("the tower answers")
+}
+
+/// `None` if the tower closes the link.
+fn ask(
+    rig: &mut Rig,
+    tower: usize,
+    [wallet, prover]: [usize; 2],
+    wanted: Wanted,
+) -> Option<Excerpt> {
+    rig.accept(tower, READER, seed("reader", 0).link_key().public());
+    rig.settle();
+    let proof = key(prover).sign(reading_digest(&seed("tower", tower).link_key().public()));
+    let read =
+        DiaryRequest::Read { diary: key(wallet).public(), proof, wanted, most_bytes: u32::MAX };
+    tell(rig, tower, READER, read);
+    match rig.nodes[tower].tower.as_mut().unwrap().take_outputs_but_write().pop().unwrap() {
+        Output::Send(READER, bytes) => Some(codec::decode(&bytes).unwrap()),
+        Output::Close(READER) => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The numbers of all the pages that the tower serves.
+fn read(rig: &mut Rig, tower: usize, wallet: usize) -> Vec<u32> {
+    let (mut numbers, mut from) = (Vec::new(), Some(id(0)));
+    while let Some(first) = from {
+        let wanted = Wanted::new(first, &PageSet::default());
+        let Excerpt { pages, next } = ask(rig, tower, [wallet; 2], wanted).unwrap();
+        assert!(pages.iter().all(|page| page.is_of(&key(wallet).public())));
+        assert!(pages.len() * MIN_PAGE_BYTES <= MAX_READ_BYTES as usize);
+        numbers.extend(pages.iter().map(|page| page.id.number));
+        from = next;
+    }
+    numbers
+}
+
+fn diary_bytes(rig: &Rig, tower: usize) -> u64 {
+    rig.nodes[tower].tower.as_ref().unwrap().stats().diary_bytes
+}
+
+#[test]
+fn a_page_is_acknowledged_only_from_the_disk_and_outlives_every_channel() {
+    let mut rig = Rig::new(1);
+    rig.nodes[0].slow_disk = true;
+    assert_eq!(offer(&mut rig, 0, (0, ticket(0)), page(0, 0, 0)), None);
+    rig.nodes[0].slow_disk = false;
+    rig.settle();
+    assert_eq!(rig.nodes[0].answers.pop().unwrap().attestation.finding, Good);
+    let channel = rig.open_channel();
+    let own = channel.uploader(0).ticket;
+    assert_eq!(offer(&mut rig, 0, (1, own), page(1, 0, 0)), Some(Good));
+    rig.publish(channel.commitment(1));
+    rig.mine(2 * BURY_BLOCKS);
+    assert_eq!(offer(&mut rig, 0, (1, own), page(1, 1, 0)), Some(Good));
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!((read(&mut rig, 0, 0), read(&mut rig, 0, 1)), (vec![0], vec![0, 1]));
+}
+
+#[test]
+fn only_its_own_key_writes_or_reads_a_diary_and_no_page_replaces_another() {
+    let mut rig = Rig::new(1);
+    let forged = Ticket::new(RelayId(0), &key(0), Tag([3; 16]), ticket(0).uploader);
+    assert_eq!(offer(&mut rig, 0, (0, forged), page(0, 0, 0)), Some(Denied));
+    (0..3).for_each(|number| assert_eq!(write(&mut rig, 0, 0, page(0, number, 0)), Good));
+    assert_eq!(write(&mut rig, 0, 0, page(0, 2, 0)), Good);
+    assert_eq!(write(&mut rig, 0, 0, page(0, 2, 2)), Denied);
+    assert_eq!(write(&mut rig, 0, 0, page(1, 3, 3)), Denied);
+    let mut held = PageSet::default();
+    held.insert(id(1));
+    assert_eq!(ask(&mut rig, 0, [0, 1], Wanted::new(id(0), &held)), None);
+    let excerpt = ask(&mut rig, 0, [0, 0], Wanted::new(id(0), &held)).unwrap();
+    assert_eq!(excerpt, Excerpt { pages: vec![page(0, 0, 0), page(0, 2, 0)], next: None });
+}
+
+#[test]
+fn mates_end_with_every_page_and_an_empty_one_is_refilled_only_with_all() {
+    let mut rig = Rig::new(3);
+    for number in 0..300 {
+        assert_eq!(write(&mut rig, number as usize / 100, 0, page(0, number, 0)), Good);
+        let wallet = 1 + number as usize;
+        assert_eq!(write(&mut rig, 0, wallet, page(wallet, 0, 0)), Good);
+    }
+    rig.mine(3);
+    rig.kill(2);
+    rig.nodes[2].store = MemoryStore::default();
+    rig.start(2);
+    assert!(rig.nodes[2].tower.as_ref().unwrap().status(rig.now_ms).is_refilled);
+    for tower in 0..3 {
+        assert_eq!(read(&mut rig, tower, 0), Vec::from_iter(0..300));
+        assert_eq!(diary_bytes(&rig, tower), diary_bytes(&rig, 0));
+    }
+}
+
+#[test]
+fn pages_go_on_the_phones_word_alone_and_no_old_disk_brings_them_back() {
+    let mut rig = Rig::new(2);
+    (0..20).for_each(|number| assert_eq!(write(&mut rig, 0, 0, page(0, number, 0)), Good));
+    rig.mine(3);
+    let before = diary_bytes(&rig, 1);
+    rig.kill(1);
+    assert_eq!(write(&mut rig, 0, 0, page(0, 20, 18)), Good);
+    rig.start(1);
+    rig.mine(3);
+    for tower in 0..2 {
+        assert_eq!(read(&mut rig, tower, 0), [18, 19, 20]);
+        assert!(diary_bytes(&rig, tower) < before / 5 && !rig.disk_holds(tower, &[17; 256]));
+    }
+}
+
+#[test]
+fn a_lying_mate_can_neither_change_a_page_nor_have_any_let_go() {
+    let mut rig = Rig::new(2);
+    rig.liar = Some(Box::new(|answer| match answer {
+        FromMate::Diaries(all) => all.iter_mut().for_each(|(_, it)| it.keep_from = id(2)),
+        FromMate::DiaryCopies(all) => {
+            let pages = all.iter_mut().flatten().flat_map(|(_, it)| &mut it.pages);
+            pages.for_each(|page| page.keep_from = page.id);
+        }
+        _ => {}
+    }));
+    (0..2).for_each(|number| assert_eq!(write(&mut rig, 1, 0, page(0, number, 0)), Good));
+    assert_eq!(write(&mut rig, 0, 0, page(0, 2, 0)), Good);
+    rig.mine(5);
+    assert_eq!(read(&mut rig, 1, 0), [0, 1]);
+}
+
+#[test]
+fn full_diaries_refuse_no_record_and_can_shrink_or_move_to_another_relay() {
+    let mut rig = Rig::with_quotas(1, Quotas { relay_bytes: 8000, ..Quotas::UNLIMITED });
+    let full = (0..).find(|&number| write(&mut rig, 0, 0, page(0, number, 0)) == Full).unwrap();
+    assert!(full > 2 && diary_bytes(&rig, 0) <= 2000);
+    let channel = rig.open_channel();
+    assert_eq!(rig.upload(0, &channel, &[channel.penalty(1)]), Good);
+    assert_eq!(write(&mut rig, 0, 1, page(1, 0, 0)), Full);
+    assert_eq!(write(&mut rig, 0, 0, page(0, full, 2)), Good);
+    assert_eq!(offer(&mut rig, 0, (0, ticket(1)), page(0, full + 1, 2)), Some(Good));
+    assert_eq!(write(&mut rig, 0, 1, page(1, 0, 0)), Good);
+}
+
+#[test]
+fn the_heir_of_a_retiring_group_has_its_diaries() {
+    let mut rig = Rig::new(2);
+    let restart = |rig: &mut Rig| {
+        (0..2).for_each(|tower| rig.kill(tower));
+        (0..2).for_each(|tower| rig.start(tower));
+        rig.mine(3);
+    };
+    rig.regroup = |directory| directory.towers[1].group = GroupId(1);
+    restart(&mut rig);
+    assert_eq!(write(&mut rig, 0, 0, page(0, 0, 0)), Good);
+    rig.regroup = |directory| {
+        directory.towers[1].group = GroupId(1);
+        directory.group_changes =
+            vec![GroupChange { group: GroupId(0), to: GroupStatus::Retiring }];
+    };
+    restart(&mut rig);
+    assert_eq!(write(&mut rig, 0, 0, page(0, 1, 0)), Full);
+    assert_eq!(read(&mut rig, 1, 0), [0]);
+}
