@@ -16,6 +16,7 @@ mod regrouping;
 mod rolling;
 mod search;
 mod server;
+mod sites;
 mod status;
 
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
@@ -29,6 +30,7 @@ pub use places::PlaceUse;
 pub use regrouping::Regrouping;
 pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
+pub use sites::{SiteView, Sites};
 pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
     Role, Status, Tally, TowerStatus,

@@ -102,7 +102,11 @@ impl Command {
         let program = local::this_program()?;
         match self {
             Self::Plan { script, out, hosts, chain, first_port } => {
-                plan(&script, &out, &Hosts { names: hosts, chain, first_port })?;
+                plan(
+                    &script,
+                    &out,
+                    &Hosts { names: hosts, chain, first_port, ..Hosts::default() },
+                )?;
             }
             Self::Host { dir, name } => {
                 process::unless_stopped(remote::host(&dir, &name, &program))?.transpose()?;

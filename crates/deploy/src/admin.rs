@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::{Access, Endpoint, Network};
+use tallyfern_admin::{Access, Endpoint, Network, Sites};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::{GroupId, RelayId};
 
@@ -12,7 +12,8 @@ use crate::Folder;
 use crate::Node;
 use crate::plan::Plan;
 
-const LIST_VERSION: u8 = 1;
+/// Version 1 has no `sites`.
+const LIST_VERSION: u8 = 2;
 
 /// A deployment's nodes, for those who may look at them. It has no key to any money.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub(crate) struct NodeList {
     chain: Access,
     relays: Vec<Family<RelayId>>,
     groups: Vec<Family<GroupId>>,
+    #[serde(default)]
+    sites: Sites,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +42,7 @@ struct Listed {
 }
 
 impl NodeList {
-    pub fn new(plan: &Plan, access: impl Fn(Node) -> Access) -> Self {
+    pub fn new(plan: &Plan, access: impl Fn(Node) -> Access, sites: Sites) -> Self {
         let listed = |node: Node| Listed { name: node.to_string(), access: access(node) };
         let relays = plan
             .running_relays()
@@ -52,6 +55,7 @@ impl NodeList {
             chain: access(Node::Chain),
             relays: relays.collect(),
             groups: groups.collect(),
+            sites,
         }
     }
 
@@ -91,17 +95,29 @@ impl Folder {
         self.0.join("nodes.toml")
     }
 
+    fn read_node_list(&self) -> anyhow::Result<Option<NodeList>> {
+        let path = self.node_list();
+        if !path.exists() {
+            return Ok(None);
+        }
+        let list: NodeList = read_toml(&path)?;
+        ensure!(
+            (1..=LIST_VERSION).contains(&list.version),
+            "{}: version {} is not supported",
+            path.display(),
+            list.version
+        );
+        Ok(Some(list))
+    }
+
+    /// None, unless it is a deployment whose hosts have sites.
+    pub fn sites(&self) -> anyhow::Result<Sites> {
+        Ok(self.read_node_list()?.map(|list| list.sites).unwrap_or_default())
+    }
+
     /// Of a deployment, or of a cluster that runs from this folder.
     pub fn network(&self) -> anyhow::Result<Network> {
-        let path = self.node_list();
-        if path.exists() {
-            let list: NodeList = read_toml(&path)?;
-            ensure!(
-                list.version == LIST_VERSION,
-                "{}: version {} is not supported",
-                path.display(),
-                list.version
-            );
+        if let Some(list) = self.read_node_list()? {
             return Ok(list.into_network());
         }
         let plan = self.plan().exists().then(|| Plan::read(&self.plan())).with_context(|| {

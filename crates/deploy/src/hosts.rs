@@ -1,15 +1,17 @@
 //! Dealing a cluster's nodes out to machines.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
 use tallyfern_net::Reservations;
+use tallyfern_wire::RelayId;
 
 use crate::Node;
 use crate::Shape;
 use crate::plan::Addresses;
 
+#[derive(Default)]
 pub struct Hosts {
     /// Names or IP addresses, by which every machine reaches them.
     pub names: Vec<String>,
@@ -17,6 +19,8 @@ pub struct Hosts {
     pub chain: Option<String>,
     /// Ports count up from here. With 0 they are this machine's free ones.
     pub first_port: u16,
+    /// By host. One that is not listed fails alone, as if it were a site of its own.
+    pub sites: BTreeMap<String, String>,
 }
 
 impl Hosts {
@@ -58,25 +62,59 @@ impl Hosts {
         host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST)
     }
 
-    /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
-    /// replicas of a relay, and the towers of a group.
+    /// Whether one failure can take both.
+    pub(crate) fn fail_together(&self, one: &str, other: &str) -> bool {
+        one == other || self.sites.get(one).is_some_and(|it| Some(it) == self.sites.get(other))
+    }
+
+    /// The first of the least loaded hosts that fail together with none of `mates`.
+    pub(crate) fn choose(&self, mates: &[String], load: impl Fn(&str) -> usize) -> Option<&String> {
+        let is_apart = |name: &&String| !mates.iter().any(|mate| self.fail_together(name, mate));
+        self.names.iter().filter(is_apart).min_by_key(|name| load(name))
+    }
+
+    /// Replica 0 wins a relay's first election, and no site should have every leader.
+    pub(crate) fn spread_leaders(&self, relay: RelayId, hosts: &mut [String]) {
+        if !self.sites.is_empty() {
+            hosts.rotate_left(usize::from(relay.0) % hosts.len().max(1));
+        }
+    }
+
+    /// The host of each replica and tower. A relay's replicas, and a group's towers, fail apart.
+    fn deal(&self, shape: &Shape) -> anyhow::Result<BTreeMap<Node, String>> {
+        let relays = shape.relay_ids().map(|relay| Vec::from_iter(shape.replicas_of(relay)));
+        let groups = shape.group_ids().map(|group| Vec::from_iter(shape.towers_of(group)));
+        let families = Vec::from_iter(relays.chain(groups));
+        let needed = families.iter().map(Vec::len).max().unwrap_or(0);
+        let places = if self.sites.is_empty() { "hosts" } else { "sites" };
+        let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
+        for family in families {
+            let mut hosts = Vec::new();
+            for _ in &family {
+                let host = self.choose(&hosts, |name| loads.get(name).copied().unwrap_or(0));
+                let host = host.with_context(|| {
+                    format!(
+                        "{needed} {places} are needed to keep a relay's replicas and a group's \
+                         towers apart"
+                    )
+                })?;
+                *loads.entry(host).or_default() += 1;
+                hosts.push(host.clone());
+            }
+            if let Some(&Node::Replica(relay, _)) = family.first() {
+                self.spread_leaders(relay, &mut hosts);
+            }
+            dealt.extend(family.into_iter().zip(hosts));
+        }
+        Ok(dealt)
+    }
+
+    /// In the order of [`Shape::nodes`].
     pub(crate) fn place(&self, shape: &Shape) -> anyhow::Result<Vec<Addresses>> {
-        let mut towers: Vec<_> = shape.tower_ids().collect();
-        towers.sort_by_key(|&tower| shape.group_of(tower));
-        let groups = towers.chunk_by(|&a, &b| shape.group_of(a) == shape.group_of(b));
-        let needed = groups.map(<[_]>::len).fold(usize::from(shape.replicas), usize::max);
-        ensure!(
-            self.names.len() >= needed,
-            "{needed} hosts are needed to keep a relay's replicas and a group's towers apart"
-        );
-        let replicas = shape.relay_ids().flat_map(|relay| shape.replicas_of(relay));
-        let turns: Vec<_> = replicas.chain(towers.into_iter().map(Node::Tower)).collect();
+        let dealt = self.deal(shape)?;
         let (mut ports, mut free) = (self.first_port..=u16::MAX, Reservations::default());
         let mut place = |node| {
-            let host = match turns.iter().position(|&other| other == node) {
-                Some(turn) => &self.names[turn % self.names.len()],
-                None => self.chain.as_ref().unwrap_or(&self.names[0]),
-            };
+            let host = dealt.get(&node).or(self.chain.as_ref()).unwrap_or(&self.names[0]);
             let mut address = || -> anyhow::Result<SocketAddr> {
                 let port = match self.first_port {
                     0 => free.any_on(Self::loopback_of(host))?.port(),
@@ -99,8 +137,8 @@ mod tests {
     fn hosts(count: usize) -> Hosts {
         Hosts {
             names: (0..count).map(|n| format!("h{n}")).collect(),
-            chain: None,
             first_port: 7000,
+            ..Hosts::default()
         }
     }
 
@@ -119,5 +157,24 @@ mod tests {
             }
         }
         assert!(hosts(3).place(&shape).err().unwrap().to_string().contains("4 hosts are needed"));
+    }
+
+    #[test]
+    fn no_site_has_two_of_a_family_however_its_hosts_are_listed() {
+        let shape = Shape { relays: 6, towers: 9, ..Shape::sample() };
+        for listing in ["aaabbbccc", "abcabcabc", "aaaaaaabc", "abccccddd", "aabbccdde"] {
+            let mut hosts = hosts(listing.len());
+            let sites = listing.chars().map(String::from);
+            hosts.sites = hosts.names.iter().cloned().zip(sites).collect();
+            let dealt = hosts.deal(&shape).unwrap();
+            let site = |node: &Node| &hosts.sites[&dealt[node]];
+            for node in dealt.keys() {
+                let sites = BTreeSet::from_iter(shape.family_of(*node).iter().map(site));
+                assert_eq!(sites.len(), 3, "{node} in {listing}");
+            }
+            let firsts = shape.relay_ids().map(|relay| site(&Node::Replica(relay, 0)));
+            assert!(BTreeSet::from_iter(firsts).len() >= 3, "{listing}");
+            assert_eq!(BTreeSet::from_iter(dealt.values()).len(), listing.len(), "an idle host");
+        }
     }
 }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Args;
+use serde::Serialize;
 use tallyfern_admin::{
-    Breach, EXPIRY_BANDS, GroupView, Latencies, LeaderStatus, Overview, RelayView, Report, Tally,
+    Breach, EXPIRY_BANDS, GroupView, Latencies, LeaderStatus, Overview, RelayView, Report,
+    SiteView, Tally,
 };
 
 use super::{Target, block_on, headings, table, winding};
@@ -27,14 +29,25 @@ pub struct Options {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct Whole<'a> {
+    #[serde(flatten)]
+    overview: &'a Overview,
+    sites: &'a [SiteView],
+}
+
 pub fn run(Options { target, json }: &Options) -> anyhow::Result<ExitCode> {
     let network = target.network()?;
     let overview = block_on(async { Ok(network.overview().await) })?;
-    say(if *json { serde_json::to_string(&overview)? } else { page(&overview) })?;
+    let sites = &target.sites()?.judge(&overview);
+    say(match json {
+        true => serde_json::to_string(&Whole { overview: &overview, sites })?,
+        false => page(&overview, sites),
+    })?;
     Ok(if overview.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn page(overview: &Overview) -> String {
+fn page(overview: &Overview, sites: &[SiteView]) -> String {
     let chain = overview.chain.chain().map(|it| {
         format!("Chain: block {}, {} waiting.", it.height, count(it.mempool_txs, "transaction"))
     });
@@ -62,7 +75,11 @@ fn page(overview: &Overview) -> String {
             .iter()
             .fold("Problems:".into(), |text: String, it| text + "\n  " + &harmless(it)),
     };
-    let parts = chain.into_iter().chain([relays, held(overview), towers]).chain(breaches(overview));
+    let parts = chain
+        .into_iter()
+        .chain([relays, held(overview), towers])
+        .chain(site_table(sites))
+        .chain(breaches(overview));
     parts.chain(winding).chain(set_aside).chain([verdict]).collect::<Vec<_>>().join("\n\n")
 }
 
@@ -133,6 +150,18 @@ fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {
         }
         row
     })
+}
+
+fn site_table(sites: &[SiteView]) -> Option<String> {
+    let row = |site: &SiteView| {
+        let verdict = match &site.needed_by[..] {
+            [] => "yes".into(),
+            families => format!("no: {} would stop", families.join(", ")),
+        };
+        vec![harmless(&site.name), format!("{} of {}", site.answering, site.nodes), verdict]
+    };
+    let head = headings("SITE|NODES UP|CAN BE LOST");
+    (!sites.is_empty()).then(|| table([head].into_iter().chain(sites.iter().map(row))))
 }
 
 fn breaches(overview: &Overview) -> Option<String> {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tallyfern_deploy::deployment::{Deployment, Site};
+use tallyfern_deploy::deployment::{Deployment, Hosting};
 use tallyfern_deploy::{Shape, Stage};
 use tallyfern_fuzz::world::Disks;
 use tallyfern_lab::script::World;
@@ -26,9 +26,10 @@ fn a_plan_with_an_impossible_number_is_refused_by_its_name() {
     let dir = TempDir::new().unwrap();
     let (folder, key) = (dir.path().join("net"), dir.path().join("key"));
     let machines = ["127.0.0.2", "127.0.0.3", "127.0.0.4"].map(|it| it.parse().unwrap()).into();
-    let site = Site { is_rehearsal: true, root: "/opt/net".into(), first_port: 7000, machines };
+    let hosting =
+        Hosting { is_rehearsal: true, root: "/opt/net".into(), first_port: 7000, machines };
     let shape = Shape::from(&World { relays: 2, towers: 3, ..World::new(1) });
-    let mut deployment = Deployment::create(&folder, &key, shape, site).unwrap();
+    let mut deployment = Deployment::create(&folder, &key, shape, hosting).unwrap();
     let key = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&key)).unwrap();
     drop(deployment);

@@ -34,6 +34,7 @@ mod retries;
 mod rig;
 mod scenarios;
 mod scripts;
+mod sites;
 mod steps;
 mod support;
 mod theft;

@@ -15,28 +15,33 @@ use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
 use crate::{GroupStep, Hosts, Stage};
 
 impl Deployment {
-    /// Adds a host, or gives one a new private address.
+    /// Adds a host, or gives one a new private address or site. A known host keeps its site if
+    /// `machine` has none, and its private address if `machine` has only a site.
     pub fn set_host(&mut self, machine: Machine) -> anyhow::Result<()> {
-        let machines = &mut self.state.site.machines;
+        let machines = &mut self.state.hosting.machines;
         match machines.iter_mut().find(|it| it.name == machine.name) {
-            Some(known) => *known = machine,
+            Some(known) => {
+                known.private =
+                    machine.private.or(known.private.filter(|_| machine.site.is_some()));
+                known.site = machine.site.or(known.site.take());
+            }
             None => machines.push(machine),
         }
-        self.state.site.check()?;
+        self.state.hosting.check()?;
         self.nodes().into_iter().try_for_each(|node| self.state.settle(node))?;
         self.save(None)
     }
 
     /// Its folder stays, as a rehearsal has its disks there. A host that does not answer counts as dead.
     pub fn forget_host(&mut self, name: &str, shell: &Shell) -> anyhow::Result<()> {
-        let name = self.state.site.machine(name)?.name.clone();
+        let name = self.state.hosting.machine(name)?.name.clone();
         if let Some(node) = self.nodes().into_iter().find(|&node| self.host(node) == name) {
             anyhow::bail!("{node} is still on {name}");
         }
         if let Some(node) = self.leftovers_on(&name, shell).unwrap_or_default().first() {
             anyhow::bail!("{node} still runs on {name}; `deploy apply` stops it");
         }
-        self.state.site.machines.retain(|machine| machine.name != name);
+        self.state.hosting.machines.retain(|machine| machine.name != name);
         self.save(None)
     }
 
@@ -86,6 +91,9 @@ impl Deployment {
         let mut hosts = Vec::new();
         for place in 0..replicas {
             hosts.push(self.choose_host(wanted.get(place), &hosts, relay)?);
+        }
+        if wanted.is_empty() {
+            self.state.hosting.hosts().spread_leaders(relay, &mut hosts);
         }
         self.state.plan.shape.relays += 1;
         for (node, host) in self.shape().replicas_of(relay).zip(hosts) {
@@ -153,7 +161,10 @@ impl Deployment {
         ensure!(tower.0 < self.shape().towers, "there is no {tower}");
         let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
         self.check_staying(group)?;
-        let host = self.choose_host(Some(wanted), &self.hosts_of(group), group)?;
+        let mut mates = self.hosts_of(group);
+        // It may move within its site, but not to the host that it is on.
+        mates.retain(|it| it != self.host(node) || *it == Hosts::plain_name(wanted.trim()));
+        let host = self.choose_host(Some(wanted), &mates, group)?;
         // It starts empty, so its mates must have everything. One that has just moved does not.
         self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
         self.check_mates_have_moved(tower).await?;
@@ -209,23 +220,30 @@ impl Deployment {
         self.shape().towers_of(group).map(|node| self.host(node).into()).collect()
     }
 
-    /// By default, the one with the fewest nodes that has none of `family` yet.
+    /// By default, the one with the fewest nodes whose site has none of `family` yet.
     fn choose_host(
         &self,
         wanted: Option<&String>,
         taken: &[String],
         family: impl std::fmt::Display,
     ) -> anyhow::Result<String> {
-        let (site, nodes) = (&self.state.site, self.nodes());
-        let load = |name: &&String| nodes.iter().filter(|&&node| self.host(node) == *name).count();
-        let free = site.machines.iter().map(|it| &it.name).filter(|name| !taken.contains(name));
+        let (hosting, nodes) = (&self.state.hosting, self.nodes());
+        hosting.check_sites_are_known()?;
+        let hosts = hosting.hosts();
+        let load = |name: &str| nodes.iter().filter(|&&node| self.host(node) == name).count();
         let host = match wanted {
-            Some(name) => &site.machine(name)?.name,
-            None => free.min_by_key(load).with_context(|| {
-                format!("every host has a node of {family}; `deploy host` adds one")
+            Some(name) => &hosting.machine(name)?.name,
+            None => hosts.choose(taken, load).with_context(|| match hosts.sites.is_empty() {
+                true => format!("every host has a node of {family}; `deploy host` adds one"),
+                false => {
+                    format!("every site has a node of {family}; `deploy host --site` adds one")
+                }
             })?,
         };
         ensure!(!taken.contains(host), "{host} would have two nodes of {family}");
+        if taken.iter().any(|mate| hosts.fail_together(host, mate)) {
+            anyhow::bail!("site {} would have two nodes of {family}", hosts.sites[host]);
+        }
         Ok(host.clone())
     }
 

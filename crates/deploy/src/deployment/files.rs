@@ -73,7 +73,7 @@ impl Deployment {
             signed_directory: signed.clone(),
         };
         let sealed = copy.seal(&self.shape().secret);
-        for machine in &self.state.site.machines {
+        for machine in &self.state.hosting.machines {
             self.write_host(&machine.name, &signed, &sealed)?;
         }
         replace_file(&self.folder.node_list(), &toml::to_string(&self.node_list())?, SECRET)?;
@@ -177,7 +177,7 @@ WantedBy=multi-user.target
         let mut text = String::from(
             "# Brings the admin ports of hosts with no private address to this machine, until Ctrl-C.\ntrap 'kill $tunnels' INT TERM\n",
         );
-        for machine in self.state.site.machines.iter().filter(|it| it.private.is_none()) {
+        for machine in self.state.hosting.machines.iter().filter(|it| it.private.is_none()) {
             let nodes = self.nodes().into_iter().filter(|&node| self.host(node) == machine.name);
             let forwards: String =
                 nodes.map(|node| format!(" -L {0}:{0}", self.access(node).address)).collect();

@@ -9,7 +9,7 @@ use crate::Node;
 impl Operation<'_> {
     pub(super) fn install(&self, hosts: &[&str]) -> anyhow::Result<()> {
         let (deployment, root) = (self.deployment, self.deployment.root());
-        if deployment.state.site.is_rehearsal {
+        if deployment.state.hosting.is_rehearsal {
             return hosts.iter().try_for_each(|host| deployment.stop_rehearsals_leftovers(host));
         }
         if let Err(error) = self.stage(hosts) {

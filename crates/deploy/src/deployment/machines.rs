@@ -8,10 +8,12 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_net::Reservations;
 
-use super::{Site, State};
+use super::{Hosting, State};
 use crate::Hosts;
 use crate::Node;
 use crate::plan::Addresses;
+
+const MAX_SITE_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,13 +22,18 @@ pub struct Machine {
     pub name: String,
     /// On a network that only the operator's machines reach. It carries Raft and the admin interface.
     pub private: Option<IpAddr>,
+    /// The hosts of one site can be lost together, as those of a data centre can.
+    pub site: Option<String>,
 }
 
 impl FromStr for Machine {
     type Err = anyhow::Error;
 
     fn from_str(line: &str) -> anyhow::Result<Self> {
-        let (name, private) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        let mut words = Vec::from_iter(line.split_whitespace());
+        let site = words.pop_if(|it| it.starts_with("site=")).and_then(|it| it.split_once('='));
+        let site = site.map(|(_, name)| name.to_ascii_lowercase());
+        let (name, private) = match words[..] {
             [name] => (name, None),
             [name, private] => {
                 let address = Hosts::plain_name(private)
@@ -35,17 +42,17 @@ impl FromStr for Machine {
                     .filter(|it: &IpAddr| !it.is_unspecified());
                 (
                     name,
-                    Some(
-                        address
-                            .with_context(|| format!("{private:?} is not a host's IP address"))?,
-                    ),
+                    Some(address.with_context(|| {
+                        format!("{private:?} is not a host's IP address, nor site=NAME")
+                    })?),
                 )
             }
-            _ => bail!("expected a host's name, and perhaps its private address"),
+            _ => bail!(
+                "expected a host's name, then perhaps its private address, then perhaps site=NAME"
+            ),
         };
-        let name = Hosts::plain_name(name);
-        Hosts { names: vec![name.clone()], chain: None, first_port: 0 }.check()?;
-        Ok(Self { name, private })
+        let machine = Self { name: Hosts::plain_name(name), private, site };
+        machine.check().map(|()| machine)
     }
 }
 
@@ -64,17 +71,51 @@ impl Machine {
             .collect()
     }
 
+    fn check(&self) -> anyhow::Result<()> {
+        Hosts { names: vec![self.name.clone()], ..Hosts::default() }.check()?;
+        let Some(site) = &self.site else { return Ok(()) };
+        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || "._-".contains(c);
+        ensure!(
+            (1..=MAX_SITE_BYTES).contains(&site.len()) && site.chars().all(is_plain),
+            "{site:?} is not a site's name, which has up to {MAX_SITE_BYTES} letters, digits and ._-"
+        );
+        Ok(())
+    }
+
     fn loopback(&self) -> Option<IpAddr> {
         self.name.parse().ok().filter(IpAddr::is_loopback)
     }
 }
 
-impl Site {
+impl Hosting {
+    pub(super) fn hosts(&self) -> Hosts {
+        let sites = self.machines.iter().filter_map(|it| Some((it.name.clone(), it.site.clone()?)));
+        Hosts {
+            names: self.machines.iter().map(|machine| machine.name.clone()).collect(),
+            chain: None,
+            first_port: self.first_port,
+            sites: sites.collect(),
+        }
+    }
+
+    /// A host with no site might share one with any other, so no node can be placed safely.
+    pub(super) fn check_sites_are_known(&self) -> anyhow::Result<()> {
+        let (named, unnamed): (Vec<_>, Vec<_>) =
+            self.machines.iter().partition(|it| it.site.is_some());
+        match (&named[..], &unnamed[..]) {
+            ([_, ..], [Machine { name, .. }, ..]) => bail!(
+                "{name} has no site, though other hosts have; give it site=NAME in the list of \
+                 hosts, or with `deploy host {name} --site NAME`"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        let names = self.machines.iter().map(|machine| machine.name.clone()).collect();
-        Hosts { names, chain: None, first_port: self.first_port }.check()?;
+        self.hosts().check()?;
         for (place, machine) in self.machines.iter().enumerate() {
-            let Machine { name, private } = machine;
+            machine.check()?;
+            let Machine { name, private, .. } = machine;
             let is_here = machine.loopback().is_some() && private.is_none_or(|it| it.is_loopback());
             ensure!(
                 is_here || !self.is_rehearsal,
@@ -106,7 +147,7 @@ impl Site {
 
 impl State {
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        self.site.check()?;
+        self.hosting.check()?;
         self.plan.check()?;
         // It counts towards the directory's serial, which must have room to rise.
         ensure!(self.tower_changes <= u32::MAX / 2, "`tower_changes` is too large");
@@ -122,7 +163,7 @@ impl State {
 
     /// No two nodes have a port in common, so one machine can tunnel to them all.
     pub(super) fn next_port(&self, host: &str) -> anyhow::Result<u16> {
-        if self.site.first_port == 0 {
+        if self.hosting.first_port == 0 {
             return self.plan.free_port_on(Hosts::loopback_of(host), &mut Reservations::default());
         }
         let last = self.plan.ports().max();
@@ -131,7 +172,7 @@ impl State {
 
     /// Puts the node's Raft and admin ports on its host's private address.
     pub(super) fn settle(&mut self, node: Node) -> anyhow::Result<()> {
-        let machine = self.site.machine(self.plan.host(node).unwrap_or_default())?.clone();
+        let machine = self.hosting.machine(self.plan.host(node).unwrap_or_default())?.clone();
         let port = self
             .plan
             .addresses_of(node)

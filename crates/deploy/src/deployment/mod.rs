@@ -12,6 +12,7 @@ mod outdated;
 mod preflight;
 mod rehearsal;
 mod remote;
+mod replacing;
 mod running;
 mod sealed;
 mod settings;
@@ -37,7 +38,7 @@ use self::settings::Settings;
 use super::admin::NodeList;
 use super::folder::{SECRET, replace_file};
 use super::plan::Plan;
-use super::{Folder, Hosts, Shape, Stage};
+use super::{Folder, Shape, Stage};
 use crate::Node;
 
 /// Version 2 has no `settings` and no sites, and version 1 no `edits` either.
@@ -48,7 +49,7 @@ const STATE_FILE: &str = "deployment.toml";
 /// What is chosen once, besides the shape.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Site {
+pub struct Hosting {
     /// The hosts are loopback addresses, and the nodes run from the deployment's own folder.
     pub is_rehearsal: bool,
     /// Where each host keeps its folder.
@@ -70,7 +71,8 @@ struct State {
     edits: Vec<u32>,
     /// What `settings.toml` had at the last change. `None` if the plan does not know.
     settings: Option<Settings>,
-    site: Site,
+    #[serde(rename = "site")]
+    hosting: Hosting,
     plan: Plan,
 }
 
@@ -102,9 +104,14 @@ pub struct Deployment {
 
 impl Deployment {
     /// Replaces the shape's secret with a random one, and writes every file.
-    pub fn create(dir: &Path, key_path: &Path, shape: Shape, site: Site) -> anyhow::Result<Self> {
-        site.check()?;
-        preflight::check_is_usable(site.root.as_ref()).context("--root")?;
+    pub fn create(
+        dir: &Path,
+        key_path: &Path,
+        shape: Shape,
+        hosting: Hosting,
+    ) -> anyhow::Result<Self> {
+        hosting.check()?;
+        preflight::check_is_usable(hosting.root.as_ref()).context("--root")?;
         shape.check()?;
         ensure!(shape.towers >= 3, "--towers must be 3 or more, so that one can be restarted");
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
@@ -124,11 +131,10 @@ impl Deployment {
             "there is no folder for {}",
             key_path.display()
         );
-        let names = site.machines.iter().map(|machine| machine.name.clone()).collect();
-        let hosts = Hosts { names, chain: None, first_port: site.first_port };
+        hosting.check_sites_are_known()?;
         let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
         let shape = Shape { secret: Secret::random(), tower_groups, assured_room: None, ..shape };
-        let (plan, seed) = (Plan::for_hosts(shape, &hosts)?, Secret::random());
+        let (plan, seed) = (Plan::for_hosts(shape, &hosting.hosts())?, Secret::random());
         let authority = seed.identity_key();
         let mut state = State {
             version: VERSION,
@@ -136,7 +142,7 @@ impl Deployment {
             tower_changes: 0,
             edits: Vec::new(),
             settings: None,
-            site,
+            hosting,
             plan,
         };
         state.plan.shape.nodes().into_iter().try_for_each(|node| state.settle(node))?;
@@ -198,7 +204,9 @@ impl Deployment {
     }
 
     fn node_list(&self) -> NodeList {
-        NodeList::new(&self.state.plan, |node| self.access(node))
+        let sited =
+            self.nodes().into_iter().filter_map(|it| Some((self.site(it)?.into(), it.to_string())));
+        NodeList::new(&self.state.plan, |node| self.access(node), sited.collect())
     }
 
     pub fn shape(&self) -> &Shape {
@@ -222,6 +230,10 @@ impl Deployment {
         self.state.plan.host(node).expect("the plan was checked")
     }
 
+    pub fn site(&self, node: Node) -> Option<&str> {
+        self.state.hosting.machine(self.host(node)).ok()?.site.as_deref()
+    }
+
     /// What phones dial, what its relay's replicas dial, and where its admin interface listens.
     pub fn addresses(&self, node: Node) -> (String, Option<String>, String) {
         let plan = &self.state.plan;
@@ -229,7 +241,7 @@ impl Deployment {
         (plan.reach_public(node), raft, self.access(node).address)
     }
 
-    /// The nodes that these names of nodes, relays, groups and hosts mean. No names mean all.
+    /// The nodes that these names of nodes, relays, groups, hosts and sites mean. No names mean all.
     pub fn select(&self, names: &[String]) -> anyhow::Result<Vec<Node>> {
         let means = |name: &str, node: Node| {
             let family = match node {
@@ -238,13 +250,14 @@ impl Deployment {
                 Node::Replica(relay, _) => relay.to_string(),
             };
             [&node.to_string(), &family, self.host(node)]
-                .iter()
+                .into_iter()
+                .chain(self.site(node))
                 .any(|it| it.eq_ignore_ascii_case(name.trim()))
         };
         let mut nodes = self.nodes();
         if let Some(name) = names.iter().find(|name| !nodes.iter().any(|&node| means(name, node))) {
             return Err(anyhow!(
-                "no node, relay, group or host with nodes is called {name:?}; see `deploy list`"
+                "no node, relay, group, host or site with nodes is called {name:?}; see `deploy list`"
             ));
         }
         nodes.retain(|&node| names.is_empty() || names.iter().any(|name| means(name, node)));
@@ -253,7 +266,7 @@ impl Deployment {
 
     /// Where each host keeps its folder.
     fn root(&self) -> &str {
-        self.state.site.root.trim_end_matches('/')
+        self.state.hosting.root.trim_end_matches('/')
     }
 
     fn host_folder(&self, host: &str) -> Folder {

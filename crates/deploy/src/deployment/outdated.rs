@@ -31,7 +31,7 @@ impl Deployment {
     }
 
     pub(super) fn check_against_host(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
-        if self.state.site.is_rehearsal {
+        if self.state.hosting.is_rehearsal {
             return self.check_against(host, &self.written_for(host)?);
         }
         let units = shell.units(host, self.root())?;
@@ -150,7 +150,7 @@ impl Deployment {
     }
 
     pub(super) fn hosts(&self) -> impl Iterator<Item = &str> {
-        self.state.site.machines.iter().map(|machine| &*machine.name)
+        self.state.hosting.machines.iter().map(|machine| &*machine.name)
     }
 
     fn written_for(&self, host: &str) -> anyhow::Result<Evidence> {
@@ -165,7 +165,7 @@ impl Deployment {
     }
 
     fn installed_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Evidence> {
-        match self.state.site.is_rehearsal {
+        match self.state.hosting.is_rehearsal {
             true => self.written_for(host),
             false => shell.read(host, self.root(), EVIDENCE),
         }

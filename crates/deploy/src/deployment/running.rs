@@ -43,7 +43,7 @@ impl Deployment {
         self.check_against_host(host, shell)?;
         let mut nodes = self.shape().nodes();
         nodes.retain(|&node| self.host(node) != host || self.is_removed(node));
-        if self.state.site.is_rehearsal {
+        if self.state.hosting.is_rehearsal {
             nodes.retain(|&node| rehearsal::is_running(&self.host_folder(host), node));
         } else {
             let units = shell.units(host, self.root())?;
@@ -58,16 +58,8 @@ impl Operation<'_> {
     /// an older directory.
     pub async fn apply(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let deployment = self.deployment;
-        deployment.write_files()?;
         let is_whole = nodes == deployment.nodes();
-        let has_any =
-            |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
-        let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
-        self.check_not_outdated(hosts.iter().copied()).await?;
-        deployment.check_for_new_hosts(&hosts, &self.shell)?;
-        hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
-        self.check_chains_disk(nodes).await?;
-        self.install(&hosts)?;
+        self.check_and_install(nodes).await?;
         let overview = deployment.network().overview().await;
         let status = |node: &Node| overview.report(&node.to_string())?.status.as_ref();
         let (missing, old): (Vec<_>, Vec<_>) = (
@@ -110,6 +102,20 @@ impl Operation<'_> {
         settled
     }
 
+    pub(super) async fn check_and_install(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let deployment = self.deployment;
+        deployment.write_files()?;
+        let is_whole = nodes == deployment.nodes();
+        let has_any =
+            |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
+        let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
+        self.check_not_outdated(hosts.iter().copied()).await?;
+        deployment.check_for_new_hosts(&hosts, &self.shell)?;
+        hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
+        self.check_chains_disk(nodes).await?;
+        self.install(&hosts)
+    }
+
     async fn settle(&self, nodes: &[Node]) -> anyhow::Result<()> {
         // One that was only silent at the first look has not been started anew.
         let late = self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?);
@@ -140,6 +146,11 @@ impl Operation<'_> {
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
         self.check_not_outdated(self.hosts_of(nodes)).await?;
         self.check_chains_disk(nodes).await?;
+        self.bring_up(nodes).await
+    }
+
+    /// Starts those that do not run, and waits until all are well.
+    pub(super) async fn bring_up(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let overview = self.deployment.network().overview().await;
         for &node in nodes {
             match overview.report(&node.to_string()).is_some_and(|it| it.status.is_some()) {
@@ -168,7 +179,7 @@ impl Operation<'_> {
             }
         }
         if nodes == self.deployment.nodes() {
-            for Machine { name, .. } in &self.deployment.state.site.machines {
+            for Machine { name, .. } in &self.deployment.state.hosting.machines {
                 // A dead host that the plan no longer needs must not keep the others running.
                 let leftovers = self.deployment.leftovers_on(name, &self.shell);
                 let skip = |error| (self.tell)(format!("Skipped {name}: {error:#}"));
@@ -219,13 +230,13 @@ impl Operation<'_> {
         if !nodes.contains(&Node::Chain) {
             return Ok(());
         }
-        let (site, host) = (&self.deployment.state.site, self.deployment.host(Node::Chain));
+        let (hosting, host) = (&self.deployment.state.hosting, self.deployment.host(Node::Chain));
         let overview = self.deployment.network().overview().await;
         let height = overview.reports().filter_map(|it| Some(it.status.as_ref()?.height())).max();
         let Some(height @ 1..) = height.filter(|_| overview.chain.status.is_none()) else {
             return Ok(());
         };
-        let has_data = if site.is_rehearsal {
+        let has_data = if hosting.is_rehearsal {
             self.deployment.host_folder(host).0.join(CHAIN_STORE).exists()
         } else {
             let [text] = self.shell.read(host, self.deployment.root(), [CHAIN_STORE])?;
@@ -285,7 +296,7 @@ impl Operation<'_> {
             waited = network.wait_until(self.patience, problems) => {
                 waited.with_context(|| format!("not well after {:?}", self.patience))
             }
-            ended = self.first_to_end(nodes), if self.deployment.state.site.is_rehearsal => Err(ended),
+            ended = self.first_to_end(nodes), if self.deployment.state.hosting.is_rehearsal => Err(ended),
         }?;
         let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
         halted.map_or(Ok(overview), |problem| Err(anyhow::Error::msg(problem)))
@@ -337,7 +348,7 @@ impl Operation<'_> {
 
     fn control_on(&self, host: &str, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         (self.tell)(format!("{doing} {node} on {host}"));
-        if !self.deployment.state.site.is_rehearsal {
+        if !self.deployment.state.hosting.is_rehearsal {
             return self.shell.systemctl(host, self.deployment.root(), verb, node);
         }
         let folder = self.deployment.host_folder(host);

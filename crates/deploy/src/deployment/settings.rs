@@ -150,7 +150,7 @@ impl Deployment {
     /// `None` if the host has no config for it, or a damaged one, which `apply` mends.
     fn installed_settings(&self, node: Node, shell: &Shell) -> anyhow::Result<Option<Table>> {
         // A rehearsal's hosts are in the same folder as its settings.
-        if self.state.site.is_rehearsal {
+        if self.state.hosting.is_rehearsal {
             return Ok(None);
         }
         let [text] = shell.read(self.host(node), self.root(), [&format!("config/{node}.toml")])?;

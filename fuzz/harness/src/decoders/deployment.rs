@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use tallyfern_deploy::deployment::{Deployment, Machine, PlanCopy, Site};
+use tallyfern_deploy::deployment::{Deployment, Hosting, Machine, PlanCopy};
 use tallyfern_deploy::{Folder, Shape, Stage};
 use tallyfern_lab::script::World;
 use tallyfern_wire::crypto::Secret;
@@ -30,9 +30,10 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let [folder, key, hosts] = ["net", "key", "hosts"].map(|name| dir.path().join(name));
     fs::write(&hosts, HOSTS).unwrap();
     let machines = Machine::read_list(&hosts).unwrap();
-    let site = Site { is_rehearsal: false, root: "/opt/net".into(), first_port: 7000, machines };
+    let hosting =
+        Hosting { is_rehearsal: false, root: "/opt/net".into(), first_port: 7000, machines };
     let shape = Shape::from(&World { relays: 2, towers: 3, ..World::new(1) });
-    let mut deployment = Deployment::create(&folder, &key, shape, site).unwrap();
+    let mut deployment = Deployment::create(&folder, &key, shape, hosting).unwrap();
     let signing = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&signing)).unwrap();
     let signed = format!("directory-{}.toml", deployment.directory().serial);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use options::Options;
 use options::{Command, Init, Key, Nodes};
-use tallyfern_deploy::deployment::{Deployment, Machine, Operation, Shell, Site, check_host};
+use tallyfern_deploy::deployment::{Deployment, Hosting, Machine, Operation, Shell, check_host};
 use tallyfern_deploy::{GroupStep, Node, Shape, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::groups::GroupStatus;
@@ -29,7 +29,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::List => say(list(&open()?))?,
         Command::Fetch => say(fetch(options)?)?,
         Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
-        Command::Apply { .. } => {
+        Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
             for setting in deployment.record_settings()? {
                 say(format_args!("The plan now has {setting}"))?;
@@ -51,16 +51,16 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
 }
 
 fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
-    let site = Site {
+    let hosting = Hosting {
         is_rehearsal: wishes.rehearsal,
         root: wishes.root.clone(),
         first_port: wishes.first_port.unwrap_or(if wishes.rehearsal { 0 } else { FIRST_PORT }),
         machines: Machine::read_list(&wishes.hosts)?,
     };
-    let hosts = count(site.machines.len() as u64, "host");
-    let is_closed = !site.is_rehearsal && site.machines.iter().any(|it| it.private.is_none());
+    let hosts = count(hosting.machines.len() as u64, "host");
+    let is_closed = !hosting.is_rehearsal && hosting.machines.iter().any(|it| it.private.is_none());
     let shape = Shape { relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
-    let deployment = Deployment::create(dir, &wishes.key.path, shape, site)?;
+    let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
         tallyfern_disk::sync_path(folder)
             .with_context(|| format!("cannot sync {}", folder.display()))?;
@@ -102,9 +102,22 @@ fn list(deployment: &Deployment) -> String {
         let is_first = !matches!(node, Node::Replica(_, 1..));
         let coins = deployment.shape().coin_key(node).and_then(Address::of).filter(|_| is_first);
         let coins = coins.map_or(String::new(), |address| address.to_string());
-        vec![node.to_string(), part, public, raft.unwrap_or("-".into()), admin, coins]
+        vec![
+            node.to_string(),
+            part,
+            public,
+            raft.unwrap_or("-".into()),
+            admin,
+            coins,
+            deployment.site(node).unwrap_or_default().into(),
+        ]
     };
-    let head = headings("NODE||PUBLIC|RAFT|ADMIN|ITS MONEY");
+    let site = if deployment.nodes().iter().any(|&it| deployment.site(it).is_some()) {
+        "SITE"
+    } else {
+        ""
+    };
+    let head = headings(&format!("NODE||PUBLIC|RAFT|ADMIN|ITS MONEY|{site}"));
     table([head].into_iter().chain(deployment.nodes().into_iter().map(row)))
 }
 
@@ -138,6 +151,7 @@ async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<S
         Command::Start(nodes) => operation.start(&select(nodes)?).await?,
         Command::Stop { nodes, force } => operation.stop(&select(nodes)?, *force).await?,
         Command::Restart(nodes) => operation.restart(&select(nodes)?).await?,
+        Command::ReplaceSite { site } => operation.replace_site(site).await?,
         Command::Fund { name, amount } => {
             let nodes = deployment.select(std::slice::from_ref(name))?;
             let key = |node: &Node| deployment.shape().coin_key(*node);
@@ -155,8 +169,9 @@ async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<S
 
 fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<String> {
     Ok(match &options.command {
-        Command::Host { name, private } => {
-            let line = format!("{name} {}", private.as_deref().unwrap_or_default());
+        Command::Host { name, private, site } => {
+            let site = site.as_ref().map_or(String::new(), |it| format!("site={it}"));
+            let line = format!("{name} {} {site}", private.as_deref().unwrap_or_default());
             deployment.set_host(line.parse()?)?;
             format!("{name} is a host.")
         }

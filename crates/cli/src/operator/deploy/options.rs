@@ -19,7 +19,7 @@ const MIN_FUNDING: Amount = 10_000;
   tallyfern status
   tallyfern deploy restart
 
-A NAME is a node (relay-1.2, tower-0, chain), a relay (relay-1), a group of towers (group-0) or a host.")]
+A NAME is a node (relay-1.2, tower-0, chain), a relay (relay-1), a group of towers (group-0), a host or a site.")]
 pub struct Options {
     #[command(subcommand)]
     pub command: Command,
@@ -59,6 +59,11 @@ pub enum Command {
     },
     /// Restart nodes one at a time, each only while its relay or group can spare it.
     Restart(Nodes),
+    /// Rebuild a lost site's nodes on the machines that its hosts' names now lead to, towers first.
+    ReplaceSite {
+        /// Its old machines must never come back.
+        site: String,
+    },
     /// Give a relay or a tower money from the simulated chain's faucet.
     Fund {
         /// Such as relay-1 or tower-0.
@@ -72,12 +77,15 @@ pub enum Command {
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
     CheckHost { root: PathBuf, running_units: Vec<String> },
-    /// Add a host, or give one a new private address.
+    /// Add a host, or give one a new private address or site.
     Host {
         /// Its DNS name or IP address.
         name: String,
         /// Its IP address on the network that only your machines reach.
         private: Option<String>,
+        /// Where it stands. No site gets two nodes of one relay or group.
+        #[arg(long, value_name = "NAME")]
+        site: Option<String>,
     },
     /// Reach a host no more, once it has no nodes.
     ForgetHost {
@@ -143,7 +151,7 @@ pub enum Command {
         /// Such as tower-1.
         #[arg(value_parser = |text: &str| number(text, "tower-"))]
         tower: u16,
-        /// One that `deploy host` has added, with no tower of that group.
+        /// One that `deploy host` has added, in a site with no other tower of that group.
         host: String,
         #[command(flatten)]
         key: Key,
@@ -194,7 +202,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Nodes {
-    /// Nodes (relay-1.2, tower-0, chain), relays (relay-1), groups (group-0) or hosts [default: all]
+    /// Nodes (relay-1.2, tower-0, chain), relays (relay-1), groups (group-0), hosts or sites [default: all]
     pub names: Vec<String>,
 }
 
@@ -207,7 +215,7 @@ pub struct Key {
 
 #[derive(Args)]
 pub struct Init {
-    /// A text file. Each line has a host's name or IP address, and perhaps its private address.
+    /// A text file. Each line has a host's name or IP address, then perhaps its private address, then perhaps site=NAME.
     pub hosts: PathBuf,
     #[command(flatten)]
     pub key: Key,
