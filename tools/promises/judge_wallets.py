@@ -14,7 +14,8 @@ OUTCOMES = {"delivered", "refunded", "rejected"}
 LIMIT_S, RECOVERY_S = 30, 10
 NOTICE_S = 3  # A sync is held to the payments that were saved this long before it began.
 CHAIN_FEE, CLOSE_COST = 700, 15_000
-GAP = "a command with no id was killed between its last line and its exit"
+EQUAL = 3  # The exit code of an order that equals an earlier one, which is done.
+DONE = (0, EQUAL)
 
 
 class WalletsJudge:
@@ -77,17 +78,6 @@ class WalletsJudge:
             if f["is_outage"] and f["start"] < end and f["end"] + RECOVERY_S > start
         ]
         return "a whole relay, the towers or the chain was down" if faults else ""
-
-    def hit_gap(self, order: Line, tag: str, last: tuple[str, ...]) -> str:
-        killed = [call for call in self.calls[tag] if call["code"] < 0 and call["lines"]]
-        return (
-            GAP
-            if not order.get("id")
-            and any(
-                call["lines"][-1]["kind"] in last or "--offline" in call["args"] for call in killed
-            )
-            else ""
-        )
 
     def judge(self) -> None:
         self.due = {name: user["initial"] for name, user in self.users.items()}
@@ -153,13 +143,7 @@ class WalletsJudge:
                 for call in self.calls[order["memo"]]
             ]
             story = f"{order['memo']} was paid as {live}: {endings}"
-            v.check(
-                "P15",
-                len(live) <= 1,
-                "an order was paid twice",
-                story,
-                self.hit_gap(order, order["memo"], ("saved", "repeated", "waiting", "delivered")),
-            )
+            v.check("P15", len(live) <= 1, "an order was paid twice", story)
 
     def check_payment(
         self, order: Line, kinds: set[str], got: list[Line], saved: Line, story: str
@@ -439,20 +423,15 @@ class WalletsJudge:
             calls, count = self.calls[order["tag"]], coins.pop(order["amount"], 0)
             endings = [(call["code"], call["errors"][-90:]) for call in calls]
             story = f"{order}: {count} coins on chain, after {endings}"
-            v.check(
-                "P15",
-                count <= 1,
-                "a withdrawal was paid twice",
-                story,
-                self.hit_gap(order, order["tag"], ("balance",)),
-            )
+            v.check("P15", count <= 1, "a withdrawal was paid twice", story)
+            has_failed = calls[-1]["code"] not in DONE
             listed, was_lost = (
                 self.listed(user, "withdrawn", order["amount"]),
-                calls[-1]["code"] and calls[-1]["file"] != user["file"],
+                has_failed and calls[-1]["file"] != user["file"],
             )
             v.check(
                 "P22",
-                (listed == count or was_lost) and (count or calls[-1]["code"]),
+                (listed == count or was_lost) and (count or has_failed),
                 "the chain and the wallet differ on a withdrawal",
                 f"{story}; {listed} in the history",
             )
@@ -471,15 +450,9 @@ class WalletsJudge:
                 "a deposit is listed more often than it was made",
                 f"{order}: {listed} in the history",
             )
-            v.check(
-                "P15",
-                count <= 1,
-                "a deposit was made twice",
-                str(order),
-                self.hit_gap(order, order["tag"], ("balance",)),
-            )
+            v.check("P15", count <= 1, "a deposit was made twice", str(order))
             due, fees = (
-                due + order["amount"] * max(count, self.calls[order["tag"]][-1]["code"] == 0),
+                due + order["amount"] * max(count, self.calls[order["tag"]][-1]["code"] in DONE),
                 fees + CHAIN_FEE * max(count, 1),
             )
         if user["habit"] in (
@@ -508,14 +481,17 @@ class WalletsJudge:
     def check_commands(self) -> None:
         for call in (call for call in self.record["calls"] if call["harm"] != "kill"):
             kinds = [line["kind"] for line in call["lines"]]
+            ending = {1: "error", EQUAL: "equal_order"}.get(call["code"])
             is_right = (
-                "error" not in kinds
+                not {"error", "equal_order"} & set(kinds)
                 if call["code"] == 0
-                else call["code"] == 1 and kinds[-1:] == ["error"] and call["errors"]
+                else kinds[-1:] == [ending] and call["errors"]
             )
+            if call["code"] == EQUAL:
+                self.check_equal(call)
             self.verdict.check(
                 "P14",
-                is_right and "not JSON" not in kinds,
+                is_right and not {"not JSON", "a number for an id"} & set(kinds),
                 "a wrong exit code or output",
                 f"{call['file']} {call['args']}: exit {call['code']} {kinds[-3:]} {call['errors']}",
             )
@@ -530,6 +506,20 @@ class WalletsJudge:
                     "a handover failed or lost history",
                     f"{move['user']}: {move['errors']} {lost}",
                 )
+
+    def check_equal(self, call: Line) -> None:
+        """Only orders that are repeats have the same tag, and a close has none."""
+        earlier = [
+            other
+            for other in self.calls[call["tag"] or call["user"]]
+            if other["args"][0] == call["args"][0] and other["start"] < call["start"]
+        ]
+        self.verdict.check(
+            "P15",
+            earlier and not {"--id", "--channel"} & set(call["args"]),
+            "a new order was taken for a repeat",
+            f"{call['file']} {call['args']}: {call['errors']}",
+        )
 
     def check_upgrades(self) -> None:
         """A line may gain keys. Nothing else may change."""
@@ -579,7 +569,7 @@ class WalletsJudge:
                 and not c["harm"]
                 and step["start"] < c["start"] < step["end"]
             ):
-                is_stopped = call["code"] or any(
+                is_stopped = call["code"] not in DONE or any(
                     line["kind"] == "waiting" for line in call["lines"]
                 )
                 is_moving = step["step"].startswith(

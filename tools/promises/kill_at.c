@@ -1,12 +1,12 @@
 // Preloaded into a wallet's command, it kills that just before one step, which a timer would miss:
-// KILL_AT_SYNC=N at its Nth sync, KILL_AT_NOTE=N at the Nth write of its report, and KILL_AT_EXIT=1.
+// KILL_AT_SYNC=N at its Nth sync, and KILL_AT_EXIT=1 when it has done all but exit.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static _Atomic int syncs, notes;
+static _Atomic int syncs;
 
 static void step(const char *name, int number) {
     const char *at = getenv(name);
@@ -16,12 +16,4 @@ static void step(const char *name, int number) {
 int fsync(int fd) { return step("KILL_AT_SYNC", ++syncs), syscall(SYS_fsync, fd); }
 int fdatasync(int fd) { return step("KILL_AT_SYNC", ++syncs), syscall(SYS_fdatasync, fd); }
 
-ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t at) {
-    if (length == 8 && at == 0) step("KILL_AT_NOTE", ++notes);
-    return syscall(SYS_pwrite64, fd, bytes, length, at);
-}
-
-void _exit(int code) {
-    step("KILL_AT_EXIT", 1);
-    for (;;) syscall(SYS_exit_group, code);
-}
+__attribute__((destructor)) static void at_exit(void) { step("KILL_AT_EXIT", 1); }

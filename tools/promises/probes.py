@@ -7,7 +7,6 @@ import contextlib
 import hashlib
 import itertools
 import math
-import os
 import re
 import shutil
 import signal
@@ -19,7 +18,7 @@ from typing import Any
 
 import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig, send
-from judge_wallets import GAP
+from judge_wallets import EQUAL
 from wallets import Line, User, first, new_record
 
 BLOCK_MS = 500
@@ -230,8 +229,9 @@ class Probes:
     def stray_digits(self) -> None:
         """A pasted request for 2,500 has a number after it. It pays 2,500, or nothing."""
         shop = self.user("stall", 1)
-        for gap in ("\n\n", "\n", "\r\n", " ", "\t"):
-            call = self.payer.call("pay", "-", text=f"tallyfern:{shop.invoice}?amount=2500{gap}1\n")
+        for n, gap in enumerate(("\n\n", "\n", "\r\n", " ", "\t")):
+            text = f"tallyfern:{shop.invoice}?amount=2500{gap}1\n"
+            call = self.payer.call("pay", "-", "--id", n, text=text)
             got = [
                 line["amount"] for line in shop.call("sync")["lines"] if line["kind"] == "received"
             ]
@@ -305,54 +305,38 @@ class Probes:
                 brief(call),
             )
 
-    def gap(self) -> None:
-        """Each `pay` has no id.
+    def see_repeat(self, payer: User, args: tuple[object, ...], what: str) -> None:
+        """Gives `pay` again. Its exit code must say whether it has paid."""
+        again = payer.call(*args)
+        is_new, what = bool(first(again, "queued")), f"{what}, and then: {brief(again)}"
+        paid = [line for line in payer.read("history") if line.get("memo") == args[-1]]
+        self.see("P15", len(paid) <= 1, "an order was paid twice", what)
+        is_right = paid and again["code"] == (0 if is_new else EQUAL)
+        self.see("P14", is_right, "a wrong exit code or output", what)
 
-        It is killed at its last line, or as it writes its lock file, and is given again.
-        """
+    def gap(self) -> None:
+        """Each `pay` has no id. It is killed at a line, or not at all, and given again."""
         payer, payee = self.user("hasty", 0), self.user("till", 1)
-        lock = self.file(payer.file).with_suffix(".wallet-lock")
         for n in range(150):
             args = ("pay", payee.invoice, 10, "--memo", f"gap {n}")
-            with self.rig.spawn(
-                "wallet", *args, "--wallet", payer.file, "--json", stdout=subprocess.PIPE
-            ) as child:
-                assert child.stdout
-                any(f'"kind":"{"queued" if n % 3 else "saved"}"' in line for line in child.stdout)
-                deadline = time.monotonic() + (1 if n % 3 else 0)
-                while not os.stat(lock).st_size and time.monotonic() < deadline:
-                    pass
-                os.kill(child.pid, signal.SIGKILL)
-            if child.returncode < 0:
-                again = first(payer.call(*args), "queued")
-                self.see(
-                    "P15",
-                    not again,
-                    "an order was paid twice",
-                    f"`pay` number {n} ended with signal 9, and its repeat is a new order: {again}",
-                    GAP,
-                )
+            harm = [("kill", "queued"), ("kill", "saved"), None][n % 3]
+            self.see_repeat(payer, args, brief(payer.call(*args, harm=harm)))
         payee.call("sync")
 
     def exact_gap(self) -> None:
-        """No signal from outside is sure to come between two system calls. These kills are.
-
-        Only the last, after the whole report and before the exit, has an excuse.
-        """
+        """No signal from outside is sure to come between two system calls. These kills are."""
         payer, payee = self.user("exact", 0), self.user("exact-till", 1)
 
-        def kill(step: str, number: int, excuse: str = "") -> bool:
+        def kill(step: str, number: int) -> bool:
             args = ("pay", payee.invoice, 10, "--memo", f"{step} {number}")
             if payer.call(*args, kill_at=(step, number))["code"] >= 0:
                 return False
-            again = first(payer.call(*args), "queued")
-            what = f"`pay` was killed at {step} {number}, and its repeat is a new order: {again}"
-            self.see("P15", not again, "an order was paid twice", what, excuse)
+            self.see_repeat(payer, args, f"`pay` was killed at {step} {number}")
             return True
 
-        writes = next(n for n in itertools.count() if not kill("NOTE", n + 1))
-        if not writes or not kill("EXIT", 1, GAP):
-            raise RuntimeError("a kill missed the report")
+        syncs = next(n for n in itertools.count() if not kill("SYNC", n + 1))
+        if not syncs or not kill("EXIT", 1):
+            raise RuntimeError("a kill has missed")
 
     def closed_holds(self) -> None:
         """Payers close with a hold that is signed but not saved, and one with a hold that is

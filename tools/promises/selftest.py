@@ -184,6 +184,13 @@ def pay_twice(r: Record) -> None:
     ]
 
 
+def take_for_repeat(r: Record) -> None:
+    """The only command of an order says that it has been given before."""
+    tags = [call["tag"] for call in r["calls"]]
+    only = (call for call in r["calls"] if tags.count(call["tag"]) == 1)
+    pick(only, harm="", code=0).update(code=3)
+
+
 def add_syncs(r: Record, length: float) -> None:
     """Syncs that get nothing, throughout the run."""
     for name in (u["name"] for u in r["users"] if u["habit"] == "sleeper"):
@@ -226,12 +233,8 @@ def banker(r: Record) -> Line:
 
 
 def listed_deposit(r: Record) -> Line:
-    """One whose command was never killed, so that no gap excuses it."""
     bankers = {u["name"] for u in r["users"] if u["habit"] == "banker"}
-    killed = {call["tag"] for call in r["calls"] if call["code"] < 0}
-    return pick(
-        (d for d in r["deposits"] if d["user"] in bankers and d["tag"] not in killed), grants=1
-    )
+    return pick((d for d in r["deposits"] if d["user"] in bankers), grants=1)
 
 
 def close_on_phone_2(record: Record, reorg_t: int = 7400, close_t: int = 14_000) -> None:
@@ -388,6 +391,7 @@ LIES: list[Lie] = [
         lambda r: pick(r["calls"], harm="").update(code=101),
     ),
     ("wallets", "P15", "an order was paid twice", pay_twice),
+    ("wallets", "P15", "a new order was taken for a repeat", take_for_repeat),
     (
         "wallets",
         "P15",

@@ -14,6 +14,7 @@ from typing import Any, TypedDict, Unpack
 
 import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig
+from judge_wallets import DONE, EQUAL
 from ordeals import NEED_SHIM, ORDEALS
 
 Line = dict[str, Any]
@@ -146,9 +147,9 @@ class User:
                     strike(harm[0])
                 try:
                     call["lines"].append(
-                        json.loads(raw) | {"t": self.rig.now(), "at_height": self.cluster.height}
+                        self.parse(raw) | {"t": self.rig.now(), "at_height": self.cluster.height}
                     )
-                except (ValueError, TypeError):
+                except (ValueError, TypeError, AttributeError):
                     call["lines"].append({"kind": "not JSON", "text": raw})
             call["errors"] = child.stderr.read()[-400:]
         self.cluster.commands.discard(strike)
@@ -158,6 +159,16 @@ class User:
         if is_kept or call["code"]:
             self.record["calls"].append(call)
         return call
+
+    def parse(self, raw: str) -> Line:
+        """An id must be a string, except from an earlier release. The record has it as a number."""
+        line: Line = json.loads(raw)
+        for part in (line, line.get("event", {})):
+            if isinstance(part.get("id"), str):
+                part["id"] = int(part["id"])
+            elif part.get("id") is not None and self.binary == self.rig.new_binary:
+                return {"kind": "a number for an id", "text": raw}
+        return line
 
     def upgrade(self) -> None:
         """Reads the wallet with the old program and then with the new, with nothing in between."""
@@ -192,7 +203,7 @@ class User:
         self, *args: object, harm: Harm = None, tries: int = 1, **options: Unpack[Options]
     ) -> Line:
         """Gives a command again if it was killed, and up to `tries` times if it failed."""
-        while (call := self.call(*args, harm=harm, **options))["code"] and (
+        while (call := self.call(*args, harm=harm, **options))["code"] not in DONE and (
             call["code"] < 0 and (harm or call["harm"] == "kill") or (tries := tries - 1) > 0
         ):
             harm = self.harm() if call["code"] < 0 else None
@@ -288,7 +299,8 @@ class User:
             self.pay(rng.choice(self.repeatable), "--wait", 10, harm=self.harm())
         else:
             order = self.order(others[0] if rng.random() < 0.4 else rng.choice(others))
-            self.repeatable += [order] if order["id"] else []
+            # Before 0.7.0, the repeat of an order with no id that had succeeded was a new one.
+            self.repeatable += [order] if order["id"] or self.binary == self.rig.new_binary else []
             harm = ("kill", "saved") if rng.random() < 0.05 else self.harm()
             self.pay(order, *(["--offline"] if rng.random() < 0.1 else ["--wait", 10]), harm=harm)
 
@@ -381,6 +393,12 @@ class User:
             tries=10,
         )
 
+    def close(self, wait: int, harm: Harm) -> None:
+        """Any but the first must name its channel."""
+        if (call := self.call("close", "--wait", wait, harm=harm))["code"] == EQUAL:
+            number = first(call, "equal_order")["next"]
+            self.call("close", "--channel", number, "--wait", wait, harm=harm)
+
     def live(self, users: list["User"], over: threading.Event) -> None:
         rng = self.rng
         while not over.wait(
@@ -405,14 +423,14 @@ class User:
             elif self.habit == "banker" and draw < 0.15:
                 rng.choice([self.withdraw, self.withdraw, self.deposit])()
             elif self.habit == "closer" and draw < 0.04:
-                self.call("close", "--wait", 10, harm=self.harm(1))
+                self.close(10, self.harm(1))
             elif (
                 self.habit == "wanderer" and draw < 0.3
             ):  # Each of these may find the last one unfinished.
-                if (deed := rng.choice(["close", "leave", "restore", "withdraw", "deposit"])) in (
-                    "close",
-                    "leave",
-                ):
+                deed = rng.choice(["close", "leave", "restore", "withdraw", "deposit"])
+                if deed == "close":
+                    self.close(rng.choice([1, 10]), self.harm(2))
+                elif deed == "leave":
                     self.call(deed, "--wait", rng.choice([1, 10]), harm=self.harm(2))
                 elif deed == "restore":
                     self.restore(users[0])
