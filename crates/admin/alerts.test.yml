@@ -46,6 +46,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="RelayWithOldDisks"}', value: 1}
 
+  - name: a summons that is answered, and one that is not
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_summons_blocks_left{relay="r", node="a"}', values: 64800 stale}
+      - {series: 'tallyfern_summons_blocks_left{relay="s", node="b"}', values: 64800-5x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 80s
+        exp_samples:
+          - {labels: '{alertname="SummonsUnanswered"}', value: 1}
+
   - name: a store that was replaced at once, and one that waits
     interval: 10s
     input_series:

@@ -64,6 +64,14 @@ groups:
           summary: "{{ $labels.relay }} has lost its latest records, and serves nobody."
           action: Put its latest disks back. If they are gone, run `tallyfern deploy abandon`.
 
+      - alert: SummonsUnanswered
+        expr: min by (relay) (tallyfern_summons_blocks_left)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A phone has summoned {{ $labels.relay }}, and can take its whole channel in {{ $value }} blocks."
+          action: Bring back the relay's quorum, its latest disks or its link to the chain. It then closes the channel.
+
       - alert: RelayWithoutSlack
         expr: >
           sum by (relay) (tallyfern_replica_ready{members="3"}) < 3

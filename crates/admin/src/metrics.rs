@@ -97,6 +97,7 @@ impl Page<'_> {
             ),
             ("replica_term", "It rises with each election.", relay.term),
         ])?;
+        self.gauge_if("summons_blocks_left", "To the nearest exit.", relay.summons_blocks_left)?;
         let outages = relay.outages().map(|it| (it.name(), 1));
         self.gauges_by("cause", ("relay_outage", "1 for each reason not to serve."), outages)?;
         relay.leader.as_deref().map_or(Ok(()), |leader| {

@@ -189,6 +189,17 @@ impl RelayView {
     }
 
     fn problems(&self, network: &Overview) -> Vec<String> {
+        let replicas = self.replicas.iter().filter_map(Report::replica);
+        let summons = replicas.filter_map(|it| it.summons_blocks_left).min().map(|blocks| {
+            format!(
+                "{} is summoned: in {blocks} blocks a phone can take its whole channel",
+                self.id
+            )
+        });
+        self.service_problems(network).into_iter().chain(summons).collect()
+    }
+
+    fn service_problems(&self, network: &Overview) -> Vec<String> {
         let Some(leader) = self.leader_status() else {
             return vec![format!("{} has no leader that answers", self.id)];
         };

@@ -115,6 +115,9 @@ pub struct RelayStatus {
     /// It leads, and serves nobody until it has had the chain's tip.
     #[serde(default)]
     pub awaits_chain: bool,
+    /// Until a phone that has summoned the relay can take its whole channel, if that is still open.
+    #[serde(default)]
+    pub summons_blocks_left: Option<Height>,
     /// Only from the replica that serves.
     pub leader: Option<Box<LeaderStatus>>,
 }

@@ -8,15 +8,18 @@ mod drafts;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
+use tallyfern_wire::channel::{
+    Changes, ExitSignatures, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
+};
 use tallyfern_wire::crypto::{Secret, Verifier};
 use tallyfern_wire::peer::Revoked;
-use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
+use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber, upgrade};
 
 use self::drafts::Updates;
 use crate::memo::Memo;
 use crate::shachain::RevealedSecrets;
 use crate::signing::Digests;
+use crate::tx::Exit;
 use crate::{ChannelKeys, LiveState, State, Terms, Violation, require};
 
 /// Store it after every call that changes it, before any step that the call returned is sent (R7).
@@ -31,6 +34,9 @@ pub struct Channel {
     pub(crate) their_secrets: RevealedSecrets,
     /// For their commitment after `current`.
     their_next_hash: RevocationHash,
+    /// On a phone, if the channel has a bell.
+    #[serde(with = "upgrade::added")]
+    pub(crate) their_exit: Option<Box<ExitSignatures>>,
     #[serde(skip)]
     their_key: Memo<(), Verifier, 1>,
 }
@@ -129,6 +135,7 @@ impl Channel {
             updates: Updates::None,
             their_secrets,
             their_next_hash,
+            their_exit: None,
             their_key,
         }
     }
@@ -143,6 +150,18 @@ impl Channel {
 
     pub fn keys(&self) -> &ChannelKeys {
         &self.keys
+    }
+
+    /// The host's signatures, with which the guest can summon it.
+    pub fn exit(&self) -> Option<ExitSignatures> {
+        self.their_exit.as_deref().copied()
+    }
+
+    pub fn keep_exit(&mut self, given: ExitSignatures) -> Result<(), Violation> {
+        let exit = Exit::new(&self.terms).ok_or(Violation("an exit for a channel with no bell"))?;
+        exit.check(&given)?;
+        self.their_exit = Some(Box::new(given));
+        Ok(())
     }
 
     /// From here on this side can revoke nothing, and signs no update.

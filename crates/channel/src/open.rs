@@ -4,14 +4,15 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::channel::{
-    ChannelKind, Coin, CommitmentSignatures, Contribution, Open, Side, Sides, SplitSignatures,
+    ChannelKind, Coin, CommitmentSignatures, Contribution, ExitSignatures, Open, Side, Sides,
+    SplitSignatures,
 };
 use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
 use tallyfern_wire::{Amount, RevocationHash, Tag};
 
 use crate::signing::{Digests, all_verify};
-use crate::tx::{Funding, FundingError, Spliced};
-use crate::{Channel, ChannelKeys, LiveState, State, Violation, require};
+use crate::tx::{Exit, Funding, FundingError, Spliced};
+use crate::{Channel, ChannelKeys, LiveState, State, Terms, Violation, require};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum OpenError {
@@ -77,11 +78,12 @@ pub struct Draft {
     stake: Stake,
     theirs: Contribution,
     funding: Funding,
-    /// This side's key in the spliced channel, and the other's.
-    old_keys: Option<(SignKey, VerifyKey)>,
+    /// For each input that is the spliced channel's: this side's key there, and the other's.
+    old_keys: Vec<(SignKey, VerifyKey)>,
     state: State,
     digests: Digests,
     their_splits: Option<SplitSignatures>,
+    their_exit: Option<ExitSignatures>,
 }
 
 /// A channel whose funding may now confirm. Store it before anything more is sent (R7).
@@ -101,14 +103,21 @@ impl Draft {
         let host = stake.contribution.clone();
         let draft = Self::new(basis, Side::Host, stake, guest)?;
         let splits = draft.digests.sign_splits(draft.stake.keys.signer());
-        Ok((draft, Open::Accept { host, splits }))
+        // The exit spends a funding that cannot confirm until this side has signed its inputs.
+        let exit = Exit::new(&draft.funding.terms()).map(|it| it.sign(draft.stake.keys.signer()));
+        Ok((draft, Open::Accept { host, splits, exit: exit.map(Box::new) }))
     }
 
     /// The guest's answer to `Open::Accept`.
     pub fn commit(basis: Basis, stake: Stake, answer: Open) -> Result<(Self, Open), OpenError> {
-        let Open::Accept { host, splits } = answer else { return Err(OUT_OF_TURN.into()) };
+        let Open::Accept { host, splits, exit } = answer else { return Err(OUT_OF_TURN.into()) };
         let mut draft = Self::new(basis, Side::Guest, stake, host)?;
         draft.take_splits(splits)?;
+        if let Some(built) = Exit::new(&draft.funding.terms()) {
+            let given = *exit.ok_or(Violation("the exit's signatures are missing"))?;
+            built.check(&given)?;
+            draft.their_exit = Some(given);
+        }
         let splits = draft.digests.sign_splits(draft.stake.keys.signer());
         let commitment = draft.sign_their_commitment();
         Ok((draft, Open::Commit { splits, commitment }))
@@ -144,6 +153,15 @@ impl Draft {
         self.funding.terms().tag()
     }
 
+    pub fn terms(&self) -> Terms {
+        self.funding.terms()
+    }
+
+    /// On the guest: the host's signatures, checked.
+    pub fn exit(&self) -> Option<ExitSignatures> {
+        self.their_exit
+    }
+
     pub fn stake(&self) -> &Stake {
         &self.stake
     }
@@ -174,8 +192,20 @@ impl Draft {
         };
         state.check_limits(funding.terms().kind)?;
         let old_keys = old.map(|old| (old.keys().signer().clone(), old.terms().keys[side.other()]));
+        let old_keys = old_keys.into_iter().cycle().take(funding.joint_inputs()).collect();
         let digests = Digests::new(&funding.terms(), &state);
-        Ok(Self { side, stake, theirs, funding, old_keys, state, digests, their_splits: None })
+        let (their_splits, their_exit) = (None, None);
+        Ok(Self {
+            side,
+            stake,
+            theirs,
+            funding,
+            old_keys,
+            state,
+            digests,
+            their_splits,
+            their_exit,
+        })
     }
 
     /// R9: before this side signs the other's commitment.
@@ -203,7 +233,8 @@ impl Draft {
         let current =
             LiveState { their_splits, their_commitment: Some(given), ..LiveState::unsigned(state) };
         let (keys, next_hash) = (self.stake.keys.clone(), self.theirs.revocation_hashes[1]);
-        let channel = Channel::new(self.funding.terms(), self.side, keys, current, next_hash);
+        let mut channel = Channel::new(self.funding.terms(), self.side, keys, current, next_hash);
+        channel.their_exit = self.their_exit.map(Box::new);
         Ok((Funded { channel, inputs: self.funding.inputs() }, signatures.collect()))
     }
 }

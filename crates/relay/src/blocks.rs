@@ -139,6 +139,7 @@ impl Relay {
         self.chain.cursor.insert((), block.cursor());
         for tx in &block.txs {
             self.look_for_lost_records(tx);
+            self.hear_summons(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
                 concerned.extend(self.channels.watchers(input.previous_output));

@@ -270,6 +270,7 @@ impl Driver {
         loop {
             self.replica.pulse();
             let is_idle = sentry.is_none();
+            self.desk.note_sentry(sentry.as_ref().map(|(it, _)| it));
             let block = async {
                 let Some((sentry, blocks)): &mut Option<(Sentry, mpsc::Receiver<_>)> = &mut sentry
                 else {

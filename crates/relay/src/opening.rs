@@ -183,7 +183,7 @@ impl Relay {
             return Err("the relay pays for no more of this phone's splices today".into());
         }
         let cost = |room| {
-            move |coins| splice_cost(terms.kind, balances.host + fee, room, coins + guest_coins)
+            move |coins| splice_cost(terms.kind, balances.host, fee, room, coins + guest_coins)
         };
         let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
         let room = room.or_else(|| self.room_of_lost_top_up(self.sessions[&connection].phone, old));

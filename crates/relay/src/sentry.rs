@@ -3,15 +3,16 @@
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_replica::{Bytes, StateView};
-use tallyfern_wire::Amount;
+use tallyfern_wire::{Amount, Height};
 
 use crate::mail::Mail;
 use crate::table::{Table, read_record};
 use crate::{Input, LoadError, Output, Prefix, Relay, Settings};
 
-/// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing and
-/// broadcasts only penalties, which are right however old the copy is. They are also right if it is too
-/// new, so it has all of the replica's log: the last revocations may not have been applied.
+/// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing. It
+/// broadcasts only penalties, and commitments at a summons's last call, which are right however old the
+/// copy is. Penalties are also right if it is too new, so it has all of the replica's log: the last
+/// revocations may not have been applied.
 pub struct Sentry {
     relay: Relay,
     log_end: (u64, u64),
@@ -47,6 +48,11 @@ impl Sentry {
     /// That can wait for as long as the sentry sees none either.
     pub fn is_outdated(&self, state: &StateView) -> Result<bool, LoadError> {
         Ok(self.has_reached_later_tip && state.log_end()? != self.log_end)
+    }
+
+    /// Until the nearest exit of a phone that has summoned the relay.
+    pub fn summons_blocks_left(&self) -> Option<Height> {
+        self.relay.gauges.summons_blocks_left(self.relay.height())
     }
 
     /// Takes the chain from `committed_cursor` on, and gives the packages to broadcast.

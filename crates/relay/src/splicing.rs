@@ -203,7 +203,7 @@ impl Relay {
         }
     }
 
-    fn is_replaced(&self, tag: &Tag) -> bool {
+    pub(crate) fn is_replaced(&self, tag: &Tag) -> bool {
         self.channels.get(tag).is_some_and(|it| matches!(it.phase, Phase::Replaced { .. }))
     }
 

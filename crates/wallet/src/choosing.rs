@@ -51,7 +51,8 @@ pub(crate) struct Search {
 
 pub(crate) fn was_cheated(home: &Home) -> bool {
     let published = home.report().and_then(|report| report.ending?.commitment);
-    published.is_some_and(|it| it.by == Side::Host && it.standing == Standing::Revoked)
+    let is_forfeit = |standing| matches!(standing, Standing::Revoked | Standing::Unanswered);
+    published.is_some_and(|it| it.by == Side::Host && is_forfeit(it.standing))
 }
 
 /// Once a reorg has undone a splice, the relay must publish the last state of the old channel,

@@ -89,6 +89,12 @@ impl Wallet {
         account.generation = if number > last { number } else { last.saturating_add(step) };
     }
 
+    /// The height of the last restore, once that has stopped waiting for relays.
+    pub(crate) fn restored_at(&self) -> Option<Height> {
+        let blocks = (self.account.generation >> 32) as Height;
+        self.account.recovery.is_none().then(|| blocks.saturating_sub(CLOCK_ERA_BLOCKS))
+    }
+
     pub(crate) fn awaits_generation(&self) -> bool {
         self.account.recovery.as_ref().is_some_and(|it| !it.has_generation)
     }

@@ -96,3 +96,32 @@ pub fn funding_leaf(input: &TxIn) -> Option<&Script> {
     let shape = [OP_PUSHBYTES_32, OP_CHECKSIGVERIFY, OP_PUSHBYTES_32, OP_CHECKSIG];
     ([bytes[0], bytes[33], bytes[34], bytes[67]] == shape.map(|op| op.to_u8())).then_some(leaf)
 }
+
+/// Where a phone's funding has its bell.
+pub const BELL: u32 = 1;
+/// The leaf of a bell, and of a summons's output, starts by pushing and dropping this.
+pub const BELL_MARK: [u8; 4] = *b"bell";
+
+/// Whether `input` spends a bell, or a summons's output.
+pub fn has_bell_leaf(input: &TxIn) -> bool {
+    let leaf = input.witness.taproot_leaf_script().map(|leaf| leaf.script.as_bytes());
+    leaf.and_then(|leaf| leaf.get(1..=BELL_MARK.len())) == Some(&BELL_MARK)
+}
+
+/// Whether `tx` spends a bell and nothing else. A splice spends the funding too.
+pub fn is_summons(tx: &Transaction) -> bool {
+    matches!(&tx.input[..], [input] if has_bell_leaf(input))
+}
+
+/// Whether `tx` spends a funding and a summons's output.
+pub fn is_exit(tx: &Transaction) -> bool {
+    matches!(&tx.input[..], [funding, summoned] if funding_leaf(funding).is_some()
+        && has_bell_leaf(summoned)
+        && summoned.previous_output.txid != funding.previous_output.txid)
+}
+
+/// The fewest blocks from a summons to its exit: 36 hours with the usual penalty window. A relative
+/// lock can say no more than 65,535.
+pub fn summons_blocks(penalty_window: u16) -> u16 {
+    penalty_window.saturating_mul(36)
+}

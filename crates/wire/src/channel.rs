@@ -197,7 +197,9 @@ pub enum ChannelKind {
     LateTimeoutTrunk {
         in_flight_cap: Amount,
     },
-    Phone,
+    /// A phone's channel from before 0.7.0, which has no bell and so no exit. It lasts until its next
+    /// splice.
+    NoBellPhone,
     Trunk {
         /// Bounds the locks of both directions together, with what they cost on chain. Each
         /// direction may use half.
@@ -205,6 +207,7 @@ pub enum ChannelKind {
         /// A lock times out this long before its expiry.
         timeout_blocks: Height,
     },
+    Phone,
 }
 
 impl ChannelKind {
@@ -232,18 +235,23 @@ impl ChannelKind {
             | Self::LateTimeoutTrunk { in_flight_cap }
             | Self::HostPaidTrunk { in_flight_cap }
             | Self::UnwaivableTrunk { in_flight_cap } => Some(in_flight_cap),
-            Self::Phone | Self::SoloClaimPhone | Self::UnsealedPhone => None,
+            Self::Phone | Self::NoBellPhone | Self::SoloClaimPhone | Self::UnsealedPhone => None,
         }
     }
 
     /// Whether a split fits one state only.
     pub fn seals_holds(self) -> bool {
-        matches!(self, Self::Phone | Self::SoloClaimPhone)
+        matches!(self, Self::Phone | Self::NoBellPhone | Self::SoloClaimPhone)
     }
 
     /// Whether the host signs every spend that a phone can make of a claim lock.
     pub fn has_joint_successes(self) -> bool {
-        self == Self::Phone
+        matches!(self, Self::Phone | Self::NoBellPhone)
+    }
+
+    /// Whether the phone can summon its relay, and its commitment shows how to sweep a plain vault.
+    pub const fn has_bell(self) -> bool {
+        matches!(self, Self::Phone)
     }
 
     /// Whether a lock's receiver can give it back once it is on chain.
@@ -280,6 +288,14 @@ pub struct Contribution {
     pub change_key: VerifyKey,
 }
 
+/// The host's signatures on a channel's summons, and on the two inputs of its exit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExitSignatures {
+    pub summons: Signature,
+    pub funding: Signature,
+    pub summoned: Signature,
+}
+
 /// The messages that open or splice a channel, in turn from the guest and the host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Open {
@@ -293,12 +309,14 @@ pub enum Open {
     Accept {
         host: Contribution,
         splits: Option<SplitSignatures>,
+        /// For a phone, whose towers can then store them while the rest is signed.
+        exit: Option<Box<ExitSignatures>>,
     },
     Commit {
         splits: Option<SplitSignatures>,
         commitment: Signature,
     },
-    /// `inputs` signs the spliced channel's funding, if any, and then each of the host's coins.
+    /// `inputs` signs the spliced channel's funding and bell, if any, and then each of the host's coins.
     Fund {
         commitment: Signature,
         inputs: Vec<Signature>,

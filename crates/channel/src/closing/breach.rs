@@ -3,8 +3,8 @@
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, Height, RevocationSecret};
 
-use super::Fate;
 use super::resolver::{Resolver, worth_taking};
+use super::{Fate, Published, Standing};
 use crate::tx::BUDGET;
 use crate::tx::bidding::{Urgency, Window};
 use crate::tx::commitment::VAULT;
@@ -87,11 +87,21 @@ impl Resolver<'_> {
         Fate::Penalized { height }
     }
 
-    /// This side's own revoked commitment, or one that it has no record of. It can only look on.
+    /// This side's own revoked commitment, or one that it has no record of. It can only look on,
+    /// unless a lost phone has published it and it shows how to sweep the vault.
     pub(super) fn follow_forgotten(&mut self, outline: &Outline, height: Height) {
         let vault = outline.outpoint(VAULT);
         let Some(spend) = self.spend(vault) else {
-            return self.wait_for_them(self.scripts.penalty_wait().first_tip(height));
+            let from = self.scripts.penalty_wait().first_tip(height);
+            let may_be_live = outline.publisher == self.closing.side && self.closing.may_be_behind;
+            match outline.shown_vault().filter(|take| may_be_live && worth_taking(take)) {
+                Some(take) if self.reached(from) => {
+                    self.offer_sweep(&[&take], Urgency::None { from }, 0)
+                }
+                Some(_) => {}
+                None => self.wait_for_them(from),
+            }
+            return;
         };
         if secrets_shown(&spend.tx, vault).is_empty() {
             // A phone sweeps to one output. The rest of a split is in holds, and is no fee.
@@ -104,6 +114,15 @@ impl Resolver<'_> {
             self.penalized(outline.publisher, outline.value(VAULT));
             self.set_every_fate(Fate::Penalized { height: spend.height });
         }
+    }
+
+    /// The exit has paid the guest `value`, less its fee.
+    pub(super) fn follow_exit(&mut self, value: Amount, height: Height) -> Published {
+        let fate = Fate::Penalized { height };
+        self.set_every_fate(fate);
+        self.penalized(Side::Host, value);
+        self.out.penalty = Some(fate).filter(|_| self.closing.side == Side::Guest);
+        Published { by: Side::Host, state: 0, standing: Standing::Unanswered }
     }
 
     /// A penalty took `value` from `publisher`.

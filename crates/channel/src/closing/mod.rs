@@ -176,6 +176,9 @@ pub enum Standing {
     Revoked,
     /// This side has lost data, and can take only what the commitment pays it outright.
     Unknown,
+    /// No commitment, and so no state: the host has left a summons unanswered. The exit has taken all
+    /// that a penalty would.
+    Unanswered,
 }
 
 /// What the chain has done with a lock. A height may not be final yet.

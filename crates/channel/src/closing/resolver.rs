@@ -18,7 +18,7 @@ use crate::tx::fees::{LOCK_SPEND_FEE, lock_costs};
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
 use crate::tx::sweep::{Take, vbytes};
-use crate::tx::{ChainView, Commitment};
+use crate::tx::{ChainView, Commitment, Exit};
 use crate::{LiveState, Terms};
 
 pub(super) struct Resolver<'a> {
@@ -117,11 +117,13 @@ impl<'a> Resolver<'a> {
         {
             let commitment = Commitment::new(terms, state, side);
             let signatures = self.countersign(commitment.digest(), theirs.commitment);
-            self.offer_prepaid(
-                commitment.signed(signatures),
-                terms.capacity,
-                self.closing.own_stake(),
-            );
+            // The exit would take all that is not the guest's already.
+            let is_rung = terms.bell().is_some_and(|it| self.chain.spends.spend(&it).is_some());
+            let stake = match is_rung && side == Side::Host {
+                true => terms.capacity.saturating_sub(state.balances.guest),
+                false => self.closing.own_stake(),
+            };
+            self.offer_prepaid(commitment.signed(signatures), terms.capacity, stake);
         }
     }
 
@@ -129,7 +131,8 @@ impl<'a> Resolver<'a> {
         let Closing { terms, side, live, their_secret, .. } = self.closing;
         let Some(outline) = Outline::read(&spend.tx, self.scripts) else {
             self.set_every_fate(Fate::Absent);
-            return None;
+            let exit = Exit::new(terms).filter(|exit| exit.txid() == spend.txid())?;
+            return Some(self.follow_exit(exit.value(), spend.height));
         };
         let (by, state) = (outline.publisher, outline.number);
         let values = spend.tx.output.iter().map(|output| output.value.to_sat());

@@ -100,9 +100,10 @@ impl Shared {
         let split_fees = SplitFees::new(terms.kind, state.locks.len());
         let locks = state.locks.iter().map(|lock| {
             let value = match terms.kind {
-                ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
-                    split_fees.hold_value(lock.amount, locked)
-                }
+                ChannelKind::Phone
+                | ChannelKind::NoBellPhone
+                | ChannelKind::SoloClaimPhone
+                | ChannelKind::UnsealedPhone => split_fees.hold_value(lock.amount, locked),
                 ChannelKind::Trunk { .. }
                 | ChannelKind::LateTimeoutTrunk { .. }
                 | ChannelKind::HostPaidTrunk { .. }
@@ -182,9 +183,10 @@ impl Commitment {
     fn build(terms: &Terms, state: &State, publisher: Side, shared: Shared) -> Self {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
-            ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
-                (shared.locks, Vec::new())
-            }
+            ChannelKind::Phone
+            | ChannelKind::NoBellPhone
+            | ChannelKind::SoloClaimPhone
+            | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
             ChannelKind::Trunk { .. }
             | ChannelKind::LateTimeoutTrunk { .. }
             | ChannelKind::HostPaidTrunk { .. }
@@ -194,7 +196,11 @@ impl Commitment {
             if holds.is_empty() { 0 } else { SplitFees::new(terms.kind, holds.len()).from_reserve };
         let for_claims = state.claims.len() as u64 * BUDGET;
         let trunk_lock_count = trunk_locks.len() as u64;
-        let seals = u64::from(shared.seal.is_some());
+        // With this hash, the phone's words alone can sweep its vault. It takes the place of a seal.
+        let shows_hash = terms.kind.has_bell() && publisher == Side::Guest;
+        let shown = || shows_hash.then(|| output(0, ScriptBuf::new_op_return(revocation.0)));
+        let seal = shared.seal.or_else(shown);
+        let seals = u64::from(seal.is_some());
         let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64 + seals);
         let spent = fee + for_split + for_claims + trunk_lock_count * LOCK_SPEND_FEE;
         let mut balances = state.balances;
@@ -225,7 +231,7 @@ impl Commitment {
             outputs.extend([path.output(claim.amount + BUDGET), output(0, hint)]);
             claims.push((claim, path));
         }
-        outputs.extend(shared.seal);
+        outputs.extend(seal);
         let tx = transaction(shared.lock_time, vec![shared.input], outputs);
         let txid = tx.compute_txid();
 

@@ -18,6 +18,8 @@ pub(crate) const COIN_INPUT_VBYTES: u64 = 58;
 const COMMITMENT_VBYTES: u64 = 212;
 const SECOND_STAGE_VBYTES: u64 = 190;
 const SPLIT_VBYTES: u64 = 180;
+const SUMMONS_VBYTES: u64 = 170;
+const EXIT_VBYTES: u64 = 260;
 
 /// What a tower may spend on one penalty or claim: over 60 times the usual fee of a plain penalty,
 /// and more than the usual fee of the largest claim.
@@ -27,15 +29,28 @@ pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
 /// What a waived lock leaves for the fee of its return: four times the usual.
 pub(crate) const WAIVER_FEE: Amount = 680 * USUAL_FEE_RATE;
 
+pub(crate) const SUMMONS_FEE: Amount = SUMMONS_VBYTES * PREPAID_FEE_RATE;
+pub(crate) const EXIT_FEE: Amount = EXIT_VBYTES * PREPAID_FEE_RATE;
+/// Pays for the summons, and leaves it the smallest Taproot output that is not dust.
+pub const BELL_VALUE: Amount = SUMMONS_FEE + 330;
+
+/// What the host puts into a bell and its output. A splice gives that back.
+pub(crate) const fn bell_cost(kind: ChannelKind) -> Amount {
+    if kind.has_bell() { BELL_VALUE + OUTPUT_VBYTES * PREPAID_FEE_RATE } else { 0 }
+}
+
 /// The part of a channel's capacity that the host sets aside for chain fees. What a close does not
 /// use returns to the host.
 pub const fn reserve(kind: ChannelKind) -> Amount {
     match kind {
-        ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
+        ChannelKind::Phone
+        | ChannelKind::NoBellPhone
+        | ChannelKind::SoloClaimPhone
+        | ChannelKind::UnsealedPhone => {
             // One budget for the vault, which a split uses instead, and one for each claim lock.
             let claims = MAX_CLAIM_LOCKS as u64;
             // An older kind's seal comes out of the vault's budget.
-            let seals = matches!(kind, ChannelKind::Phone) as u64;
+            let seals = matches!(kind, ChannelKind::Phone | ChannelKind::NoBellPhone) as u64;
             commitment_fee(2 * claims + seals) + (1 + claims) * BUDGET
         }
         ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {

@@ -3,16 +3,20 @@
 use std::collections::BTreeSet;
 
 use bitcoin::hashes::Hash;
-use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{OutPoint, ScriptBuf, TapSighashType, Transaction, TxOut, Txid, Witness};
+use bitcoin::sighash::SighashCache;
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut, Txid, Witness};
 use tallyfern_wire::channel::{ChannelKind, Contribution, Side, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, Tag, codec};
 
 use super::coins::coin_digest;
-use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, PREPAID_FEE_RATE, reserve};
-use super::path::{Path, Tweaks, input, leaf_hash, output, transaction};
+use super::exit::bell_path;
+use super::fees::{
+    BELL_VALUE, COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, PREPAID_FEE_RATE, bell_cost,
+    reserve,
+};
+use super::path::{Path, Tweaks, input, leaf_digest, output, transaction};
 use super::scripts::{Scripts, funding_leaf, pay_to};
 use crate::{State, Terms};
 
@@ -42,21 +46,33 @@ pub fn host_cost(kind: ChannelKind, host_balance: Amount, coins: usize) -> Amoun
     let inputs = COIN_INPUT_VBYTES.saturating_mul(coins as u64);
     let fee =
         inputs.saturating_add(FRAME_VBYTES + 4 * OUTPUT_VBYTES).saturating_mul(PREPAID_FEE_RATE);
-    host_balance.saturating_add(reserve(kind)).saturating_add(fee)
+    host_balance.saturating_add(reserve(kind) + bell_cost(kind)).saturating_add(fee)
 }
 
-/// The same for a splice, where the old channel brings the host's balance and its reserve.
+/// The same for a splice, where the old channel brings the host's balance, its reserve and its
+/// bell, and the guest pays `guest_fee`.
 pub fn splice_cost(
     old_kind: ChannelKind,
     old_balance: Amount,
+    guest_fee: Amount,
     host_balance: Amount,
     coins: usize,
 ) -> Amount {
-    let cost = host_cost(ChannelKind::Phone, host_balance, coins).saturating_add(OLD_FUNDING_FEE);
-    cost.saturating_sub(old_balance + reserve(old_kind))
+    let cost = host_cost(ChannelKind::Phone, host_balance, coins);
+    let brought = old_balance + guest_fee + reserve(old_kind) + bell_cost(old_kind);
+    cost.saturating_add(old_channels_fee(old_kind, guest_fee)).saturating_sub(brought)
 }
 
-const OLD_FUNDING_FEE: Amount = 100 * PREPAID_FEE_RATE;
+/// What the old channel adds to a splice's fee. Where the guest pays, `SPLICE_FEE` must cover a
+/// deposit, so the old bell's input and the new one's output lower the rate instead.
+fn old_channels_fee(old_kind: ChannelKind, guest_fee: Amount) -> Amount {
+    let pays_for_bells = old_kind.has_bell() && guest_fee == 0;
+    let bells = if pays_for_bells { BELL_INPUT_VBYTES + OUTPUT_VBYTES } else { 0 };
+    (FUNDING_INPUT_VBYTES + bells) * PREPAID_FEE_RATE
+}
+
+const FUNDING_INPUT_VBYTES: u64 = 100;
+const BELL_INPUT_VBYTES: u64 = 102;
 
 /// The channel that a splice spends. Its holds pass into the new one.
 #[derive(Clone, Copy)]
@@ -67,15 +83,16 @@ pub struct Spliced<'a> {
     pub guest_fee: Amount,
 }
 
-/// Spends the old channel if there is one, the host's coins and then the guest's. Output 0 is the
-/// channel; the host's change and the guest's follow, each only if there is any; the last is a hash
-/// of all that state 0 is made from.
+/// Spends the old channel and its bell if there are any, the host's coins and then the guest's.
+/// Output 0 is the channel; the bell, the host's change and the guest's follow, each only if there is
+/// any; the last is a hash of all that state 0 is made from.
 #[derive(Clone, Debug)]
 pub struct Funding {
     terms: Terms,
     tx: Transaction,
     spent: Vec<TxOut>,
-    old: Option<Path>,
+    /// Of the first inputs, which both sides sign.
+    old: Vec<Path>,
     host_coins: usize,
 }
 
@@ -107,9 +124,10 @@ impl Funding {
         let host = host_cost(kind, sides.host.balance, coins().count());
         let mut needs = Sides { host, guest: sides.guest.balance };
         if let Some(Spliced { terms, state, guest_fee }) = old {
-            has.host += state.balances.host + reserve(terms.kind) + guest_fee;
+            has.host +=
+                state.balances.host + reserve(terms.kind) + bell_cost(terms.kind) + guest_fee;
             has.guest += state.balances.guest;
-            needs.host = needs.host.saturating_add(OLD_FUNDING_FEE);
+            needs.host = needs.host.saturating_add(old_channels_fee(terms.kind, guest_fee));
             needs.guest = needs.guest.saturating_add(guest_fee);
         }
         let mut change = Vec::new();
@@ -124,22 +142,24 @@ impl Funding {
         let capacity = sides.host.balance + sides.guest.balance + holds + reserve(kind);
         let channel = funding_path(&keys).output(capacity);
         let funding_key = taproot_key(&channel.script_pubkey);
-        let old_output = old
-            .map(|old| (old.terms.funding, output(old.terms.capacity, old.terms.funding_script())));
+        let bell = kind.has_bell().then(|| bell_path(&keys).output(BELL_VALUE));
+        let joint = Vec::from_iter(old.into_iter().flat_map(|old| old.terms.joint_outputs()));
+        let old_outputs = joint.iter().map(|(at, value, path)| (*at, path.output(*value)));
         let coins = coins().map(|coin| (coin.outpoint, output(coin.amount, pay_to(&coin.key))));
         let (inputs, spent) =
-            old_output.into_iter().chain(coins).map(|(at, spent)| (input(at, 0), spent)).unzip();
+            old_outputs.chain(coins).map(|(at, spent)| (input(at, 0), spent)).unzip();
         // The guest signs the host's commitment before anything is stored. If two attempts could
         // share a txid, the host could keep the first one's, and never have to revoke it.
         let agreed = codec::encode(&(kind, penalty_window, sides, old.map(|old| old.state)));
         let seal = output(0, ScriptBuf::new_op_return(digest("first state", &[&agreed])));
-        let tx = transaction(0, inputs, [vec![channel], change, vec![seal]].concat());
+        let outputs = [channel].into_iter().chain(bell).chain(change).chain([seal]);
+        let tx = transaction(0, inputs, outputs.collect());
         let (funding, tweaks) = (OutPoint::new(tx.compute_txid(), 0), Tweaks::default());
         Ok(Self {
             terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window, tweaks },
             tx,
             spent,
-            old: old.map(|old| funding_path(&old.terms.keys)),
+            old: joint.into_iter().map(|(.., path)| path).collect(),
             host_coins: sides.host.coins.len(),
         })
     }
@@ -156,28 +176,31 @@ impl Funding {
         self.tx.input.iter().map(|input| input.previous_output).collect()
     }
 
-    /// What `side` signs: the old funding if there is one, and then each of its coins.
+    /// How many of the first inputs are the old channel's.
+    pub fn joint_inputs(&self) -> usize {
+        self.old.len()
+    }
+
+    /// What `side` signs: the old channel's outputs, and then each of its coins.
     pub fn input_digests(&self, side: Side) -> Vec<[u8; 32]> {
-        let first = usize::from(self.old.is_some());
+        let first = self.old.len();
         let coins = match side {
             Side::Host => first..first + self.host_coins,
             Side::Guest => first + self.host_coins..self.spent.len(),
         };
         let mut cache = SighashCache::new(&self.tx);
-        let old = self.old.as_ref().map(|path| {
-            let (spent, leaf) = (Prevouts::All(&self.spent), leaf_hash(&path.script));
-            let digest =
-                cache.taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default);
-            digest.expect("every input has its coin").to_byte_array()
-        });
+        let old = self.old.iter().enumerate();
+        let old: Vec<_> =
+            old.map(|(at, path)| leaf_digest(&mut cache, at, &self.spent, &path.script)).collect();
         old.into_iter().chain(coins.map(|at| coin_digest(&mut cache, at, &self.spent))).collect()
     }
 
     /// The caller has checked one signature for each of `input_digests`.
     pub fn signed(&self, mut signatures: Sides<Vec<Signature>>) -> Transaction {
-        let old = self.old.as_ref().map(|path| {
+        let joint = |path: &Path| {
             path.joint_witness(&Sides::from_fn(|side| signatures[side].remove(0)), &[])
-        });
+        };
+        let old: Vec<_> = self.old.iter().map(joint).collect();
         let coins = signatures.host.iter().chain(&signatures.guest);
         let witnesses =
             old.into_iter().chain(coins.map(|signature| Witness::from_slice(&[signature.0])));
@@ -202,7 +225,10 @@ fn check(
     if sides.host.channel_key == sides.guest.channel_key {
         return Err(FundingError::SameKey);
     }
-    let mut seen: BTreeSet<_> = old.iter().map(|old| old.terms.funding).collect();
+    let mut seen: BTreeSet<_> = old
+        .iter()
+        .flat_map(|old| old.terms.bell().into_iter().chain([old.terms.funding]))
+        .collect();
     let mut total = old.map_or(0, |old| old.terms.capacity.saturating_add(old.guest_fee));
     for side in [Side::Host, Side::Guest] {
         let Contribution { channel_key, change_key, coins, .. } = &sides[side];
@@ -246,6 +272,12 @@ impl Terms {
     /// The funding output's `script_pubkey`.
     pub fn funding_script(&self) -> ScriptBuf {
         pay_to(&self.funding_key)
+    }
+
+    /// What a splice spends: the funding and the bell, with their values.
+    fn joint_outputs(&self) -> impl Iterator<Item = (OutPoint, Amount, Path)> {
+        let bell = self.bell().map(|at| (at, BELL_VALUE, bell_path(&self.keys)));
+        [(self.funding, self.capacity, funding_path(&self.keys))].into_iter().chain(bell)
     }
 
     /// Whether transactions can be built from terms that came from the other side.

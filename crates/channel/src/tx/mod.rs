@@ -3,6 +3,7 @@
 pub(crate) mod bidding;
 pub(crate) mod coins;
 pub(crate) mod commitment;
+mod exit;
 mod farewell;
 pub(crate) mod fees;
 mod funding;
@@ -15,8 +16,9 @@ mod view;
 
 pub use coins::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 pub use commitment::Commitment;
+pub use exit::Exit;
 pub use farewell::Farewell;
-pub use fees::{BUDGET, lock_cost, reserve};
+pub use fees::{BELL_VALUE, BUDGET, lock_cost, reserve};
 pub(crate) use funding::channel_digest;
 pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
 pub use view::{ChainView, FeeCoin, Spends};

@@ -83,10 +83,20 @@ impl Path {
 
 /// What both sides sign when `tx` has one input, which spends `spent` through `leaf`.
 pub(crate) fn joint_digest(tx: &Transaction, spent: TxOut, leaf: &Script) -> [u8; 32] {
-    let (spent, leaf) = (Prevouts::All(&[spent]), leaf_hash(leaf));
-    SighashCache::new(tx)
-        .taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default)
-        .expect("the transaction has one input")
+    leaf_digest(&mut SighashCache::new(tx), 0, &[spent], leaf)
+}
+
+/// What both sides sign for input `at`, which goes through `leaf`.
+pub(crate) fn leaf_digest(
+    cache: &mut SighashCache<&Transaction>,
+    at: usize,
+    spent: &[TxOut],
+    leaf: &Script,
+) -> [u8; 32] {
+    let (spent, leaf) = (Prevouts::All(spent), leaf_hash(leaf));
+    cache
+        .taproot_script_spend_signature_hash(at, &spent, leaf, TapSighashType::Default)
+        .expect("every input has its coin")
         .to_byte_array()
 }
 

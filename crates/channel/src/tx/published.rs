@@ -90,6 +90,14 @@ impl<'a> Outline<'a> {
         TapNodeHash::from_slice(script.as_bytes().get(2..).filter(|_| script.is_op_return())?).ok()
     }
 
+    /// The publisher's sweep of a vault without holds, if the commitment shows its revocation hash.
+    pub fn shown_vault(&self) -> Option<Take> {
+        let shown = self.tx.output.last()?.script_pubkey.as_bytes().last_chunk()?;
+        let path = self.scripts.revocable(self.publisher, &RevocationHash(*shown));
+        let take = take(self.tx, self.outpoint(VAULT), path, Vec::new())?;
+        Some(Take { wait: self.scripts.penalty_wait(), ..take })
+    }
+
     /// `None` if `secret` is not this commitment's.
     pub fn vault_penalty(&self, secret: &RevocationSecret) -> Option<Take> {
         let (scripts, revocation) = (&self.scripts, secret.hash());

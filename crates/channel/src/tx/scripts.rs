@@ -44,6 +44,11 @@ pub(crate) fn funding_leaf(keys: &Sides<VerifyKey>) -> ScriptBuf {
     both_sign(Builder::new(), keys)
 }
 
+/// A funding's leaf, behind a `mark` that does nothing.
+pub(crate) fn marked_leaf(mark: [u8; 4], keys: &Sides<VerifyKey>) -> ScriptBuf {
+    both_sign(Builder::new().push_slice(mark).push_opcode(OP_DROP), keys)
+}
+
 impl<'a> Scripts<'a> {
     pub fn pay_to(&self, side: Side) -> ScriptBuf {
         pay_to(&self.keys[side])

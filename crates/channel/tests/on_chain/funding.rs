@@ -2,7 +2,7 @@
 
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::records::{funding_tag, state_number};
-use tallyfern_channel::tx::{Commitment, Funding, FundingError, host_cost, reserve};
+use tallyfern_channel::tx::{BELL_VALUE, Commitment, Funding, FundingError, host_cost, reserve};
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::{Contribution, Side, Sides};
@@ -32,7 +32,7 @@ fn the_host_pays_the_reserve_and_the_fee_and_both_get_their_change() {
     let funding = Funding::new(Phone, WINDOW, &contributions(&mut ledger)).unwrap();
     let tx = sign(&funding);
     let values: Vec<_> = tx.output.iter().map(|output| output.value.to_sat()).collect();
-    assert_eq!(values, [1500 + reserve(Phone), 40, 2, 0]);
+    assert_eq!(values, [1500 + reserve(Phone), BELL_VALUE, 40, 2, 0]);
     assert_eq!(tx.output[0].script_pubkey, funding.terms().funding_script());
     assert_eq!((tx.compute_txid(), funding_tag(&tx)), (funding.txid(), None));
     assert_eq!(ledger.submit(tx), Ok(()));

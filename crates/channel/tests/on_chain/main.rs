@@ -2,6 +2,7 @@
 
 mod breaches;
 mod closes;
+mod exits;
 mod extremes;
 mod funding;
 mod guesses;

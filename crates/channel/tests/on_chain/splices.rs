@@ -4,7 +4,9 @@ use bitcoin::{ScriptBuf, Transaction};
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::State;
 use tallyfern_channel::records::funding_tag;
-use tallyfern_channel::tx::{Farewell, Funding, FundingError, Spliced, recoin, splice_cost};
+use tallyfern_channel::tx::{
+    BELL_VALUE, Farewell, Funding, FundingError, Spliced, recoin, splice_cost,
+};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::ChannelKind::Phone;
@@ -21,6 +23,7 @@ struct Splice {
     old: Channel,
     state: State,
     sides: Sides<Contribution>,
+    guest_fee: Amount,
 }
 
 impl Splice {
@@ -28,24 +31,24 @@ impl Splice {
         let (mut ledger, old) = open(Phone);
         let state = old.state(5000, vec![hold(1, 300)], vec![]);
         let room = state.balances.host + 2000;
-        let cost = splice_cost(Phone, state.balances.host + FEE, room, 2);
+        let cost = splice_cost(Phone, state.balances.host, FEE, room, 2);
         let [host, guest] = [cost + 40, 1000].map(|it| vec![coin(&mut ledger, &key("coins"), it)]);
         ledger.mine(1);
         let sides = Sides {
             host: contribution("host", room, host),
             guest: contribution("guest", 4000, guest),
         };
-        Self { ledger, old, state, sides }
+        Self { ledger, old, state, sides, guest_fee: FEE }
     }
 
     fn funding(&self) -> Result<Funding, FundingError> {
-        let old = Spliced { terms: &self.old.terms, state: &self.state, guest_fee: FEE };
+        let old = Spliced { terms: &self.old.terms, state: &self.state, guest_fee: self.guest_fee };
         Funding::splice(old, &self.sides)
     }
 
     fn signatures(&self) -> Sides<Vec<Signature>> {
         Sides::from_fn(|side| {
-            let keys = [self.old.keys[side].clone(), key("coins")];
+            let keys = [self.old.keys[side].clone(), self.old.keys[side].clone(), key("coins")];
             let digests = self.funding().unwrap().input_digests(side);
             keys.iter().zip(digests).map(|(key, digest)| key.sign(digest)).collect()
         })
@@ -84,11 +87,14 @@ fn a_splice_carries_the_holds_and_the_reserve_over_and_pays_each_side_its_change
     let mut splice = Splice::new();
     let (tx, terms) = (splice.signed(), splice.funding().unwrap().terms());
     let capacity = splice.sides.host.balance + 4000 + 300 + splice.old.reserve();
-    assert_eq!(values(&tx), [capacity, 40, 2000 - FEE, 0]);
+    assert_eq!(values(&tx), [capacity, BELL_VALUE, 40, 2000 - FEE, 0]);
     assert_eq!((is_commitment(&tx), funding_tag(&tx)), (false, Some(splice.old.terms.tag())));
     let coins: Amount = SIDES.iter().map(|&side| splice.sides[side].coins[0].amount).sum();
-    let fee = splice.old.terms.capacity + coins - values(&tx).iter().sum::<Amount>();
-    assert!(fee >= 2 * tx.vsize() as Amount, "{fee} for {}", tx.vsize());
+    let fee = splice.old.terms.capacity + BELL_VALUE + coins - values(&tx).iter().sum::<Amount>();
+    // The old bell's input and the new one's output ride on the margin.
+    let bells = tx.input[1].segwit_weight() + tx.output[1].weight();
+    let rest = (tx.weight() - bells).to_vbytes_ceil();
+    assert!(fee >= 2 * rest && fee > tx.vsize() as Amount, "{fee} for {}", tx.vsize());
     assert_outputs_are_fixed(&splice.ledger, &tx);
     assert_eq!(splice.ledger.force(tx), Ok(()));
     splice.ledger.mine(1);
@@ -103,9 +109,23 @@ fn a_splice_carries_the_holds_and_the_reserve_over_and_pays_each_side_its_change
 }
 
 #[test]
+fn a_splice_that_the_host_pays_for_has_twice_the_usual_rate_with_its_bells() {
+    let mut splice = Splice::new();
+    let (had, room) = (splice.state.balances.host, splice.sides.host.balance);
+    let worth = splice_cost(Phone, had, 0, room, 1) + 4000;
+    splice.sides.host.coins = vec![coin(&mut splice.ledger, &key("coins"), worth)];
+    splice.sides.guest = contribution("guest", 5000, vec![]);
+    splice.guest_fee = 0;
+    let tx = splice.signed();
+    let fee = splice.old.terms.capacity + BELL_VALUE + worth - values(&tx).iter().sum::<Amount>();
+    assert_eq!(values(&tx)[2], 4000);
+    assert!(fee >= 2 * tx.vsize() as Amount, "{fee} for {}", tx.vsize());
+}
+
+#[test]
 fn a_splice_needs_each_signature_and_the_truth_about_each_input() {
     let splice = Splice::new();
-    for (side, at) in SIDES.into_iter().flat_map(|side| [(side, 0), (side, 1)]) {
+    for (side, at) in SIDES.into_iter().flat_map(|side| [(side, 0), (side, 1), (side, 2)]) {
         let mut signatures = splice.signatures();
         signatures[side][at] = signatures[side.other()][at];
         assert_void(&splice.ledger, splice.funding().unwrap().signed(signatures));

@@ -148,6 +148,7 @@ impl Channel {
             key: self.keys[side].clone(),
             live: vec![],
             publish: false,
+            may_be_behind: false,
             revoked_below: 8,
             preimages: BTreeMap::new(),
             holds: BTreeMap::new(),
@@ -249,6 +250,7 @@ pub struct Node {
     pub key: SignKey,
     pub live: Vec<LiveState>,
     pub publish: bool,
+    pub may_be_behind: bool,
     pub revoked_below: StateNumber,
     preimages: BTreeMap<tallyfern_wire::PaymentHash, Preimage>,
     /// `Take` unless listed.
@@ -287,7 +289,7 @@ impl Node {
             key: &self.key,
             live: &self.live,
             publish: self.publish,
-            may_be_behind: false,
+            may_be_behind: self.may_be_behind,
             their_secret: &|state| {
                 (state < self.revoked_below).then(|| secret(self.side.other(), state))
             },

@@ -163,6 +163,7 @@ fn replica(id: RelayId, at: usize) -> Role {
         is_damaged: false,
         is_refilling: false,
         awaits_chain: false,
+        summons_blocks_left: None,
         is_recovering: false,
         is_ready: true,
         leader: (at == 0).then(|| leader(id)),

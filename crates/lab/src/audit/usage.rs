@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::{ScriptBuf, Transaction, Txid};
 use serde::Serialize;
 use tallyfern_chain::Block;
-use tallyfern_wire::chain::{coin_script, funding_leaf, is_commitment};
+use tallyfern_wire::chain::{coin_script, funding_leaf, is_commitment, is_exit};
 use tallyfern_wire::{Amount, Height};
 
 use crate::cluster::Shape;
@@ -59,7 +59,7 @@ impl Meter {
         self.used.chain_txs += count;
         if let Some(leaf) = funding_leaf(input) {
             self.in_channels -= self.open.remove(&input.previous_output.txid).unwrap_or(0);
-            if is_commitment(tx) {
+            if is_commitment(tx) || is_exit(tx) {
                 return None;
             } else if output.script_pubkey.as_bytes().ends_with(&leaf.as_bytes()[1..33]) {
                 self.used.friendly_closes += count;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Remains, Role, Source, Trace};
 use tallyfern_replica::{Observer, Replica};
-use tallyfern_wire::Reference;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tallyfern_wire::{Height, Reference};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::receipts::{Receipt, Receipts};
@@ -40,6 +40,7 @@ pub(crate) struct Desk {
     committed: u64,
     has_seen_halt: bool,
     receipts: mpsc::Sender<Receipt>,
+    summons_blocks_left: watch::Sender<Option<Height>>,
     _server: admin::Server,
 }
 
@@ -49,12 +50,14 @@ impl Desk {
         let (receipts, unwritten) = mpsc::channel(QUEUED_RECEIPTS);
         let files = Receipts::new(&config.data_dir);
         tokio::spawn(write_receipts(files.clone(), unwritten));
+        let summons_blocks_left = watch::Sender::new(None);
         let clerk = Clerk {
             settings: settings.clone(),
             replica: config.replica,
             replicas: config.raft_addresses.len(),
             observer: replica.observer(),
             questions: asked,
+            summons_blocks_left: summons_blocks_left.subscribe(),
             receipts: Arc::new(Mutex::new(files)),
         };
         let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
@@ -64,6 +67,7 @@ impl Desk {
             committed: 0,
             has_seen_halt: false,
             receipts,
+            summons_blocks_left,
             _server,
         })
     }
@@ -83,6 +87,8 @@ impl Desk {
         match question {
             _ if !relay.is_ready() => {}
             Question::Status(asker) => {
+                let blocks_left = relay.gauges.summons_blocks_left(relay.height());
+                self.summons_blocks_left.send_replace(blocks_left);
                 let status = LeaderStatus { remains, ..relay.status() };
                 match status.old_disks {
                     Some(_) => self.hold(proposal, News::Status(Box::new(status), asker)),
@@ -93,6 +99,11 @@ impl Desk {
                 self.hold(proposal, News::Trace(relay.trace(reference), asker));
             }
         }
+    }
+
+    /// A replica that does not lead knows of a summons only while it stands sentry.
+    pub fn note_sentry(&self, sentry: Option<&Sentry>) {
+        self.summons_blocks_left.send_replace(sentry.and_then(Sentry::summons_blocks_left));
     }
 
     /// After each turn. Logs once a term that the relay's disks are old.
@@ -150,6 +161,7 @@ struct Clerk {
     replicas: usize,
     observer: Observer,
     questions: mpsc::Sender<Question>,
+    summons_blocks_left: watch::Receiver<Option<Height>>,
     /// One search at a time.
     receipts: Arc<Mutex<Receipts>>,
 }
@@ -166,6 +178,7 @@ impl Source for Clerk {
     async fn status(&self) -> Result<Role> {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
         let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());
+        let summons_blocks_left = *self.summons_blocks_left.borrow();
         Ok(Role::Relay(RelayStatus {
             id: *id,
             replica: self.replica,
@@ -179,6 +192,7 @@ impl Source for Clerk {
             is_refilling: standing.is_refilling,
             is_ready: standing.is_ready,
             awaits_chain: standing.in_step > 0 && leader.is_none(),
+            summons_blocks_left,
             leader: leader
                 .map(|it| LeaderStatus { replicas_in_step: standing.in_step, ..it }.into()),
         }))

@@ -6,7 +6,7 @@ use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
-use tallyfern_wire::{ConnectionId, PhoneId, Tag};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
 
 use super::Receipt;
 
@@ -23,6 +23,8 @@ pub(crate) struct Gauges {
     pub(super) wakes_unpaid: u64,
     pub(super) breaches: BreachLog,
     pub(super) own_breaches: BreachLog,
+    /// For each summons that no commitment has answered, the first block that can have its exit.
+    exits: BTreeMap<Tag, Height>,
 }
 
 /// A phone that is yet to be greeted, or to get all that waited for it.
@@ -62,7 +64,13 @@ impl Gauges {
             u64::from(self.wakes.remove(&connection).is_some_and(|it| it.owed > 0));
     }
 
+    /// Until the nearest exit.
+    pub fn summons_blocks_left(&self, tip: Height) -> Option<Height> {
+        self.exits.values().min().map(|height| height.saturating_sub(tip))
+    }
+
     pub fn forget_breach(&mut self, tag: Tag) {
+        self.exits.remove(&tag);
         self.breaches.forget(tag);
         self.own_breaches.forget(tag);
     }
@@ -101,7 +109,10 @@ impl Relay {
     pub(crate) fn gauge_close(&mut self, tag: Tag, resolution: &Resolution) {
         // A reorg may have undone it.
         self.gauges.forget_breach(tag);
-        let Some(ending) = resolution.ending else { return };
+        let Some(ending) = resolution.ending else {
+            let exit = self.exit_height(&tag);
+            return self.gauges.exits.extend(exit.map(|height| (tag, height)));
+        };
         let Some(published) = ending.commitment.filter(|it| it.standing == Standing::Revoked)
         else {
             return;

@@ -136,6 +136,13 @@ impl Channels {
         tags_at(&self.index.watched, outpoint)
     }
 
+    /// A bell is a funding's neighbour, and so needs no index.
+    pub fn with_bell(&self, bell: OutPoint) -> Option<Tag> {
+        let has_it =
+            |tag: &Tag| self.get(tag).is_some_and(|it| it.channel.terms().bell() == Some(bell));
+        self.watchers(OutPoint::new(bell.txid, 0)).find(has_it)
+    }
+
     pub fn add(&mut self, record: ChannelRecord) -> Tag {
         let tag = record.channel.terms().tag();
         self.index.set(tag, &record, true);

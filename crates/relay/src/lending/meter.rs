@@ -108,11 +108,9 @@ impl Relay {
         };
         let balance = |channel: &Channel| channel.state().balances.guest;
         let is_free = balance(&old.channel) == balance(&self.seen_channel(&tag).channel);
-        let loss = splice_cost(ChannelKind::Phone, 0, 0, coins).saturating_sub(if is_free {
-            0
-        } else {
-            SPLICE_FEE
-        });
+        // The old bell is no coin.
+        let (coins, fee) = (coins.saturating_sub(1), if is_free { 0 } else { SPLICE_FEE });
+        let loss = splice_cost(ChannelKind::Phone, 0, fee, 0, coins);
         if loss > 0 {
             if self.is_past_loss_bound() {
                 self.edit_account(phone, |it| it.late_splices.add(height));

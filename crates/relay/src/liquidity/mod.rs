@@ -5,6 +5,7 @@ mod supply;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::recoin;
+use tallyfern_wire::chain::{USUAL_FEE_RATE, has_bell_leaf};
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
@@ -151,14 +152,14 @@ impl Relay {
     pub(crate) fn with_child(&self, tx: Transaction, is_urgent: bool) -> Vec<Transaction> {
         let (rate, (key, script)) =
             (self.chain.fee_rate.min(BUMP_RATES.1), self.purse.key_and_script());
-        let change = tx
-            .output
-            .get(1)
-            .filter(|it| is_urgent && rate > BUMP_RATES.0 && it.script_pubkey == *script);
-        let child = change.and_then(|change| {
-            let outpoint = OutPoint::new(tx.compute_txid(), 1);
+        // A splice may pay nothing ahead for the bytes of its bells.
+        let prepaid =
+            if tx.input.iter().any(has_bell_leaf) { USUAL_FEE_RATE } else { BUMP_RATES.0 };
+        let change = tx.output.iter().zip(0..).find(|(it, _)| it.script_pubkey == *script);
+        let child = change.filter(|_| is_urgent && rate > prepaid).and_then(|(change, vout)| {
+            let outpoint = OutPoint::new(tx.compute_txid(), vout);
             let coin = Coin { outpoint, amount: change.value.to_sat(), key: key.public() };
-            recoin(&coin, key, &[], rate, (rate - BUMP_RATES.0) * tx.vsize() as Amount)
+            recoin(&coin, key, &[], rate, (rate - prepaid) * tx.vsize() as Amount)
         });
         [tx].into_iter().chain(child).collect()
     }

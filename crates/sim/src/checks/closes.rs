@@ -40,8 +40,9 @@ impl World {
             let mut others =
                 sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
             let is_unspliced = self.has_void_splice(tx.input[0].previous_output);
+            let is_last_call = phone.is_some_and(|(_, it)| self.was_last_call(it, *height));
             findings.unless(
-                (is_unspliced && party.is_server())
+                ((is_unspliced || is_last_call) && party.is_server())
                     || others.all(|it| it.their_secret(state).is_none()),
                 "revoked state",
                 describe,
@@ -64,6 +65,7 @@ impl World {
                 }
                 (_, Some((_, stored)), Some((phone, _))) => {
                     self.env.wiretap.was_restored(phone, tag, close.at_ms)
+                        || self.summons_of(&stored.channel).is_some_and(|it| it.height <= *height)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
                 }

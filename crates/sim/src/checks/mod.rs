@@ -9,6 +9,7 @@ mod money;
 mod payments;
 mod reorgs;
 mod reveals;
+mod summonses;
 mod tokens;
 mod wiretap;
 mod withdrawals;
@@ -43,6 +44,7 @@ impl World {
         let payments = self.payments();
         self.check_payments(&payments, &mut findings);
         self.check_closes(&payments, &mut findings);
+        self.check_summonses(&mut findings);
         self.check_money(&payments, &mut findings);
         self.honest_phones().into_iter().for_each(|it| self.check_books(it, &mut findings));
         findings.0.extend(self.leftovers().map(|detail| Finding { check: "left over", detail }));

@@ -12,7 +12,9 @@ use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, State, records};
 use tallyfern_wallet::{IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment};
+use tallyfern_wire::chain::{
+    OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment, is_exit,
+};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
 
 use super::Findings;
@@ -171,7 +173,7 @@ impl World {
             match self.spend(channel.terms().funding) {
                 None => holdings.open.push(channel.state().clone()),
                 // Where only the relay has the channel, its resolution's fees are the relay's.
-                Some(spend) if is_commitment(&spend.tx) => {
+                Some(spend) if is_commitment(&spend.tx) || is_exit(&spend.tx) => {
                     let is_phones = channel.side() == Side::Guest;
                     holdings.closes.extend(self.resolution(channel).filter(|_| is_phones))
                 }
@@ -298,6 +300,12 @@ impl World {
         };
         let kept =
             kept + trails.values().filter(lacks_token).map(|it| it.order.amount).sum::<Amount>();
+        // And its side of a channel in which it left a summons unanswered.
+        let forfeit = |channel: &Channel| {
+            let own = channel.live_states().map(|live| live.state.balances.guest).min()?;
+            self.exit_of(channel).and(self.resolution(channel)).map(|it| it.penalty_taken - own)
+        };
+        let kept = kept + self.channels_of(phone).filter_map(forfeit).sum::<Amount>();
         let windfall = kept + sent().filter(is_recovered).map(cost).sum::<Amount>();
         findings.unless(gain <= signed(windfall), "relay loses", describe);
     }

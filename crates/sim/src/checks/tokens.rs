@@ -26,9 +26,11 @@ impl World {
         })
     }
 
-    /// A restored wallet cannot prove that a hold came back from a void channel, or from a revoked state.
+    /// A restored wallet cannot prove that a hold came back from a void channel, a revoked state or an exit.
     pub(super) fn hides_refunds(&self, channel: &Channel) -> bool {
-        self.is_void(channel) || self.env.history.thief_of(channel).is_some()
+        self.is_void(channel)
+            || self.env.history.thief_of(channel).is_some()
+            || self.exit_of(channel).is_some()
     }
 
     pub(super) fn is_token_withheld(&self, hash: &[u8]) -> bool {

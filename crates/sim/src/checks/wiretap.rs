@@ -334,7 +334,10 @@ impl Env {
             self.require(me, is_same, "R10", "it signs two states with one number");
         }
         match channel.terms().kind {
-            ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
+            ChannelKind::Phone
+            | ChannelKind::NoBellPhone
+            | ChannelKind::SoloClaimPhone
+            | ChannelKind::UnsealedPhone => {
                 let is_safe = live.state.locks.is_empty() || live.their_splits.is_some();
                 self.require(
                     me,

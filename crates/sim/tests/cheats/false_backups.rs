@@ -303,37 +303,42 @@ fn a_restored_file_does_not_reopen_a_payment_that_it_has_finished() {
     assert_eq!(world.wallet(PAYER).holdings().total(), START - COST);
 }
 
-/// The lost phone had published, and had yet to sweep its vault. Only the relay knows that state's
-/// revocation hash, and its backup has an earlier state.
-fn restore_with_vault_left_out() -> World {
+/// The lost phone had published, and had yet to sweep its vault. The backup has an earlier state.
+/// With a hold, only the relay has the signature that opens the vault.
+fn restore_with_vault_left_out(has_hold: bool) -> World {
     let mut world = world();
     let mirror = world.hosted_channel(PAYEE).mirror();
     hold(&mut world, FAR);
+    if has_hold {
+        world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
+    }
     visit(&mut world, PAYEE);
     let channel = own_channel(&world, PAYEE);
     world.close(PAYEE).unwrap();
     world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
     restore(&mut world, PAYEE, move |it| it.mirror = mirror.clone());
+    world.kill_relay(0);
     pass_blocks(&mut world, 3 * u32::from(WINDOW));
     world
 }
 
 #[test]
 fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it() {
-    let mut world = restore_with_vault_left_out();
+    let mut world = restore_with_vault_left_out(true);
     assert_eq!(world.wallet(PAYEE).balance().stuck, START, "by the backup's state");
     world.remove_taps();
     world.sleep(PAYEE);
+    world.start_relay(0);
     world.take_over(PAYEE);
     world.wake(PAYEE);
-    wait(&mut world, |world| worth(world, PAYEE) == START + AMOUNT);
+    let sending = |world: &World| world.wallet(PAYEE).balance().sending;
+    wait(&mut world, |world| worth(world, PAYEE) + sending(world) == START + AMOUNT);
     assert_eq!(world.wallet(PAYEE).balance().stuck, 0);
 }
 
 #[test]
-#[should_panic(expected = "the vault is stranded")]
 fn a_restored_wallet_sweeps_the_vault_that_a_backup_leaves_out() {
-    let world = restore_with_vault_left_out();
+    let world = restore_with_vault_left_out(false);
     assert_eq!(worth(&world, PAYEE), START + AMOUNT, "the vault is stranded");
 }
 

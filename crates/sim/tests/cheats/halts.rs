@@ -148,7 +148,7 @@ fn is_halted_by_its_secret(target: Target, has_coins_seed: bool) -> bool {
     // A record with other keys is as good as none.
     let is_kept =
         |it: &&Vec<u8>| target != Target::ChannelAfterABuriedOne || **it == codec::encode(&own);
-    let state = world.replica_state(RELAY);
+    let state = world.replica_state(RELAY).with_unapplied().unwrap();
     let pairs = state.scan(&[]).map(|pair| {
         pair.map(|(key, value)| {
             let mut value = value.to_vec();

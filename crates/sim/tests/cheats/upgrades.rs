@@ -4,7 +4,7 @@ use tallyfern_sim::{Party, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly, Wallet};
 use tallyfern_wire::channel::{Changes, ClaimLock};
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{Amount, codec};
+use tallyfern_wire::{Amount, codec, upgrade};
 
 use crate::backups::with_letter;
 use crate::scene::*;
@@ -29,7 +29,7 @@ fn upgrade(world: &mut World, flag: Flag) {
     let start = (0u8, next_number, next_channel, 0u8, stays, room, [0u8; 2]);
     let move_is_stored = true;
     store.account =
-        codec::encode_versioned(2, &(start, Some(home), [0u8; 5], move_is_stored, [0u8; 5]));
+        upgrade::encode_versioned(2, &(start, Some(home), [0u8; 5], move_is_stored, [0u8; 5]));
     world.run_image(PAYEE, (store, None));
 }
 

@@ -27,6 +27,7 @@ mod reorgs;
 mod rollbacks;
 mod round_trips;
 mod slow_links;
+mod summons;
 mod takeovers;
 mod waits;
 

@@ -301,6 +301,7 @@ impl Home {
             self.is_old = true;
             self.phase.follow_again();
         }
+        other.channel.exit().into_iter().for_each(|exit| _ = self.channel.keep_exit(exit));
         self.unheard = other.unheard.or(self.unheard.take());
         let states = other.channel.live_states().map(|live| live.state.clone());
         self.uncovered.extend(states.chain(other.uncovered));

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Ending;
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Coin;
+use tallyfern_wire::{Amount, Height, upgrade};
 
 use crate::invariants::{Broken, holds};
 
@@ -18,6 +18,9 @@ pub struct CloseReport {
     pub chain_fees: Amount,
     pub penalty_taken: Amount,
     pub penalty_suffered: Amount,
+    /// While a summons stands unanswered: the first block that can have the exit.
+    #[serde(with = "upgrade::added")]
+    pub exit_height: Option<Height>,
 }
 
 impl CloseReport {

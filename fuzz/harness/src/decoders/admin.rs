@@ -146,6 +146,7 @@ fn roles() -> [Role; 3] {
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
+        summons_blocks_left: None,
         id: RelayId(0),
         replica: 0,
         replicas: 3,

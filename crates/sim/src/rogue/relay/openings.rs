@@ -48,7 +48,7 @@ impl Host {
         let splice = replaces.map(|tag| &self.lines[&tag].channel).zip(splice_fee);
         let inputs = guest.coins.len() + 1;
         let cost = splice.map_or(host_cost(kind, room, inputs), |(old, fee)| {
-            splice_cost(old.terms().kind, old.state().balances.host + fee, room, inputs)
+            splice_cost(old.terms().kind, old.state().balances.host, fee, room, inputs)
         });
         let mut coins = env.chain.ledger.coins(&key.public()).into_iter();
         let coin = coins.find(|it| it.amount >= cost && !self.staked.contains(&it.outpoint));

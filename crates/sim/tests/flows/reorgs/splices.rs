@@ -404,7 +404,7 @@ fn assert_paid_in_time_after_a_reorg(top_up_has_the_sweep: bool) {
     assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
     visit(&mut world, 1);
     let parent = |tx: Transaction, at: usize| confirmed(&world, tx.input[at].previous_output.txid);
-    let coins_source = parent(confirmed(&world, funding(&world, 1).txid), 1);
+    let coins_source = parent(confirmed(&world, funding(&world, 1).txid), 2);
     assert_eq!(is_commitment(&parent(coins_source, 0)), top_up_has_the_sweep);
 
     world.reorg(world.height() - before);
