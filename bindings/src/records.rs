@@ -68,6 +68,26 @@ enum PaymentStatus {
     Elsewhere,
 }
 
+/// Counted from the moment when the relay saves the payment.
+#[derive(uniffi::Record)]
+pub struct Lifetime {
+    /// A payment that is still held is then refunded.
+    collect_within_seconds: u64,
+    /// One that was in mid-claim is decided by then too.
+    expiry_seconds: u64,
+    expiry_blocks: u32,
+}
+
+impl From<tallyfern_wallet::Lifetime> for Lifetime {
+    fn from(lifetime: tallyfern_wallet::Lifetime) -> Self {
+        Self {
+            collect_within_seconds: lifetime.to_collect().seconds(),
+            expiry_seconds: lifetime.to_expiry().seconds(),
+            expiry_blocks: lifetime.blocks(),
+        }
+    }
+}
+
 #[derive(uniffi::Record)]
 pub struct Payment {
     /// Its place in the history.

@@ -4,13 +4,12 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
-use tallyfern_wallet::{Expiry, Order, ReadOnly};
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wallet::{Life, Order, ReadOnly, Span};
 use tallyfern_wire::request::PaymentRequest;
 
 use crate::error::WalletError;
 use crate::online::SharedPhone;
-use crate::records::{Event, HistoryLine, Payment, Request, Withdrawal};
+use crate::records::{Event, HistoryLine, Lifetime, Payment, Request, Withdrawal};
 
 const MAX_PAGE: u32 = 1000;
 const EVENTS_AT_ONCE: u32 = 100;
@@ -52,13 +51,34 @@ impl Wallet {
         self.announce_events();
         Ok(outcome?)
     }
+
+    fn life_of(
+        &self,
+        collect_within_seconds: Option<u64>,
+        expiry_blocks: Option<u32>,
+    ) -> Result<tallyfern_wallet::Lifetime, WalletError> {
+        let life = match (collect_within_seconds, expiry_blocks) {
+            (None, None) => Life::Usual,
+            (Some(seconds), None) => Life::CollectWithin(Span::from_seconds(seconds)),
+            (None, Some(blocks)) => Life::Blocks(blocks),
+            (Some(_), Some(_)) => {
+                return Err(WalletError::bad_input(
+                    "give a time to collect or an expiry, not both",
+                ));
+            }
+        };
+        life.on(self.reader().wallet()?.directory()).map_err(WalletError::bad_input)
+    }
 }
 
 #[uniffi::export]
 impl Wallet {
     /// Puts a payment into the outbox, and returns it as it stands. An `id` is paid once, however
     /// often and however late the call is repeated. `amount` and `memo` default to the request's.
-    #[uniffi::method(default(amount = None, memo = None, expiry_blocks = None))]
+    /// The last two arguments are those of `lifetime`.
+    #[uniffi::method(default(
+        amount = None, memo = None, expiry_blocks = None, collect_within_seconds = None
+    ))]
     fn pay(
         &self,
         id: u64,
@@ -66,15 +86,27 @@ impl Wallet {
         amount: Option<u64>,
         memo: Option<String>,
         expiry_blocks: Option<u32>,
+        collect_within_seconds: Option<u64>,
     ) -> Result<Payment, WalletError> {
         let request: PaymentRequest = request.parse()?;
         let (amount, memo) =
             (request.amount_to_pay(amount)?, memo.unwrap_or(request.memo().into()));
-        let expiry = Expiry::After(expiry_blocks.unwrap_or(DEFAULT_EXPIRY_BLOCKS));
+        let expiry = self.life_of(collect_within_seconds, expiry_blocks)?.expiry();
         self.change(|phone| {
             phone.pay(Order { id, invoice: request.invoice, amount, memo, expiry })
         })?;
         self.payment(id)?.ok_or_else(|| WalletError::Storage("the payment cannot be found".into()))
+    }
+
+    /// The times that a payment would get, for the user to confirm. The payee has a day to collect
+    /// it, unless one of the two arguments says otherwise.
+    #[uniffi::method(default(collect_within_seconds = None, expiry_blocks = None))]
+    fn lifetime(
+        &self,
+        collect_within_seconds: Option<u64>,
+        expiry_blocks: Option<u32>,
+    ) -> Result<Lifetime, WalletError> {
+        self.life_of(collect_within_seconds, expiry_blocks).map(Lifetime::from)
     }
 
     /// What comes on top of `amount`. A refund returns it.

@@ -48,7 +48,12 @@ def test_an_order_is_paid_once_and_both_sides_hear_of_each_step(make: Make) -> N
 def test_an_uncollected_payment_is_refunded(make: Make) -> None:
     alice, bob = make("alice", 50_000), make("bob")
     before = alice.balance().spendable
-    alice.pay(1, bob.request().invoice, 900, expiry_blocks=1220)
+    lifetime = alice.lifetime(collect_within_seconds=10)
+    assert lifetime.collect_within_seconds == 10 < lifetime.expiry_seconds
+    assert alice.lifetime().expiry_blocks == 44_400
+    with pytest.raises(WalletError.BadInput, match="from 1215"):
+        alice.pay(1, bob.request().invoice, 900, expiry_blocks=1214)
+    alice.pay(1, bob.request().invoice, 900, collect_within_seconds=10)
     sync_until(alice, lambda: "REFUNDED" in kinds(alice))
     assert alice.balance().spendable == before
 

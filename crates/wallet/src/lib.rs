@@ -50,7 +50,7 @@ pub use io::*;
 pub use mark::Mark;
 pub use opening::{OpenError, Opening};
 pub use paying::{
-    Expiry, Life, LifeError, Order, Outgoing, OutgoingStage, PayError, Span, SpanError,
+    Expiry, Life, LifeError, Lifetime, Order, Outgoing, OutgoingStage, PayError, Span, SpanError,
 };
 pub use payment::{Direction, Payment};
 pub use receiving::{Incoming, IncomingStage};

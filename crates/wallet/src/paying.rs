@@ -20,7 +20,7 @@ use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::{Amount, Height};
 
 pub(crate) use self::early::{LastHeight, OfferedEarly};
-pub use self::life::{Life, LifeError, Span, SpanError};
+pub use self::life::{Life, LifeError, Lifetime, Span, SpanError};
 pub(crate) use self::offers::Offers;
 pub(crate) use self::open::OutgoingPayments;
 use self::open::Terms;

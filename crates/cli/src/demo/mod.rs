@@ -90,7 +90,7 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     let before_he_was_paid = Loot::new(Side::Host, bob.channel()?);
     let (wallet, margins) = (bob.phone.wallet(), bob.phone.wallet().margins());
     let order = |id, amount, memo: &str, life: Life| {
-        let expiry = life.expiry(wallet.directory())?;
+        let expiry = life.on(wallet.directory())?.expiry();
         anyhow::Ok(Order { id, invoice: wallet.invoice(), amount, memo: memo.into(), expiry })
     };
     let collected = order(1, 25_000, "two sacks of maize", Life::Usual)?;

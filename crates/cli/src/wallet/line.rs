@@ -6,6 +6,7 @@ use serde::{Serialize, Serializer};
 use tallyfern_wallet::phone::text::{escape_steering, quoted};
 use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
+use tallyfern_wallet::{Lifetime, Span};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::custody::{Custody, read_only_advice};
@@ -72,6 +73,9 @@ pub enum Line {
         total: Amount,
         #[serde(skip_serializing_if = "Option::is_none")]
         lacking: Option<Amount>,
+        /// For a payment.
+        #[serde(flatten)]
+        times: Option<Times>,
     },
     Invoice {
         invoice: String,
@@ -164,6 +168,21 @@ pub enum Line {
     Custody(Custody),
 }
 
+#[derive(Serialize)]
+pub struct Times {
+    collect_within_seconds: u64,
+    expiry_seconds: u64,
+    expiry_blocks: Height,
+}
+
+impl fmt::Display for Times {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [collect, expiry] =
+            [self.collect_within_seconds, self.expiry_seconds].map(Span::from_seconds);
+        write!(f, "The payee has {collect} to collect it, and it expires after {expiry}.")
+    }
+}
+
 impl Line {
     /// `None` for what a user need not see.
     pub fn of_event(event: Event) -> Option<Self> {
@@ -205,14 +224,24 @@ impl Line {
     }
 
     pub fn quote(amount: Amount, fee: Amount) -> Self {
-        Self::quote_from(None, amount, fee)
+        Self::quote_from(None, amount, fee, None)
     }
 
     /// With what the total exceeds `spendable` by, if anything.
-    pub fn quote_from(spendable: Option<Amount>, amount: Amount, fee: Amount) -> Self {
+    pub fn quote_from(
+        spendable: Option<Amount>,
+        amount: Amount,
+        fee: Amount,
+        lifetime: Option<Lifetime>,
+    ) -> Self {
         let total = amount.saturating_add(fee);
         let lacking = spendable.filter(|it| *it < total).map(|it| total - it);
-        Self::Quote { amount, fee, total, lacking }
+        let times = lifetime.map(|it| Times {
+            collect_within_seconds: it.to_collect().seconds(),
+            expiry_seconds: it.to_expiry().seconds(),
+            expiry_blocks: it.blocks(),
+        });
+        Self::Quote { amount, fee, total, lacking, times }
     }
 
     /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
@@ -268,12 +297,13 @@ impl fmt::Display for Line {
                 write!(f, "Moving from {from} to {to}. Invoices that you gave out keep working.")
             }
             Self::Left { address, amount } => write!(f, "Sent {} to {address}.", money(*amount)),
-            Self::Quote { amount, fee, total, lacking } => {
+            Self::Quote { amount, fee, total, lacking, times } => {
                 let [amount, fee, total] = [*amount, *fee, *total].map(money);
                 write!(f, "{amount} and a fee of {fee} make {total} in all.")?;
-                lacking.map_or(Ok(()), |it| {
-                    write!(f, " That is {} more than you can spend.", money(it))
-                })
+                if let Some(lacking) = lacking {
+                    write!(f, " That is {} more than you can spend.", money(*lacking))?;
+                }
+                times.as_ref().map_or(Ok(()), |times| write!(f, " {times}"))
             }
             Self::Queued { id, .. } => write!(f, "Payment {id} queued."),
             Self::Repeated { id, status, what } => {
@@ -289,10 +319,10 @@ impl fmt::Display for Line {
             Self::Rejected { id, reason } => {
                 write!(f, "Payment {id} rejected: {reason}. No money moved.")
             }
-            Self::Saved { id, cutoff, reference, .. } => write!(
+            Self::Saved { id, cutoff, expiry, reference, .. } => write!(
                 f,
-                "Payment {id} saved by the relay. The payee can collect it until block {cutoff}. \
-                 Its reference is {reference}."
+                "Payment {id} saved by the relay. The payee can collect it until block {cutoff}, \
+                 and it is decided by block {expiry}. Its reference is {reference}."
             ),
             Self::Delivered { id, .. } => write!(f, "Payment {id} delivered."),
             Self::Refunded { id, .. } => write!(f, "Payment {id} refunded, with its fee."),

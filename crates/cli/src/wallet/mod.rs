@@ -21,7 +21,7 @@ use anyhow::{Context, anyhow, bail};
 use tallyfern_wallet::phone::{
     Error, Intent, OwnId, PaymentStatus, PaymentSummary, Phone, Problem, Status, Store,
 };
-use tallyfern_wallet::{Event, Expiry, Order, OutgoingStage};
+use tallyfern_wallet::{Event, Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
 use tokio::time::Instant;
@@ -105,7 +105,13 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             let request = read_request(&options.invoice)?;
             if options.quote {
                 let amount = request.amount_to_pay(options.amount)?;
-                return offline::quote(&store()?, &request.invoice, amount, printer);
+                return offline::quote(
+                    &store()?,
+                    &request.invoice,
+                    amount,
+                    options.life(),
+                    printer,
+                );
             }
             pay(phone(&options.budget)?, request, options).await
         }
@@ -192,6 +198,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     let amount = request.amount_to_pay(options.amount)?;
     let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
     let (wallet, invoice) = (online.phone.wallet(), request.invoice);
+    let lifetime = options.life().on(wallet.directory())?;
     let is_new_relay = matches!(
         invoice.payee.check_network(wallet.directory()),
         Err(InvoiceError::UnknownRelay(_))
@@ -205,9 +212,10 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
         online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
-        online.printer.line(&Line::quote(amount, online.phone.wallet().fee(amount)));
+        let fee = online.phone.wallet().fee(amount);
+        online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
-    let expiry = Expiry::After(options.expiry);
+    let expiry = lifetime.expiry();
     let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {

@@ -1,6 +1,7 @@
 //! The commands that need no network, and work while another has the wallet open.
 
 use anyhow::{Context, ensure};
+use tallyfern_wallet::Life;
 use tallyfern_wallet::Wallet;
 use tallyfern_wallet::phone::{KeptEvent, Qr, Status, Store};
 use tallyfern_wire::Amount;
@@ -65,6 +66,7 @@ pub fn quote(
     store: &Store,
     invoice: &Invoice,
     amount: Amount,
+    life: Life,
     printer: &Printer,
 ) -> anyhow::Result<()> {
     let wallet = store.wallet()?;
@@ -73,7 +75,8 @@ pub fn quote(
         return Err(error.into());
     }
     let fee = wallet.fee(amount);
-    printer.line(&Line::quote_from(Some(wallet.holdings().spendable), amount, fee));
+    let (spendable, lifetime) = (wallet.holdings().spendable, life.on(wallet.directory())?);
+    printer.line(&Line::quote_from(Some(spendable), amount, fee, Some(lifetime)));
     Ok(())
 }
 

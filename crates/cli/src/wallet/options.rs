@@ -9,9 +9,9 @@ use clap::error::ErrorKind;
 use clap::{Arg, Args, Subcommand, value_parser};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
+use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
 use super::keys::Keys;
 use crate::arguments::{amount, amount_or_zero, relay};
@@ -316,9 +316,12 @@ pub struct Pay {
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
     pub id: Option<u64>,
-    /// If the payee has not collected it 30 blocks before this, it is refunded.
-    #[arg(long, value_name = "BLOCKS", default_value_t = DEFAULT_EXPIRY_BLOCKS)]
-    pub expiry: u32,
+    /// How long the payee has to collect it, such as 2h or 1d12h. It is then refunded [default: 1d]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    collect_within: Option<Span>,
+    /// Instead of that, the blocks until it expires. The payee cannot collect in the last 1,200.
+    #[arg(long, value_name = "BLOCKS", conflicts_with = "collect_within")]
+    expiry: Option<u32>,
     // Off, as the payment then waits for a sync. It answers without waiting for coverage: use it
     // where there is none. The gain was not measured; journal 287 kills it at random times.
     /// Only put it in the outbox.
@@ -331,6 +334,13 @@ pub struct Pay {
     pub quote: bool,
     #[command(flatten)]
     pub budget: Budget,
+}
+
+impl Pay {
+    pub fn life(&self) -> Life {
+        let asked = self.collect_within.map(Life::CollectWithin).or(self.expiry.map(Life::Blocks));
+        asked.unwrap_or_default()
+    }
 }
 
 /// It may start with a hyphen. But after `--memo $EMPTY`, it must not swallow `--quote` or `--id=7`.

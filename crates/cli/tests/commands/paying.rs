@@ -17,6 +17,7 @@ fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
     let pay = format!("wallet pay -w alice {bob} 2,500 --id 7 --memo 'tea\n\x1b[2J\u{9b}'");
     let paid = shell.json(&pay);
     assert_eq!([0, 1, 2].map(|line| &paid[line]["kind"]), ["quote", "queued", "saved"]);
+    assert_eq!(paid[0]["expiry_blocks"], 43_200 + 1200, "the payee has a whole day");
     assert_eq!(shell.json(&format!("wallet pay -w alice {bob} 2500 --quote")), paid[..1]);
     let left = 1_000_000 - paid[0]["total"].as_u64().unwrap();
     assert!(shell.ok(&pay).contains("is saved"));
@@ -73,7 +74,14 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let shell = Shell::new();
     let up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let bob = shell.alice_and_bob();
-    shell.ok(&format!("wallet pay -w alice {bob} 700 --expiry 1220"));
+    let pay = format!("wallet pay -w alice {bob} 700 --collect-within");
+    shell.fails(&format!("{pay} 1s"), 1, "the time to collect must be from");
+    shell.fails(&format!("{pay} 5"), 2, "such as 2h");
+    let shown = shell.ok(&format!("{pay} 10s"));
+    assert!(
+        shown.contains("has 10s to collect it") && shown.contains("decided by block"),
+        "{shown}"
+    );
     shell.sync_until("alice", |balance| balance["spendable"] == 1_000_000);
     assert_eq!(shell.statuses("alice"), ["refunded"]);
 

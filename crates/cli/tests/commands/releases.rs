@@ -115,13 +115,16 @@ impl Network {
         });
     }
 
-    /// Each has its payment once, less at most what a close and a deposit cost.
+    /// It has its payment once, less at most what a close and a deposit cost.
+    fn assert_is_paid(&self, name: &str, fees: u64) {
+        let due = 1_050_000 - fees..=1_050_000;
+        self.shell.sync_until(name, |it| due.contains(&it["spendable"].as_u64().unwrap()));
+        assert_eq!(self.shell.statuses(name), ["received"], "{name}");
+    }
+
     fn assert_payees_are_paid(&self, fees: u64) {
-        let (shell, due) = (&self.shell, 1_050_000 - fees..=1_050_000);
-        self.each("payee-", |name| {
-            shell.sync_until(name, |it| due.contains(&it["spendable"].as_u64().unwrap()));
-            assert_eq!(shell.statuses(name), ["received"], "{name}");
-        });
+        let shell = &self.shell;
+        self.each("payee-", |name| self.assert_is_paid(name, fees));
         shell.sync_until("payer", |it| it["sending"] == 0);
         assert!(shell.statuses("payer").iter().all(|it| it == "delivered"));
     }
@@ -377,12 +380,23 @@ async fn claims_and_updates_that_were_cut_short_under_a_release_are_finished_wit
 async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() {
     for network in cut_short() {
         let shell = &network.shell;
+        let has_revealed = |name: &String| !shell.payments(name).is_empty();
+        let revealed = Vec::from_iter(network.wallets("payee-").into_iter().filter(has_revealed));
         let _up = shell.up("");
         // The payments expire a little after 3,000, and their window is the penalty window.
         let (deadline, tip) = (3050 - PENALTY_WINDOW, shell.chain().tip().await.unwrap().height);
         shell.control().mine(deadline - tip).await.unwrap();
         assert!(shell.first_tx(deadline + 400, is_commitment).await.is_some());
-        network.assert_payees_are_paid(5000);
+        // The rest wake past their cutoff.
+        network.each("payee-", |name| match revealed.iter().any(|it| it == name) {
+            true => network.assert_is_paid(name, 5000),
+            false => drop(shell.feed(&format!("wallet sync -w {name}"), "")),
+        });
+        let tip = shell.chain().tip().await.unwrap().height;
+        shell.control().mine(2950u32.saturating_sub(tip).max(1)).await.unwrap();
+        shell.sync_until("payer", |it| it["sending"] == 0);
+        let delivered = shell.statuses("payer").iter().filter(|it| *it == "delivered").count();
+        assert!(delivered > 0 && delivered == revealed.len(), "{delivered} of {revealed:?}");
     }
 }
 

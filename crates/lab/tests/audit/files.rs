@@ -1,7 +1,7 @@
 //! Reading and writing scripts and histories.
 
 use tallyfern_lab::history::{self, Event};
-use tallyfern_lab::script::{Checked, LineError, MAX_LINE_BYTES, Reader, World};
+use tallyfern_lab::script::{Checked, LineError, MAX_LINE_BYTES, MarginsName, Reader, World};
 
 use crate::closes::breached;
 use crate::run::text;
@@ -45,7 +45,8 @@ fn every_event_of_the_contract_is_read_and_written_back_unchanged() {
     let script = format!("{WORLD}\n{EVERY_EVENT}");
     let checked = check(&script).unwrap();
     assert_eq!((checked.payments, checked.held_at_start, checked.end_ms), (2, 1, 1));
-    assert_eq!((checked.world, checked.warnings), (World::new(10), vec![]));
+    let usual = World { margins: MarginsName::Short, ..World::new(10) };
+    assert_eq!((checked.world, checked.warnings), (usual, vec![]));
     let lines = Reader::new(script.as_bytes()).unwrap();
     let written: Vec<_> =
         lines.map(|line| serde_json::to_string(&line.unwrap()).unwrap()).collect();

@@ -23,17 +23,12 @@ impl Span {
     }
 
     /// Rounded down.
-    pub fn of_blocks(blocks: Height, block_ms: u64) -> Self {
+    fn of_blocks(blocks: Height, block_ms: u64) -> Self {
         Self(u64::from(blocks).saturating_mul(block_ms) / 1000)
     }
 
     pub fn seconds(self) -> u64 {
         self.0
-    }
-
-    /// To the nearest minute, unless it is under ten.
-    pub fn rounded(self) -> Self {
-        if self.0 < 600 { self } else { Self(self.0.saturating_add(30) / 60 * 60) }
     }
 }
 
@@ -95,10 +90,44 @@ pub enum LifeError {
     Blocks { least: Height, cutoff_blocks: Height },
 }
 
+/// A [`Life`] on one network, counted from the payment's locking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lifetime {
+    blocks: Height,
+    to_collect: Span,
+    to_expiry: Span,
+}
+
+impl Lifetime {
+    /// For an [`Order`](super::Order).
+    pub fn expiry(self) -> Expiry {
+        Expiry::After(self.blocks)
+    }
+
+    pub fn blocks(self) -> Height {
+        self.blocks
+    }
+
+    /// A payment that is still held is then refunded.
+    pub fn to_collect(self) -> Span {
+        self.to_collect
+    }
+
+    /// One that was in mid-claim is decided by then too.
+    pub fn to_expiry(self) -> Span {
+        self.to_expiry
+    }
+}
+
 impl Life {
     /// Refuses a life that leaves the payee no time, or that no relay would hold.
-    pub fn expiry(self, directory: &Directory) -> Result<Expiry, LifeError> {
-        self.blocks(directory.margins.cutoff_blocks(), directory.block_ms.max(1)).map(Expiry::After)
+    pub fn on(self, directory: &Directory) -> Result<Lifetime, LifeError> {
+        let (cutoff_blocks, block_ms) =
+            (directory.margins.cutoff_blocks(), directory.block_ms.max(1));
+        let blocks = self.blocks(cutoff_blocks, block_ms)?;
+        let [to_collect, to_expiry] =
+            [blocks - cutoff_blocks, blocks].map(|it| Span::of_blocks(it, block_ms));
+        Ok(Lifetime { blocks, to_collect, to_expiry })
     }
 
     fn blocks(self, cutoff_blocks: Height, block_ms: u64) -> Result<Height, LifeError> {
