@@ -23,7 +23,6 @@ fn a_paid_claim_that_is_offered_again_and_then_denied_does_not_lapse_by_a_second
 
 /// A penalty pays a claim whether or not its relay has had the preimage.
 #[test]
-#[should_panic(expected = "a paid payment is shown as lapsed")]
 fn a_paid_claim_that_is_denied_after_a_breach_does_not_lapse_by_a_second_lock() {
     deny_and_offer_again(true, false);
 }

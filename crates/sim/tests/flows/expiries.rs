@@ -224,7 +224,6 @@ fn a_payment_that_its_channels_close_has_saved_is_not_queued_past_its_expiry() {
 
 /// A tower counts as fresh for 3 s, and a life counts from the quorum's lowest height.
 #[test]
-#[should_panic(expected = "it expires early")]
 fn a_short_life_is_whole_though_one_tower_has_just_lost_the_chain() {
     const LIFE: Height = 45;
     let mut world = world();

@@ -29,7 +29,8 @@ impl Wallet {
         let Some(reckoning) = self.reckoned_height() else { return };
         let (most, before) = (self.most_offers(home), session.offers.standing().len());
         for hash in self.offerable(home, session.offers.standing()) {
-            let Some(height) = self.start_of_life(&hash, reckoning) else { break };
+            let height = self.start_of_life(&hash, reckoning);
+            let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
             let lookups = std::mem::take(&mut self.talk().lookups);
             let offer = self.make_offer(hash, height, &lookups);
             self.talk().lookups = lookups;
@@ -70,9 +71,32 @@ impl Wallet {
         }
     }
 
-    /// Whether a short-lived payment waits for an answer that is overdue, and would shorten its life.
-    /// The chain is then asked how far it has come meanwhile.
+    /// Whether the chain has yet to settle which tower to count this payment's life from. One that
+    /// cannot be reached holds the payment up for three round trips.
+    fn awaits_tip(&mut self, hash: &PaymentHash, reckoning: Reckoning) -> bool {
+        let unoffered = self.outgoing.get(hash).filter(|sent| sent.face.expiry == 0);
+        let Some(Expiry::After(life)) = unoffered.and_then(|sent| Some(sent.sealing()?.expiry))
+        else {
+            return false;
+        };
+        if !reckoning.is_disputed(life, self.margins()) {
+            return false;
+        }
+        let until_ms = reckoning.came_ms + self.patience_ms(3);
+        let tip = self.covered().chain.timed_tip();
+        tip.is_none_or(|(_, asked_ms)| asked_ms < reckoning.came_ms) && !self.is_due(until_ms)
+    }
+
+    /// Whether a short-lived payment waits for an answer that is overdue or in dispute, and would
+    /// shorten its life. The chain is then asked how far it has come.
     pub(crate) fn doubts_height(&mut self) -> bool {
+        if let Some(reckoning) =
+            self.reckoned_height().filter(|it| it.heights.low < it.heights.high)
+            && (self.outgoing.select(|sent| sent.face.expiry == 0).iter())
+                .any(|hash| self.awaits_tip(hash, reckoning))
+        {
+            return true;
+        }
         let is_short = |sent: &Outgoing| match sent.sealing().map(|it| it.expiry) {
             Some(Expiry::After(life)) if sent.face.expiry == 0 => {
                 u64::from(self.margins().blocks_to_collect(life) / 100)

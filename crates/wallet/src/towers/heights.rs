@@ -27,6 +27,7 @@ pub(crate) struct Reckoning {
     counted: Height,
     /// The answer came less than a block ago, so another question would bring no better one.
     is_news: bool,
+    pub came_ms: u64,
 }
 
 impl Reckoning {
@@ -37,8 +38,14 @@ impl Reckoning {
         let trusted =
             (margins.blocks_to_collect(life) / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
         let untrusted = self.counted.saturating_sub(trusted);
-        let low = self.heights.low;
-        (untrusted == 0 || self.is_news).then(|| tip.unwrap_or(0).clamp(low - untrusted, low))
+        let Heights { low, high } = self.heights;
+        (untrusted == 0 || self.is_news).then(|| tip.unwrap_or(0).clamp(low - untrusted, high))
+    }
+
+    /// Whether the towers differ by over 1% of the time to collect. One may have just lost the chain,
+    /// or the other may lie, and only the chain can say which.
+    pub fn is_disputed(self, life: Height, margins: Margins) -> bool {
+        self.heights.high - self.heights.low > margins.blocks_to_collect(life) / 100
     }
 }
 
@@ -115,6 +122,6 @@ impl KnownHeight {
         let counted = (age_ms / block_ms.max(1)) as Height;
         let (low, high) = (low.saturating_add(counted), high.saturating_add(counted));
         let is_news = now_ms.saturating_sub(self.came_ms) < block_ms && age_ms < NEWS_MS;
-        Some(Reckoning { heights: Heights { low, high }, counted, is_news })
+        Some(Reckoning { heights: Heights { low, high }, counted, is_news, came_ms: self.came_ms })
     }
 }
