@@ -1,6 +1,6 @@
 //! Paying for what a close broadcasts.
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_wire::Amount;
 
 use super::resolver::Resolver;
@@ -48,7 +48,11 @@ impl<'a> Resolver<'a> {
             bid.shortfall = bid.shortfall.max(pin.saturating_sub(value));
         }
         let mine = self.scripts.pay_to(self.closing.side);
-        let outputs = vec![output(value - bid.fee.max(prepaid), mine)];
+        let outputs = vec![match value - bid.fee.max(prepaid) {
+            // Nodes relay no payment of 0, and no transaction of under 65 bytes.
+            0 => output(0, ScriptBuf::new_op_return([0; 3])),
+            rest => output(rest, mine),
+        }];
         let (top_up, coin_wanted) = self.top_up(&lot, bid.shortfall);
         let stake = if let Urgency::None { .. } = urgency { 0 } else { value };
         self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)], lot, stake, coin_wanted);
