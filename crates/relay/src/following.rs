@@ -155,6 +155,15 @@ impl Relay {
         (errand, face)
     }
 
+    pub(crate) fn on_refunded(&mut self, origin: RelayId, hash: PaymentHash) {
+        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
+            let (face, height) = (mail.letter.face, self.height());
+            self.rollback.refunded.keep(origin, face, height);
+        }
+        self.on_withdrawn(origin, hash);
+        self.tell_peer(origin, ToPeer::RefundTaken(hash));
+    }
+
     /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.
     pub(crate) fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
         self.rivals.remove((origin, hash));

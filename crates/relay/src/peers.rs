@@ -194,6 +194,8 @@ impl Relay {
                 self.on_notice(relay, face, (&notice, key), crowded)
             }
             ToPeer::Withdrawn(hash) => self.on_withdrawn(relay, hash),
+            ToPeer::Refunded(hash) => self.on_refunded(relay, hash),
+            ToPeer::RefundTaken(hash) => self.on_refund_taken(relay, hash),
             ToPeer::Recall(hash) => self.on_recall(relay, hash),
             ToPeer::Waiver(tag, hash, signature) => self.on_waiver(relay, tag, hash, signature),
             ToPeer::Unclaimed(hash) => self.on_unclaimed(relay, hash),
@@ -246,6 +248,9 @@ impl Relay {
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())
                     .map(|&token| ToPeer::Verdict(hash, Verdict::Refunded(token))),
+                Errand::Refund => {
+                    payment().filter(|it| it.has_stale_letter).map(|_| ToPeer::Refunded(hash))
+                }
                 Errand::Claimed => {
                     let unanswered = self.mail.get(&hash).filter(|it| it.verdict.is_none());
                     unanswered.and_then(|it| it.preimage).map(ToPeer::Claimed)

@@ -4,8 +4,10 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Prefix {
+    RefundedLetters = b'B',
     Doubts = b'D',
     Editions = b'E',
+    ToldRefunds = b'G',
     Hellos = b'H',
     Waivers = b'J',
     KeptEditions = b'K',

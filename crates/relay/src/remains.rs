@@ -58,8 +58,9 @@ fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
         left.payments += u64::from(mail.upstream.is_some() || (can_deliver && mail.is_waiting()));
     }
     if status == RelayStatus::Abandoned {
-        // Its payments end with its channels.
-        (left.payments, left.channels) = (0, Rollback::count_strays(state)?);
+        // Its other payments end with its channels.
+        left.payments = Rollback::count_untold_refunds(state)?;
+        left.channels = Rollback::count_strays(state)?;
     }
     for entry in read_all::<Tag, ChannelRecord>(state, Prefix::Channels) {
         let (_, record) = entry?;

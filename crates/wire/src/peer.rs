@@ -53,7 +53,7 @@ pub enum ToPeer {
     /// The payment was refunded. Its verdict follows when the payer hands out the token.
     AwaitToken(PaymentHash),
     VerdictTaken(PaymentHash),
-    /// The payment was refunded before its cutoff, or its notice has gone to the payee's new relay.
+    /// The payment's notice has gone to the payee's new relay, or its own relay is abandoned.
     Withdrawn(PaymentHash),
     /// The last edition that the receiver handed the sender, and its last secret on each trunk (R24).
     Witness(Option<Edition>, Vec<Revoked>),
@@ -69,6 +69,9 @@ pub enum ToPeer {
     Waiver(Tag, PaymentHash, Signature),
     /// Answers a `Recall`: the sender holds no lock for the payment, and has not paid it.
     Unclaimed(PaymentHash),
+    /// The payment was refunded before its cutoff. Sent until `RefundTaken`, or that cutoff.
+    Refunded(PaymentHash),
+    RefundTaken(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

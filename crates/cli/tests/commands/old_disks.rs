@@ -185,7 +185,6 @@ async fn a_relay_that_has_lost_its_disks_passes_for_neither_well_nor_empty_nor_d
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is stopped before its payer can hear of the refund")]
 async fn an_abandoned_relay_is_kept_until_its_payers_can_hear_their_refunds() {
     let shell = Shell::new();
     let up = shell.up("--block-ms 100 --penalty-window 30");

@@ -6,7 +6,9 @@ use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::Wish;
 use tallyfern_wire::phone::{Ending, Outcome};
-use tallyfern_wire::{Amount, Height, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag};
+use tallyfern_wire::{
+    Amount, Height, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag, upgrade,
+};
 
 use crate::blocks::Due;
 use crate::outbox::Errand;
@@ -37,6 +39,9 @@ pub(crate) struct Payment {
     pub refund_token: Option<Box<RefundToken>>,
     /// Its trunk lock timed out, so if it is delivered the payee's relay must be repaid (R3).
     pub owes_peer: bool,
+    /// It was refunded before its cutoff, and its payee's relay has yet to say that it knows.
+    #[serde(with = "upgrade::added")]
+    pub has_stale_letter: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -135,6 +140,7 @@ impl Payment {
             && self.trunk.is_none()
             && self.refund_token.is_none()
             && !self.owes_peer
+            && !self.has_stale_letter
     }
 
     pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {

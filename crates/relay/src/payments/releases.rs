@@ -45,7 +45,7 @@ impl Relay {
             self.on_attempt_failed(hash);
         }
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
-            // It may have had no link at the refund.
+            // A lock may have kept the letter when its relay heard of the refund.
             self.withdraw_if_refunded(relay, hash);
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };

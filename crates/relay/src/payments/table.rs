@@ -293,6 +293,10 @@ impl Payments {
         self.change(hash, |it| it.refund_token = None);
     }
 
+    pub fn set_stale_letter(&mut self, hash: &PaymentHash, is_stale: bool) {
+        self.change(hash, |it| it.has_stale_letter = is_stale);
+    }
+
     /// A record goes once nobody needs it.
     pub fn remove_if_over(&mut self, hash: &PaymentHash) -> Option<Payment> {
         let is_needed = |it: &Payment| {
@@ -301,6 +305,7 @@ impl Payments {
                 || it.trunk.is_some()
                 || it.owes_peer
                 || it.refund_token.is_some()
+                || it.has_stale_letter
         };
         self.get(hash).filter(|payment| !is_needed(payment))?;
         self.remove(hash)

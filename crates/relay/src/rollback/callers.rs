@@ -45,17 +45,18 @@ impl Relay {
         {
             self.halt("a phone has its secret for a later state of a channel".into());
         }
-        let answers = messages.into_iter().flat_map(|message| match message {
-            ToRelay::AskOutcome(hash) => self.news_of(hash),
+        // Until then the right disks may turn up, and the payments go on.
+        let asked = if self.is_abandoned() { messages } else { Vec::new() };
+        let answers = asked.into_iter().flat_map(|message| match message {
+            ToRelay::AskOutcome(hash) => self.tell_news(hash),
             ToRelay::AskVerdict(hash) => {
                 Vec::from_iter(self.true_verdict(&hash).map(|it| ToPhone::Verdict(hash, it)))
             }
             ToRelay::Ping => vec![ToPhone::Pong],
             _ => Vec::new(),
         });
-        // Until then the right disks may turn up, and the payments go on.
-        let answers = answers.filter(|_| self.is_abandoned());
-        self.tell_caller(connection, answers.collect());
+        let answers = answers.collect();
+        self.tell_caller(connection, answers);
         self.turn.after_commit.push(Output::Close { connection });
     }
 

@@ -8,6 +8,7 @@ mod callers;
 mod emptied;
 mod outcomes;
 mod proofs;
+mod refunds;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use tallyfern_wire::{ConnectionId, Height, PaymentHash, RelayId};
 
 use self::outcomes::Reading;
 use self::proofs::Stray;
+use self::refunds::RefundedLetters;
 use self::witnesses::Witnesses;
 use crate::table::{Table, read_all};
 use crate::{Input, LoadError, Node, Prefix, Relay};
@@ -41,6 +43,9 @@ pub(crate) struct Rollback {
     /// Who has reported a payment that is in no record as unclaimed, and with what expiry.
     unclaimed: Table<(PaymentHash, RelayId), (RelayId, Height)>,
     reading: Reading,
+    /// The reported refunds that their payers have been told of.
+    told: Table<PaymentHash, ()>,
+    pub refunded: RefundedLetters,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -72,6 +77,8 @@ impl Rollback {
             outcomes: Table::load(state, Prefix::ReportedOutcomes)?,
             unclaimed: Table::load(state, Prefix::UnclaimedLetters)?,
             reading: Reading::default(),
+            told: Table::load(state, Prefix::ToldRefunds)?,
+            refunded: RefundedLetters::load(state)?,
         })
     }
 
@@ -87,6 +94,8 @@ impl Rollback {
         self.strays.write_changes(batch);
         self.outcomes.write_changes(batch);
         self.unclaimed.write_changes(batch);
+        self.told.write_changes(batch);
+        self.refunded.write_changes(batch);
     }
 
     /// How the relay knows that its disks are old, if it does.

@@ -111,7 +111,6 @@ fn a_retired_relay_keeps_nothing_of_a_sleeper_that_has_heard_all() {
 }
 
 #[test]
-#[should_panic(expected = "the old relay keeps a channel")]
 fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
     retire_over_a_sleeping_payer(false);
 }

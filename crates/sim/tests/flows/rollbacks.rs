@@ -729,7 +729,6 @@ fn expect_refund_at_an_abandoned_relay(since_backup: impl FnOnce(&mut World)) {
 }
 
 #[test]
-#[should_panic(expected = "the refund ends as Elsewhere")]
 fn a_refund_that_old_disks_have_lost_is_shown_after_a_breach() {
     expect_refund_at_an_abandoned_relay(|world| assert!(world.steal(0, Side::Host)));
 }
@@ -738,7 +737,7 @@ fn a_refund_that_old_disks_have_lost_is_shown_after_a_breach() {
 fn control_a_refund_that_old_disks_have_lost_is_shown_if_its_letter_stays() {
     expect_refund_at_an_abandoned_relay(|world| {
         world.rewrite((Party::Replica(0, 0), Party::Replica(1, 0)), |all| {
-            all.retain(|it| !matches!(it, ToPeer::Withdrawn(_)))
+            all.retain(|it| !matches!(it, ToPeer::Refunded(_)))
         });
         assert!(world.steal(0, Side::Host));
     });

@@ -439,7 +439,6 @@ fn a_letter_is_withdrawn_at_its_release_if_its_relay_missed_the_refund() {
 }
 
 #[test]
-#[should_panic(expected = "the payee waits for a refunded payment")]
 fn a_letter_is_withdrawn_though_its_refund_was_missed_and_forgotten() {
     refund_while_payees_relay_is_down(true);
 }
