@@ -74,6 +74,8 @@ class Disk:
                 elif error and random.random() < 0.1:
                     self._plant(error)
                     error = None
+            elif line == "a pair recovered":
+                self.counts["recoveries of a pair"] += 1
             elif line and not line.startswith(("running", "checked")):
                 said.append(line)
         timer.cancel()

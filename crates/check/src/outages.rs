@@ -1,6 +1,6 @@
 //! Which servers could work when, by the history's `fault` lines.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::record::{Event, Fault, Millis, Record};
@@ -9,16 +9,24 @@ use crate::record::{Event, Fault, Millis, Record};
 pub const RECOVERY_MS: Millis = 10_000;
 /// A link that is this slow counts as cut. Over a faster one a node still follows the chain.
 const LONG_DELAY_MS: u32 = 5000;
+/// Two replicas that have served without the third may have marked it as away after this long, and
+/// must have after that long (R17).
+const MARKED_AFTER_MS: Range<Millis> = 9000..13_000;
 
 /// Holds from `since` until the next one.
 #[derive(Clone, Default)]
 pub struct Weather {
     since: Millis,
+    relays: u16,
     replicas: u8,
     dead: BTreeSet<String>,
     paused: BTreeSet<String>,
-    /// Replicas that have not heard from both others since they started (R17).
+    /// Replicas that have heard neither both others nor their partner in a pair since they started.
     recovering: BTreeSet<String>,
+    /// Replicas without which the other two serve, and since when.
+    missing: BTreeMap<String, Millis>,
+    /// Those that may be marked as away, and whether they must be.
+    marked: BTreeMap<String, bool>,
     sides: Vec<Vec<String>>,
     /// The ends of each long delay.
     slowed: BTreeSet<Vec<String>>,
@@ -28,8 +36,8 @@ pub struct Outages(Vec<Weather>);
 
 impl Outages {
     pub fn new(record: &Record) -> Self {
-        let replicas = record.world.replicas;
-        let mut now = Weather { since: Millis::MIN, replicas, ..Weather::default() };
+        let (relays, replicas) = (record.world.relays.get(), record.world.replicas);
+        let mut now = Weather { since: Millis::MIN, relays, replicas, ..Weather::default() };
         let mut all = vec![now.clone()];
         for line in &record.history {
             if let Event::Fault(fault) = &line.event {
@@ -71,6 +79,14 @@ fn server_of(node: &str) -> &str {
 impl Weather {
     fn apply(&mut self, t: Millis, fault: &Fault) {
         self.since = t;
+        for (node, since) in &self.missing {
+            // Over a slow link it may still be heard.
+            let is_unheard = self.slowed.iter().all(|ends| !ends.contains(node));
+            if t - since >= MARKED_AFTER_MS.start {
+                *self.marked.entry(node.clone()).or_default() |=
+                    is_unheard && t - since >= MARKED_AFTER_MS.end;
+            }
+        }
         let nodes = fault.nodes.iter().cloned();
         match fault.op.as_str() {
             "kill" => {
@@ -88,10 +104,35 @@ impl Weather {
             _ => {}
         }
         let is_alone = |node: &&String| {
-            let relay = server_of(node);
-            (0..self.replicas).any(|index| !self.reaches(node, &format!("{relay}.{index}")))
+            let mut needed = self.mates(node).filter(|it| self.marked.get(it) != Some(&true));
+            !self.reaches(node, node) || needed.any(|mate| !self.reaches(node, &mate))
         };
         self.recovering = self.recovering.iter().filter(is_alone).cloned().collect();
+        self.note_who_is_missing();
+    }
+
+    fn note_who_is_missing(&mut self) {
+        let all = (0..self.relays).flat_map(|relay| (0..3).map(move |index| (relay, index)));
+        for node in all.map(|(relay, index)| format!("relay-{relay}.{index}")) {
+            let [one, other] = &Vec::from_iter(self.mates(&node))[..] else { return };
+            let is_at_work = |node: &String| !self.recovering.contains(node);
+            let mates_serve = is_at_work(one) && is_at_work(other) && self.reaches(one, other);
+            let is_heard = self.reaches(&node, one) || self.reaches(&node, other);
+            if mates_serve && is_heard && is_at_work(&node) {
+                self.marked.remove(&node);
+            }
+            if mates_serve && !is_heard {
+                self.missing.entry(node).or_insert(self.since);
+            } else {
+                self.missing.remove(&node);
+            }
+        }
+    }
+
+    /// The other replicas of its relay.
+    fn mates(&self, node: &str) -> impl Iterator<Item = String> {
+        let all = (0..self.replicas).map(move |index| format!("{}.{index}", server_of(node)));
+        all.filter(move |mate| mate != node)
     }
 
     fn reaches(&self, a: &str, b: &str) -> bool {
@@ -113,7 +154,8 @@ impl Weather {
     /// The replicas that reach the chain and a majority.
     fn fit_to_lead(&self, relay: u16) -> Vec<String> {
         let replicas = (0..self.replicas).map(|index| format!("relay-{relay}.{index}"));
-        let voters: Vec<_> = replicas.filter(|it| !self.recovering.contains(it)).collect();
+        let counts = |it: &String| !self.recovering.contains(it) && !self.marked.contains_key(it);
+        let voters: Vec<_> = replicas.filter(counts).collect();
         let is_fit = |node: &&String| {
             let votes = voters.iter().filter(|voter| self.reaches(node, voter)).count();
             2 * votes > self.replicas.into() && self.reaches(node, "chain")

@@ -98,6 +98,25 @@ fn a_late_decision_is_excused_only_by_its_own_relays_outage() {
 }
 
 #[test]
+fn a_pair_is_excused_only_while_it_lacks_a_member() {
+    let late = |faults: &[(i64, &str, &str)]| {
+        found(|it| {
+            it.line("refunded")["decided"] = 51.into();
+            it.line("refunded")["t"] = 52_000.into();
+            faults.iter().for_each(|&(t, op, node)| it.fault(t, op, &[node]));
+        })
+    };
+    let [third, member] = ["relay-0.0", "relay-0.1"];
+    let restarted_at =
+        |t| late(&[(7000, "kill", third), (t, "kill", member), (t, "start", member)]);
+    assert_eq!((restarted_at(19_000), restarted_at(20_000)), (vec![], vec![DecidedLate]));
+    let lost_at = |t| late(&[(7000, "pause", third), (t, "kill", member), (t, "resume", third)]);
+    assert_eq!((lost_at(15_000), lost_at(16_000)), (vec![DecidedLate], vec![]));
+    let back = [(7000, "pause", third), (20_000, "resume", third), (21_000, "kill", member)];
+    assert_eq!(late(&back), [DecidedLate]);
+}
+
+#[test]
 fn a_saved_payment_that_is_lost_is_found() {
     assert_eq!(found(|it| it.remove("refunded")), [SavedThenLost]);
     assert_eq!(found(|it| it.line("refunded")["ev"] = "rejected".into()), [SavedThenLost]);

@@ -15,16 +15,39 @@ const ELECTION_MS: Millis = 2000;
 const RECOVERY_MS: Millis = 10_000;
 /// A link that is this slow counts as cut.
 const LONG_DELAY_MS: u32 = 1000;
+/// Two replicas may mark the third as away once they have served without it for this long (R17).
+const MAY_MARK_MS: Millis = 9000;
+const MUST_MARK_MS: Millis = 13_000;
 const TOWERS_PER_GROUP: u16 = 3;
 
 #[derive(Clone, Default)]
 struct Cluster {
     killed: BTreeSet<Node>,
     paused: BTreeSet<Node>,
-    /// Restarted replicas that cannot vote until they have heard from both others (R17).
+    /// Restarted replicas that cannot vote until they have heard from both others, or from their
+    /// partner in a pair (R17).
     recovering: BTreeSet<Node>,
+    absences: BTreeMap<Node, Absence>,
     sides: BTreeMap<Node, usize>,
     long_delays: BTreeSet<Vec<Node>>,
+}
+
+/// Of a replica that neither of the others hears.
+#[derive(Clone, Copy, Default)]
+struct Absence {
+    /// For how long the two have served without it, unbroken.
+    length_ms: Millis,
+    /// It may no longer count in a quorum.
+    may_be_marked: bool,
+    /// Each of the two must be able to recover from the other.
+    is_marked: bool,
+}
+
+/// The other two replicas of a group of three.
+fn mates(node: Node, world: &World) -> Option<[Node; 2]> {
+    let mut group = Target::Relay(relay_of(node)?).nodes(world.replicas);
+    group.retain(|&other| other != node);
+    group.try_into().ok()
 }
 
 fn relay_of(node: Node) -> Option<RelayId> {
@@ -36,6 +59,34 @@ fn expand(targets: &[Target], world: &World) -> Vec<Node> {
 }
 
 impl Cluster {
+    /// Nothing changes for this long.
+    fn last_for(&mut self, length_ms: Millis, world: &World) {
+        let relays = (0..world.relays).map(|relay| Target::Relay(RelayId(relay)));
+        for node in expand(&Vec::from_iter(relays), world) {
+            let mut absence = self.absences.remove(&node).unwrap_or_default();
+            if self.is_heard_by_pair(node, world) == Some(false) {
+                // Over a slow link it may still be heard.
+                let is_slowed = self.long_delays.iter().any(|nodes| nodes.contains(&node));
+                absence.length_ms += length_ms;
+                absence.may_be_marked |= absence.length_ms >= MAY_MARK_MS;
+                absence.is_marked |= absence.length_ms >= MUST_MARK_MS && !is_slowed;
+            } else {
+                absence.length_ms = 0;
+            }
+            if absence.length_ms > 0 || absence.may_be_marked {
+                self.absences.insert(node, absence);
+            }
+        }
+    }
+
+    /// `None` unless the other two replicas serve together.
+    fn is_heard_by_pair(&self, node: Node, world: &World) -> Option<bool> {
+        let [one, other] = mates(node, world)?;
+        let have_recovered = !self.recovering.contains(&one) && !self.recovering.contains(&other);
+        (have_recovered && self.can_talk(one, other))
+            .then(|| self.can_talk(node, one) || self.can_talk(node, other))
+    }
+
     fn apply(&mut self, fault: &Fault, world: &World) {
         let nodes = expand(&fault.nodes, world);
         match fault.op {
@@ -69,9 +120,17 @@ impl Cluster {
         let mut recovering = std::mem::take(&mut self.recovering);
         recovering.retain(|&node| {
             let group = relay_of(node).map(|relay| Target::Relay(relay).nodes(world.replicas));
-            !group.iter().flatten().all(|&other| self.can_talk(node, other))
+            let is_away = |other| self.absences.get(&other).is_some_and(|it| it.is_marked);
+            let is_heard =
+                |&other: &Node| self.can_talk(node, other) || other != node && is_away(other);
+            !group.iter().flatten().all(is_heard)
         });
         self.recovering = recovering;
+        let mut absences = std::mem::take(&mut self.absences);
+        absences.retain(|node, _| {
+            self.recovering.contains(node) || self.is_heard_by_pair(*node, world) != Some(true)
+        });
+        self.absences = absences;
     }
 
     fn runs(&self, node: Node) -> bool {
@@ -94,6 +153,7 @@ impl Cluster {
     fn leaders(&self, relay: RelayId, world: &World) -> Vec<Node> {
         let mut voters = Target::Relay(relay).nodes(world.replicas);
         voters.retain(|node| !self.recovering.contains(node));
+        voters.retain(|node| !self.absences.get(node).is_some_and(|it| it.may_be_marked));
         let can_lead = |&node: &Node| {
             let votes = voters.iter().filter(|&&voter| self.can_talk(node, voter)).count();
             2 * votes > usize::from(world.replicas) && self.can_talk(node, Node::Chain)
@@ -138,6 +198,7 @@ impl Faults {
         let mut now = Period { from, until: NEVER, cluster: Cluster::default(), shaken: vec![] };
         for (at, fault) in lines {
             let mut cluster = now.cluster.clone();
+            cluster.last_for(at.t - now.from.t, world);
             cluster.apply(&fault, world);
             let mut shaken = Vec::new();
             if matches!(fault.op, FaultOp::Kill | FaultOp::Pause | FaultOp::Partition) {

@@ -147,6 +147,31 @@ pub(super) fn amnesiac(options: &Options) -> anyhow::Result<Scenario> {
     })
 }
 
+/// A site that loses its power closes no connection, so the second absence is a pause.
+pub(super) fn pair(options: &Options) -> anyhow::Result<Scenario> {
+    let mut draft = under_load(options, 50)?;
+    let [silent, restarted, dead] = [0, 1, 2].map(|place| Node::Replica(RELAY, place));
+    draft.kill(5000, dead);
+    draft.start(20_000, dead, Disk::Kept);
+    draft.at(25_000, Event::Pause { node: silent.into() });
+    draft.at(48_000, Event::Resume { node: silent.into() });
+    let mut waking = Vec::new();
+    for t in [10_000, 40_000] {
+        draft.kill(t, restarted);
+        draft.start(t + 1000, restarted, Disk::Kept);
+        waking.extend(draft.wakers(RELAY, RELAY, every(100, t..t + 3000)));
+    }
+    Scenario::new(draft, move |evidence| {
+        let longest = evidence.until_paid(&waking).longest();
+        Ok(vec![
+            Figure::new("longest wait, ms: a phone that wakes, until paid", longest)
+                .at_most(1000 + FAILOVER_MS),
+            evidence.no_closes(),
+            evidence.no_misses(),
+        ])
+    })
+}
+
 /// The only relay, so it has both the payer's and the payee's record of every payment.
 pub(super) fn restart(options: &Options) -> anyhow::Result<Scenario> {
     let mut draft = Draft::quiet(options, 1);

@@ -78,6 +78,8 @@ pub enum Name {
     Disks,
     /// The only replicas up are one with an empty disk and one that lagged.
     Amnesiac,
+    /// A replica restarts while another is dead, and again while another is silent.
+    Pair,
     /// A relay with 50,000 channels and 300,000 held payments restarts, and then loses its leader.
     Restart,
     /// A whole relay is dead for a minute.
@@ -218,6 +220,7 @@ impl Options {
             Name::FullLoad => failover::full_load(self),
             Name::Disks => failover::disks(self),
             Name::Amnesiac => failover::amnesiac(self),
+            Name::Pair => failover::pair(self),
             Name::Restart => failover::restart(self),
             Name::Outage => outage::for_a_minute(self),
             Name::OutagePastExpiry => outage::past_expiry(self),

@@ -74,8 +74,16 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
     late().outage(&["relay-1"], 20.0, 118.0).finds(&[DecidedLate]);
     late().outage(&["relay-0"], 20.0, 30.0).finds(&[DecidedLate]);
     late().outage(&["relay-0"], 100.0, 118.0).finds(&[DecidedLate]);
-    // A restarted replica cannot vote while another is dead.
-    late().outage(&["relay-0.0"], 20.0, 118.0).outage(&["relay-0.1"], 30.0, 31.0).finds(&[]);
+    // A restarted replica cannot vote while another is dead, unless the two had become a pair.
+    let without_one = || late().outage(&["relay-0.0"], 20.0, 118.0);
+    without_one().outage(&["relay-0.1"], 30.0, 31.0).finds(&[]);
+    without_one().outage(&["relay-0.1"], 33.0, 34.0).finds(&[DecidedLate]);
+    // A pair needs both its members until the third is back.
+    let paused_until =
+        |t| late().fault(5.0, "pause", &["relay-0.0"]).fault(t, "resume", &["relay-0.0"]);
+    paused_until(21.0).outage(&["relay-0.1"], 20.0, 118.0).finds(&[]);
+    paused_until(19.0).outage(&["relay-0.1"], 20.0, 118.0).finds(&[DecidedLate]);
+    paused_until(21.0).outage(&["relay-0.1"], 13.0, 118.0).finds(&[DecidedLate]);
 
     let split = |sides| {
         let line = json!({"ev": "fault", "op": "partition", "nodes": sides});

@@ -51,7 +51,7 @@ pub(super) struct Links {
 
 /// Names the version of the messages too, so that releases which differ in it never connect.
 fn link_key(config: &Config, index: usize) -> DhKey {
-    DhKey::new(config.key.derive("replica link key, version 3", &[&[index as u8]]))
+    DhKey::new(config.key.derive("replica link key, version 4", &[&[index as u8]]))
 }
 
 impl Links {
@@ -124,7 +124,10 @@ impl Links {
                     let mut others = self.connections.iter();
                     let spare = others.rfind(|(_, it)| it.peer == closed.peer && it.is_proven);
                     peer.current = spare.map(|(&id, _)| id);
-                    machine.link_closed(closed.peer);
+                    match cause {
+                        CloseCause::PeerClosed => machine.link_closed(closed.peer),
+                        _ => machine.link_failed(closed.peer),
+                    }
                 }
                 if peer.current.is_none() && peer.failure.as_ref() != Some(&cause) {
                     tracing::info!("no link to replica {}: {cause}", closed.peer);

@@ -1,10 +1,11 @@
 //! When a replica that has found damage in its store may give that store up.
 //!
-//! It would have to restart, which needs both others (R17), and the group survives only one lost
-//! disk at a time. Its log still takes writes, so it goes on following until it can be spared.
+//! The group commits nothing without two stores, and survives only one lost disk at a time (R17).
+//! Its log still takes writes, so it goes on following until it can be spared.
 
 use raft::StateRole;
 
+use super::distance::Stamp;
 use super::message::{Body, Health, Status};
 use super::{ELECTION_TICKS, Machine, raft_id};
 use crate::layout::Position;
@@ -23,6 +24,7 @@ pub(super) struct Damage {
     /// What had been applied at the last two multiples of `LAG_TICKS`.
     applied: [Position; 2],
     hands_over_at: u64,
+    noted_tick: u64,
 }
 
 impl Machine {
@@ -33,6 +35,7 @@ impl Machine {
             answers: Default::default(),
             applied,
             hands_over_at: 0,
+            noted_tick: self.ticks,
         });
     }
 
@@ -51,7 +54,8 @@ impl Machine {
             Some(Health::Damaged) => peer > self.index,
             _ => false,
         };
-        self.peers.len() > 1 && self.others().all(spares_it)
+        let is_needed = self.node.store().marks().uncounted().is_some();
+        self.peers.len() > 1 && !is_needed && self.others().all(spares_it)
     }
 
     pub(super) fn tick_damage(&mut self) {
@@ -71,6 +75,14 @@ impl Machine {
             damage.applied = [damage.applied[1], self.node.store().applied()];
         }
         self.others().for_each(|peer| self.send(peer, Body::Query));
+    }
+
+    /// A word that was sent before the damage, or on an earlier link, may be that of a run which has
+    /// ended since, and lost its disk.
+    pub(super) fn hear_status(&mut self, peer: usize, status: Status, stamp: Stamp) {
+        let Some(Damage { noted_tick, .. }) = self.damage else { return };
+        let is_fresh = stamp.is_after(noted_tick.max(self.peers[peer].unlinked_tick));
+        self.hear_of_health(peer, is_fresh.then_some(status));
     }
 
     /// `None` for a peer that has sent a query or lost its link, and so may have troubles of its own.

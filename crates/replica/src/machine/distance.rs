@@ -19,6 +19,14 @@ pub(super) struct Stamp {
     echo: Option<u64>,
 }
 
+impl Stamp {
+    /// Whether its sender had heard a message that was sent after this tick of the receiver's, or
+    /// has counted past it since.
+    pub fn is_after(self, tick: u64) -> bool {
+        self.echo.is_some_and(|echo| echo > tick)
+    }
+}
+
 /// To one run of one peer.
 #[derive(Default)]
 pub(super) struct Distance {
@@ -35,6 +43,10 @@ impl Distance {
     }
 
     pub fn hear(&mut self, Stamp { sent_tick, echo }: Stamp, now: u64) {
+        // A message that others have overtaken says nothing of the distance now.
+        if self.heard.is_some_and(|(latest, _)| sent_tick < latest) {
+            return;
+        }
         self.heard = Some((sent_tick, now));
         if let Some(echo) = echo {
             self.round_trips = [self.round_trips[1], now.saturating_sub(echo)];

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
 
 use super::distance::Distance;
 use super::{Machine, raft_id};
@@ -80,10 +81,33 @@ impl Machine {
         ticks >= TURN_TICKS * (0..self.index).filter(|&index| index != leader).count()
     }
 
-    /// The link to `peer` has closed. This only saves time: silence has the same effect.
+    /// Far apart, two replicas can both ask for pre-votes before either hears the other, and would
+    /// then split the vote. The higher index stands back.
+    pub(super) fn defer_to_rival(&mut self, peer: usize, message: &Message) {
+        let raft = &mut self.node.raft;
+        if message.msg_type == MessageType::MsgRequestPreVote
+            && raft.state == StateRole::PreCandidate
+            && peer < self.index
+            && self.peers[peer].distance.stretch(self.ticks) > 1
+            && message.term > raft.term
+            && raft.raft_log.is_up_to_date(message.index, message.log_term)
+        {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// `peer` has closed its link, as a process does when it ends. This only saves time: silence
+    /// has the same effect.
     pub fn link_closed(&mut self, peer: usize) {
+        self.peers[peer].presence.on_link_closed();
+        self.link_failed(peer);
+    }
+
+    /// The link to `peer` has ended for any other cause.
+    pub fn link_failed(&mut self, peer: usize) {
         self.abort_transfer(peer);
         self.peers[peer].distance = Distance::default();
+        self.peers[peer].unlinked_tick = self.ticks;
         self.hear_of_health(peer, None);
         self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));

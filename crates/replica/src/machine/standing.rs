@@ -26,6 +26,8 @@ pub struct Standing {
     pub in_step: usize,
     /// It leads, and its disk alone is slow. See [`Machine::name_heirs`].
     pub seeks_heir: bool,
+    /// The replica that this one's log marks as away. The other two then need each other.
+    pub away: Option<usize>,
 }
 
 impl Machine {
@@ -49,6 +51,7 @@ impl Machine {
             ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
             seeks_heir: self.seeks_heir(),
+            away: self.node.store().marks().uncounted(),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod damage;
 mod folders;
 mod group;
+mod pairs;
 mod power;
 mod slow_disks;
 mod upgrade;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use steps::{Steps, setting};
 use tallyfern_replica::{Batch, Config, Event, Replica};
+use tokio::time::{sleep, timeout};
 
 use crate::group::{Group, contents, put};
 
@@ -32,13 +33,32 @@ async fn worker() {
             std::fs::create_dir_all(disk.join(name)).unwrap();
         }
     }
-    for index in 0..3 {
+    let start = async |group: &mut Group, index: usize| {
         let config = Config { data_dir: disk.join(index.to_string()), ..group.config(index) };
         group.running.insert(index, Replica::start(config).await.unwrap());
+    };
+    // For eight lives in sixteen, one replica starts only if the others cannot do without it, and
+    // stops again once all are ready. So the cuts and the lost disks meet a pair, and its marks.
+    let absent = (life / 8 % 2 == 1).then_some((life / 16 % 3) as usize);
+    for index in (0..3).filter(|&index| Some(index) != absent) {
+        start(&mut group, index).await;
     }
     let (mut steps, mut first) = (None::<Steps>, 0);
     loop {
-        let committed = match group.next_event().await {
+        let event = match absent.filter(|it| steps.is_none() && !group.running.contains_key(it)) {
+            None => group.next_event().await,
+            Some(index) => match timeout(Duration::from_secs(5), group.next_event()).await {
+                Ok(event) => {
+                    println!("a pair recovered");
+                    event
+                }
+                Err(_) => {
+                    start(&mut group, index).await;
+                    continue;
+                }
+            },
+        };
+        let committed = match event {
             (index, Some(Event::Leading { term, state })) if steps.is_none() => {
                 let mut found = contents(&state);
                 if std::env::var("OLD").is_ok() {
@@ -56,6 +76,12 @@ async fn worker() {
                 let is_ready = |(replica, _): &(Replica, _)| replica.observer().standing().is_ready;
                 if group.running.values().all(is_ready) {
                     std::fs::write(&whole, []).unwrap();
+                    if let Some(index) = absent.filter(|&it| it != group.leader)
+                        && group.running.remove(&index).is_some()
+                    {
+                        // A life is often shorter than the wait for a mark.
+                        sleep(Duration::from_millis(rand::random_range(500..2500))).await;
+                    }
                 }
                 sequence
             }

@@ -29,17 +29,26 @@ struct Group {
     nodes: [Node; 3],
     /// By sender and receiver.
     links: [[Link; 3]; 3],
+    /// Of the links to each replica. At 0 they are cut.
+    bytes_per_ms: [usize; 3],
+    bytes_sent_to: [usize; 3],
 }
 
 impl Group {
-    fn new() -> Self {
+    fn new(tuning: Tuning) -> Self {
         let node = |index| {
             let (identity, store) = (Identity { group: [0; 8], index, size: 3 }, Arc::default());
             let own: Arc<MemoryStore> = Arc::clone(&store);
-            let machine = Machine::new(identity, own, index as u64 + 1, Tuning::default()).unwrap();
+            let machine = Machine::new(identity, own, index as u64 + 1, tuning).unwrap();
             Node { machine, store, busy_until_ms: 0, next_tick_ms: 7 * index, write: None }
         };
-        Self { now_ms: 0, nodes: std::array::from_fn(node), links: Default::default() }
+        Self {
+            now_ms: 0,
+            nodes: std::array::from_fn(node),
+            links: Default::default(),
+            bytes_per_ms: [LINK_BYTES_PER_MS; 3],
+            bytes_sent_to: [0; 3],
+        }
     }
 
     fn next_event(&mut self, within_ms: usize) -> Option<(usize, Event)> {
@@ -76,10 +85,12 @@ impl Group {
             node.write = Some((node.busy_until_ms + write_bytes / DISK_BYTES_PER_MS, write));
         }
         for (to, frame) in output.frames {
+            let Some(takes_ms) = frame.len().checked_div(self.bytes_per_ms[to]) else { continue };
+            self.bytes_sent_to[to] += frame.len();
             assert!(frame.len() <= LINK_LIMITS.max_frame_bytes, "a frame is too large");
             let link = &mut self.links[index][to];
             let free_ms = link.back().map_or(0, |(at_ms, _)| *at_ms).max(node.busy_until_ms);
-            link.push_back((free_ms + frame.len() / LINK_BYTES_PER_MS, frame));
+            link.push_back((free_ms + takes_ms, frame));
             let queued_bytes: usize = link.iter().map(|(_, frame)| frame.len()).sum();
             assert!(queued_bytes <= LINK_LIMITS.max_queued_bytes, "a link's queue overflows");
         }
@@ -88,7 +99,7 @@ impl Group {
 
 /// Each batch is so many values of so many bytes.
 fn commit_in_one_term(batches: usize, values: u8, value_bytes: usize) {
-    let mut group = Group::new();
+    let mut group = Group::new(Tuning::default());
     let Some((leader, Event::Leading { term, .. })) = group.next_event(3000) else { panic!() };
     let mut expected = BTreeMap::new();
     for sequence in 1..=batches as u64 {
@@ -122,4 +133,28 @@ fn a_burst_of_large_batches_causes_no_election() {
 #[test]
 fn a_batch_larger_than_any_frame_causes_no_election() {
     commit_in_one_term(1, 40, 1 << 20);
+}
+
+/// The follower has not restarted, so it would stand for election while heartbeats wait in line.
+#[test]
+fn a_follower_catches_up_at_one_megabit_by_snapshot_and_log_and_little_is_sent_twice() {
+    const VALUE_BYTES: usize = 20_000;
+    let mut group = Group::new(Tuning { max_log_bytes: 2 << 20, ..Tuning::default() });
+    let Some((leader, Event::Leading { term, .. })) = group.next_event(3000) else { panic!() };
+    let behind = (leader + 1) % 3;
+    for (bytes_per_ms, keys) in [(0, 1..151), (125, 151..231u8)] {
+        (group.bytes_per_ms[behind], group.bytes_sent_to[behind]) = (bytes_per_ms, 0);
+        assert!(group.next_event(2000).is_none());
+        for key in keys {
+            let mut batch = Batch::default();
+            batch.put(vec![key], vec![key; VALUE_BYTES]);
+            group.nodes[leader].machine.propose(term, key.into(), batch);
+            assert!(matches!(group.next_event(200), Some((_, Event::Committed { .. }))));
+        }
+        assert!(group.next_event(1000).is_none());
+    }
+    let state_bytes = 230 * VALUE_BYTES;
+    assert!(group.next_event(state_bytes / 125 * 11 / 10).is_none());
+    assert_eq!(StateView::of(&*group.nodes[behind].store).scan(&[]).count(), 230);
+    assert!(group.bytes_sent_to[behind] < state_bytes * 11 / 10);
 }

@@ -249,7 +249,8 @@ fn a_replica_whose_owner_hangs_still_passes_on_the_log_that_it_alone_has() {
     let (mut cluster, leader) = serving(0);
     let (hung, behind) = ((leader + 1) % 3, (leader + 2) % 3);
     run_with_hung(&mut cluster, &[], 1);
-    cluster.isolate(behind);
+    // The hung one still hears it, or it would be marked as away.
+    (cluster.cut[leader][behind], cluster.cut[behind][leader]) = (true, true);
     assert!(commits_within(&mut cluster, 1000));
     cluster.conditions.load = LIGHT_LOAD;
     run_with_hung(&mut cluster, &[hung], 17);

@@ -20,8 +20,7 @@ struct Site {
 }
 
 impl Site {
-    fn new(seed: u64) -> Self {
-        let mut cluster = Cluster::new(seed);
+    fn new(mut cluster: Cluster) -> Self {
         assert!(cluster.reaches(3000, |it| it.commits > 20));
         cluster.run_for(500);
         let backups = std::array::from_fn(|_| vec![MemoryStore::default()]);
@@ -158,7 +157,7 @@ impl Site {
 #[test]
 fn lost_disks_and_refills_back_to_back_lose_no_batch() {
     assert_no_seed_fails(seeds_or("0..10"), |seed| {
-        let mut site = Site::new(seed);
+        let mut site = Site::new(Cluster::for_faults(seed));
         for _ in 0..80 {
             site.inject_fault();
             site.wait_for_a_moment();
@@ -176,7 +175,7 @@ fn lost_disks_and_refills_back_to_back_lose_no_batch() {
 #[test]
 fn two_that_hear_each_other_serve_steadily_whatever_else_stays_cut() {
     assert_no_seed_fails(seeds_or("0..10"), |seed| {
-        let mut site = Site::new(seed);
+        let mut site = Site::new(Cluster::for_faults(seed));
         for _ in 0..6 {
             let (cluster, pair) = (&mut site.cluster, seed as usize % 3);
             cluster.cut = cluster.random.random();
