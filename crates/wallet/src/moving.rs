@@ -85,14 +85,23 @@ impl Wallet {
         self.take_directory(newer)
     }
 
-    /// One that is no later changes nothing. Its signature must have been checked.
-    pub(crate) fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
+    /// Tells whether it is a later one. Its signature must have been checked.
+    pub(crate) fn check_directory(&self, newer: &Directory) -> Result<bool, Violation> {
         let known = &self.setup.directory;
         require(newer.authority == known.authority, "a directory belongs to another network")?;
-        if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
+        let is_later = newer.serial > known.serial && newer.relays.len() >= known.relays.len();
+        if is_later {
             require(newer.margins == known.margins, "a directory has other margins")?;
             // Nothing would have handed the records of the missing groups on.
             require(newer.has_groups_of(known), "a directory has other tower groups")?;
+        }
+        Ok(is_later)
+    }
+
+    /// One that is no later changes nothing.
+    pub(crate) fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
+        if self.check_directory(newer)? {
+            let known = &self.setup.directory;
             let is_regrouped = newer.group_changes != known.group_changes;
             // Another phone with these words may have gone to a relay that this one had not heard of.
             if self.account.generation > 0 {

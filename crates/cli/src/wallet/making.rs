@@ -45,15 +45,12 @@ fn named_directory(phone: &Phone, network: &Network) -> anyhow::Result<Option<Di
     let directory = Directory::read(path, network.authority.as_ref())?;
     let is_ours = directory.authority == phone.directory().authority;
     ensure!(is_ours, "{} belongs to another network than this wallet", shell_word(path));
-    Ok(Some(directory))
-}
-
-fn take_directory(phone: &mut Phone, directory: &Directory) -> anyhow::Result<()> {
     ensure!(
-        phone.take_directory(directory)?,
-        "that directory has other tower groups than this wallet"
+        phone.fits_directory(&directory),
+        "{} has other tower groups or margins than this wallet",
+        shell_word(path)
     );
-    Ok(())
+    Ok(Some(directory))
 }
 
 pub fn make_folder_of(path: &Path) -> anyhow::Result<()> {
@@ -75,7 +72,7 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
         "the unfinished wallet {wallet} belongs to {relay}; leave --relay out to carry on"
     );
     if resumed && let Some(directory) = named_directory(&phone, &options.network)? {
-        take_directory(&mut phone, &directory)?;
+        phone.take_directory(&directory)?;
     }
     printer.line(&Line::Words { words: phone.store().words().reveal(), are_new: true });
     printer.line(&Line::Opening { wallet, relay, resumed });
@@ -157,7 +154,7 @@ pub async fn restore(
         online.phone.take_over()?;
     }
     if let Some(directory) = later {
-        take_directory(&mut online.phone, &directory)?;
+        online.phone.take_directory(&directory)?;
     }
     online
         .ask_chain(async |phone| phone.find_coins().await)

@@ -4,10 +4,11 @@ use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 
+use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wallet::phone::{FolderKeystore, Key, Phone};
 
 use crate::bad_input::lone_wallet;
-use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell};
+use crate::rig::{KEY, MARKS, Rehearsal, SMALL_CLUSTER, Shell};
 
 const COPY: &str = "this is a copy";
 
@@ -112,6 +113,23 @@ async fn a_restore_that_refuses_its_directory_takes_no_copy_over() {
         assert!(said.contains(cause), "{said}");
         assert_eq!(shell.balance("default")["status"], "copy");
     }
+}
+
+#[test]
+fn a_restore_takes_no_copy_over_for_a_directory_that_has_dropped_a_group_of_towers() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    shell.ok("wallet new --wait 90");
+    let mut shorn = shell.directory();
+    shorn.serial += 1;
+    shorn.towers.pop();
+    let deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
+    let key = deployment.signing_key(&shell.path("signing.key")).unwrap();
+    drop(deployment);
+    fs::write(shell.path("shorn.toml"), shorn.signed_toml(&key)).unwrap();
+    fs::remove_dir_all(shell.path(MARKS)).unwrap();
+    let said = shell.feed("wallet restore --directory shorn.toml", &shell.ok("wallet words"));
+    assert!(said.as_ref().unwrap_err().contains("other tower groups"), "{said:?}");
+    assert_eq!(shell.balance("default")["status"], "copy");
 }
 
 #[test]

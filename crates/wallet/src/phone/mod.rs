@@ -197,6 +197,11 @@ impl Phone {
         self.wallet.directory()
     }
 
+    /// Whether [`Self::take_directory`] would say yes. A read-only wallet can tell too.
+    pub fn fits_directory(&self, directory: &Directory) -> bool {
+        self.wallet.check_directory(directory).is_ok()
+    }
+
     /// Takes a later directory, for a phone that knows no server that still runs. It must have been
     /// verified. Tells whether it is of this wallet's network.
     pub fn take_directory(&mut self, directory: &Directory) -> Result<bool, Error> {
