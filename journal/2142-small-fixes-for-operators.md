@@ -13,6 +13,7 @@
 | A damaged replica lost its reason for starting again | The same, and its reader may be later than any wait | It waits too, and hands the cause to the next program, which logs it |
 | A first `up` that was cut short was refused | Its files looked like someone else's | A marker is made first, and becomes `cluster.toml` by a rename |
 | `deploy start` failed on a disk that root had put back | Only the install gave it to the nodes' user | Each start does |
+| `add-relay` refused while one tower was down and its mates had restarted | A tower forgot at each start that it had once copied everything | It stores that. All but one tower of a group, each with such a store, have every record between them |
 | A power cut after `apply` could leave empty files | Nothing was synced | Each file is synced before its rename, and the folders after |
 
 [1401](1401-what-four-fixes-left.md) feared that a wait in the panic hook keeps a half-dead node serving. The thread that panicked has not unwound, and

@@ -285,14 +285,14 @@ impl GroupView {
     }
 
     /// The links whose lack leaves a relay no quorum without `node`.
-    pub(crate) fn links_needed_beside(&self, node: &str, during: During) -> Vec<String> {
+    pub(crate) fn links_needed_beside(&self, node: &str) -> Vec<String> {
         let is_sound = self.sound().any(|(name, _)| name == node);
         let needs_it = |gap: &&Gap| {
             gap.towers.len() as i64 >= self.own_slack()
                 && gap.towers.iter().all(|(name, _)| name != node)
         };
         let gaps = self.gaps.iter().filter(|_| is_sound).filter(needs_it);
-        gaps.flat_map(|gap| gap.problems(during, |_| true)).collect()
+        gaps.flat_map(|gap| gap.problems(During::Service, |_| true)).collect()
     }
 
     /// No phone uses it yet, by the newest directory that one of its towers has.
@@ -327,7 +327,7 @@ impl GroupView {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum During {
+enum During {
     Service,
     /// A relay whose own restart is still to come may look for a moved tower at its old host.
     Restarts,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tokio::time::{Instant, sleep};
 
-use crate::overview::During;
 use crate::{Network, Overview, RelayView, Report};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -118,7 +117,7 @@ impl Overview {
     fn problems_beside(&self, node: &str, is_excused: impl Fn(&Report) -> bool) -> Vec<String> {
         let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
         let others = self.family().filter(|it| it.node != node && !is_excused(it));
-        let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node, During::Service));
+        let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node));
         let stragglers = self.stragglers().filter(|_| is_sound);
         others.flat_map(Report::problems).chain(stragglers).chain(links).collect()
     }

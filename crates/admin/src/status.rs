@@ -71,6 +71,9 @@ pub struct TowerStatus {
     pub is_writable: bool,
     /// It has caught up with every mate since it started.
     pub is_refilled: bool,
+    /// Its store has once done so, perhaps before this start.
+    #[serde(default)]
+    pub was_refilled: bool,
     /// A damaged store that it has set aside may have records that it lacks.
     #[serde(default)]
     pub is_salvaging: bool,

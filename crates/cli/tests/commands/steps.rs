@@ -234,10 +234,22 @@ fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
 }
 
 #[test]
-#[should_panic(expected = "has heard from all its mates")]
 fn a_relay_is_added_while_one_tower_is_down_and_its_mates_have_restarted() {
+    after_two_of_three_towers_start(|_| ()).ok("deploy add-relay --key signing.key");
+}
+
+#[test]
+fn no_relay_is_added_while_one_tower_is_down_and_a_mate_has_an_empty_disk() {
+    let shell = after_two_of_three_towers_start(|shell| {
+        fs::remove_dir_all(crate::old_disks::on_some_host(shell, "data/tower-1")).unwrap()
+    });
+    shell.fails("deploy add-relay --key signing.key", 1, "has heard from all its mates");
+}
+
+fn after_two_of_three_towers_start(while_stopped: impl FnOnce(&Rehearsal)) -> Rehearsal {
     let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
     shell.ok("deploy stop --force group-0");
+    while_stopped(&shell);
     for tower in ["tower-0", "tower-1"] {
         // It starts the tower, and waits in vain until that has heard from the third.
         shell.feed(&format!("deploy start {tower} --wait 1"), "").ok();
@@ -246,5 +258,5 @@ fn a_relay_is_added_while_one_tower_is_down_and_its_mates_have_restarted() {
         let status = shell.feed("status --json", "").unwrap_or_else(|said| said);
         if status.matches("is_refilled").count() == 2 { Ok(()) } else { Err(status) }
     });
-    shell.ok("deploy add-relay --key signing.key");
+    shell
 }

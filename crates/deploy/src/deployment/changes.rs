@@ -58,13 +58,20 @@ impl Deployment {
         };
         let (directory, answered) =
             (self.directory(), Vec::from_iter(overview.reports().filter_map(Report::tower)));
+        // Each record is on two towers, so all but one of a group have every record between them.
+        let knows_use_of = |group| {
+            let towers = || answered.iter().filter(move |it| it.group == group);
+            towers().any(|it| it.is_refilled)
+                || towers().filter(|it| it.was_refilled).count() + 1
+                    >= directory.group(group).count()
+        };
         for tower in directory.running_towers() {
             // Whether the quota falls does not depend on the disk's size.
             let ([now, then], group) = (quotas(tower.id, 1 << 40)?, tower.group);
             ensure!(
                 then >= now
                     || directory.group_status(group) == GroupStatus::Joining
-                    || answered.iter().any(|it| it.group == group && it.is_refilled),
+                    || knows_use_of(group),
                 "no tower of {group} answers that has heard from all its mates since it started, \
                  and another relay would lower each one's quota there; bring them all back first, \
                  or set `max_relay_mib` under [tower] in settings.toml"

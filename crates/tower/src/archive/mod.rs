@@ -76,6 +76,9 @@ pub(crate) struct Totals {
     mate_bytes: BTreeMap<TowerId, u64>,
     #[serde(with = "upgrade::added")]
     diary_bytes: BTreeMap<RelayId, u64>,
+    /// This store has once had all that every mate had.
+    #[serde(with = "upgrade::added")]
+    pub was_refilled: bool,
 }
 
 impl Totals {
@@ -135,6 +138,7 @@ impl<S: Store> Archive<S> {
                 relay_bytes: BTreeMap::new(),
                 mate_bytes: BTreeMap::new(),
                 diary_bytes: BTreeMap::new(),
+                was_refilled: false,
             },
         };
         keys::check_shelf_id(totals.next_shelf_id)?;
@@ -169,6 +173,12 @@ impl<S: Store> Archive<S> {
     /// Whether `take_batch` would give one, and if so whether it is large.
     pub fn next_batch_is_large(&self) -> Option<bool> {
         self.staged.is_ready_to_write().then(|| self.staged.is_large())
+    }
+
+    pub fn note_refilled(&mut self) {
+        if !std::mem::replace(&mut self.totals.was_refilled, true) {
+            self.stage_totals();
+        }
     }
 
     pub fn relay_quota(&self) -> u64 {

@@ -118,6 +118,7 @@ fn roles() -> [Role; 3] {
         is_writable: true,
         inherited_from: vec![TowerId(1)],
         is_refilled: true,
+        was_refilled: true,
         is_salvaging: false,
         is_joining: false,
         records: 1,
