@@ -254,7 +254,12 @@ impl ChannelKind {
         matches!(self, Self::Phone)
     }
 
-    /// Whether a lock's receiver can give it back once it is on chain.
+    /// Whether a relay can give a hold back at once when it is on chain.
+    pub fn waives_holds(self) -> bool {
+        self == Self::Phone
+    }
+
+    /// Whether a trunk lock's receiver can give it back once it is on chain.
     pub fn has_waivers(self) -> bool {
         matches!(
             self,
@@ -294,6 +299,15 @@ pub struct ExitSignatures {
     pub summons: Signature,
     pub funding: Signature,
     pub summoned: Signature,
+}
+
+/// A relay's consent that refunded holds of one published commitment go back to its phone at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldWaivers {
+    /// On the early split, unless a split has confirmed.
+    pub split: Option<Signature>,
+    /// On each hold, as that split has it.
+    pub holds: Vec<(PaymentHash, Signature)>,
 }
 
 /// The messages that open or splice a channel, in turn from the guest and the host.
