@@ -12,6 +12,7 @@ import tallyfern.quoted
 import tallyfern.readRequest
 import java.io.File
 import java.security.SecureRandom
+import java.util.UUID
 import kotlin.concurrent.thread
 import kotlin.io.path.createTempDirectory
 
@@ -27,26 +28,32 @@ fun openOrCreate(
         Wallet.create(file.path, key, keystore, network)
     }
 
-/** A shop's till: it shows a QR code, and stays online until it is paid. */
+/** A shop's till: it shows a QR code, and stays online until that is paid. Tells whether it was. */
 fun sell(
     shop: Wallet,
     price: ULong,
     show: (uri: String, png: ByteArray) -> Unit,
-) {
-    val request = shop.request(price, "lunch")
+): Boolean {
+    // Other buyers' payments can arrive at any time, so each sale has a memo of its own.
+    val request = shop.request(price, "lunch ${UUID.randomUUID()}")
     val screenClosed = Cancellation()
     val online = thread { shop.sync(120_000u, screenClosed, stay = true) }
     show(request.uri, qrPng(request.uri))
-    while (online.isAlive) {
-        for (event in shop.events(waitMs = 200u)) {
+    var isPaid = false
+    do {
+        val wasOnline = online.isAlive
+        val events = shop.events(waitMs = 200u)
+        for (event in events) {
             val kind = event.kind
             if (kind is EventKind.Received) {
                 println("Bob received ${kind.amount} for ${quoted(kind.memo)}")
-                if (kind.amount >= price && kind.memo == request.memo) screenClosed.cancel()
+                isPaid = isPaid || (kind.amount >= price && kind.memo == request.memo)
             }
             shop.acknowledge(event.number)
         }
-    }
+        if (isPaid) screenClosed.cancel()
+    } while (wasOnline || events.isNotEmpty())
+    return isPaid
 }
 
 /** The app stores `orderId` before this call, and after a crash makes the same call again. */
@@ -72,7 +79,7 @@ fun main(arguments: Array<String>) {
             alice.findDeposits(60_000u, faucet = 50_000u)
             alice.sync(60_000u)
             bob.sync(60_000u)
-            sell(bob, 2500u) { uri, _ -> buy(alice, 1u, uri) }
+            check(sell(bob, 2500u) { uri, _ -> buy(alice, 1u, uri) })
             while (alice.balance().sending > 0u) alice.sync(20_000u)
             println("Alice's payment is ${alice.payment(1u)?.status}")
         }
