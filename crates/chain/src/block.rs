@@ -59,6 +59,8 @@ pub enum ChainEvent {
     AtTip {
         height: Height,
     },
+    /// Nothing newer existed when a page was asked for, which was 5 to 30 s ago.
+    WasTip,
     /// The link is lost. It reconnects by itself.
     Lost,
 }

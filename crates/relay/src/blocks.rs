@@ -11,6 +11,7 @@ use tallyfern_wire::chain::{USUAL_FEE_RATE, shown_preimages};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, Margins};
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
+use crate::channels::{ChannelRecord, Phase};
 use crate::closing::Bids;
 use crate::table::Table;
 use crate::tip::TipReads;
@@ -129,6 +130,7 @@ impl Relay {
                 }
                 self.chain.tip.want();
             }
+            ChainEvent::WasTip => {}
             ChainEvent::Lost => self.chain.tip.on_chain_lost(),
         }
         let height = self.height();
@@ -184,6 +186,7 @@ impl Relay {
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();
             self.close_if_retired();
+            self.close_obsolete_channels();
         }
         let is_due = |chain: &ChainState| chain.due.first().is_some_and(|(at, _)| *at <= height);
         for _ in 0..DEADLINES_PER_TURN {
@@ -207,6 +210,19 @@ impl Relay {
             self.resolve(tag);
         }
         is_due(&self.chain) || !self.chain.unresolved.is_empty()
+    }
+
+    /// A flood would only make these closes dear.
+    fn close_obsolete_channels(&mut self) {
+        if self.chain.fee_rate <= USUAL_FEE_RATE {
+            let is_live = |it: &ChannelRecord| {
+                !matches!(it.phase, Phase::Closing(_) | Phase::Replaced { .. })
+            };
+            let stands = |tag: &Tag| self.channels.peek(tag, is_live) == Some(true);
+            for tag in self.sunset.take_due(self.height(), stands) {
+                self.force_close(tag, "it is from before 0.6.0, and its time is up");
+            }
+        }
     }
 
     pub(crate) fn send_broadcasts(&mut self) {

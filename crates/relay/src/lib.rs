@@ -47,6 +47,7 @@ mod sessions;
 mod showing;
 mod silence;
 mod splicing;
+mod sunset;
 mod survey;
 mod switching;
 mod table;

@@ -3,6 +3,7 @@
 use bitcoin::OutPoint;
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake, Violation, require};
+use tallyfern_wire::chain::DUST_LIMIT;
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::RelayStatus;
@@ -188,6 +189,9 @@ impl Relay {
         let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
         let room = room.or_else(|| self.room_of_lost_top_up(self.sessions[&connection].phone, old));
         let room = room.unwrap_or(balances.host);
+        // What the old channel and the fee leave over joins the room, if as change it would be dust.
+        let is_covered = cost(room)(0) == 0 && cost(room + DUST_LIMIT)(0) > 0;
+        let room = if is_covered { room + DUST_LIMIT - cost(room + DUST_LIMIT)(0) } else { room };
         // With no coin to be had, a splice that the phone needs is paid for out of its room,
         // or else the reserve.
         let least = balances.host.saturating_sub(cost(balances.host)(0));

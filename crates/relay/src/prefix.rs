@@ -23,6 +23,7 @@ pub enum Prefix {
     Amends = b'V',
     OwnedReceipts = b'X',
     Strays = b'Y',
+    Sunset = b'Z',
     Addresses = b'a',
     Channels = b'c',
     Members = b'f',

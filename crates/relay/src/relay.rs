@@ -29,6 +29,7 @@ use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
 use crate::rollback::Rollback;
 use crate::sessions::{LastHello, Session};
+use crate::sunset::Sunset;
 use crate::table::Table;
 use crate::towers::Towers;
 use crate::trunks::Waivers;
@@ -42,6 +43,7 @@ pub struct Relay {
     /// Drawn at `take_over`, and moved on by each attempt to open a channel.
     pub(crate) chance: Secret,
     pub(crate) channels: Channels,
+    pub(crate) sunset: Sunset,
     /// What this relay's phones pay (R1).
     pub(crate) payments: Payments,
     pub(crate) doubts: Doubts,
@@ -93,7 +95,7 @@ pub(crate) enum Timer {
 impl Relay {
     pub(crate) fn with_tables(
         settings: Settings,
-        LargeTables { channels, payments, mail, members, hellos }: LargeTables,
+        LargeTables { mut channels, payments, mail, members, hellos }: LargeTables,
         state: &StateView,
         now_ms: u64,
     ) -> Result<Self, LoadError> {
@@ -101,6 +103,7 @@ impl Relay {
             link_key: settings.seed.link_key(),
             identity_key: settings.seed.identity_key(),
             chance: Secret([0; 32]),
+            sunset: Sunset::load(state, channels.take_obsolete())?,
             channels,
             payments,
             doubts: Doubts::load(state)?,
@@ -302,6 +305,7 @@ impl Relay {
         self.amends.write_changes(&mut turn.batch);
         self.waivers.write_changes(&mut turn.batch);
         self.doubts.write_changes(&mut turn.batch);
+        self.sunset.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || self.sessions.has_touched();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };

@@ -2,7 +2,7 @@
 
 /// The chain confirms the tip about once a second.
 pub(crate) const FRESH_MS: u64 = 3000;
-/// On a slow link it does so once a round trip, and the follower allows 5 s for that.
+/// On a slow link it does so once a round trip. From 5 s on it says only what was the tip.
 pub(crate) const FOLLOWING_MS: u64 = 6000;
 /// After a longer silence, the next word from the chain may have lain in a buffer all along, as it
 /// does when this process is frozen. What follows it this much later cannot have.
@@ -35,6 +35,11 @@ impl<const WITHIN_MS: u64> Freshness<WITHIN_MS> {
             },
             Self::Unknown | Self::AtTip { .. } => Self::AtTip { heard_ms: now_ms },
         };
+    }
+
+    /// A far chain's word comes too seldom for a probation to end.
+    pub fn hear_was_tip(&mut self, now_ms: u64) {
+        *self = Self::AtTip { heard_ms: now_ms };
     }
 
     /// A rewind or a lost link. It does not lift a doubt, as it too may have lain in a buffer.

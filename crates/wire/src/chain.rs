@@ -62,6 +62,9 @@ pub fn shown_preimages(tx: &Transaction) -> impl Iterator<Item = Preimage> {
     items.filter_map(|item| item.try_into().ok()).map(Preimage)
 }
 
+/// Bitcoin nodes relay no transaction that makes a smaller coin. This chain has no such rule.
+pub const DUST_LIMIT: Amount = 330;
+
 /// An unspent output that pays to one key's [`coin_script`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Coin {

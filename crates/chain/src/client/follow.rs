@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bitcoin::{BlockHash, Transaction, consensus};
 use serde::de::DeserializeOwned;
+use tallyfern_net::names::{self, Route};
 use tallyfern_wire::codec;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ChainClient, check_height, connect};
 use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
@@ -20,7 +21,9 @@ use crate::{Block, ChainEvent, Cursor, Refusal};
 const QUEUED_EVENTS: usize = 32;
 /// The server answers within about a second.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The timeout starts again with each this much of a page, which takes longer on a narrow link.
+/// For a follower that awaits slow pages.
+const SLOW_PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// That timeout starts again with each this much of a page, which takes longer on a narrow link.
 const PROGRESS_BYTES: usize = 64 << 10;
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
@@ -90,28 +93,30 @@ impl Follower {
                 tracing::warn!(address, %error, "lost the chain; reconnecting");
                 self.tell(ChainEvent::Lost).await;
             }
-            tokio::time::sleep(RECONNECT_DELAY).await;
+            sleep(RECONNECT_DELAY).await;
         }
     }
 
     async fn read_pages(&mut self, address: &str) -> io::Result<Infallible> {
-        let mut link = connect(address, &CHAIN).await?;
+        let mut reader = Reader { address, link: None, slow_pages: self.slow_pages };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
-        let tip: Cursor = request(&mut link, Request::Tip, SlowPages::GivenUp).await?;
+        let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
         let mut cursor = *self.cursor.get_or_insert(tip);
-        let mut at_tip = cursor == tip;
+        let mut tip_age = (cursor == tip).then_some(took);
         loop {
-            if at_tip {
-                self.tell(ChainEvent::AtTip { height: cursor.height }).await;
+            // A slow page's blocks are good, but its word on the tip is old.
+            match tip_age {
+                Some(age) if age <= PAGE_TIMEOUT => {
+                    self.tell(ChainEvent::AtTip { height: cursor.height }).await
+                }
+                Some(age) if age <= SLOW_PAGE_TIMEOUT => self.tell(ChainEvent::WasTip).await,
+                _ => {}
             }
             let partial = self.partial.as_ref().map(|(hash, txs)| (*hash, txs.len() as u32));
             let position = Position { after: cursor, partial };
-            let asked = Instant::now();
-            let page = request(&mut link, Request::Blocks(position), self.slow_pages).await?;
-            // A slow page's blocks are good, but its word on the tip is old.
-            let is_slow = asked.elapsed() > PAGE_TIMEOUT;
-            at_tip = matches!(page, Page::Parts { at_tip: true, .. }) && !is_slow;
+            let (page, took) = reader.ask(&Request::Blocks(position)).await?;
+            tip_age = matches!(page, Page::Parts { at_tip: true, .. }).then_some(took);
             match page {
                 Page::Rewind { to } => {
                     check_height(to.height).map_err(invalid)?;
@@ -127,11 +132,6 @@ impl Follower {
                         }
                     }
                 }
-            }
-            if is_slow {
-                // The fault may be this link's alone.
-                drop(link);
-                link = connect(address, &CHAIN).await?;
             }
         }
     }
@@ -157,25 +157,88 @@ impl Follower {
     }
 }
 
-async fn request<T: DeserializeOwned>(
-    link: &mut Link,
-    request: Request,
+/// One question at a time, on a link that it keeps while that is the first to answer.
+struct Reader<'a> {
+    address: &'a str,
+    link: Option<Link>,
     slow_pages: SlowPages,
-) -> io::Result<T> {
-    let (progress, mut heard_bytes) = (Notify::new(), 0);
-    let on_bytes = |bytes| {
-        heard_bytes += bytes;
-        if heard_bytes >= PROGRESS_BYTES && slow_pages == SlowPages::Awaited {
-            heard_bytes = 0;
-            progress.notify_one();
+}
+
+impl Reader<'_> {
+    /// With how long the answer took.
+    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<(T, Duration)> {
+        let (frames, link) = ([codec::encode(request)], self.link.take());
+        let answer = match self.slow_pages {
+            SlowPages::GivenUp => {
+                let link = match link {
+                    Some(link) => link,
+                    None => connect(self.address, &CHAIN).await?,
+                };
+                timeout(PAGE_TIMEOUT, self.exchange(Some(link), &frames, |_| {})).await??
+            }
+            SlowPages::Awaited => tokio::select! {
+                biased;
+                answer = self.await_slowly(link, &frames) => answer?,
+                answer = self.try_other_links(&frames) => answer,
+            },
+        };
+        self.link = Some(answer.link);
+        let value = codec::decode::<Result<T, Refusal>>(&answer.bytes).map_err(invalid)?;
+        Ok((value.map_err(invalid)?, answer.took))
+    }
+
+    async fn await_slowly(&self, link: Option<Link>, frames: &[Vec<u8>]) -> io::Result<Answer> {
+        let (progress, mut heard_bytes) = (Notify::new(), 0);
+        let on_bytes = |bytes| {
+            heard_bytes += bytes;
+            if heard_bytes >= PROGRESS_BYTES {
+                heard_bytes = 0;
+                progress.notify_one();
+            }
+        };
+        let stall =
+            async { while timeout(SLOW_PAGE_TIMEOUT, progress.notified()).await.is_ok() {} };
+        tokio::select! {
+            biased;
+            answer = self.exchange(link, frames, on_bytes) => answer,
+            () = stall => Err(io::ErrorKind::TimedOut.into()),
         }
-    };
-    let frames = [codec::encode(&request)];
-    let stall = async { while timeout(PAGE_TIMEOUT, progress.notified()).await.is_ok() {} };
-    let answers = tokio::select! {
-        biased;
-        answers = link.exchange(&frames, on_bytes) => answers?,
-        () = stall => return Err(io::ErrorKind::TimedOut.into()),
-    };
-    codec::decode::<Result<T, Refusal>>(&answers[0]).map_err(invalid)?.map_err(invalid)
+    }
+
+    /// The fault may be the first link's alone. If all are narrow, each try takes from it, so the
+    /// pauses double.
+    async fn try_other_links(&self, frames: &[Vec<u8>]) -> Answer {
+        let mut pause = PAGE_TIMEOUT;
+        loop {
+            sleep(pause).await;
+            if let Ok(Ok(answer)) = timeout(PAGE_TIMEOUT, self.exchange(None, frames, |_| {})).await
+            {
+                return answer;
+            }
+            pause = (2 * pause).min(SLOW_PAGE_TIMEOUT);
+        }
+    }
+
+    async fn exchange(
+        &self,
+        link: Option<Link>,
+        frames: &[Vec<u8>],
+        on_bytes: impl FnMut(usize),
+    ) -> io::Result<Answer> {
+        let mut link = match link {
+            Some(link) => link,
+            None => {
+                Link::begin(names::connect_by(self.address, Route::Wired).await?, &CHAIN).await?
+            }
+        };
+        let asked = Instant::now();
+        let bytes = link.exchange(frames, on_bytes).await?.remove(0);
+        Ok(Answer { link, bytes, took: asked.elapsed() })
+    }
+}
+
+struct Answer {
+    link: Link,
+    bytes: Vec<u8>,
+    took: Duration,
 }

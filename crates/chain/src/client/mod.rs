@@ -61,23 +61,30 @@ pub struct ChainClient(Arc<Pool>);
 struct Pool {
     address: String,
     route: Route,
+    greeting: Greeting,
     idle: Mutex<Vec<Link>>,
     links: Semaphore,
 }
 
 impl ChainClient {
     pub fn new(address: impl Into<String>) -> Self {
-        Self::by(address.into(), Route::Wired)
+        Self::by(address.into(), Route::Wired, Greeting::First)
+    }
+
+    /// For a node that must act however far away the chain is. It finds a hung chain later.
+    pub fn patient(address: impl Into<String>) -> Self {
+        Self::by(address.into(), Route::Wired, Greeting::Rides)
     }
 
     /// For a network that loses packets, and large ones above all.
     pub fn on_phone(address: impl Into<String>) -> Self {
-        Self::by(address.into(), Route::Radio { overdue_after: PHONE_CONNECT_OVERDUE })
+        let route = Route::Radio { overdue_after: PHONE_CONNECT_OVERDUE };
+        Self::by(address.into(), route, Greeting::First)
     }
 
-    fn by(address: String, route: Route) -> Self {
+    fn by(address: String, route: Route, greeting: Greeting) -> Self {
         let links = Semaphore::new(MAX_LINKS);
-        Self(Arc::new(Pool { address, route, idle: Mutex::default(), links }))
+        Self(Arc::new(Pool { address, route, greeting, idle: Mutex::default(), links }))
     }
 
     pub async fn tip(&self) -> Result<Cursor, ChainError> {
@@ -190,7 +197,7 @@ impl ChainClient {
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {
-        self.read(&self.exchange(std::slice::from_ref(request), Greeting::First).await?[0])
+        self.read(&self.exchange(std::slice::from_ref(request), self.0.greeting).await?[0])
     }
 
     fn read<T: DeserializeOwned>(&self, answer: &[u8]) -> Result<T, ChainError> {

@@ -73,16 +73,15 @@ async fn a_page_that_takes_over_5_s_arrives_and_its_tip_is_not_believed() {
     // By then the server has made the page, with block 1 as the tip.
     sleep(Duration::from_secs(3)).await;
     chain.control.mine(1).await.unwrap();
-    for _ in 1..=2 {
-        let event = next(&mut events).await;
-        assert!(matches!(event, ChainEvent::Connected(_)), "{event:?}");
-    }
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)));
+    assert_eq!(next(&mut events).await, ChainEvent::WasTip);
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)));
     assert_eq!(next(&mut events).await, ChainEvent::AtTip { height: 2 });
 }
 
 #[tokio::test]
 async fn a_page_that_only_trickles_is_given_up() {
-    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 1000).await;
+    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 100).await;
     assert_eq!(next(&mut events).await, ChainEvent::Lost);
 }
 
@@ -104,7 +103,6 @@ async fn the_tip_is_read_though_a_new_link_takes_longer_than_a_read_may() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the chain is given up")]
 async fn a_tower_that_is_over_5_s_from_the_chain_reads_its_blocks() {
     let folder = TempDir::new().unwrap();
     let chain = Chain::start(config(&folder)).await;
@@ -112,6 +110,15 @@ async fn a_tower_that_is_over_5_s_from_the_chain_reads_its_blocks() {
     let client = client_beyond(&chain, Duration::ZERO, Duration::from_millis(5100), 1 << 16).await;
     let mut events = client.follow(Some(Cursor::genesis()));
     assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the chain is given up");
+    assert_eq!(next(&mut events).await, ChainEvent::WasTip);
+}
+
+#[tokio::test]
+async fn a_tower_that_is_over_5_s_from_the_chain_gets_its_answers() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let far = proxy(&chain, Duration::ZERO, Duration::from_millis(5100), 1 << 16).await;
+    assert_eq!(ChainClient::patient(far).tip().await.unwrap(), Cursor::genesis());
 }
 
 /// Its later dials come to the listener.
@@ -128,7 +135,6 @@ async fn follow_on_a_slow_first_link() -> (impl Sized, TcpListener, Receiver<Cha
 }
 
 #[tokio::test]
-#[should_panic(expected = "the slow page is awaited")]
 async fn another_link_is_tried_while_a_slow_page_comes() {
     let (_chain, listener, mut events) = follow_on_a_slow_first_link().await;
     tokio::select! {
@@ -137,16 +143,6 @@ async fn another_link_is_tried_while_a_slow_page_comes() {
             assert!(!matches!(event, ChainEvent::Connected(_)), "the slow page is awaited");
         }
         link = listener.accept() => drop(link.unwrap()),
-    }
-}
-
-#[tokio::test]
-async fn a_link_that_brought_a_slow_page_is_replaced() {
-    let (_chain, listener, mut events) = follow_on_a_slow_first_link().await;
-    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)));
-    tokio::select! {
-        link = listener.accept() => drop(link.unwrap()),
-        event = next(&mut events) => panic!("the slow link is kept: {event:?}"),
     }
 }
 

@@ -98,7 +98,7 @@ pub(super) async fn watch(
             ChainEvent::Rewound { to } => {
                 watcher.commitments.retain(|_, it| it.height <= to.height)
             }
-            ChainEvent::Lost => {}
+            ChainEvent::WasTip | ChainEvent::Lost => {}
         }
     }
 }

@@ -34,7 +34,7 @@ pub async fn pursue(chain: ChainClient, mut thefts: mpsc::Receiver<Vec<Theft>>) 
             },
             Some(event) = events.recv() => match event {
                 ChainEvent::Connected(block) => gang.read(&block),
-                ChainEvent::Rewound { .. } | ChainEvent::Lost => gang.look_at_all(),
+                ChainEvent::Rewound { .. } | ChainEvent::WasTip | ChainEvent::Lost => gang.look_at_all(),
                 // If the chain does not answer, the cases stay due.
                 ChainEvent::AtTip { height } => drop(gang.act(&chain, height).await),
             },

@@ -14,12 +14,15 @@ use crate::funding::Unconfirmed;
 use crate::groups::Groups;
 use crate::invariants::{Broken, holds};
 use crate::paged::{Paged, PagedTable};
+use crate::sunset::is_obsolete;
 use crate::survey::{Survey, sorted};
 use crate::{LoadError, Prefix};
 
 pub(crate) struct Channels {
     table: PagedTable<Tag, ChannelRecord>,
     index: Index,
+    /// Those that were of an obsolete kind when the term began, until they are taken.
+    obsolete: Vec<Tag>,
 }
 
 #[derive(Default, PartialEq)]
@@ -68,7 +71,9 @@ fn set<T: Ord>(items: &mut BTreeSet<T>, item: T, is_in: bool) {
 impl Channels {
     pub fn load(state: &StateView) -> Result<(Self, Survey<Tag>), LoadError> {
         let (mut survey, mut current, mut watched) = (Survey::new(), Vec::new(), Vec::new());
+        let mut obsolete = Vec::new();
         let table = PagedTable::load(state, Prefix::Channels, |tag, record: &ChannelRecord| {
+            obsolete.extend(is_obsolete(record.channel.terms().kind).then_some(tag));
             let resting = record.phone().filter(|_| record.is_resting());
             if let Some(phone) = resting {
                 current.push((phone, tag));
@@ -83,7 +88,11 @@ impl Channels {
         for &tag in &survey.active {
             table.peek(&tag, |record| index.set(tag, record, true));
         }
-        Ok((Self { table, index }, survey))
+        Ok((Self { table, index, obsolete }, survey))
+    }
+
+    pub fn take_obsolete(&mut self) -> Vec<Tag> {
+        std::mem::take(&mut self.obsolete)
     }
 
     pub fn storage(&mut self) -> &mut dyn Paged {

@@ -142,6 +142,8 @@ pub mod solo_claims {
     use tallyfern_sim::{Death, Disk, Shape};
     use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone};
 
+    use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+
     use super::*;
 
     /// The payee's channel is of the older kind on both disks. Its first state keeps the signatures
@@ -181,6 +183,21 @@ pub mod solo_claims {
         wait(&mut world, |world| world.wallet(PAYEE).is_synced());
         assert_eq!((kind(&world), spendable(&world)), (Phone, START));
         assert_eq!(world.wallet(PAYEE).chain_fees(), 0);
+    }
+
+    #[test]
+    fn its_relay_closes_it_after_30_days_of_sleep_and_no_other() {
+        let mut world = older_world();
+        let (funding, first) = (own_channel(&world, PAYEE).terms().funding, world.height());
+        // The height is stored, so a new leader gives no new notice.
+        world.mine(MAX_EXPIRY_BLOCKS - 100);
+        world.kill(RELAY, Death::Crash);
+        world.start(RELAY, Disk::Kept);
+        world.run_for(20_000);
+        assert!(world.env.history.commitments.is_empty(), "it is closed early");
+        world.run_to_height(first + MAX_EXPIRY_BLOCKS + 5);
+        let closes = world.env.history.commitments.iter();
+        assert_eq!(Vec::from_iter(closes.map(|it| it.what.input[0].previous_output)), [funding]);
     }
 
     #[test]

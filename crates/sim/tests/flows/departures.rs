@@ -115,6 +115,17 @@ fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
     retire_over_a_sleeping_payer(false);
 }
 
+#[test]
+#[should_panic(expected = "the old relay keeps a channel")]
+fn a_retired_relay_keeps_nothing_of_a_sleeper_with_a_refund() {
+    let mut world = World::new(Shape::default());
+    let expiry = hold(&mut world, 1, 0, Expiry::After(40));
+    world.run_to_height(expiry);
+    world.set_status(1, RelayStatus::Retired);
+    bury_all(&mut world);
+    assert_no_channel_is_kept(&mut world);
+}
+
 /// A refund from the old relay's channel and the close of the next become final while the phone
 /// sleeps. So one answer of the chain ends both, and with them a handover that has begun.
 fn hand_over_after_a_refund_on_chain(begins_asleep: bool) {

@@ -1,11 +1,26 @@
 use tallyfern_sim::{Action, Death, Disk, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly};
+use tallyfern_wire::chain::DUST_LIMIT;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{RelayId, codec};
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
+
+#[test]
+fn a_withdrawal_and_a_deposit_leave_the_relay_no_dust() {
+    let mut world = World::new(Shape::default());
+    world.wake(0);
+    world.withdraw(0, AMOUNT).unwrap();
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Spliced) == 1));
+    world.deposit(0, AMOUNT).unwrap();
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Spliced) == 2));
+    let outputs = world.env.history.broadcasts.values().flat_map(|tx| &tx.output);
+    let coins = outputs.filter(|it| !it.script_pubkey.is_op_return()).map(|it| it.value.to_sat());
+    assert!(coins.min() >= Some(DUST_LIMIT));
+    world.finish();
+}
 
 fn without_room(seed: u64) -> World {
     let mut world = World::new(Shape { seed, phones: 2, phone_room: 0, ..Shape::default() });

@@ -3,7 +3,7 @@
 use bitcoin::{Transaction, TxOut, consensus};
 use tallyfern_chain::{ChainEvent, Ledger};
 use tallyfern_tower::Input;
-use tallyfern_wire::envelope::Finding::{Good, Spent};
+use tallyfern_wire::envelope::Finding::{Behind, Good, Spent};
 
 use crate::rig::{Rig, WINDOW};
 use crate::support::phone::{BALANCES, CLAIMED, Channel, Uploader, preimage};
@@ -212,6 +212,21 @@ fn a_rewrapped_penalty_ends_the_case() {
     rig.mine(3);
     assert!(rig.is_avenged(&channel));
     assert_eq!(rig.offers.len(), 1);
+}
+
+#[test]
+fn a_tower_that_hears_only_late_of_the_tip_punishes_and_acknowledges_nothing() {
+    let mut rig = Rig::new(1);
+    let channels = covered_channels(&mut rig, 2);
+    rig.ledger.force(channels[0].commitment(channels[0].number as u64 % 2)).unwrap();
+    rig.ledger.mine(1);
+    rig.now_ms += 20_000;
+    rig.read_blocks(0);
+    rig.tell(0, Input::Chain(ChainEvent::WasTip));
+    rig.settle();
+    rig.ledger.mine(1);
+    assert!(rig.phone_money(&channels[0]) > BALANCES / 2);
+    assert_eq!(rig.upload(0, &channels[1], &[]), Behind);
 }
 
 #[test]
