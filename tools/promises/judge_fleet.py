@@ -11,7 +11,9 @@ from verdict import Verdict
 
 Line = dict[str, Any]
 Span = tuple[float, float, str]
-LIMIT_MS, RECOVERY_MS, MARGIN = 30_000, 10_000, 30
+LIMIT_MS, RECOVERY_MS = 30_000, 10_000
+# From the cutoff to the expiry, and from the cutoff to the payee's deadline.
+MARGINS = {"short": (30, 8), "long": (1200, 25)}
 BUDGET = 12_000  # A claim lock holds this, and its payments.
 DEFAULTS = {
     "relays": 4,
@@ -19,6 +21,7 @@ DEFAULTS = {
     "block_ms": 2000,
     "block_txs": 2000,
     "penalty_window": 1800,
+    "margins": "short",
     "phone_balance": 1_000_000,
     "phone_inbound": 1_000_000,
     "rtt_ms": 0,
@@ -274,8 +277,8 @@ class FleetJudge:
     def check_expiry(self, pay: Line, saved: Line, story: str) -> None:
         self.verdict.check(
             "P3",
-            saved["expiry"] - saved["cutoff"] == MARGIN,
-            "the cutoff is not 30 blocks before the expiry",
+            saved["expiry"] - saved["cutoff"] == MARGINS[self.world["margins"]][0],
+            "the cutoff does not fit the margins",
             story,
         )
         if "expires_at" in pay:
@@ -521,7 +524,7 @@ class FleetJudge:
             f"{story}; the payee was online {spans}",
         )
 
-    def earliest_deadline(self, pay: Line, expiry: int, closed_t: float) -> float:
+    def deadline(self, pay: Line, expiry: int, closed_t: float) -> float:
         """Of the payee. A claim lock needs a wake of the payer, and then one of the payee."""
         t = pay["t"]
         for phone in (pay["from"], pay["to"]) if t >= 0 else (pay["to"],):
@@ -530,10 +533,8 @@ class FleetJudge:
             )
         if t >= closed_t:
             return math.inf
-        # The relay's tip may be one behind.
-        made: int = max((e["height"] for e in self.history if e["t"] <= t), default=0) - 1
-        window: int = min((expiry - 15 - made) // 4, self.world["penalty_window"])
-        return expiry - 17 - max(5, window)
+        margin, grace = MARGINS[self.world["margins"]]
+        return expiry - margin + grace
 
     def is_in_mid_claim(self, close: Line, outputs: list[int]) -> bool:
         """Whether a payment that was due is in a lock of the commitment, or in a void draft."""
@@ -544,19 +545,17 @@ class FleetJudge:
             if pay["t"] < close["t"]
         ]
         for pay, saved in terms:
-            deadline = self.earliest_deadline(pay, saved["expiry"], close["t"])
-            if close["by"] == "phone":  # It closes sooner, if its claim window is short.
-                deadline = saved["expiry"] - 135 - max(5, (saved["expiry"] - saved["height"]) // 4)
+            deadline = self.deadline(pay, saved["expiry"], close["t"])
             if close["height"] < deadline:
                 continue
             others = [other["amount"] for other, _ in terms if other is not pay]
             if any(adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:]):
                 return True
-            if close["by"] == "relay" and self.left_void_draft(pay, saved, deadline, close):
+            if close["by"] == "relay" and self.left_void_draft(pay, deadline, close):
                 return True
         return False
 
-    def left_void_draft(self, pay: Line, saved: Line, deadline: float, close: Line) -> bool:
+    def left_void_draft(self, pay: Line, deadline: float, close: Line) -> bool:
         """Whether the payee may have signed a draft, and was closed on when it next met its relay.
 
         No record shows the signature (R27).
@@ -567,8 +566,7 @@ class FleetJudge:
         ):
             return False
         wakes = [w for w in self.wakes[phone] if w["start"] < close["t"] and w["end"] >= pay["t"]]
-        latest = saved["expiry"] - 22  # The deadline under the shortest window.
-        void_t = self.time_of(latest) if latest < close["height"] else close["t"]
+        void_t = self.time_of(int(deadline)) if deadline < close["height"] else close["t"]
         sent_t = close["t"] - 3 * self.world["block_ms"]
 
         def met_its_relay(wake: Line) -> bool:

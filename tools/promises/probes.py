@@ -159,7 +159,7 @@ class Probes:
             ("pay", to, 5, "--memo", "x" * 141),
             ("pay", to, 5, "--memo", "é" * 71),
             ("pay", to, 5, "--expiry", 0),
-            ("pay", to, 5, "--expiry", 29),
+            ("pay", to, 5, "--expiry", 1214),
             ("pay", to, 5, "--expiry", 1_400_000),
             ("pay", to, 5, "--expiry", 2**32 - 1),
             ("pay", f"tallyfern:{to}?amount=6", 5),
@@ -340,13 +340,13 @@ class Probes:
 
     def closed_holds(self) -> None:
         """Payers close with a hold that is signed but not saved, and one with a hold that is
-        saved. All expire in 60 blocks.
+        saved. All have 30 blocks to be collected.
         """
         relay, users = (
             self.cluster.service("relay-0"),
             [self.user(f"closer{n}", 0) for n in range(4)],
         )
-        absent, life = self.user("absent", 1), 60
+        absent, life = self.user("absent", 1), 1230
         for turn, user in zip(
             (0.15, 0.25, 0.4), users[1:], strict=True
         ):  # The relay and the wallet take turns, and the wallet's last flight is lost.
@@ -382,7 +382,7 @@ class Probes:
         users[0].call("close")
         expiry = self.cluster.height + life
         for is_last, height in enumerate((expiry + 5, expiry + 2 * PENALTY_WINDOW + 15)):
-            for stop in range(self.cluster.height + 20, height, 20):
+            for stop in range(self.cluster.height + 20, height, 100):
                 self.mine_to(stop)
                 for user in users:
                     user.call("sync", "--wait", 2)

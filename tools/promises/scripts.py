@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 Line = dict[str, Any]
+MARGIN = 1200  # From a payment's cutoff to its expiry.
 ODD_LINKS: list[Line] = [{}, {"udp": False}, {"mtu": 1280}, {"fade_ms": 200}]
 
 
@@ -17,6 +18,7 @@ class Script:
             "towers": 6,
             "block_ms": 2000,
             "penalty_window": 60,
+            "margins": "long",
             "seed": seed,
             "phone_balance": 1_000_000,
             "phone_inbound": 1_000_000,
@@ -118,12 +120,12 @@ def day(seed: int) -> list[Line]:
     for _ in range(2500):
         payer = rng.randrange(phones)
         near = (
-            {"expires_at": 30 + rng.randint(45, 55)} if rng.random() < 0.25 else {}
+            {"expires_at": MARGIN + rng.randint(45, 55)} if rng.random() < 0.25 else {}
         )  # Cutoffs in the storm.
         s.pay(-0.001, payer, payee_of(payer), amount(), **near)
     for t, stay, payer in stays:
         for _ in range(rng.choice([0, 1, 1, 2, 3, 8])):
-            life = {"expiry": rng.randint(36, 70)} if rng.random() < 0.06 else {}
+            life = {"expiry": MARGIN + rng.randint(6, 40)} if rng.random() < 0.06 else {}
             s.pay(
                 max(t + rng.uniform(-1, min(stay, 8)), 0), payer, payee_of(payer), amount(), **life
             )
@@ -230,7 +232,7 @@ def cutoff(seed: int) -> list[Line]:
             next(far_payers if n % 2 else payers),
             phone,
             rng.randint(1, 5000),
-            expires_at=38,
+            expires_at=MARGIN + 8,
         )
         s.stay(wake + n * 0.02, stay, phone, silent=n % 4 < 2, rtt_ms=1000)
         s.stay(rng.uniform(20, 25), 35, phone, rtt_ms=100)
@@ -241,7 +243,7 @@ def cutoff(seed: int) -> list[Line]:
     # chain.
     for _ in range(150):
         phone = next(pools[3])
-        s.pay(-0.001, next(payers), phone, rng.randint(1, 5000), expires_at=48)
+        s.pay(-0.001, next(payers), phone, rng.randint(1, 5000), expires_at=MARGIN + 18)
         t = rng.uniform(28, 46)
         s.stay(t, 33, phone, rtt_ms=rng.choice([50, 300]))
         s.at(t + rng.uniform(1, 12), "replay", phone=phone)
@@ -250,7 +252,7 @@ def cutoff(seed: int) -> list[Line]:
     # past the expiry.
     for frames, op in itertools.product(range(1, 11), ("close", "restart")):
         phone = next(pools[2])
-        s.pay(1, phone, next(pools[3]), 40_000, expiry=34)
+        s.pay(1, phone, next(pools[3]), 40_000, expiry=MARGIN + 4)
         s.stay(2, 3, phone, cut_after=frames)
         s.at(6, op, phone=phone, **({"disk": "empty"} if op == "restart" else {}))
         s.stay(7, 143, phone)
@@ -260,7 +262,7 @@ def cutoff(seed: int) -> list[Line]:
         phone, t = next(pools[n % 2]), rng.uniform(106, 146)
         wake = 98 if n % 4 < 3 else t
         s.stay(wake, 149 - wake, phone)
-        s.pay(t, phone, 799, 100, expiry=rng.choice([45, 60, 100, 300, 1000]))
+        s.pay(t, phone, 799, 100, expiry=MARGIN + rng.choice([15, 30, 70, 270, 970]))
     return s.end(150)
 
 
@@ -307,7 +309,7 @@ def reveals(seed: int) -> list[Line]:
     )
     for relay, stay, n in itertools.product(pools, (2.7, 3.3, 3.8), range(24)):
         phone = next(pools[relay])
-        s.pay(-0.001, next(payers), phone, s.rng.randint(1, 5000), expires_at=38)
+        s.pay(-0.001, next(payers), phone, s.rng.randint(1, 5000), expires_at=MARGIN + 8)
         s.stay(7.4 - stay + n * 0.02, stay, phone, silent=n % 2 == 0, rtt_ms=1000)
         s.stay(s.rng.uniform(20, 25), 35, phone, rtt_ms=100)
     s.down(8.05, 11, "relay-1")
@@ -320,8 +322,8 @@ def leader_loses(name: str, seed: int, others: list[str]) -> list[Line]:
     for phone in range(50):  # The last ten sleep, so that their payments are refunded in the cut.
         t = s.rng.uniform(0, 2)
         s.stay(t, 55 - t, phone)
-        s.pay(t + 0.5, phone, s.rng.randrange(50, 60), s.rng.randint(1, 5000), expiry=40)
-        for expiry in (100, 43_200):
+        s.pay(t + 0.5, phone, s.rng.randrange(50, 60), s.rng.randint(1, 5000), expiry=MARGIN + 10)
+        for expiry in (MARGIN + 70, 43_200):
             payee = (phone + s.rng.randrange(1, 50)) % 50
             s.pay(s.rng.uniform(6, 22), phone, payee, s.rng.randint(1, 5000), expiry=expiry)
     s.cut(5, 50, ["relay-0.leader"], others)
@@ -334,7 +336,7 @@ def slow_leader(seed: int) -> list[Line]:
     for phone in range(40):
         s.stay(0, 55, phone)
         payee = (phone + s.rng.randrange(1, 40)) % 40
-        s.pay(s.rng.uniform(8, 22), phone, payee, s.rng.randint(1, 5000), expiry=300)
+        s.pay(s.rng.uniform(8, 22), phone, payee, s.rng.randint(1, 5000), expiry=MARGIN + 270)
     s.at(3, "delay", to="chain", ms=s.rng.randint(3000, 4000), **{"from": "relay-0.leader"})
     return s.end(56)
 
@@ -372,14 +374,14 @@ def void_splice(seed: int) -> list[Line]:
         links="frames",
     )
     for phone, wake in ((0, 4.3), (2, 6.3)):
-        s.pay(-0.001, phone + 1, phone, 100_000, expiry=150)
+        s.pay(-0.001, phone + 1, phone, 100_000, expiry=MARGIN + 120)
         s.stay(wake, 0.9, phone)
     s.at(7.4, "reorg", depth=1)
     s.down(7.6, 0.1, "chain")
     s.at(8.3, "close", phone=0)
     for wake in (20, 62):
         s.stay(wake, 40, 2)
-    s.pay(63, 2, 5, 500, expiry=300)
+    s.pay(63, 2, 5, 500, expiry=MARGIN + 270)
     return s.end(103)
 
 
@@ -391,7 +393,7 @@ def letters(seed: int) -> list[Line]:
     s = Script("letters", seed, phones=400, towers=3, links="frames")
     for shop, relay in ((1, 0), (5, 3)):
         for payer in s.phones_at(relay) + s.rng.sample(s.phones_at(2), 10):
-            s.pay(-0.001, payer, shop, s.rng.randint(1, 3000), expires_at=48)
+            s.pay(-0.001, payer, shop, s.rng.randint(1, 3000), expires_at=MARGIN + 18)
         s.stay(10.5, 40, shop)
     s.down(2, 42, "relay-0")
     s.cut(2, 42, ["relay-3"], ["relay-1"])
@@ -416,7 +418,7 @@ def thief(seed: int) -> list[Line]:
 
 
 def stalls(seed: int) -> list[Line]:
-    """Claims stop at every step and stand past their deadlines (about 28 s), in a flood.
+    """Claims stop at every step and stand past their deadlines (about 36 s), in a flood.
 
     Relay 1 falls silent, and then forgets what it had not read, so towers must claim for sleepers.
     Relay 2 loses the payers' relay, and has no verdicts. Relay 3 loses its payees in mid-claim.
@@ -426,7 +428,7 @@ def stalls(seed: int) -> list[Line]:
 
     def payee(phone: int) -> int:
         for _ in range(rng.choice([1, 1, 3])):
-            s.pay(-0.001, next(payers), phone, rng.randint(1000, 40_000), expires_at=50)
+            s.pay(-0.001, next(payers), phone, rng.randint(1000, 40_000), expires_at=MARGIN + 11)
         return phone
 
     for relay in (1, 2):
@@ -485,7 +487,7 @@ def poor_relay(seed: int) -> list[Line]:
         s.pay(-0.001, phone := next(phones), shop, whole)
         s.stay(0, 16, phone)
         for payer in itertools.islice(phones, 4):
-            s.pay(17, payer, phone, whole, expires_at=76)
+            s.pay(17, payer, phone, whole, expires_at=MARGIN + 46)
             s.stay(17, 3, payer)
         # On a slow link the top-up goes before the payment that fits.
         s.stay(20 + n, rng.uniform(4, 4.5), phone, rtt_ms=800)
@@ -503,7 +505,7 @@ def outage(seed: int) -> list[Line]:
 
     No design could keep P1 and P3 here.
     """
-    s = Script("outage", seed, phones=600, relays=3, towers=3, block_ms=1000, links="frames")
+    s = Script("outage", seed, phones=600, relays=3, towers=3, block_ms=40, links="frames")
     for phone in range(600):
         t = s.rng.uniform(0, 14)
         s.stay(t, 110 - t, phone)
@@ -512,7 +514,7 @@ def outage(seed: int) -> list[Line]:
             phone,
             (phone + s.rng.randrange(1, 600)) % 600,
             s.rng.randint(1, 5000),
-            expiry=s.rng.choice([50, 60, 43_200]),
+            expiry=s.rng.choice([MARGIN + 100, MARGIN + 300, 43_200]),
         )
     s.down(12, 65, "relay-1")
     return s.end(112)

@@ -281,7 +281,7 @@ LIES: list[Lie] = [
     (
         "breach",
         "P3",
-        "the cutoff is not 30 blocks before the expiry",
+        "the cutoff does not fit the margins",
         lambda r: bump(event(r, "saved"), "cutoff", -1),
     ),
     ("breach", "P4", "unpunished", lambda r: move_penalties(r, 29)),

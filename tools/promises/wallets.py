@@ -16,13 +16,15 @@ import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig
 from judge_wallets import DONE, EQUAL
 from ordeals import NEED_SHIM, ORDEALS
+from scripts import MARGIN
 
 Line = dict[str, Any]
 Harm = (
     tuple[str, float | str] | None
 )  # "kill" or "pause", after so many seconds or at a line of that kind.
 BALANCE = 20_000_000
-MEDIUM_LIFE = 400  # For those whose channels close, so that a run can outlast their holds.
+# For those whose channels close, so that a run can outlast their holds.
+MEDIUM_LIFE = MARGIN + 370
 KILLER = Path(__file__).with_name("kill_at.c")
 RESTORE_TRIES = 6
 OPEN = ("queued", "saved", "pending", "withdrawing")
@@ -251,7 +253,7 @@ class User:
     def order(self, payee: "User", forbidden: str = "") -> Line:
         rng, number = self.rng, next(self.numbers)
         life = (
-            rng.randint(33, 60)
+            MARGIN + rng.randint(15, 30)
             if rng.random() < (0.6 if payee.habit == "sleeper" else 0.04)
             else 43_200
         )

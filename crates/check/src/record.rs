@@ -31,10 +31,37 @@ pub struct World {
     pub replicas: u8,
     pub towers: u16,
     pub penalty_window: u16,
+    pub margins: Margins,
     pub phone_balance: u64,
     pub rtt_ms: u32,
     pub loss_percent: f64,
     pub fade_ms: u32,
+}
+
+/// The numbers are those of `docs/protocol.md`.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Margins {
+    Short,
+    Long,
+}
+
+impl Margins {
+    /// From a payment's cutoff to its expiry.
+    pub const fn cutoff_blocks(self) -> Height {
+        match self {
+            Self::Short => 30,
+            Self::Long => 1200,
+        }
+    }
+
+    /// From the cutoff to the payee's deadline.
+    pub fn grace(self) -> Height {
+        match self {
+            Self::Short => 8,
+            Self::Long => 25,
+        }
+    }
 }
 
 impl Default for World {
@@ -45,6 +72,7 @@ impl Default for World {
             replicas: 3,
             towers: 6,
             penalty_window: 1800,
+            margins: Margins::Short,
             phone_balance,
             rtt_ms: 0,
             loss_percent: 0.0,

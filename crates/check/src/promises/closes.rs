@@ -11,7 +11,6 @@ use crate::record::{Event, Height, Line, Millis, Phone};
 use crate::run::{Life, Payment, Run, Saved};
 use crate::verdict::{Kind, Verdict};
 
-const SHORTEST_WINDOW: Height = 5;
 /// Two blocks to confirm, and one that may have been on its way.
 const CLOSING_BLOCKS: Height = 3;
 
@@ -75,28 +74,22 @@ fn was_overdue(run: &Run, payment: &Payment, gap: &Gap) -> bool {
     let Some(saved) = payment.saved.first() else { return false };
     let (stays, height) = (&run.phones[&payment.to].stays, run.height_at(gap.start));
     stays.iter().any(|stay| stay.end >= payment.tapped && stay.start <= gap.start)
-        && height >= earliest_deadline(run, payment, saved)
+        && height >= deadline(run, saved)
         && (height <= saved.expiry || run.relay_was_out(gap.old_relay, saved.expiry))
 }
 
-fn deadline(saved: &Saved, window: Height) -> Height {
-    saved.expiry - 17 - window
-}
-
-/// The later a claim begins, the shorter its window.
-fn earliest_deadline(run: &Run, payment: &Payment, saved: &Saved) -> Height {
-    let longest = Height::from(run.record.world.penalty_window);
-    let quarter = (saved.expiry - 15 - run.height_at(payment.tapped)) / 4;
-    deadline(saved, quarter.max(SHORTEST_WINDOW).min(longest))
+fn deadline(run: &Run, saved: &Saved) -> Height {
+    let margins = run.record.world.margins;
+    saved.expiry - margins.cutoff_blocks() + margins.grace()
 }
 
 /// Whether the payee may have signed a draft for it and vanished until its deadline, and the channel
 /// closed as soon as the payee was back (R27). No record shows the signature itself.
 fn left_void_draft(run: &Run, payment: &Payment, incoming: &[&Payment], gap: &Gap) -> bool {
     let Some(saved) = payment.saved.first() else { return false };
-    let (life, earliest) = (&run.phones[&payment.to], earliest_deadline(run, payment, saved));
+    let (life, deadline) = (&run.phones[&payment.to], deadline(run, saved));
     // A draft keeps its lock until the deadline. The payer's relay may be a block behind.
-    let is_early = |line: &&Line| matches!(line.event, Event::Refunded { decided, .. } if decided < earliest - 1);
+    let is_early = |line: &&Line| matches!(line.event, Event::Refunded { decided, .. } if decided < deadline - 1);
     if payment.outcomes.iter().any(is_early) || payment.received.iter().any(|it| it.t < gap.start) {
         return false;
     }
@@ -104,13 +97,13 @@ fn left_void_draft(run: &Run, payment: &Payment, incoming: &[&Payment], gap: &Ga
     let is_return = |stay: &&Range<Millis>| {
         let left = run.height_at(stay.end);
         stay.start <= gap.start
-            && left >= earliest
+            && left >= deadline
             && (left >= sent
                 || run.relay_was_out(gap.old_relay, left + 1)
                     && run.relay_was_out(gap.old_relay, sent))
     };
     let Some(back) = life.stays.iter().rfind(is_return) else { return false };
-    let too_late_t = run.time_of(deadline(saved, SHORTEST_WINDOW)).min(back.start);
+    let too_late_t = run.time_of(deadline).min(back.start);
     let Some(last) = life.stays.iter().rfind(|stay| stay.start < too_late_t) else { return false };
     last.end >= payment.tapped.max(opened_t(life, gap))
         && !reached_relay(run, life, incoming, gap.old_relay, last.end..run.time_of(sent))

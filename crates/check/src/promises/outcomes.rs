@@ -56,6 +56,8 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
 
     let (expiry, cutoff) = (saved.expiry, saved.cutoff);
     let example = format_args!("{name}: cutoff {cutoff}, expiry {expiry}, decided {decided}");
+    let has_margins = expiry - cutoff == run.record.world.margins.cutoff_blocks();
+    verdict.require(has_margins, Kind::ImpossibleLine, example);
     if decided > expiry {
         verdict.count("payments decided past their expiry");
         verdict.require(

@@ -74,6 +74,7 @@ impl Workload {
         let world = json!({"world": {
             "phones": self.phones, "relays": RELAYS, "towers": TOWERS, "penalty_window": 100,
             "phone_inbound": self.room, "rtt_ms": self.rtt_ms, "seed": self.seed,
+            "margins": "long",
         }});
         let events = draft.events.into_iter().map(|(_, event)| event);
         [world].into_iter().chain(events).chain([json!({"t": end_ms, "op": "end"})]).collect()

@@ -6,6 +6,7 @@ use rand::Rng;
 use serde_json::json;
 
 use super::{Draft, Workload};
+use crate::record::Margins;
 
 /// The first phones. They are nearly always awake, and get a quarter of the payments.
 const SHOPS: u32 = 40;
@@ -91,7 +92,7 @@ fn add_payment(draft: &mut Draft, stays: &[Vec<Range<i64>>], id: i64, t: i64) {
     let amount = (10.0 * 300f64.powf(draft.dice.random())) as u64;
     let mut pay = json!({"op": "pay", "id": id, "from": from, "to": to, "amount": amount});
     if draft.dice.random_bool(0.1) {
-        pay["expiry"] = draft.dice.random_range(31..60).into();
+        pay["expiry"] = (Margins::Long.cutoff_blocks() + draft.dice.random_range(1..30)).into();
     }
     draft.at(t, pay);
 }

@@ -9,13 +9,13 @@ use crate::sample::Sample;
 const VANISHED: (i64, i64) = (8000, 9000);
 const BACK: (i64, i64) = (119_000, 119_500);
 
-/// Payment 2, tapped at 1 s, goes to phone 3. Its deadline is a block from 25 to 28, and it expires
+/// Payment 2, tapped at 1 s, goes to phone 3. Its deadline is block 28, and it expires
 /// at 50. The relay's close confirms at 120.
 fn is_needless(stays: &[(i64, i64)], plant: impl FnOnce(&mut Sample)) -> bool {
     let kinds = found(|it| {
         it.script[3]["to"] = 3.into();
-        it.line("refunded")["decided"] = 26.into();
-        it.line("refunded")["t"] = 27_000.into();
+        it.line("refunded")["decided"] = 28.into();
+        it.line("refunded")["t"] = 29_000.into();
         it.line("published")["revoked"] = false.into();
         it.line("published")["t"] = 120_000.into();
         // Payment 1's deadline must be no cause.

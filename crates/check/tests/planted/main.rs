@@ -155,14 +155,20 @@ fn a_payer_that_is_awake_and_not_told_is_found() {
 }
 
 #[test]
+fn a_cutoff_that_does_not_fit_the_margins_is_found() {
+    assert_eq!(found(|it| it.line("saved")["cutoff"] = 101.into()), [ImpossibleLine]);
+}
+
+#[test]
 fn a_delivery_past_the_cutoff_is_found() {
-    assert_eq!(found(|it| it.line("saved")["cutoff"] = 3.into()), [PaidPastCutoff]);
     let with_dead = |dead: &[&str]| {
         found(|it| {
             it.line("saved")["cutoff"] = 3.into();
+            it.line("saved")["expiry"] = 33.into();
             it.fault(3500, "kill", dead);
         })
     };
+    assert_eq!(with_dead(&[]), [PaidPastCutoff]);
     assert_eq!(with_dead(&["relay-0.0", "relay-1.0", "relay-1.1"]), [PaidPastCutoff]);
     assert_eq!(with_dead(&["chain"]), [PaidPastCutoff]);
 }

@@ -75,7 +75,9 @@ fn check_unproved(record: &Record, payment: &Payment, found: &mut Violations) {
 
 fn check_deadlines(record: &Record, payment: &Payment, saved: &Saved, found: &mut Violations) {
     let Saved { expiry, cutoff, .. } = *saved;
-    if cutoff > expiry || payment.expires_at.is_some_and(|asked| asked != expiry) {
+    let has_margins =
+        i64::from(expiry) - i64::from(cutoff) == i64::from(record.world.margins().cutoff_blocks());
+    if !has_margins || payment.expires_at.is_some_and(|asked| asked != expiry) {
         let cause = format_args!("expiry {expiry} and cutoff {cutoff} do not fit the script");
         found.add(Kind::BadHistory, payment, cause);
     }

@@ -19,6 +19,8 @@ const MAX_REAL_BLOCK_MS: u64 = 2000;
 const PENALTY_PATIENCE: Duration = Duration::from_secs(30);
 /// While a cutoff has passed and the expiry has not, if no channel has ever closed.
 const LAPSING_STRIDE: Height = 4;
+/// A relay gets at least so many steps in the margin for one of its transactions.
+const MARGIN_STEPS: Height = 4;
 const MAX_STRIDE: Height = 16_384;
 
 pub(super) struct Pace<'a> {
@@ -57,7 +59,8 @@ impl<'a> Pace<'a> {
             // All of a payment's own deadlines lie between its cutoff and its expiry.
             let next_cutoff =
                 expiries.range(tip..).next().map(|&expiry| self.run.world.margins().cutoff(expiry));
-            let lapsing_stride = if activity.is_some() { 1 } else { LAPSING_STRIDE };
+            let least = if activity.is_some() { 1 } else { LAPSING_STRIDE };
+            let lapsing_stride = least.max(self.run.world.margins().margin() / MARGIN_STEPS);
             let safe =
                 next_cutoff.map(|height| (height + 1).saturating_sub(tip).max(lapsing_stride));
             let blocks =

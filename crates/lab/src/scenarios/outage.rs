@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tallyfern_wire::RelayId;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::{Height, RelayId};
 
 use super::draft::{Draft, Probe, every, traffic};
 use super::evidence::{Evidence, unharmed};
@@ -17,8 +18,10 @@ const WARM_T: Millis = 6000;
 const DOWN: Range<Millis> = 20_000..80_000;
 const SECONDS: u32 = 115;
 const BLOCK_MS: u64 = 1000;
-/// The cutoff comes 5 blocks after the relay dies, and the expiry 25 before it is back.
-const EXPIRES_AT: RunHeight = 55;
+/// So quick that a payment's cutoff and its expiry both fall within the outage.
+const QUICK_BLOCK_MS: u64 = 40;
+/// The cutoff comes 2 s after the relay dies, and the expiry 10 s before it is back.
+const EXPIRES_AT: Height = 550 + Margins::LONG.cutoff_blocks();
 const SERVED_MS: u32 = 30_000;
 
 struct Outage {
@@ -34,12 +37,12 @@ pub(super) fn for_a_minute(options: &Options) -> anyhow::Result<Scenario> {
 }
 
 pub(super) fn past_expiry(options: &Options) -> anyhow::Result<Scenario> {
-    stage(options, Some(EXPIRES_AT))
+    stage(options, Some(EXPIRES_AT.into()))
 }
 
 fn stage(options: &Options, expires_at: Option<RunHeight>) -> anyhow::Result<Scenario> {
     let mut draft = Draft::busy(&generate::Options {
-        block_ms: BLOCK_MS,
+        block_ms: if expires_at.is_some() { QUICK_BLOCK_MS } else { BLOCK_MS },
         ..traffic(options, 8000, 500, SECONDS)
     })?;
     draft.kill(DOWN.start, Target::Relay(DEAD));

@@ -99,13 +99,22 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
 
 #[test]
 fn a_payee_who_first_wakes_past_the_cutoff_is_not_paid() {
-    let cutoff = |height| Run::clean().edit(json!({"ev": "saved"}), json!({"cutoff": height}));
+    let cutoff = |height: i32| {
+        Run::clean().edit(json!({"ev": "saved"}), json!({"cutoff": height, "expiry": height + 30}))
+    };
     cutoff(5).finds(&[]);
     cutoff(4).finds(&[DeliveredPastCutoff]);
     // Coverage before the payer could have locked does not count.
     let early = |ev| json!({"ev": ev, "phone": 1});
     let run = cutoff(4).with(at(1.0, early("online"))).with(at(2.0, early("offline")));
     run.finds(&[DeliveredPastCutoff]);
+}
+
+#[test]
+fn a_cutoff_must_fit_the_worlds_margins() {
+    for cutoff in [99, 101] {
+        Run::clean().edit(json!({"ev": "saved"}), json!({"cutoff": cutoff})).finds(&[BadHistory]);
+    }
 }
 
 #[test]
@@ -125,7 +134,7 @@ fn paid_at(s: f64) -> Run {
 fn thirty_seconds_of_coverage_before_the_cutoff_get_a_payee_paid() {
     paid_at(40.0).finds(&[]);
     paid_at(40.1).finds(&[Missed]);
-    paid_at(69.0).edit(json!({"ev": "saved"}), json!({"cutoff": 18})).finds(&[]);
+    paid_at(69.0).edit(json!({"ev": "saved"}), json!({"cutoff": 18, "expiry": 48})).finds(&[]);
     paid_at(69.0).edit(json!({"ev": "saved"}), at(45.0, json!({}))).finds(&[]);
     let blink = |ev| at(39.0, json!({"ev": ev, "phone": 1}));
     paid_at(68.0).with(blink("offline")).with(blink("online")).finds(&[]);
