@@ -159,6 +159,20 @@ impl RelayView {
         self.replicas[self.leader?].replica()?.leader.as_deref()
     }
 
+    /// The replica that the other two have marked as away. One that lags may hold an old mark.
+    pub fn away(&self) -> Option<&Report> {
+        let statuses = self.replicas.iter().filter_map(Report::replica);
+        let rank = |it: &&RelayStatus| (it.leader.is_some(), it.term, it.replica_away.is_some());
+        self.replicas.get(statuses.max_by_key(rank)?.replica_away?)
+    }
+
+    fn pair_problem(&self) -> Option<String> {
+        let (relay, away) = (self.id, &self.away()?.node);
+        Some(format!(
+            "{relay} has marked {away} as away, and needs both other replicas until it is back"
+        ))
+    }
+
     /// Says so if it has halted. Once it is abandoned, it only waits for its channels to close.
     pub fn old_disks(&self) -> Option<String> {
         let leader = self.replicas[self.leader?].replica()?;
@@ -201,7 +215,8 @@ impl RelayView {
 
     fn service_problems(&self, network: &Overview) -> Vec<String> {
         let Some(leader) = self.leader_status() else {
-            return vec![format!("{} has no leader that answers", self.id)];
+            let leaderless = format!("{} has no leader that answers", self.id);
+            return [leaderless].into_iter().chain(self.pair_problem()).collect();
         };
         if leader.old_disks.is_some() {
             return Vec::from_iter(self.old_disks());
@@ -245,6 +260,7 @@ impl RelayView {
             .chain(unreached)
             .chain(emptied)
             .map(|problem: String| format!("{} {problem}", self.id))
+            .chain(self.pair_problem())
             .collect()
     }
 }

@@ -84,13 +84,18 @@ fn is_full(report: &Report) -> bool {
 
 /// These are for an overview [`Network::around`] the node.
 impl Overview {
-    /// Empty if its relay or group can do without it. A replica that restarts needs both others
-    /// (R17), and a tower all its mates.
+    /// Empty if its relay or group can do without it. A replica needs both others to serve
+    /// meanwhile, and a tower all its mates.
     pub fn why_needed(&self, node: &str) -> Vec<String> {
         self.problems_beside(node, |_| false)
     }
 
-    /// A restart keeps the records, so it may pass over two kinds of mate. An added or moved tower
+    /// The replica that is away from a pair which has stopped. The pair's restart needs no third (R17).
+    fn away_from_stopped_pair(&self) -> Option<&Report> {
+        self.own_relay().find(|relay| relay.leader.is_none())?.away()
+    }
+
+    /// A restart keeps the records, so it may pass over two kinds of tower. An added or moved tower
     /// cannot catch up until its mates have restarted, and know it. And a full one is waited for
     /// only if the group has a quorum that this restart would take away.
     fn why_not_restart(&self, node: &str) -> Vec<String> {
@@ -99,8 +104,11 @@ impl Overview {
         let acknowledges = |report: &Report| report.tower().is_some_and(|it| it.acknowledges());
         let is_in_quorum = self.report(node).is_some_and(acknowledges)
             && self.family().filter(|it| acknowledges(it)).count() == TOWER_QUORUM;
+        let away = self.away_from_stopped_pair();
         self.problems_beside(node, |report| {
-            (serial(report) > oldest && acknowledges(report)) || (is_full(report) && !is_in_quorum)
+            (serial(report) > oldest && acknowledges(report))
+                || (is_full(report) && !is_in_quorum)
+                || away.is_some_and(|it| it.node == report.node)
         })
     }
 
@@ -111,14 +119,16 @@ impl Overview {
         let was_full = before.report(node).is_some_and(is_full);
         let own = self.report(node).filter(|it| !(was_full && is_full(it)));
         let own = own.into_iter().flat_map(Report::problems);
-        own.chain(old).chain(self.stragglers()).chain(self.links_awaited_by(node)).collect()
+        let is_pair_enough = before.away_from_stopped_pair().is_some_and(|it| it.node != node);
+        let stragglers = self.stragglers(is_pair_enough.into());
+        own.chain(old).chain(stragglers).chain(self.links_awaited_by(node)).collect()
     }
 
     fn problems_beside(&self, node: &str, is_excused: impl Fn(&Report) -> bool) -> Vec<String> {
         let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
         let others = self.family().filter(|it| it.node != node && !is_excused(it));
         let links = self.groups.iter().flat_map(|it| it.links_needed_beside(node));
-        let stragglers = self.stragglers().filter(|_| is_sound);
+        let stragglers = self.stragglers(0).filter(|_| is_sound);
         others.flat_map(Report::problems).chain(stragglers).chain(links).collect()
     }
 
@@ -137,10 +147,10 @@ impl Overview {
     }
 
     /// What only a leader can tell.
-    fn stragglers(&self) -> impl Iterator<Item = String> {
-        self.own_relay().filter_map(|relay| match relay.leader_status() {
+    fn stragglers(&self, excused: usize) -> impl Iterator<Item = String> {
+        self.own_relay().filter_map(move |relay| match relay.leader_status() {
             None => Some(format!("{} has no leader", relay.id)),
-            Some(leader) if leader.replicas_in_step < relay.replicas.len() => {
+            Some(leader) if leader.replicas_in_step + excused < relay.replicas.len() => {
                 Some(format!("a replica of {} is not in step with its leader", relay.id))
             }
             Some(_) => None,

@@ -115,6 +115,9 @@ pub struct RelayStatus {
     pub is_refilling: bool,
     /// It has recovered, knows a leader, and its disk responds.
     pub is_ready: bool,
+    /// The replica that this one has marked as away. The other two are then a pair.
+    #[serde(default)]
+    pub replica_away: Option<usize>,
     /// It leads, and serves nobody until it has had the chain's tip.
     #[serde(default)]
     pub awaits_chain: bool,

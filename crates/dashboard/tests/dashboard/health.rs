@@ -171,6 +171,26 @@ fn a_tower_that_a_relay_does_not_reach_is_no_slack() {
     assert!(nodes.why_needed("tower-1").is_empty());
 }
 
+#[test]
+fn a_pair_is_named_and_its_member_is_restarted_only_once_it_has_stopped() {
+    let nodes = Nodes::start(1, 1);
+    nodes.fail("relay-0.2");
+    nodes.edit_leader("relay-0.0", |it| it.replicas_in_step = 2);
+    let mark = |name, away| {
+        nodes.edit(name, |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            replica.replica_away = away;
+        })
+    };
+    ["relay-0.0", "relay-0.1"].into_iter().for_each(|name| mark(name, Some(2)));
+    let is_named = || nodes.problems().iter().any(|it| it.contains("marked relay-0.2 as away"));
+    assert!(is_named() && !nodes.would_restart("relay-0.0") && !nodes.would_restart("relay-0.1"));
+    nodes.fail("relay-0.0");
+    assert!(is_named() && nodes.would_restart("relay-0.0") && !nodes.would_restart("relay-0.1"));
+    mark("relay-0.1", None);
+    assert!(!is_named() && !nodes.would_restart("relay-0.0"));
+}
+
 fn edit_tower(nodes: &Nodes, name: &str, change: impl FnOnce(&mut TowerStatus)) {
     nodes.edit(name, |role| {
         let Role::Tower(tower) = role else { panic!("{name} is no tower") };

@@ -162,6 +162,7 @@ fn replica(id: RelayId, at: usize) -> Role {
         term: 1,
         is_damaged: false,
         is_refilling: false,
+        replica_away: None,
         awaits_chain: false,
         summons_blocks_left: None,
         is_recovering: false,

@@ -191,6 +191,7 @@ impl Source for Clerk {
             is_damaged: standing.is_damaged,
             is_refilling: standing.is_refilling,
             is_ready: standing.is_ready,
+            replica_away: standing.away,
             awaits_chain: standing.in_step > 0 && leader.is_none(),
             summons_blocks_left,
             leader: leader

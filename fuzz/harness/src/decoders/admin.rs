@@ -158,6 +158,7 @@ fn roles() -> [Role; 3] {
         is_recovering: false,
         is_damaged: false,
         is_refilling: false,
+        replica_away: None,
         is_ready: true,
         awaits_chain: false,
         leader: Some(Box::new(leader)),
