@@ -576,7 +576,7 @@ class FleetJudge:
             return is_paid or (end - start > LIMIT_MS and not is_out)
 
         return (
-            any(w["height"] <= latest for w in wakes)
+            any(w["height"] <= deadline for w in wakes)
             and any(w["end"] >= self.time_of(int(deadline)) for w in wakes)
             and not any(map(met_its_relay, wakes))
         )
