@@ -9,8 +9,8 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::limits::SLOW_LINK_MS;
-use tallyfern_wire::phone::{Hello, Outcome, ToPhone, ToRelay};
-use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
+use tallyfern_wire::phone::{Hello, MAX_WAIVERS, Outcome, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, Tag, codec};
 
 pub(crate) use self::hellos::LastHello;
 use self::outcomes::Untold;
@@ -57,6 +57,8 @@ pub(crate) struct Session {
     /// The phone has asked for one.
     pub wants_splice: bool,
     pub offered: Option<Box<Offered>>,
+    /// When it was last given waivers.
+    waived_at: Option<Height>,
     /// Until the greeting begins.
     hello: Option<Box<Hello>>,
     /// In the line of sessions that wait to start something.
@@ -102,6 +104,7 @@ impl Session {
             pages: Pages::default(),
             wants_splice: false,
             offered: None,
+            waived_at: None,
             hello: Some(Box::new(hello)),
             place: None,
         }
@@ -286,6 +289,13 @@ impl Relay {
             }
             ToRelay::AskLetter(hash) => self.answer_letter(connection, hash),
             ToRelay::AskOutcome(hash) => self.answer_outcome(connection, hash),
+            ToRelay::AskWaivers(hashes) => {
+                require(hashes.len() <= MAX_WAIVERS, "it asks for too many waivers")?;
+                let tip = Some(self.height());
+                let is_due = std::mem::replace(&mut self.session(connection).waived_at, tip) != tip;
+                let waivers = if is_due { self.waive_holds(phone, &hashes) } else { Vec::new() };
+                self.session(connection).tell(&ToPhone::Waivers(waivers));
+            }
             ToRelay::Receipt(hash, receipt) => self.on_receipt(phone, hash, receipt),
             ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)
                 if !self.is_newest_copy(connection) => {}

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{Generation, Receipt};
-use crate::channel::{Open, Presigned, Step};
+use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
 use crate::directory::SignedDirectory;
@@ -23,6 +23,8 @@ pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 /// A longer hello does not fit the first datagram.
 pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
 pub const MAX_EARLY_OFFERS: usize = 4;
+/// Their answer takes 6 s on the narrowest link.
+pub const MAX_WAIVERS: usize = 64;
 
 /// Rides in the handshake's first message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +179,8 @@ pub enum ToRelay {
         group: GroupId,
         upload: Box<PageUpload>,
     },
+    /// For up to `MAX_WAIVERS` refunded payments whose holds stand in published commitments.
+    AskWaivers(Vec<PaymentHash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +268,8 @@ pub enum ToPhone {
     },
     /// The relay cannot reach that group, or carries no more pages for this phone.
     PageUncarried(u32),
+    /// Answers `AskWaivers`, by channel. It is empty for a second question in one block.
+    Waivers(Vec<HoldWaivers>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,6 +44,13 @@ impl Joint {
         Self { tx, path, value }
     }
 
+    /// The early split: the same, with no wait.
+    pub fn at_once(&self) -> Self {
+        let mut early = self.clone();
+        early.tx.input[0].sequence = Sequence::ZERO;
+        early
+    }
+
     pub fn digest(&self) -> [u8; 32] {
         joint_digest(&self.tx, self.path.output(self.value), &self.path.script)
     }
@@ -217,7 +224,7 @@ impl Commitment {
             true => (balances[publisher], scripts.revocable(publisher, revocation)),
             false => (
                 balances[publisher] + shared.locked + for_split,
-                scripts.vault_split(publisher, revocation),
+                scripts.vault_split(terms.kind, publisher, revocation),
             ),
         };
         let other = output(balances[publisher.other()], scripts.pay_to(publisher.other()));

@@ -13,6 +13,7 @@ pub(crate) mod scripts;
 pub(crate) mod success;
 pub(crate) mod sweep;
 mod view;
+mod waiving;
 
 pub use coins::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 pub use commitment::Commitment;
@@ -22,3 +23,4 @@ pub use fees::{BELL_VALUE, BUDGET, lock_cost, reserve};
 pub(crate) use funding::channel_digest;
 pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
 pub use view::{ChainView, FeeCoin, Spends};
+pub use waiving::waive_holds;

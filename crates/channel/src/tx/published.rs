@@ -102,8 +102,11 @@ impl<'a> Outline<'a> {
     pub fn vault_penalty(&self, secret: &RevocationSecret) -> Option<Take> {
         let (scripts, revocation) = (&self.scripts, secret.hash());
         let take = |path| take(self.tx, self.outpoint(VAULT), path, vec![secret.0]);
-        take(scripts.revocable(self.publisher, &revocation))
-            .or_else(|| take(scripts.vault_penalty(self.publisher, &revocation)))
+        // A commitment does not show its kind, and all the earlier ones have the same vault.
+        let with_holds = |kind| take(scripts.vault_penalty(kind, self.publisher, &revocation));
+        take(scripts.revocable(self.publisher, &revocation)).or_else(|| {
+            [ChannelKind::Phone, ChannelKind::NoBellPhone].into_iter().find_map(with_holds)
+        })
     }
 
     pub fn claim_penalty(&self, at: usize, secret: &RevocationSecret) -> Option<Take> {

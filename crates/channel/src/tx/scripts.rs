@@ -64,12 +64,23 @@ impl<'a> Scripts<'a> {
     }
 
     /// The path from a vault with holds to its split.
-    pub fn vault_split(&self, publisher: Side, revocation: &RevocationHash) -> Path {
-        self.taproot(self.split_leaf(), &[leaf_node(&self.penalty_leaf(publisher, revocation))])
+    pub fn vault_split(
+        &self,
+        kind: ChannelKind,
+        publisher: Side,
+        revocation: &RevocationHash,
+    ) -> Path {
+        let penalty = leaf_node(&self.penalty_leaf(publisher, revocation));
+        self.taproot(self.split_leaf(kind), &[penalty])
     }
 
-    pub fn vault_penalty(&self, publisher: Side, revocation: &RevocationHash) -> Path {
-        self.taproot(self.penalty_leaf(publisher, revocation), &[leaf_node(&self.split_leaf())])
+    pub fn vault_penalty(
+        &self,
+        kind: ChannelKind,
+        publisher: Side,
+        revocation: &RevocationHash,
+    ) -> Path {
+        self.taproot(self.penalty_leaf(publisher, revocation), &[leaf_node(&self.split_leaf(kind))])
     }
 
     pub fn claim_penalty(
@@ -96,9 +107,9 @@ impl<'a> Scripts<'a> {
         let (hash, taker, wait) =
             (&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock));
         match kind {
-            ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {
-                self.secret_waiver_or_wait(hash, taker, wait)
-            }
+            ChannelKind::Phone
+            | ChannelKind::Trunk { .. }
+            | ChannelKind::LateTimeoutTrunk { .. } => self.secret_waiver_or_wait(hash, taker, wait),
             ChannelKind::HostPaidTrunk { .. } => {
                 self.secret_broad_waiver_or_wait(hash, taker, wait)
             }
@@ -134,8 +145,12 @@ impl<'a> Scripts<'a> {
         Path::taproot(leaf, siblings, self.tweaks)
     }
 
-    fn split_leaf(&self) -> ScriptBuf {
-        both_sign(wait_for(Builder::new(), self.penalty_wait()), &self.keys)
+    /// A split's signatures fix its wait. So without one in the script, both sides can sign another.
+    fn split_leaf(&self, kind: ChannelKind) -> ScriptBuf {
+        match kind.waives_holds() {
+            true => marked_leaf(*b"both", &self.keys),
+            false => both_sign(wait_for(Builder::new(), self.penalty_wait()), &self.keys),
+        }
     }
 
     fn penalty_leaf(&self, publisher: Side, revocation: &RevocationHash) -> ScriptBuf {
@@ -196,7 +211,7 @@ impl<'a> Scripts<'a> {
     }
 }
 
-/// The part of a trunk lock's script that its waiver signs.
+/// The part of a lock's script that its waiver signs.
 pub(crate) fn waiver_code(lock: &Script) -> &Script {
     let separator = Instruction::Op(OP_CODESEPARATOR);
     let found = lock.instruction_indices().flatten().find(|(_, it)| *it == separator);

@@ -24,6 +24,8 @@ enum Covers {
     Everything,
     /// `SINGLE|ANYONECANPAY`: this input and the output in the same place.
     OwnPayout,
+    /// `NONE|ANYONECANPAY`: this input alone.
+    OwnInput,
 }
 
 impl Covers {
@@ -32,6 +34,9 @@ impl Covers {
             Covers::Everything => (TapSighashType::All, EcdsaSighashType::All),
             Covers::OwnPayout => {
                 (TapSighashType::SinglePlusAnyoneCanPay, EcdsaSighashType::SinglePlusAnyoneCanPay)
+            }
+            Covers::OwnInput => {
+                (TapSighashType::NonePlusAnyoneCanPay, EcdsaSighashType::NonePlusAnyoneCanPay)
             }
         }
     }
@@ -94,14 +99,30 @@ impl Take {
         })
     }
 
+    /// Lets the phone spend a hold at once. It needs the phone's signature beside it, so it can leave
+    /// the payout and the fee open.
+    pub fn sign_hold_waiver(&self, host: &SignKey) -> Signature {
+        self.sign(self.hold_waiver_digest(), host)
+    }
+
     pub fn waived_payout(&self, offerer: &VerifyKey) -> TxOut {
         output(self.value.saturating_sub(WAIVER_FEE), pay_to(offerer))
     }
 
     fn waiver_digest(&self, offerer: &VerifyKey) -> [u8; 32] {
+        self.as_waived().payout_digest(&self.waived_payout(offerer))
+    }
+
+    fn hold_waiver_digest(&self) -> [u8; 32] {
+        let signed = self.as_waived();
+        Draft::new(&[&signed], Vec::new(), None).digest(0, &signed, Covers::OwnInput)
+    }
+
+    /// With only the part of its script that a waiver signs.
+    fn as_waived(&self) -> Self {
         let mut signed = self.clone();
         signed.path.script = waiver_code(&self.path.script).to_owned();
-        signed.payout_digest(&self.waived_payout(offerer))
+        signed
     }
 
     fn payout_digest(&self, payout: &TxOut) -> [u8; 32] {

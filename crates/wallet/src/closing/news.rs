@@ -2,7 +2,7 @@
 
 use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{HoldWaivers, Side};
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::{Home, Line};
@@ -34,6 +34,8 @@ impl Wallet {
             self.is_due(next_ms);
         }
     }
+
+    pub(crate) fn on_waivers(&mut self, _: Vec<HoldWaivers>) {}
 
     /// While the claim can still be taken, only the chain decides it.
     fn awaits_verdict(&self, got: &Incoming) -> bool {

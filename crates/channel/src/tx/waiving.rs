@@ -1,0 +1,41 @@
+//! Giving a phone's refunded holds back on chain, with neither of the two waits (R25).
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::HoldWaivers;
+use tallyfern_wire::crypto::SignKey;
+
+use super::Commitment;
+use super::commitment::FIRST_HOLD;
+use super::path::Path;
+use super::published::{Outline, take};
+use crate::{State, Terms};
+
+/// Gives up the holds of a published `commitment` that `is_refunded`. `split` is the spend of its vault,
+/// if there is one yet. `None` if there are none, or if the commitment is not of `state`.
+///
+/// The state must not be revoked, as an early split ends the window for its penalty.
+pub fn waive_holds(
+    (terms, state): (&Terms, &State),
+    host: &SignKey,
+    commitment: &Transaction,
+    split: Option<Txid>,
+    is_refunded: impl Fn(&PaymentHash) -> bool,
+) -> Option<HoldWaivers> {
+    let outline = Outline::read(commitment, terms.scripts())
+        .filter(|it| it.number == state.number && terms.kind.waives_holds())?;
+    let built = Commitment::new(terms, state, outline.publisher);
+    let late = built.split.as_ref().filter(|_| built.txid() == outline.txid)?;
+    let early = late.at_once();
+    let is_it = |it: &&Transaction| split.is_none_or(|txid| txid == it.compute_txid());
+    let tx = [&early.tx, &late.tx].into_iter().find(is_it)?;
+    let txid = tx.compute_txid();
+    let holds = state.locks.iter().zip(FIRST_HOLD..).filter(|(it, _)| is_refunded(&it.hash));
+    let holds = holds.filter_map(|(hold, vout)| {
+        let path = Path::p2wsh(terms.scripts().lock(terms.kind, hold));
+        let output = take(tx, OutPoint::new(txid, vout), path, Vec::new())?;
+        Some((hold.hash, output.sign_hold_waiver(host)))
+    });
+    let holds = Some(Vec::from_iter(holds)).filter(|holds| !holds.is_empty())?;
+    Some(HoldWaivers { split: split.is_none().then(|| host.sign(early.digest())), holds })
+}
