@@ -33,6 +33,7 @@ SIDES = {
 KEYS = {side: SIDES[side]["channel_key"] for side in SIDES}
 OTHER = {"host": "guest", "guest": "host"}
 BOTH = sized(KEYS["host"]) + b"\xad" + sized(KEYS["guest"]) + b"\xac"
+BELL, SPLITTING = (sized(mark) + b"\x75" + BOTH for mark in [b"bell", b"both"])
 STEPS = [dec("Step", step) for step in VECTORS["update"]["steps"]]
 STATE = dec("Mirror", VECTORS["update"]["mirror"])["state"]
 
@@ -56,6 +57,12 @@ def either(hashed: bytes, taker: str, waiting: bytes) -> bytes:
     return start + first + b"\x67\x75" + waiting + second + b"\x68\xac"
 
 
+def waivable(hashed: bytes, waiting: bytes) -> bytes:
+    host, guest = (sized(b"\2" + KEYS[side]) for side in ["host", "guest"])
+    start = host + b"\x7c\x82\x01\x20\x87\x63\xa8" + sized(hashed) + b"\x88\xac"
+    return start + b"\x67\x7b" + guest + b"\xad\x7c\xab\xac\x64" + waiting + b"\x68\x51\x68"
+
+
 def funding() -> Tx:
     coins = [side["coins"][0] for side in SIDES.values()]
     points = [it["outpoint"]["txid"] + le(it["outpoint"]["vout"], 4) for it in coins]
@@ -63,9 +70,10 @@ def funding() -> Tx:
     host, guest = SIDES.values()
     agreed = [("Phone", None), D, host, guest, None]
     agreed = enc("(ChannelKind, u16, Contribution, Contribution, option<State>)", agreed)
-    needs = host["balance"] + RESERVE + 2 * (185 + 58 * len(coins))
+    needs = host["balance"] + RESERVE + 670 + 2 * (228 + 58 * len(coins))
     outputs = [
         (host["balance"] + guest["balance"] + RESERVE, taproot(leaf(BOTH))),
+        (670, taproot(leaf(BELL))),
         (coins[0]["amount"] - needs, pay(host["change_key"])),
         (coins[1]["amount"] - guest["balance"], pay(guest["change_key"])),
         (0, b"\x6a" + sized(digest("first state", agreed))),
@@ -88,11 +96,12 @@ class Commitment:
         )
         for_split = len(holds) * (180 + 43 + 160)
         balances = dict(state["balances"])
-        balances["host"] += RESERVE - 2 * (212 + 86 * len(claims) + 43 * len(holds)) - for_split
+        has_last = bool(holds) or side == "guest"
+        balances["host"] += RESERVE - 2 * (212 + 86 * len(claims) + 43 * has_last) - for_split
         balances["host"] -= BUDGET * len(claims)
         self.revocable = either(revocation, OTHER[side], wait(0, D))
-        self.penalty, self.splitting = reveal(revocation) + alone(OTHER[side]), wait(0, D) + BOTH
-        vault = taproot(branch(leaf(self.splitting), leaf(self.penalty)))
+        self.penalty = reveal(revocation) + alone(OTHER[side])
+        vault = taproot(branch(leaf(SPLITTING), leaf(self.penalty)))
         value = balances[side] + sum(hold["amount"] for hold in holds) + for_split
         outputs = [(value, vault if holds else p2wsh(self.revocable)), ANCHOR]
         outputs.append((balances[OTHER[side]], pay(KEYS[OTHER[side]])))
@@ -105,15 +114,16 @@ class Commitment:
             hint = branch(*map(leaf, self.leaves.values()))
             outputs.append((claim["amount"] + BUDGET, taproot(branch(hint, leaf(self.penalty)))))
             outputs.append((0, b"\x6a" + sized(hint)))
-        if holds:
-            outputs.append((0, b"\x6a" + sized(digest("holds", enc("list<Lock>", holds)))))
+        if has_last:
+            last = digest("holds", enc("list<Lock>", holds)) if holds else revocation
+            outputs.append((0, b"\x6a" + sized(last)))
         mask = int.from_bytes(digest("state number mask", *CHANNEL)[:8], "little") >> 16
         high, low = divmod(state["number"] ^ mask, 1 << 24)
         self.tx = Tx([FUNDING.output(0)], outputs, 0x20000000 + low, 0x80000000 + high)
         for hold in holds:
-            script = p2wsh(either(hold["hash"], "host", wait(hold["expiry"] + D, D)))
+            script = p2wsh(waivable(hold["hash"], wait(hold["expiry"] + D, D)))
             outputs = [(balances[side], pay(KEYS[side])), ANCHOR, (hold["amount"] + 160, script)]
-            self.split = Tx([self.tx.output(0)], outputs, sequence=D).bip341(self.splitting)
+            self.split = Tx([self.tx.output(0)], outputs, sequence=D).bip341(SPLITTING)
         for claim in claims:
             left, *waits = (11_620, claim["timeout"], claim["window"]) if side == "host" else (0,)
             outputs = [(claim["amount"] + left, p2wsh(self.revocable)), ANCHOR]
@@ -155,6 +165,16 @@ def test_an_opening_and_a_friendly_close() -> None:
     outputs = [(balances["host"] + 60_774, pay(KEYS["host"]))]
     close = Tx([FUNDING.output(0)], [*outputs, (balances["guest"], pay(verify_key(coin_key)))])
     assert close.bip341(BOTH).hex() == OPENING["digest of a friendly close to the coin key"]
+
+
+def test_a_summons_and_an_exit() -> None:
+    given = dec("Open", OPENING["accept"])[1]["exit"]
+    summons = Tx([FUNDING.output(1)], [(330, taproot(leaf(BELL))), ANCHOR])
+    assert verifies(KEYS["host"], summons.bip341(BELL), given["summons"])
+    payout = (FUNDING.output(0)[1][0] + 330 - 520, pay(KEYS["guest"]))
+    way_out = Tx([FUNDING.output(0), summons.output(0)], [payout], sequence=[0, 36 * D])
+    assert verifies(KEYS["host"], way_out.bip341(BOTH), given["funding"])
+    assert verifies(KEYS["host"], way_out.bip341(BELL, 1), given["summoned"])
 
 
 def test_an_update_with_a_hold_and_a_claim_lock() -> None:

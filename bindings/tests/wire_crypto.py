@@ -108,18 +108,20 @@ def written(*outputs: Output) -> bytes:
 
 
 class Tx:
-    """All of its inputs have one sequence. An input is its outpoint and the output there."""
+    """An input is its outpoint and the output there. One sequence stands for all of them."""
 
     def __init__(
         self,
         inputs: list[tuple[bytes, Output]],
         outputs: list[Output],
         lock_time: int = 0,
-        sequence: int = 0,
+        sequence: int | list[int] = 0,
     ) -> None:
         self.points, self.spent = zip(*inputs, strict=True)
-        self.outputs, self.lock_time, self.sequence = outputs, le(lock_time, 4), le(sequence, 4)
-        ins = b"".join(point + b"\0" + self.sequence for point in self.points)
+        self.outputs, self.lock_time = outputs, le(lock_time, 4)
+        each = sequence if isinstance(sequence, list) else [sequence] * len(inputs)
+        self.sequences = [le(it, 4) for it in each]
+        ins = b"".join(at + b"\0" + it for at, it in zip(self.points, self.sequences, strict=True))
         outs = le(len(outputs), 1) + written(*outputs)
         self.txid = sha(sha(le(2, 4), le(len(inputs), 1), ins, outs, self.lock_time))
 
@@ -134,14 +136,14 @@ class Tx:
             sha(*self.points),
             sha(*(le(value, 8) for value, _ in self.spent)),
             sha(*(sized(script) for _, script in self.spent)),
-            sha(self.sequence * len(self.points)),
+            sha(*self.sequences),
             sha(written(*self.outputs)),
         ]
         return tagged("TapSighash", head, *hashes, path, le(index, 4), tail)
 
     def bip143_all(self, script: bytes) -> bytes:
         """For a transaction with one input."""
-        inputs = sha(sha(self.points[0])) + sha(sha(self.sequence))
-        own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
+        inputs = sha(sha(self.points[0])) + sha(sha(self.sequences[0]))
+        own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequences[0]
         outputs = sha(sha(written(*self.outputs)))
         return sha(sha(le(2, 4), inputs, own, outputs, self.lock_time, le(1, 4)))

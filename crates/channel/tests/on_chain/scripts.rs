@@ -110,18 +110,23 @@ impl Attempt {
             guards += ", height";
         }
         if sequence.is_height_locked() && sequence.0 > 0 {
-            self.refused(ledger, |it| it.tx.input[0].sequence = Sequence(sequence.0 - 1));
-            guards += ", delay";
+            let hurried = self.submit(ledger, |it| it.tx.input[0].sequence.0 -= 1);
+            let is_in_script = matches!(hurried, Err(Rejection::Script { .. }));
+            guards += if is_in_script { ", delay" } else { ", signed delay" };
         }
         guards
     }
 }
 
-/// Checks each input of `tx`, and that its own signatures fix its first output.
+/// Checks each input of `tx`, and that its own signatures fix its first output and its delay.
 fn check(ledger: &Ledger, channel: &Channel, side: Side, tx: &Transaction) -> Vec<String> {
     let mut redirected = tx.clone();
     redirected.output[0].script_pubkey = channel.terms.funding_script();
     assert!(matches!(ledger.clone().force(redirected), Err(Rejection::Script { .. })));
+    let mut hurried = tx.clone();
+    hurried.input[0].sequence = Sequence(tx.input[0].sequence.0.saturating_sub(1));
+    let result = ledger.clone().force(hurried.clone());
+    assert!(hurried == *tx || matches!(result, Err(Rejection::Script { .. })), "{result:?}");
     let attempts = (0..tx.input.len()).map(|at| Attempt::new(ledger, channel, side, tx, at));
     attempts.map(|attempt| attempt.check(ledger, channel)).collect()
 }
@@ -166,7 +171,11 @@ fn every_path_of_a_phone_channel_has_its_guards() {
             (host.publish, guest.publish) = (publisher == Host, publisher == Guest);
             [host, guest]
         });
-        let (funding, split) = ("taproot: 2 to sign", "taproot: 2 to sign, delay");
+        let funding = "taproot: 2 to sign";
+        let split = match kind {
+            Phone => "taproot: 2 to sign, signed delay",
+            _ => "taproot: 2 to sign, delay",
+        };
         let (hold_success, hold_timeout) =
             ("p2wsh: 1 to sign, secret", "p2wsh: 1 to sign, height, delay");
         let sweep = "p2wsh: 1 to sign, delay";
