@@ -227,3 +227,23 @@ fn a_group_that_restarts_all_at_once_refills_any_one() {
         assert!(cluster.reaches(5000, all_recovered) && commits_within(&mut cluster, 1000));
     }
 }
+
+/// It was killed before it had deleted its file `refilling`.
+#[test]
+fn a_replica_that_begins_a_refill_with_nothing_left_to_copy_is_a_witness_afterwards() {
+    let (mut cluster, leader) = serving(0);
+    let (refilled, emptied) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.conditions.load = 0.0;
+    cluster.run_for(1000);
+    cluster.crash(refilled);
+    cluster.start(refilled);
+    machine(&mut cluster, refilled).begin_refill();
+    cluster.run_for(1000);
+    assert!(all_recovered(&cluster));
+    cluster.propose_on_leader(false);
+    cluster.run_for(1000);
+    cluster.crash(refilled);
+    empty(&mut cluster, emptied);
+    cluster.start(refilled);
+    assert!(cluster.reaches(5000, all_recovered), "it still counts as a lost store");
+}
