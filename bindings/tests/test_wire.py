@@ -136,11 +136,25 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
     }
 
 
+def gated(claim: dict, stamp_key: bytes, tag: bytes) -> bytes:
+    uploader = derive(CHANNEL_KEY, "uploader key")
+    key = derive(uploader, "claim key", sha(claim["bytes"]))
+    sealed = seal(key, claim["bytes"])
+    slot = [stamp_key, le(claim["state"], 8), sha(sealed)]
+    towers = DIRECTORY["towers"]
+    pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", tag) for it in towers]
+    shares = [derive(pair, "claim share", *slot) for pair in pairs]
+    keys = [seal(derive(min(two), "gate key", max(two)), key) for two in combinations(shares, 2)]
+    lock = dec("Step", VECTORS["update"]["steps"][0])["changes"]["claims"][0]
+    return b"".join([le(3, 1), le(lock["timeout"], 4), le(lock["window"], 2), *keys, sealed])
+
+
 def test_a_parcel_is_stamped_with_the_tweaked_channel_key() -> None:
     parcel, ticket = dec("Parcel", TOWERS["parcel"]), dec("Ticket", OPENING["ticket"])
     run, tag = parcel["run"], ticket["tag"]
     records = [*run["penalties"], run["claim"][1]]
-    assert records == dec("list<Record>", TOWERS["records of state 1"])
+    penalty, claim = dec("list<Record>", TOWERS["records of state 1"])
+    assert records == [penalty, {**claim, "bytes": gated(claim, parcel["stamp_key"], tag)}]
 
     def first_hash(record: dict) -> bytes:
         place = enc("StateNumber", record["state"]) + enc("RecordKind", record["kind"])

@@ -50,12 +50,6 @@ pub enum Rejection {
     TooManyReplacements,
 }
 
-impl Rejection {
-    pub fn missing_input(&self) -> Option<OutPoint> {
-        if let Self::MissingInput(outpoint) = self { Some(*outpoint) } else { None }
-    }
-}
-
 /// Why a request other than a broadcast was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{0}")]

@@ -7,35 +7,24 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::payment::Face;
 
-use crate::rescue::{Lag, Rescue, sending_blocks};
-
-/// The payee judges the batch later, and by its towers' height.
-const JUDGING_BLOCKS: Height = 3;
-
 /// Takes payments in order of expiry, then of hash.
 pub struct ClaimBatch {
     height: Height,
     margins: Margins,
     penalty_window: u16,
-    lag: Lag,
     locks: Vec<ClaimLock>,
 }
 
 impl ClaimBatch {
     pub fn new(height: Height, directory: &Directory) -> Self {
         let Directory { margins, penalty_window, .. } = *directory;
-        Self { height, margins, penalty_window, lag: Lag::default(), locks: Vec::new() }
-    }
-
-    pub fn with_lag(self, lag: Lag) -> Self {
-        Self { lag, ..self }
+        Self { height, margins, penalty_window, locks: Vec::new() }
     }
 
     /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.
     pub fn is_in_time(&self, expiry: Height, blocks: Height) -> bool {
         let (lock, height) = (self.new_lock(expiry), self.height + blocks.saturating_sub(1));
         height < self.margins.payee_deadline(&lock)
-            && Rescue { height, ..self.rescue() }.has_time(&lock, 1)
     }
 
     /// The window that a payment would get alone.
@@ -48,12 +37,7 @@ impl ClaimBatch {
     }
 
     pub fn has_place(&self, expiry: Height) -> bool {
-        let batch = 1 + self.locks.iter().map(|lock| lock.hashes.len()).sum::<usize>();
-        // A small batch takes no longer than one payment, which `is_in_time` judges.
-        let has_time =
-            |lock: &ClaimLock| sending_blocks(batch) == 0 || self.rescue().has_time(lock, batch);
-        let has_lock = || self.locks.len() < MAX_CLAIM_LOCKS && has_time(&self.new_lock(expiry));
-        self.locks.iter().all(has_time) && (self.joins_last(expiry) || has_lock())
+        self.joins_last(expiry) || self.locks.len() < MAX_CLAIM_LOCKS
     }
 
     /// For a payment that has a place.
@@ -75,18 +59,11 @@ impl ClaimBatch {
         ClaimLock { hashes: Vec::new(), amount: 0, timeout, window }
     }
 
-    fn rescue(&self) -> Rescue {
-        let Self { height, penalty_window, lag, .. } = *self;
-        Rescue { height: height + JUDGING_BLOCKS, penalty_window, lag }
-    }
-
     /// The payee asks for half of a payment's own window. The rest allows for its height.
     fn joins_last(&self, expiry: Height) -> bool {
         let own = u32::from(self.window(expiry));
         self.locks.last().is_some_and(|last| {
-            last.hashes.len() < MAX_CLAIM_HASHES
-                && self.rescue().can_pay(last, last.hashes.len() + 1)
-                && u32::from(last.window) * 3 >= own * 2
+            last.hashes.len() < MAX_CLAIM_HASHES && u32::from(last.window) * 3 >= own * 2
         })
     }
 }

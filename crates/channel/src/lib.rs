@@ -10,7 +10,6 @@ mod memo;
 mod mirror;
 mod open;
 pub mod records;
-pub mod rescue;
 mod shachain;
 mod signing;
 mod state;

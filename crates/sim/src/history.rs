@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use bitcoin::Transaction;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
-use tallyfern_wire::channel::{ClaimLock, Side};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::Release;
@@ -76,8 +76,6 @@ pub struct History {
     pub locks: BTreeMap<PaymentHash, BTreeSet<Tag>>,
     /// The payee's deadline under the last claim lock that it stored for each payment.
     pub claim_deadlines: BTreeMap<PaymentHash, Height>,
-    /// The claim locks of each channel when each handset first stored it as closing.
-    pub closing_claims: BTreeMap<(Party, Tag), Vec<ClaimLock>>,
     /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
     pub cancellations: Vec<Noted<Amount>>,
     /// When each relay was first listed as retired.

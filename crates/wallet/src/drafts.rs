@@ -58,8 +58,6 @@ impl Wallet {
                 // The relay keeps the locks of what is released, and gives the others back.
                 self.release_letters();
                 self.say(&ToRelay::Refuse(draft.step.state));
-                // A long dial may have made the link seem slow.
-                draft.step.changes.inspect(|changes| self.time_link_ahead(&changes.claims));
             }
             Answer::Sign => {
                 if let Err(violation) = self.on_step(draft.step) {
@@ -77,10 +75,8 @@ impl Wallet {
         };
         let settles = changes.claim_end == Some(ClaimEnd::Settled);
         // Signing gives nothing away, and `decide_claims` judges the locks again by a fresh height.
-        let is_fair = || {
-            self.reckoned_height()
-                .is_some_and(|it| self.are_fair(&changes.claims, it.heights, self.likely_lag()))
-        };
+        let is_fair =
+            || self.reckoned_height().is_some_and(|it| self.are_fair(&changes.claims, it.heights));
         match (home.claims, self.height()) {
             (Claims::Refused, _) if settles => Answer::Ignore,
             (Claims::Untouched, _) if settles => Answer::AfterReveal,

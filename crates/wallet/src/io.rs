@@ -71,8 +71,6 @@ pub struct ChainAnswer {
     /// In the order asked.
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
-    /// The inputs for which a package was refused, as neither the blocks nor the mempool have them.
-    pub missing: Vec<OutPoint>,
 }
 
 /// Store `account` and `payments` atomically and durably, and then `mark`. Only then act on the

@@ -8,7 +8,6 @@ mod width;
 
 use std::time::Duration;
 
-use tallyfern_channel::rescue::Lag;
 use tallyfern_net::datagram::Outlook;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{codec, frame};
@@ -76,12 +75,6 @@ impl Wallet {
 
     pub(crate) fn is_relay_link(&self, link: LinkId) -> bool {
         self.relay_link() == Some(link)
-    }
-
-    /// What towers are likely to prove. A relay can feign it, so no reveal rests on it.
-    pub(crate) fn likely_lag(&self) -> Lag {
-        let told_ms = self.connection().map_or(u64::MAX, Connection::cautious_round_trip_ms);
-        Lag::of_link(told_ms.min(self.proven_round_trip_ms()), self.setup.directory.block_ms)
     }
 
     /// How long an answer that needs `round_trips` may take.
@@ -214,12 +207,7 @@ impl Wallet {
 
     pub(crate) fn on_relay_frame(&mut self, bytes: &[u8]) {
         let (now_ms, usual) = (self.now_ms, self.account.round_trip);
-        let is_first = self.connection().is_none();
         self.covered().link.on_frame(bytes, now_ms, usual);
-        if let Some((dial_took_ms, _)) = self.dial_and_round_trip_ms().filter(|_| is_first) {
-            self.covered().timing.on_connection(dial_took_ms);
-        }
-        self.covered().stall.hear_relay();
         self.adopt_early_offers();
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
         let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));

@@ -11,11 +11,10 @@ mod revealing;
 mod verdicts;
 
 pub(crate) use self::answers::ClaimAnswers;
-pub(crate) use self::claims::pays_in_full;
+pub(crate) use self::claims::{is_mortal, pays_in_full};
 pub(crate) use self::inbox::{Inbox, OpenLetter};
 pub(crate) use self::open::IncomingPayments;
 pub use self::record::{Incoming, IncomingStage};
-pub(crate) use self::revealing::Leeway;
 use crate::Wallet;
 use crate::account::{Claims, Line};
 use crate::invariants::{Broken, holds};

@@ -1,6 +1,7 @@
 //! Getting the height from towers, and the phone's records onto them.
 
 mod answers;
+mod closed_claims;
 mod direct;
 mod heights;
 mod keys;
@@ -10,24 +11,22 @@ mod requests;
 mod route;
 mod sending;
 mod silences;
-mod timing;
 
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::Question;
-use tallyfern_wire::{GroupId, Height};
+use tallyfern_wire::{GroupId, Height, StateNumber};
 
+pub(crate) use self::closed_claims::ClosedClaims;
 use self::direct::Direct;
 use self::heights::KnownHeight;
 pub(crate) use self::heights::{Heights, NEWS_MS, Reckoning};
 use self::keys::Keys;
-use self::owing::Refusals;
 use self::places::Places;
 pub(crate) use self::places::Placing;
 use self::requests::{Requests, Wait};
 use self::route::{Route, Routing};
 pub(crate) use self::silences::Silences;
-pub(crate) use self::timing::Timing;
 use crate::account::Home;
 use crate::invariants::Broken;
 use crate::{OutgoingStage, Output, Wallet};
@@ -43,7 +42,8 @@ pub(crate) struct Towers {
     height: KnownHeight,
     keys: Keys,
     direct: Direct,
-    refusals: Refusals,
+    /// The last state whose claim record a group has called late.
+    late_claim: Option<StateNumber>,
     places: Places,
 }
 

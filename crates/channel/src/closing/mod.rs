@@ -20,7 +20,6 @@ use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
 
 use self::opening::Opener;
-pub use self::opening::{Opening, StandingLock};
 use crate::tx::{BUDGET, ChainView, FeeCoin};
 use crate::{LiveState, Terms};
 
@@ -132,8 +131,8 @@ pub struct Resolution {
     pub locks: BTreeMap<PaymentHash, Fate>,
     /// The payments in the claim locks of every live state.
     pub claims: BTreeMap<PaymentHash, Fate>,
-    /// The claim locks that this side could take, and has not opened.
-    pub unopened: Vec<StandingLock>,
+    /// A claim lock stands whose preimages the phone lacks, or has kept back.
+    pub has_unopened: bool,
     /// Confirmed payouts to this side's channel key, whether or not it has spent them since.
     pub coins: Vec<Coin>,
     /// By how much `coins` falls short of what this side has won, the host's reserve included.

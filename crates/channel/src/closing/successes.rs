@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
+use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::{Coin, Side};
 
 use super::current::Current;
@@ -47,47 +47,21 @@ impl Resolver<'_> {
         Some((stage.signed(&self.countersign(stage.digest(), theirs), secrets), fee))
     }
 
-    /// The most that a success and its child can pay for the success.
-    pub(super) fn success_funds(&self, amount: Amount) -> Amount {
-        BUDGET + amount.saturating_sub(self.least_child_fee())
-    }
-
     /// A child that pays less for itself raises no parent.
     fn least_child_fee(&self) -> Amount {
         RECOIN_VBYTES * self.chain.fee_rate.min(going_rate(&self.chain))
     }
 
-    /// A phone touches its own money only when the going rate has outrun the relay's budget. With
-    /// towers behind it, it adds no child where they would add none.
+    /// A phone touches its own money only when the going rate has outrun the relay's budget, and
+    /// adds no child where towers would add none.
     pub(super) fn offer_success(&mut self, ladder: &Ladder, urgency: Urgency) {
         let shortfall = urgency.bid(ladder.top().vsize() as u64, BUDGET, &self.chain).shortfall;
         let (rung, for_towers_child) = ladder.offer(urgency, &self.chain);
-        let is_spared = matches!(urgency, Urgency::Race(_)) && for_towers_child == 0;
-        let shortfall = if is_spared { 0 } else { shortfall };
+        let shortfall = if for_towers_child == 0 { 0 } else { shortfall };
         let tx = if shortfall > 0 { ladder.top() } else { rung };
         let child = (shortfall > 0).then(|| self.child_from_payout(tx, shortfall)).flatten();
         let package = [tx.clone()].into_iter().chain(child).collect();
         self.offer(package, vec![ladder.outpoint()], ladder.value(), None);
-    }
-
-    /// They have the txids of the real ones.
-    pub(super) fn blank_successes(&self, current: Current, at: usize) -> Option<Ladder> {
-        let blanks = vec![[0; 32]; current.live.state.claims[at].hashes.len()];
-        (current.outline.publisher == Side::Host).then(|| self.successes(current, at, &blanks))?
-    }
-
-    /// For a phone that does not know whether its claim has left.
-    pub(super) fn raises(&self, ladder: &Ladder) -> Vec<Transaction> {
-        if self.chain.fee_rate <= USUAL_FEE_RATE {
-            return Vec::new();
-        }
-        let raise = |rung: &Transaction| {
-            let paid: Amount = rung.output.iter().map(|output| output.value.to_sat()).sum();
-            let (fee, vbytes) = (ladder.value() - paid, rung.vsize() as u64);
-            (fee < self.chain.fee_rate.saturating_mul(vbytes)).then_some(())?;
-            self.child_from_payout(rung, (going_rate(&self.chain) * vbytes).checked_sub(fee)?)
-        };
-        ladder.rungs().iter().filter_map(raise).collect()
     }
 
     /// Nobody else can spend the payout, so nobody can evict this.

@@ -36,10 +36,6 @@ impl Ladder {
         self.top().input[0].previous_output
     }
 
-    pub fn rungs(&self) -> &[Transaction] {
-        &self.rungs
-    }
-
     pub fn top(&self) -> &Transaction {
         self.rungs.last().expect("checked when made")
     }

@@ -40,8 +40,6 @@ pub(crate) enum Urgency {
     Patient(Window),
     /// A claim or trunk lock, which outranks penalties.
     Race(Window),
-    /// A claim that no tower backs. Its first bid may be its last.
-    Alone(Window),
 }
 
 /// A fee, and how much of it has to come from outside the channel.
@@ -61,7 +59,7 @@ impl Urgency {
                 return Bid { fee: fee.min(funds), shortfall: 0 };
             }
             Urgency::Patient(window) => (window, PATIENT_FEE_RATE, PATIENCE_BLOCKS),
-            Urgency::Race(window) | Urgency::Alone(window) => (window, RACE_FEE_RATE, 0),
+            Urgency::Race(window) => (window, RACE_FEE_RATE, 0),
         };
         let length = window.deadline.saturating_sub(window.from).max(1);
         let left = window.deadline.saturating_sub(chain.tip).clamp(1, length);
@@ -70,21 +68,11 @@ impl Urgency {
         if length - left >= patience.min(length / 4) {
             rate = rate.max(going_rate(chain));
         }
-        if matches!(self, Urgency::Alone(_)) && deadline_fee(vbytes, chain) > funds {
-            let fee = going_rate(chain).max(RACE_FEE_RATE) * vbytes;
-            return Bid { fee: fee.min(funds), shortfall: fee.saturating_sub(funds) };
-        }
         let pressing = left <= (length / 2).max(PRESSING_BLOCKS);
         let priced_out = chain.fee_rate.clamp(USUAL_FEE_RATE, MAX_FEE_RATE) * vbytes > funds;
         let shortfall = if pressing && priced_out { going_rate(chain) * vbytes - funds } else { 0 };
         Bid { fee: (rate * vbytes).min(funds), shortfall }
     }
-}
-
-/// The least that a race of `vbytes` must pay. Nothing does if no bid would reach the going rate.
-pub(crate) fn deadline_fee(vbytes: u64, chain: &ChainView) -> Amount {
-    let rate = chain.fee_rate.max(RACE_FEE_RATE);
-    if rate > MAX_FEE_RATE { Amount::MAX } else { rate * vbytes }
 }
 
 /// Rounded up to a power of two, so that nodes with slightly different reports bid the same.

@@ -3,7 +3,7 @@
 //!
 //! The host's signature binds the phone to these too. A channel from before 0.6.0 lacks it.
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side};
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, RevocationHash};
@@ -40,13 +40,6 @@ pub(crate) struct PlacedLock<'a> {
     pub revocation: &'a RevocationHash,
     pub claim: &'a ClaimLock,
     pub outpoint: OutPoint,
-}
-
-/// A child that no block can hold: it is unsigned, and pays out more than it spends.
-pub(crate) fn probe(success: &Transaction) -> Transaction {
-    let payout = &success.output[PAYOUT as usize];
-    let more = output(payout.value.to_sat() + 1, payout.script_pubkey.clone());
-    transaction(0, vec![input(OutPoint::new(success.compute_txid(), PAYOUT), 0)], vec![more])
 }
 
 impl PlacedLock<'_> {

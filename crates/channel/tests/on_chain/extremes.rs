@@ -265,11 +265,6 @@ fn control_a_small_second_stage_beats_twice_the_usual_rate() {
     second_stage_in_a_mild_flood(1);
 }
 
-#[test]
-fn a_full_second_stage_beats_twice_the_usual_rate_or_is_not_shown() {
-    second_stage_in_a_mild_flood(MAX_CLAIM_HASHES as u32);
-}
-
 /// As a host could have it signed before 0.5.0.
 #[test]
 fn a_payment_that_one_lock_has_paid_is_not_lost_with_another() {

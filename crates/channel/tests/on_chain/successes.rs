@@ -232,40 +232,6 @@ fn a_claim_that_is_level_with_the_quote_waits_for_only_half_of_a_long_window() {
     assert_eq!(SIDES.map(|by| raised_at(by, 203)), [[103; 2]; 2]);
 }
 
-/// Its payout pays the quote, though not the quote rounded up.
-#[test]
-fn a_small_lock_is_claimed_in_a_flood_or_its_preimage_is_not_shown() {
-    let mut shown = 0;
-    for amount in (6000..=16_000).step_by(500) {
-        let (mut ledger, channel, state) = published_with(Phone, Host, claim(0..1, amount));
-        let (phone, mut is_shown) = (channel.node(Guest, &state).knowing([0]), false);
-        flood(&mut ledger, 66.0);
-        while ledger.height() < 12 {
-            is_shown |= !phone.act(&mut ledger).packages.is_empty();
-            ledger.mine(1);
-        }
-        let fate = phone.resolve(&ledger).claims[&preimage(0).hash()];
-        assert_eq!(matches!(fate, Fate::Succeeded { .. }), is_shown, "{amount}");
-        shown += usize::from(is_shown);
-    }
-    assert!(shown > 10);
-}
-
-/// The budget of a full lock pays less than twice the usual rate.
-#[test]
-fn a_full_claim_that_may_be_out_is_raised_in_a_small_flood() {
-    let (mut ledger, channel, state) = published(Phone, Host, FULL);
-    channel.node(Guest, &state).knowing(0..FULL).act(&mut ledger);
-    flood(&mut ledger, 2.5);
-    let silent = channel.node(Guest, &state);
-    for raise in silent.resolve(&ledger).unopened.remove(0).raises {
-        ledger.submit(raise).unwrap();
-    }
-    ledger.mine(1);
-    let fate = silent.resolve(&ledger).claims[&preimage(0).hash()];
-    assert!(matches!(fate, Fate::Succeeded { .. }));
-}
-
 /// In a channel from before 0.6.0 the phone signs whatever it likes. It changes the outputs of its
 /// thrifty success, and both sides follow the close.
 fn after_own_success(kind: ChannelKind, change: fn(&mut Vec<TxOut>)) -> [Resolution; 2] {

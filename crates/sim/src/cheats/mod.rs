@@ -1,5 +1,6 @@
 //! Dishonest parties, made of taps and actors around the real ones, which have no switches.
 
+mod colluder;
 mod forger;
 mod mirrors;
 mod thief;
@@ -12,6 +13,7 @@ use tallyfern_channel::Channel;
 use tallyfern_wire::codec;
 use tallyfern_wire::phone::{Hello, Offer, ToRelay};
 
+pub use colluder::Colluder;
 pub use forger::Forger;
 pub use mirrors::mirror_with;
 pub use thief::{Job, Miner, Thief};

@@ -2,7 +2,6 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
-use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::{Height, Tag};
 
@@ -11,8 +10,6 @@ use super::payments::Trails;
 use crate::shape::THIEF;
 use crate::{Noted, Party, World};
 
-const SHORT_WINDOW_BLOCKS: u16 = 30;
-const STALL_BLOCKS: u64 = 5;
 /// A payee that has had this long, undisturbed, has not vanished.
 const CLAIM_MS: u64 = 10_000;
 
@@ -50,7 +47,7 @@ impl World {
 
             let own = sides.iter().find(|(relay, _)| !is_other(*relay));
             let is_expected = match (*party, own, phone) {
-                (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
+                (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel),
                 // Its phone may have signed the funding, and never have seen it confirm.
                 (_, Some((relay, stored)), _)
                     if stored.peer().is_none()
@@ -96,19 +93,8 @@ impl World {
         records::funding_tag(&close.what).and_then(|tag| store.channel(tag)?.peer()).is_some()
     }
 
-    fn phone_had_cause(&self, channel: &Channel, close: &Noted<Transaction>) -> bool {
+    fn phone_had_cause(&self, channel: &Channel) -> bool {
         let (history, tag) = (&self.env.history, channel.terms().tag());
-        let is_short = |claim: &ClaimLock| claim.window < SHORT_WINDOW_BLOCKS;
-        let is_closing = |it: &&Noted<Event>| {
-            (it.handset, &it.what) == (close.handset, &Event::Closing) && it.at_ms <= close.at_ms
-        };
-        let at_ms = history.events.iter().rfind(is_closing).map_or(close.at_ms, |it| it.at_ms);
-        let was_stalled =
-            history.calm_since_ms(at_ms) + STALL_BLOCKS * self.env.shape.block_ms >= at_ms
-                || history.commitments.iter().any(|it| {
-                    it.party != close.party && records::funding_tag(&it.what) == Some(tag)
-                })
-                || history.thefts.contains_key(&tag);
         // A splice may have come between the user's word and the close.
         let phone = history.channels[&tag].0;
         history
@@ -116,11 +102,6 @@ impl World {
             .iter()
             .any(|asked| history.channels.get(asked).is_some_and(|it| it.0 == phone))
             || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
-            || (was_stalled
-                && history
-                    .closing_claims
-                    .get(&(close.handset, tag))
-                    .is_some_and(|it| it.iter().any(is_short)))
     }
 
     /// Two phones with the same words each had a channel at this relay.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_tower::Store;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::gate::is_gated;
 use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{StateNumber, Tag};
 
@@ -78,12 +79,18 @@ impl Env {
         };
         let is_whole =
             records.iter().filter(|it| is_claim(it)).all(|claim| (0..claim.state).all(is_covered));
+        let is_shut = records.iter().filter(|it| is_claim(it)).all(|it| is_gated(&it.bytes));
         envelopes
             .unanswered
             .insert((frame.from, frame.to, request.session, request.number), (tag, records));
         // A restored wallet has lost the records that it owed.
         let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
+        // A final commitment needs no penalty record, and its locks no places.
+        let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
+        let is_spent = |it| matches!(self.chain.ledger.output(it), OutputStatus::Spent(_));
+        let is_closed = funding.is_some_and(is_spent);
         let is_fair = is_whole
+            || is_closed
             || owner.is_some_and(|it| self.history.lost_payments.contains_key(it))
             || !self.history.cheats.is_empty();
         self.require(
@@ -92,8 +99,10 @@ impl Env {
             "R4",
             "a claim record travels without a penalty record that is owed",
         );
+        self.require(frame.from, is_shut, "R4", "one tower could read a claim record");
         // An upload can wait for its dial while its claim, judged at its gated reveal, is settled.
         if let (Party::Phone(phone), Some(state)) = (frame.from, claimed)
+            && !is_closed
             && self.stored_channel(phone).is_some_and(|it| it.state().number <= state)
         {
             self.check_placed(phone);

@@ -198,13 +198,6 @@ impl Phone {
     }
 
     fn note_channel(&mut self, env: &mut Env) {
-        for (channel, _) in self.wallet.closes() {
-            let claims = || channel.live_states().flat_map(|it| it.state.claims.clone()).collect();
-            env.history
-                .closing_claims
-                .entry((self.me(), channel.terms().tag()))
-                .or_insert_with(claims);
-        }
         let closed = self.wallet.closes().map(|(channel, _)| channel);
         let age = |it: &Channel| {
             (it.state().number, it.newest_state().number, it.publishable().state.number)
@@ -261,20 +254,13 @@ impl Phone {
                 }
             }
             Output::AskChain(query) => env.call_chain(me, (), move |env| {
-                let offer = |package| env.broadcast(me, package).err()?.missing_input();
-                let missing = query.broadcast.into_iter().filter_map(offer).collect();
+                query.broadcast.into_iter().for_each(|package| _ = env.broadcast(me, package));
                 let ledger = &env.chain.ledger;
                 let asked = query.outputs.iter().copied().collect();
                 let status = |&it| tallyfern_chain::without_padding(ledger.output(it), &asked);
                 let outputs = query.outputs.iter().map(status).collect();
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
-                ChainAnswer {
-                    tip: ledger.height(),
-                    fee_rate: ledger.fee_rate(),
-                    outputs,
-                    coins,
-                    missing,
-                }
+                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs, coins }
             }),
         }
     }

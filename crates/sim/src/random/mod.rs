@@ -13,11 +13,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tallyfern_channel::records;
 use tallyfern_wallet::Event;
 use tallyfern_wire::deadlines::Margins;
 
-use crate::{Finding, Party, World};
+use crate::{Finding, World};
 use ambush::Ambush;
 use mix::Mix;
 
@@ -161,17 +160,8 @@ impl Run {
             text if text.starts_with("replica leads") => Some("terms"),
             _ => None,
         });
-        let stalls = history.commitments.iter().filter_map(|close| match close.party {
-            Party::Phone(_)
-                if records::funding_tag(&close.what)
-                    .is_some_and(|tag| !history.user_closes.contains(&tag)) =>
-            {
-                Some("closes over a stall")
-            }
-            _ => None,
-        });
         let seen = self.world.rarities().iter().copied();
-        let all: Vec<_> = events.chain(logs).chain(stalls).chain(seen).collect();
+        let all: Vec<_> = events.chain(logs).chain(seen).collect();
         all.into_iter().for_each(|what| self.count(what));
         self.counts.insert("virtual seconds", self.world.now_ms() / 1000);
         self.counts.insert("harsh runs", self.mix.is_harsh().into());

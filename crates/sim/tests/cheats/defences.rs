@@ -111,7 +111,8 @@ fn a_wallet_that_0_2_0_left_in_mid_claim_uploads_its_claim_record() {
         world.wake(PAYEE);
         world.run_for(6000);
         for tower in 0..3 {
-            let has_claim = world.tower_store(tower).contents().keys().any(|key| key[0] == b'C');
+            let is_claim = |key: &Vec<u8>| matches!(key[0], b'C' | b'G');
+            let has_claim = world.tower_store(tower).contents().keys().any(is_claim);
             assert!(has_claim, "tower {tower}");
         }
     }
@@ -128,21 +129,6 @@ fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
     plot.world.mine(1);
     plot.rob(channel);
     assert_eq!(cash_out(&mut plot.world, PAYEE), START + AMOUNT);
-}
-
-#[test]
-fn a_payee_closes_over_a_long_claim_whose_record_came_too_late() {
-    let mut plot = Plot::new();
-    let lock = &mut plot.changes.claims[0];
-    lock.timeout -= plot.world.margins().payee_deadline(lock) - (plot.world.height() + 2);
-    plot.world.partition(&[&[PHONE], &TOWERS]);
-    let channel = plot.draw_reveal();
-    plot.world.run_for(5000);
-    plot.world.heal();
-    plot.world.run_for(30_000);
-    assert!(shows(&plot.world, PAYEE, |it| matches!(it, Event::TowerAck { state: 0, .. })));
-    plot.rob(channel);
-    assert_swept(cash_out(&mut plot.world, PAYEE), START + AMOUNT, "late");
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! A relay cheats a payee. It also hosts the payer, so a preimage is worth the hold to it.
 
-use tallyfern_channel::records::Remedy;
-use tallyfern_sim::cheats::{Forger, Job, Miner, Trick, say};
+use bitcoin::Transaction;
+use tallyfern_sim::cheats::{Colluder, Forger, Job, Miner, Trick, say};
 use tallyfern_sim::{Action, Death, Party, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
-use tallyfern_wire::envelope::{PairKey, RecordKind, Subject};
-use tallyfern_wire::phone::{ToPhone, ToRelay, Verdict};
-use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken};
+use tallyfern_wire::phone::{ToPhone, Verdict};
+use tallyfern_wire::{Height, PaymentHash, RefundToken};
 
 use crate::scene::*;
 
@@ -175,89 +174,97 @@ fn a_relay_that_has_closed_unseen_gets_no_preimage() {
     assert_eq!(cash_out(&mut world, PAYER), START);
 }
 
-/// Only the first tower gets the payee's upload from the relay.
-fn with_one_colluding_tower() -> (World, Forger, Height) {
-    let (mut world, forger, changes, expiry) = released(FAR);
-    world.tap(|frame, _| match (frame.from, frame.to) {
-        // Nor does the colluding tower let its mates copy the record.
-        (RELAY | Party::Tower(0), Party::Tower(1..)) => Action::Drop,
-        _ => Action::Pass,
-    });
-    propose(&mut world, &forger, changes);
-    assert!(shows(&world, PAYEE, is_pending));
-    (world, forger, expiry)
+/// A relay and the first tower, after the payee's reveal.
+struct Plot {
+    world: World,
+    forger: Forger,
+    colluder: Colluder,
+    commitment: Transaction,
+    expiry: Height,
 }
 
-/// The colluding tower opens the claim record with the commitment that the relay shows it.
-fn read_claim_record(world: &World, forger: &Forger) -> Vec<Preimage> {
-    let channel = forger.state().channel.clone();
-    let (tag, stored) = (channel.terms().tag(), &world.env.relay_stores[0]);
-    let uploader = stored.channel(tag).unwrap().ticket().unwrap().uploader;
-    let key =
-        PairKey::new(&world.env.shape.seed_of(TOWERS[0]).link_key(), &uploader, &tag).unwrap();
-    let heard = forger.state().heard.clone();
-    let mut records = heard.iter().flat_map(|message| match message {
-        ToRelay::Upload(upload) => {
-            let body = &upload.envelope.body;
-            key.open(&Subject::of_body(body), &upload.envelope.keys[0], body)
-                .unwrap()
-                .run
-                .records()
-                .cloned()
-                .collect()
-        }
-        _ => Vec::new(),
-    });
-    let record = records.find(|record| record.kind != RecordKind::Penalty).unwrap();
-    let commitment = Job::new(&channel).commitment(world.ledger());
-    let remedy = Remedy::new(&commitment, record.kind, &record.bytes, WINDOW).unwrap();
-    let spends = std::collections::BTreeMap::<_, tallyfern_wire::chain::Spend>::new();
-    let view =
-        tallyfern_channel::tx::ChainView { spends: &spends, tip: 0, fee_rate: 1, fee_coin: None };
-    let claim = remedy.plan(0, view).offers.remove(0);
-    claim.input[0].witness.iter().filter_map(|item| item.try_into().ok().map(Preimage)).collect()
-}
+impl Plot {
+    /// The relay gives the payee's upload to so many towers, its own first.
+    fn new(towers: u16) -> Self {
+        let (mut world, forger, changes, expiry) = released(FAR);
+        world.tap(move |frame, _| match (frame.from, frame.to) {
+            (RELAY, Party::Tower(tower)) if tower >= towers && frame.bytes.len() > 500 => {
+                Action::Drop
+            }
+            _ => Action::Pass,
+        });
+        let colluder = world.collude(TOWERS[0]);
+        propose(&mut world, &forger, changes);
+        assert!(shows(&world, PAYEE, is_pending));
+        let commitment = Job::new(&forger.state().channel).commitment(world.ledger());
+        Self { world, forger, colluder, commitment, expiry }
+    }
 
-#[test]
-fn one_towers_share_does_not_open_the_gated_reveal() {
-    let (mut world, forger, expiry) = with_one_colluding_tower();
-    world.kill(TOWERS[0], Death::Crash);
-    assert_outcome(&mut world, &forger, expiry, false, "one share");
+    fn offer_to(&mut self, mate: Party) {
+        self.world.run_for(1100);
+        self.colluder.offer(&mut self.world.env, self.forger.state().channel.terms().tag(), mate);
+        self.world.run_for(300);
+    }
+
+    /// The two get the preimage exactly if the payee is paid.
+    #[track_caller]
+    fn assert_outcome(mut self, is_paid: bool) {
+        let read = self.colluder.read(&self.world.env, &self.commitment);
+        self.forger.state().preimages.extend(read);
+        assert_eq!(self.forger.state().preimages.is_empty(), !is_paid);
+        assert_outcome(&mut self.world, &self.forger, self.expiry, is_paid, "a colluder");
+    }
 }
 
 #[test]
 fn a_colluding_tower_cannot_rob_a_payee_that_keeps_its_coverage() {
-    let (mut world, forger, expiry) = with_one_colluding_tower();
-    forger.state().preimages = read_claim_record(&world, &forger);
-    world.run_for(5000);
-    world.kill(TOWERS[0], Death::Crash);
-    assert_outcome(&mut world, &forger, expiry, true, "awake");
-}
-
-fn robbed_with_a_colluding_tower() -> World {
-    let (mut world, forger, expiry) = with_one_colluding_tower();
-    world.vanish(PAYEE);
-    let preimages = read_claim_record(&world, &forger);
-    world.kill(TOWERS[0], Death::Crash);
-    let channels = [forger.state().channel.clone(), world.hosted_channel(PAYER)];
-    abscond(&mut world, &channels, &preimages);
-    outwait(&mut world, expiry);
-    world
+    let mut plot = Plot::new(1);
+    plot.world.run_for(12_000);
+    plot.assert_outcome(true);
 }
 
 #[test]
-fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverage() {
-    let mut world = robbed_with_a_colluding_tower();
-    assert_eq!((cash_out(&mut world, PAYEE), cash_out(&mut world, PAYER)), (START, START - COST));
-    assert!(!shows(&world, PAYEE, is_received));
-}
-
-#[test]
-#[should_panic(expected = "the payer has spent 200201, and the payee has got 0")]
 fn a_colluding_tower_cannot_rob_a_payee_that_loses_coverage() {
-    let mut world = robbed_with_a_colluding_tower();
-    let (got, spent) = (cash_out(&mut world, PAYEE) - START, START - cash_out(&mut world, PAYER));
-    assert!(spent <= got + SWEEPS, "the payer has spent {spent}, and the payee has got {got}");
+    let mut plot = Plot::new(1);
+    plot.world.vanish(PAYEE);
+    plot.world.run_for(12_000);
+    plot.assert_outcome(false);
+}
+
+/// The relay publishes as soon as it has an honest tower's share. The third has never seen the record.
+#[test]
+fn a_colluding_tower_that_keeps_its_own_share_does_not_keep_the_others_from_claiming() {
+    let mut plot = Plot::new(2);
+    plot.world.vanish(PAYEE);
+    plot.assert_outcome(true);
+}
+
+#[test]
+fn a_colluding_tower_gets_the_key_only_from_a_mate_that_then_claims() {
+    for is_published in [false, true] {
+        let mut plot = Plot::new(1);
+        plot.world.vanish(PAYEE);
+        plot.world.kill(TOWERS[2], Death::Crash);
+        if is_published {
+            assert!(plot.world.confirm_instead(plot.commitment.clone()));
+        }
+        plot.offer_to(TOWERS[1]);
+        plot.assert_outcome(true);
+    }
+}
+
+/// The assumption: at most one of a group's three towers colludes or is down for a third of the window.
+#[test]
+fn known_limit_a_colluding_tower_robs_a_payee_if_a_second_tower_stays_down() {
+    let mut plot = Plot::new(2);
+    plot.world.vanish(PAYEE);
+    plot.world.kill(TOWERS[2], Death::Crash);
+    let Plot { mut world, forger, expiry, .. } = plot;
+    let channel = forger.state().channel.clone();
+    let (preimages, payers) = (forger.state().preimages.clone(), world.hosted_channel(PAYER));
+    abscond(&mut world, &[channel, payers], &preimages);
+    outwait(&mut world, expiry);
+    assert_eq!((coins(&world, PAYEE), cash_out(&mut world, PAYER)), (START, START - COST));
 }
 
 #[test]

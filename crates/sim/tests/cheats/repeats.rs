@@ -126,7 +126,7 @@ fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock(
     assert!(shows(&world, PAYEE, is_received));
 
     tell(&mut world, ToPhone::LockedLetter(late.face.hash, Some(late.clone().into())));
-    assert_eq!(claims(&world), 2, "each payment is claimed once");
+    assert_eq!(claims(&world), 1, "a state's locks are opened all or none");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The relay takes the preimages, and does not settle.
 
 use tallyfern_sim::cheats::{Job, Miner, Trick};
-use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::limits::MAX_HOLDS;
@@ -29,6 +29,8 @@ fn one_tower_takes_a_stalled_claim_for_a_sleeping_payee_whenever_it_is_published
         let (mut world, expiry) = stalled(Trick::Stall, lifetime);
         assert!(!world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
         world.sleep(PAYEE);
+        // Towers share the record's key once it has stood for 5 s.
+        world.run_for(5500);
         TOWERS[1..].iter().for_each(|&tower| world.kill(tower, Death::PowerCut));
         let job = Job::new(&world.hosted_channel(PAYEE));
         let job = job.publishing_at(Some(if is_late { expiry } else { 0 }));
@@ -39,10 +41,11 @@ fn one_tower_takes_a_stalled_claim_for_a_sleeping_payee_whenever_it_is_published
 }
 
 #[test]
-fn a_payee_closes_over_a_short_stalled_claim_whatever_its_relay_says() {
+fn a_payee_that_closes_takes_a_stalled_claim_whatever_its_relay_says() {
     use Trick::{Stall, StallAndSayClosing, StallBeforeRevoking, StallBeforeSigning};
     for trick in [Stall, StallAndSayClosing, StallBeforeSigning, StallBeforeRevoking] {
         let (mut world, _) = stalled(trick, NEAR);
+        world.close(PAYEE).unwrap();
         assert!(world.run_until(11_000, |world| has_published(world, PAYEE)), "{trick:?}");
         let job = Job::new(&world.hosted_channel(PAYEE)).publishing_at(None);
         world.turn_thief(RELAY, vec![job], Miner::Bribed);
@@ -51,46 +54,16 @@ fn a_payee_closes_over_a_short_stalled_claim_whatever_its_relay_says() {
 }
 
 #[test]
-fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
-    let (mut world, _) = stalled(Trick::Stall, NEAR);
-    world.sleep(PAYEE);
-    world.tap(|frame, _| if frame.from == RELAY { Action::Delay(3000) } else { Action::Pass });
-    world.wake(PAYEE);
-    assert!(world.run_until(11_000, |world| has_published(world, PAYEE)));
-}
-
-#[test]
-fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
-    stall_a_slow_payee(11);
-}
-
-#[test]
-#[should_panic(expected = "it does not reveal")]
-fn a_slow_payee_is_paid_too_late_to_claim_alone_if_it_wakes_6_blocks_before_the_cutoff() {
-    stall_a_slow_payee(6);
-}
-
-/// No tower hears of the claim, and the relay falls silent. The `last` wake has no time to spare.
-fn stall_a_slow_payee(last: u32) {
-    for (blocks_early, pause_ms) in (last..last + 8).flat_map(|it| [(it, 0), (it, 1000)]) {
+fn a_payee_at_3_seconds_is_paid_if_it_wakes_6_blocks_before_the_cutoff() {
+    for pause_ms in [0, 1000] {
         let mut world = world();
-        let expiry = hold(&mut world, 50);
-        world.run_to_height(world.cutoff(expiry) - blocks_early);
+        let lifetime = world.margins().cutoff_blocks() + 20;
+        let expiry = hold(&mut world, lifetime);
+        world.run_to_height(world.cutoff(expiry) - 6);
         world.run_for(pause_ms);
         world.env.shape.phone_rtt_ms = 3000;
         world.wake(PAYEE);
-        assert!(
-            world.run_until(30_000, |world| shows(world, PAYEE, is_pending)),
-            "it does not reveal"
-        );
-        TOWERS.iter().chain([&RELAY]).for_each(|&server| world.kill(server, Death::PowerCut));
-        let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
-        let longest_ms = if blocks_early == last { 10_600 } else { 15_600 };
-        assert!(world.run_until(longest_ms, is_closing), "it waits too long: {blocks_early}");
-        world.run_to_height(expiry);
-        world.env.shape.phone_rtt_ms = 100;
-        outwait(&mut world, expiry);
-        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, (blocks_early, pause_ms));
+        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
     }
 }
 
@@ -116,7 +89,6 @@ fn control_with_a_window_of_30_a_relays_restart_costs_a_payee_no_channel() {
 }
 
 #[test]
-#[should_panic(expected = "its channel is closed")]
 fn with_a_window_of_20_a_relays_restart_costs_a_payee_no_channel() {
     assert!(keeps_its_channel_over_a_restart(20), "its channel is closed");
 }
@@ -133,28 +105,10 @@ fn a_payee_does_not_close_over_a_long_stalled_claim() {
 }
 
 #[test]
-fn a_long_claim_that_is_past_its_deadline_is_closed_over_unless_the_relay_settles_it() {
-    for is_dead in [true, false] {
-        let (mut world, _) = stalled(Trick::Stall, FAR);
-        let deadline = world
-            .margins()
-            .payee_deadline(&world.hosted_channel(PAYEE).publishable().state.claims[0]);
-        world.sleep(PAYEE);
-        world.remove_taps();
-        world.run_to_height(deadline);
-        match is_dead {
-            true => world.kill(RELAY, Death::PowerCut),
-            false => world.env.shape.phone_rtt_ms = 3000,
-        }
-        world.wake(PAYEE);
-        assert_eq!(world.run_until(30_000, |world| has_published(world, PAYEE)), is_dead);
-    }
-}
-
-#[test]
 fn towers_send_the_second_stage_of_a_payee_that_closes_and_sleeps_even_in_a_flood() {
     for flood_rate in [1.0, 50.0, 200.0] {
         let (mut world, expiry) = stalled(Trick::Stall, NEAR);
+        world.close(PAYEE).unwrap();
         wait(&mut world, |world| has_published(world, PAYEE));
         world.vanish(PAYEE);
         let job = Job::new(&world.hosted_channel(PAYEE)).publishing_at(None);
@@ -175,7 +129,7 @@ enum Rush {
     Bribed,
     /// The relay's commitments queue with the claims.
     Queued,
-    /// The relay waits, so the payees close, and then sleep.
+    /// The relay waits, until the payees' users close, and they then sleep.
     Waiting,
 }
 
@@ -184,7 +138,7 @@ fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
     spread_mass_stall(payees, blocks, rush, 0)
 }
 
-/// The payees wake evenly over `spread_ms`.
+/// The payees wake, and close, evenly over `spread_ms`.
 fn spread_mass_stall(payees: usize, blocks: u32, rush: Rush, spread_ms: u64) -> usize {
     let (payers, amount) = (payees.div_ceil(MAX_HOLDS / 2), 200);
     let mut world = World::new(Shape { phones: payees + payers, block_txs: u32::MAX, ..shape(1) });
@@ -204,7 +158,7 @@ fn spread_mass_stall(payees: usize, blocks: u32, rush: Rush, spread_ms: u64) -> 
         }
     }
     world.run_for(1500);
-    // A relay greets at most 5,000 phones a second. Nobody closes within 10 s of its reveal.
+    // A relay greets at most 5,000 phones a second.
     world.run_for(payees as u64 * 3 / 10);
     let shown = world.env.history.events.iter().filter(|it| is_pending(&it.what));
     assert_eq!((shown.count(), world.env.history.commitments.len()), (payees, 0));
@@ -218,6 +172,10 @@ fn spread_mass_stall(payees: usize, blocks: u32, rush: Rush, spread_ms: u64) -> 
     };
     if let Rush::Waiting = rush {
         world.env.chain.is_mining = true;
+        for payee in 0..payees {
+            world.close(payee).unwrap();
+            world.run_for(spread_ms / payees as u64);
+        }
         wait(&mut world, |world| world.env.history.commitments.len() == payees);
     }
     (0..payees).for_each(|payee| world.sleep(payee));

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::recoin;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake};
-use tallyfern_sim::cheats::{Job, Trick, say};
+use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::{Direction, Event};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Coin, Open};
@@ -209,24 +209,6 @@ fn closes_after_pause(polls_first: bool) -> bool {
 #[test]
 fn a_wallet_that_is_polled_late_reads_the_settlement_before_it_closes() {
     assert_eq!([false, true].map(closes_after_pause), [false, false]);
-}
-
-/// The relay stalls, and sends so much that each of the payee's turns takes 5 s.
-#[test]
-fn a_relay_that_keeps_a_payee_busy_does_not_keep_it_from_closing() {
-    let (mut world, payee) = (world(), Party::Phone(PAYEE));
-    hold(&mut world, 100);
-    world.play(0, Trick::Stall);
-    world.wake(PAYEE);
-    wait(&mut world, |world| shows(world, PAYEE, is_pending));
-    for _ in 0..4 {
-        world.set_paused(payee, true);
-        assert!(say(&mut world.env, RELAY, payee, &ToPhone::MoreLetters(false)));
-        world.run_for(5000);
-        world.set_paused(payee, false);
-        world.run_for(10);
-    }
-    assert!(shows(&world, PAYEE, |it| *it == Event::Closing));
 }
 
 #[test]

@@ -450,19 +450,6 @@ fn a_second_handset_is_paid_by_its_own_wake_and_not_by_the_first_ones() {
     world.finish();
 }
 
-#[test]
-fn a_second_handset_may_close_over_a_stalled_claim() {
-    let (mut world, twin) = world_with_a_restored_twin();
-    world.sleep(twin);
-    hold(&mut world, 0, 1, Expiry::After(50));
-    world.wake(twin);
-    assert!(world.run_until(10_000, |world| shown!(world, 1, Pending) == 1));
-    world.kill_relay(1);
-    assert!(world.run_until(60_000, |world| closers(world).contains(&Party::Phone(1))));
-    assert!(world.check().iter().all(|it| it.check != "unexpected close"));
-    world.finish();
-}
-
 fn paid_to_bank(world: &World) -> Vec<u64> {
     world.ledger().coins(&world.bank_key(0)).iter().map(|coin| coin.amount).collect()
 }

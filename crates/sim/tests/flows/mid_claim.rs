@@ -6,6 +6,7 @@ use std::rc::Rc;
 use tallyfern_sim::{Action, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
@@ -171,7 +172,6 @@ fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
     [0, PAYEE, 0].into_iter().for_each(|phone| crate::visit(&mut world, phone));
     assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
     (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
-    // A nearer one would leave no time to claim so many alone, and would get a batch to itself.
     let expiry = hold(&mut world, 0, PAYEE, Expiry::After(65));
     world.wake(PAYEE);
     let is_signed = |it: &World| it.hosted_channel(PAYEE).publishable().state.claims.len() > 2;
@@ -199,13 +199,13 @@ fn a_payment_whose_lock_times_out_on_chain_is_paid_in_the_next_channel() {
 }
 
 /// The payee signs for one lock of payments with these lives, and is away until a minute before the
-/// first cutoff. Its relay has closed by then.
+/// first cutoff. Its channel has closed by then.
 fn assert_paid_from_one_lock(lives: &[Height]) {
-    let mut world = World::new(Shape { phones: 2, penalty_window: 128, ..Shape::default() });
+    let mut world = World::new(Shape { phones: 2, margins: Margins::LONG, ..Shape::default() });
     // Only a phone that has just claimed many is shown them all at once.
-    lives.iter().for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
+    lives.iter().for_each(|_| _ = world.pay(0, PAYEE, 100, Expiry::After(43_200)).unwrap());
     [0, PAYEE, 0].into_iter().for_each(|phone| visit(&mut world, phone));
-    let start = world.height();
+    let start = world.height() + world.margins().cutoff_blocks();
     lives.iter().for_each(|life| _ = world.pay(0, PAYEE, 100, Expiry::At(start + life)).unwrap());
     visit(&mut world, 0);
     world.wake(PAYEE);
@@ -215,10 +215,11 @@ fn assert_paid_from_one_lock(lives: &[Height]) {
     };
     assert!(world.run_until(5000, is_signed));
     world.vanish(PAYEE);
+    world.set_status(1, RelayStatus::Retired);
     world.run_to_height(world.cutoff(start + lives[0]) - 30);
     assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, lives.len()));
     world.wake(PAYEE);
-    world.run_to_height(start + lives[0] + 10);
+    world.run_to_height(world.cutoff(start + lives[0]) + 10);
     assert_eq!(shown!(world, PAYEE, Received), 2 * lives.len(), "it woke in time for all");
 }
 
@@ -227,16 +228,12 @@ fn an_unopened_lock_of_150_is_paid_a_minute_before_its_cutoff() {
     assert_paid_from_one_lock(&[600; 150]);
 }
 
-/// Its budget does not cover four times the usual fee (R4).
 #[test]
-#[should_panic(expected = "it woke in time for all")]
 fn an_unopened_lock_of_200_is_paid_a_minute_before_its_cutoff() {
     assert_paid_from_one_lock(&[600; 200]);
 }
 
-/// The lock no longer has half the window of the later payment (R4).
 #[test]
-#[should_panic(expected = "it woke in time for all")]
 fn an_unopened_lock_with_a_later_payment_is_paid_a_minute_before_its_cutoff() {
     assert_paid_from_one_lock(&[600, 5000]);
 }
@@ -269,9 +266,7 @@ fn a_backlog_near_its_cutoff_is_paid_on_a_slow_link() {
     assert_eq!(paid_near_the_cutoff(300, 3000), 300);
 }
 
-/// Each batch is only as large as the payee could claim alone at 8 kbit/s (R4).
 #[test]
-#[should_panic(expected = "the rest are refunded")]
 fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
     assert_eq!(paid_near_the_cutoff(1000, 3000), 1000, "the rest are refunded");
 }

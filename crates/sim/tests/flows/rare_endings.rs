@@ -48,19 +48,6 @@ fn a_claim_outlasts_a_second_restore_after_the_others_of_its_lock_were_shown() {
 }
 
 #[test]
-fn a_close_over_a_stall_has_its_cause_though_an_old_copy_was_restored_first() {
-    let mut world = World::new(one_relay());
-    let twin = world.start_twin(1, world.env.phone_stores[1].clone());
-    world.take_over(twin);
-    hold(&mut world, 0, 1, Expiry::After(40));
-    world.wake(1);
-    run_until_dropped(&mut world, is_reveal);
-    world.kill_relay(0);
-    assert!(world.run_until(30_000, |world| closers(world) == [Party::Phone(1)]));
-    assert!(!finds(&world, "unexpected close"));
-}
-
-#[test]
 fn a_retired_relay_closes_a_channel_that_its_phone_has_yet_to_see() {
     let mut world = World::without_channels(one_relay());
     world.open(0);

@@ -340,10 +340,8 @@ fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
     lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200), &[11, 13, 15, 17]);
 }
 
-/// It could not claim that lock alone (R4).
 #[test]
-#[should_panic(expected = "it is not paid")]
-fn a_slow_payee_is_paid_too_late_to_claim_alone_with_7_blocks_left() {
+fn a_slow_payee_is_paid_with_7_blocks_left() {
     lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200), &[]);
 }
 
@@ -416,16 +414,13 @@ fn a_slow_payee_keeps_its_channel_when_its_reveal_is_lost_with_a_leader() {
     lose_reveal_with_leader(13);
 }
 
-/// In its last blocks a longer wait would leave it no time to claim alone (R4).
 #[test]
-#[should_panic(expected = "the channel is closed")]
 fn a_slow_payee_keeps_its_channel_when_its_reveal_near_the_cutoff_is_lost_with_a_leader() {
     lose_reveal_with_leader(11);
 }
 
 #[test]
-#[should_panic(expected = "it does not reveal")]
-fn a_slow_payee_is_paid_too_late_to_claim_alone_over_a_change_of_leader() {
+fn a_slow_payee_is_paid_near_its_cutoff_over_a_change_of_leader() {
     lose_reveal_with_leader(10);
 }
 
@@ -511,9 +506,7 @@ fn assert_cancels_in_time(mut world: World, expiry: u32) {
     assert_eq!(shown!(world, PAYEE, Pending), 0);
 }
 
-/// The splice uses up the blocks in which it would still reveal (R4).
 #[test]
-#[should_panic(expected = "it is refunded")]
 fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cutoff() {
     let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
     let expiry = world.height() + 60;
@@ -726,7 +719,6 @@ fn a_top_up_that_is_cut_short_is_made_good_by_one_splice() {
     world.finish();
 }
 
-/// A rescue would not go through the relay, so its way to the towers must not count.
 #[test]
 fn a_payee_near_its_cutoff_is_paid_though_its_relay_is_far_from_the_towers() {
     let mut world = world();
@@ -742,32 +734,4 @@ fn a_payee_near_its_cutoff_is_paid_though_its_relay_is_far_from_the_towers() {
     world.run_to_height(expiry);
     assert_eq!(crate::closers(&world), [], "the channel is closed");
     assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
-}
-
-/// An answer that waited behind the releases would make the link seem slower than it is.
-#[test]
-fn near_the_cutoff_a_narrow_link_is_timed_before_a_backlog_fills_it() {
-    let mut world = world();
-    let expiry = world.height() + 70;
-    (0..30).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, Expiry::At(expiry)).unwrap());
-    visit(&mut world, PAYER);
-    world.run_to_height(world.cutoff(expiry) - 18);
-    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (3000, Some(8));
-    let asked_ms = Rc::new(Cell::new(None));
-    world.tap(move |frame, env| {
-        if frame.from == Party::Phone(PAYEE) && frame.to.relay().is_some() && !frame.is_hello {
-            for message in frame.messages() {
-                match message {
-                    ToRelay::Ask(_) => asked_ms.set(asked_ms.get().or(Some(env.now_ms()))),
-                    ToRelay::Release(_) => {
-                        let is_ahead = asked_ms.get().is_some_and(|ms| ms < env.now_ms());
-                        assert!(is_ahead, "no question is ahead of the releases");
-                    }
-                    _ => {}
-                }
-            }
-        }
-        Action::Pass
-    });
-    wait_ms(&mut world, 30);
 }

@@ -1,19 +1,19 @@
 //! The locks that a channel closed over unopened, and the letters that are gathered for them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
 
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::{Height, PaymentHash};
 
 use crate::account::Line;
 use crate::invariants::{Broken, holds};
-use crate::receiving::{Leeway, OpenLetter, pays_in_full};
+use crate::receiving::{OpenLetter, is_mortal, pays_in_full};
 
 /// What one coverage knows of such locks.
 #[derive(Default)]
 pub(crate) struct Unopened {
-    locks: BTreeMap<Line, Vec<(ClaimLock, Leeway)>>,
+    /// With the tip at which they were found.
+    locks: BTreeMap<Line, (Vec<ClaimLock>, Height)>,
     /// The payments of those locks that their relay has not yet answered for.
     wanted: BTreeMap<PaymentHash, Line>,
     /// Each is asked for once, so a lock that does not pay in full holds nothing up.
@@ -25,12 +25,12 @@ pub(crate) struct Unopened {
 
 impl Unopened {
     /// They replace what was known of `line`.
-    pub(super) fn find(&mut self, line: Line, locks: Vec<(ClaimLock, Leeway)>) {
-        let hashes = locks.iter().flat_map(|(lock, _)| &lock.hashes);
+    pub(super) fn find(&mut self, line: Line, locks: Vec<ClaimLock>, tip: Height) {
+        let hashes = locks.iter().flat_map(|lock| &lock.hashes);
         let unanswered = hashes.filter(|&&it| !self.answered.contains(&(line, it)));
         self.wanted.retain(|_, it| *it != line);
         self.wanted.extend(unanswered.map(|&it| (it, line)));
-        self.locks.insert(line, locks);
+        self.locks.insert(line, (locks, tip));
     }
 
     pub(super) fn wanted(&self) -> &BTreeMap<PaymentHash, Line> {
@@ -64,17 +64,16 @@ impl Unopened {
         Some(line)
     }
 
-    /// None until every answer for `line` is in, and then each once.
+    /// None until every answer for `line` is in, and then all or none, once.
     pub(super) fn take_fair_locks(&mut self, line: Line) -> Vec<ClaimLock> {
         if self.lacks_letters(line) {
             return Vec::new();
         }
-        let is_fair = |(lock, leeway): &(ClaimLock, Leeway)| {
-            pays_in_full(slice::from_ref(lock), &self.letters)
-                && lock.hashes.iter().all(|hash| leeway.serves(self.letters[hash].face))
-        };
-        let locks = self.locks.remove(&line).unwrap_or_default();
-        locks.into_iter().filter(is_fair).map(|(lock, _)| lock).collect()
+        let (locks, tip) = self.locks.remove(&line).unwrap_or_default();
+        let mut hashes = locks.iter().flat_map(|lock| &lock.hashes);
+        let is_fair = pays_in_full(&locks, &self.letters)
+            && hashes.all(|hash| is_mortal(self.letters[hash].face, tip));
+        if is_fair { locks } else { Vec::new() }
     }
 
     pub(super) fn claim(&mut self, hash: &PaymentHash) -> OpenLetter {
@@ -84,11 +83,8 @@ impl Unopened {
     pub(super) fn check(&self) -> Result<(), Broken> {
         self.wanted.iter().try_for_each(|(hash, line)| {
             holds(!self.answered.contains(&(*line, *hash)), "no locked letter is wanted twice")?;
-            let mut locks = self.locks.get(line).into_iter().flatten();
-            holds(
-                locks.any(|(it, _)| it.hashes.contains(hash)),
-                "a letter is wanted only for a lock",
-            )
+            let mut locks = self.locks.get(line).into_iter().flat_map(|it| &it.0);
+            holds(locks.any(|it| it.hashes.contains(hash)), "a letter is wanted only for a lock")
         })
     }
 }

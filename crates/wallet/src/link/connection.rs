@@ -6,7 +6,6 @@ use tallyfern_wire::codec;
 use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, SLOW_LINK_MS};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
-use super::round_trip::LONGEST_MS;
 use super::width::Width;
 use super::{NARROW_DIAL_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
@@ -113,11 +112,6 @@ impl Connection {
         self.round_trip_ms().max(self.dial_took_ms / 2)
     }
 
-    /// Until a pong has come, the dial may have been one round trip.
-    pub fn cautious_round_trip_ms(&self) -> u64 {
-        self.quickest_pong_ms.unwrap_or(LONGEST_MS).min(self.dial_took_ms)
-    }
-
     pub fn is_slow(&self) -> bool {
         self.width.is_narrow() || self.allowed_round_trip_ms() >= SLOW_LINK_MS
     }
@@ -185,7 +179,7 @@ impl Connection {
         {
             self.session.say(&ToRelay::ShowAtMost(letters));
         }
-        let mut frames = self.session.take_frames(now_ms);
+        let mut frames = self.session.take_frames();
         if !frames.is_empty() {
             let upload_ms = self.transfer_ms(frames.iter().map(|frame| frame.len() as u64).sum());
             self.uploaded_ms = self.uploaded_ms.max(now_ms) + upload_ms;
@@ -204,8 +198,7 @@ impl Connection {
     }
 
     pub fn next_look_ms(&self) -> u64 {
-        let look_ms = self.dead_at_ms.unwrap_or(self.ping_at_ms);
-        self.session.paused_until_ms().map_or(look_ms, |ms| ms.min(look_ms))
+        self.dead_at_ms.unwrap_or(self.ping_at_ms)
     }
 
     pub fn check(&self) -> Result<(), Broken> {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// For a wallet that has never reached its relay.
 pub(super) const GUESS_MS: u64 = 500;
 /// The longest that promise 3 covers. A longer one was more likely an outage than the link.
-pub(super) const LONGEST_MS: u64 = 3000;
+const LONGEST_MS: u64 = 3000;
 
 /// What the last session measured. Zero if there has been none.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

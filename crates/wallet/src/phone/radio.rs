@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyfern_chain::{ChainClient, ChainError, Look, Rejection};
+use tallyfern_chain::{ChainClient, ChainError, Look};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard, names};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::Coin;
@@ -178,9 +178,8 @@ impl Radio {
 pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
     let Look { rejections, tip, fee_rate, outputs, coins } =
         chain.look(query.broadcast, &query.outputs, &query.keys).await?;
-    let missing = rejections.iter().filter_map(Rejection::missing_input).collect();
     for refusal in rejections {
         tracing::debug!(%refusal, "the chain did not take a transaction");
     }
-    Ok(ChainAnswer { tip, fee_rate, outputs, coins, missing })
+    Ok(ChainAnswer { tip, fee_rate, outputs, coins })
 }

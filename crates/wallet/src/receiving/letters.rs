@@ -42,7 +42,6 @@ impl Wallet {
         let claimed: BTreeSet<_> =
             claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
         let releases = self.talk().inbox.release_all_but(&claimed);
-        self.time_link_before(&releases);
         releases.iter().for_each(|release| self.say(release));
     }
 }

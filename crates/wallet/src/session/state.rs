@@ -15,8 +15,6 @@ use crate::receiving::{ClaimAnswers, Inbox};
 #[derive(Default)]
 pub(crate) struct Session {
     frames: Frames,
-    before_pause: Vec<Vec<u8>>,
-    paused_until_ms: Option<u64>,
     welcomed: bool,
     owes_ready: bool,
     /// The relay has the channel that the hello named, and so can reach its towers.
@@ -92,27 +90,12 @@ impl Session {
         self.frames.push(message);
     }
 
-    /// What has been said leaves at once, and what follows at `until_ms`, so they share no packet.
-    pub fn pause(&mut self, until_ms: u64) {
-        self.before_pause.extend(self.frames.take());
-        self.paused_until_ms = Some(until_ms);
-    }
-
-    pub fn paused_until_ms(&self) -> Option<u64> {
-        self.paused_until_ms
-    }
-
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
-    pub fn take_frames(&mut self, now_ms: u64) -> Vec<Vec<u8>> {
+    pub fn take_frames(&mut self) -> Vec<Vec<u8>> {
         if std::mem::take(&mut self.owes_ready) {
             self.frames.push(&ToRelay::Ready);
         }
-        let mut frames = std::mem::take(&mut self.before_pause);
-        self.paused_until_ms.take_if(|ms| *ms <= now_ms);
-        if self.paused_until_ms.is_none() {
-            frames.extend(self.frames.take());
-        }
-        frames
+        self.frames.take().collect()
     }
 
     pub fn check(&self) -> Result<(), Broken> {

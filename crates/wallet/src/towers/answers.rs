@@ -10,7 +10,7 @@ use crate::account::Claims;
 use crate::{Event, LinkId, Wallet};
 
 impl Wallet {
-    /// Waiting on could use up the blocks after which the wallet closes over a claim.
+    /// Waiting on could use up the blocks that are left to a claim's deadline.
     pub(crate) fn on_tower_closed(&mut self, link: LinkId) {
         let directory = self.setup.directory.clone();
         let closed = self.towers().direct.on_closed(link);
@@ -33,7 +33,6 @@ impl Wallet {
         if is_first {
             // It is empty, unless the tower has a later directory.
             codec::decode(bytes).into_iter().for_each(|signed| _ = self.on_directory(&signed));
-            self.on_tower_heard();
             return self.end_silence(tower);
         }
         for answer in frame::messages::<FromTower>(bytes).unwrap_or_default() {
@@ -79,15 +78,15 @@ impl Wallet {
             self.towers().requests.count(number, (tower, answer), &directory);
         // So many refusals rule a quorum out.
         let needed = directory.group(sent.group).count() - directory.quorum(sent.group) + 1;
-        if let Some(state) = sent.errand.claim {
-            self.towers().refusals.note(state, sent.group, &findings, needed);
+        let agree = |finding| findings.iter().filter(|&&it| it == finding).count() >= needed;
+        if agree(Finding::Late) {
+            self.towers().late_claim = self.towers().late_claim.max(sent.errand.claim);
         }
         match progress {
             Progress::Quorum { towers, heights } => self.on_quorum(sent, &towers, heights),
             Progress::Hopeless | Progress::Open => {
                 let order = self.group_order();
-                let is_full = findings.iter().filter(|&&it| it == Finding::Full).count() >= needed;
-                if is_full && sent.route.group(&order) == sent.group {
+                if agree(Finding::Full) && sent.route.group(&order) == sent.group {
                     self.towers().routing.on_full(sent.route, order.len());
                 }
                 if matches!(progress, Progress::Hopeless) {
@@ -95,7 +94,7 @@ impl Wallet {
                 }
             }
         }
-        if answer.finding == Finding::Spent {
+        if matches!(answer.finding, Finding::Spent | Finding::Taken) {
             self.suspect_close();
         }
     }
@@ -112,13 +111,7 @@ impl Wallet {
     }
 
     fn on_quorum(&mut self, sent: Sent, towers: &[TowerId], heights: Option<Heights>) {
-        let errand = sent.errand;
-        let (now_ms, timing) = (self.now_ms, &mut self.covered().timing);
-        timing.take(sent.at_ms, now_ms);
-        // A relay can have it asked at will, so it moves neither the route nor the height.
-        if timing.has_asked(sent.subject) {
-            return;
-        }
+        let (errand, now_ms) = (sent.errand, self.now_ms);
         // A tower says `Spent` however long ago it lost the chain.
         let heights = heights.filter(|_| !self.home().replaced);
         heights.inspect(|&heights| self.towers().height.take(heights, sent.at_ms, now_ms));

@@ -143,8 +143,10 @@ fn towers([host, guest]: &[Channel; 2], preimage: Preimage) -> Value {
     let pair = |tower: &TowerEntry| PairKey::new(&uploader, &tower.link_key, &terms.tag()).unwrap();
     let pairs: Vec<_> = directory().towers.iter().map(pair).collect();
     let ticket = Ticket::new(RelayId(0), &RELAY.identity_key(), terms.tag(), uploader.public());
-    let ([penalty, claim], stamp_key) = (records.clone(), records::stamp_signer(terms, key));
-    let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, vec![penalty], Some(claim));
+    let ([penalty, _], stamp_key) = (records.clone(), records::stamp_signer(terms, key));
+    let (live, gate) = ((guest, guest.publishable()), (stamp_key.public(), &pairs[..]));
+    let claim = records::gated_claim_record(live, &[preimage], directory().margins, gate);
+    let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, vec![penalty], claim);
     let (envelope, subject) = Envelope::seal(ENVELOPE_KEY, &parcel, &pairs);
     let shares: Vec<_> = pairs.iter().map(|pair| pair.share(&subject)).collect();
     let attestation = pairs[0].attest(&subject, 7000, Finding::Good);

@@ -191,12 +191,11 @@ impl World {
     }
 
     fn answer_wallet(&mut self, query: ChainQuery) -> wallet::ChainAnswer {
-        let offer = |package| self.disks.ledger.submit_package(package).err()?.missing_input();
-        let missing = query.broadcast.into_iter().filter_map(offer).collect();
+        query.broadcast.into_iter().for_each(|it| _ = self.disks.ledger.submit_package(it));
         let outputs = query.outputs.into_iter().map(|it| self.disks.ledger.output(it)).collect();
         let coins = query.keys.iter().map(|key| self.disks.ledger.coins(key)).collect();
         let (tip, fee_rate) = (self.height(), self.fee_rate());
-        wallet::ChainAnswer { tip, fee_rate, outputs, coins, missing }
+        wallet::ChainAnswer { tip, fee_rate, outputs, coins }
     }
 
     pub fn broadcast(&mut self, packages: Vec<Vec<bitcoin::Transaction>>) {

@@ -1,10 +1,10 @@
-//! A reorg drops a claim that its relay never saw, no tower has a record of, and its payee sleeps on.
+//! A reorg drops a claim that its relay never saw, and its payee sleeps on.
 
 use bitcoin::{OutPoint, Txid};
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Expiry, Wallet};
 use tallyfern_wire::RelayId;
-use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::chain::{OutputStatus, shown_preimages};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, MAX_EXPIRY_BLOCKS};
 
 use super::{funding, harsh_world, pass_blocks, undo};
@@ -16,9 +16,9 @@ fn is_paid_on_chain(world: &World) -> bool {
     world.wallet(PAYEE).close_report().is_some_and(|it| it.on_chain() >= BALANCE + AMOUNT)
 }
 
-/// The payee vanishes before it reveals, and claims on chain once its relay has closed. By then that
-/// relay and `also_blind` have lost the chain. Gives the commitment and the claim, past the timeout.
-fn claimed_unseen(relays: u16, also_blind: &[Party]) -> (World, [Txid; 2]) {
+/// The payee vanishes before it reveals, and is paid on chain once its relay has closed. By then that
+/// relay has lost the chain, and `stopping` then stop. Gives the commitment and the claim, past the timeout.
+fn claimed_unseen(relays: u16, stopping: &[Party]) -> (World, [Txid; 2]) {
     let mut world = harsh_world(Shape { phones: 2, relays, ..Shape::default() });
     let (expiry, channel) = (hold(&mut world, 0, PAYEE, Expiry::After(80)), funding(&world, PAYEE));
     world.wake(PAYEE);
@@ -28,12 +28,13 @@ fn claimed_unseen(relays: u16, also_blind: &[Party]) -> (World, [Txid; 2]) {
     assert!(world.run_until(200_000, |world| !closers(world).is_empty()));
     pass_blocks(&mut world, 3);
 
-    let blind = [&[Party::Replica(relays - 1, 0)], also_blind].concat();
+    let blind = [Party::Replica(relays - 1, 0)];
     let sighted = (0..relays - 1).map(|relay| Party::Replica(relay, 0)).chain([Party::Chain]);
     world.partition(&[&blind, &sighted.collect::<Vec<_>>()]);
     world.wake(PAYEE);
     assert!(world.run_until(20_000, is_paid_on_chain));
     world.sleep(PAYEE);
+    stopping.iter().for_each(|&party| world.kill(party, Death::Crash));
     world.run_to_height(expiry - 12);
     let spender = |outpoint| match world.ledger().output(outpoint) {
         OutputStatus::Spent(spend) => spend.tx.compute_txid(),
@@ -50,10 +51,18 @@ fn assert_received(mut world: World) {
     world.finish();
 }
 
-fn assert_returns(mut world: World, undone: Txid, claim: Txid) {
+/// By any of its successes, as a tower that is late offers the dearest.
+fn is_claimed(world: &World, commitment: Txid) -> bool {
+    let status = world.ledger().output(OutPoint::new(commitment, 3));
+    matches!(status, OutputStatus::Spent(spend) if shown_preimages(&spend.tx).count() == 1)
+}
+
+fn assert_returns(mut world: World, undone: Txid, commitment: Txid) {
     undo(&mut world, undone);
     pass_blocks(&mut world, 2);
-    assert!(world.ledger().height_of(claim).is_some());
+    assert!(is_claimed(&world, commitment));
+    let stopped = Vec::from_iter((0..3).map(Party::Tower).filter(|&it| !world.is_running(it)));
+    stopped.into_iter().for_each(|tower| world.start(tower, Disk::Kept));
     world.heal();
     pass_blocks(&mut world, 6);
     assert_received(world);
@@ -63,19 +72,19 @@ fn assert_returns(mut world: World, undone: Txid, claim: Txid) {
 fn towers_offer_an_undone_claim_again_and_its_commitment_if_need_be() {
     for first_undone in [1, 0] {
         let (world, txids) = claimed_unseen(1, &[]);
-        assert_returns(world, txids[first_undone], txids[1]);
+        assert_returns(world, txids[first_undone], txids[0]);
     }
 }
 
 #[test]
 fn a_payers_relay_offers_again_the_undone_claim_that_it_took_for_delivery() {
-    let (world, [_, claim]) = claimed_unseen(2, &[0, 1, 2].map(Party::Tower));
-    assert_returns(world, claim, claim);
+    let (world, [commitment, claim]) = claimed_unseen(2, &[0, 1, 2].map(Party::Tower));
+    assert_returns(world, claim, commitment);
 }
 
 #[test]
 fn an_undone_claim_outbids_the_timeout_of_a_relay_that_is_back_first() {
-    let (mut world, [_, claim]) = claimed_unseen(1, &[]);
+    let (mut world, [commitment, claim]) = claimed_unseen(1, &[]);
     world.env.chain.is_mining = false;
     (0..3).for_each(|tower| world.delay(Party::Chain, Party::Tower(tower), 300));
     world.heal();
@@ -85,11 +94,11 @@ fn an_undone_claim_outbids_the_timeout_of_a_relay_that_is_back_first() {
     world.run_for(1500);
     world.env.chain.is_mining = true;
     pass_blocks(&mut world, 2);
-    assert!(world.ledger().height_of(claim).is_some());
+    assert!(is_claimed(&world, commitment));
     assert_received(world);
 }
 
-/// The towers have lost the chain too, so nobody who saw the claim is there to offer it again.
+/// The towers have stopped, so nobody who saw the claim is there to offer it again.
 #[test]
 fn a_claim_with_no_verdict_is_not_shown_as_received_while_a_reorg_can_drop_it() {
     let (mut world, [_, claim]) = claimed_unseen(1, &[0, 1, 2].map(Party::Tower));
