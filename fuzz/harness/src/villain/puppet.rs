@@ -7,7 +7,6 @@ use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, LiveState};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Lock, Side, Step};
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -16,7 +15,7 @@ use tallyfern_wire::{Preimage, codec};
 use super::Villain;
 use crate::dice::Dice;
 use crate::forge::Forge;
-use crate::world::{Route, WINDOW, Who, World, relay_of};
+use crate::world::{DIRECTORY, Route, WINDOW, Who, World, relay_of};
 
 pub(super) struct Puppet {
     pub owner: Who,
@@ -133,8 +132,8 @@ impl Villain {
         for _ in 0..dice.of([1, 1, 2, 0, 4]) {
             let Face { hash, amount, expiry } = forge.value(dice)?;
             let (timeout, offered_by) =
-                (Margins::default().claim_timeout(expiry), dice.of([Side::Guest, Side::Host]));
-            let window = Margins::default().claim_window(timeout, forge.tip, WINDOW);
+                (DIRECTORY.margins.claim_timeout(expiry), dice.of([Side::Guest, Side::Host]));
+            let window = DIRECTORY.margins.claim_window(timeout, forge.tip, WINDOW);
             match dice.below(8) {
                 0 => changes.added.push(Lock { hash, amount, expiry, offered_by }),
                 1 => {

@@ -52,7 +52,8 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         block_ms: 1000,
         penalty_window: WINDOW,
         group_changes: Vec::new(),
-        margins: Default::default(),
+        // So that a few dozen blocks reach every deadline.
+        margins: tallyfern_wire::deadlines::Margins::SHORT,
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
     })
