@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::backup::{
-    Backup, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS, SentBackup,
+    Backup, BackupStart, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS, SentBackup,
 };
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::phone::ToPhone;
@@ -47,7 +47,7 @@ impl Relay {
         })
     }
 
-    pub(crate) fn send_backup(&mut self, connection: ConnectionId) {
+    pub(crate) fn send_backup(&mut self, connection: ConnectionId, had: Option<BackupStart>) {
         let phone = self.session(connection).phone;
         let member = self.members.get(&phone);
         let identity = member.and_then(|member| member.identity);
@@ -72,7 +72,12 @@ impl Relay {
             self.add_payments(&mut channel, (phone, tag), &mut room);
             backup.channels.insert(0, channel);
         }
-        for part in codec::encode(&backup).chunks(BACKUP_PART_BYTES) {
+        let backup = codec::encode(&backup);
+        let rest = had.and_then(|start| start.rest_of(&backup));
+        if rest.is_some() {
+            self.session(connection).tell(&ToPhone::BackupResumed);
+        }
+        for part in rest.unwrap_or(&backup).chunks(BACKUP_PART_BYTES) {
             self.session(connection).tell(&ToPhone::BackupPart(part.to_vec()));
         }
     }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::Secret;
+use crate::crypto::{Secret, digest};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
@@ -33,6 +33,26 @@ impl Generation {
     pub fn new(seed: &Secret, number: u64) -> Self {
         let secret = seed.derive("generation", &[&number.to_le_bytes()]);
         Self { number, mac: *secret.0.first_chunk().expect("a secret is longer") }
+    }
+}
+
+/// Stands for the first bytes of an encoded `Backup`, which the phone has from an earlier call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStart {
+    bytes: u32,
+    hash: [u8; 16],
+}
+
+impl BackupStart {
+    pub fn of(start: &[u8]) -> Self {
+        let hash = *digest("backup start", &[start]).first_chunk().expect("a hash is longer");
+        Self { bytes: start.len() as u32, hash }
+    }
+
+    /// `None` if `backup` begins otherwise.
+    pub fn rest_of(self, backup: &[u8]) -> Option<&[u8]> {
+        let (start, rest) = backup.split_at_checked(self.bytes as usize)?;
+        (Self::of(start) == self).then_some(rest)
     }
 }
 

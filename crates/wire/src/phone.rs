@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::backup::{Generation, Receipt};
+use crate::backup::{BackupStart, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
@@ -44,6 +44,7 @@ pub struct Hello {
     pub generation: Option<Generation>,
     /// The phone has only its seed, and wants a backup in place of a greeting.
     pub restore: bool,
+    pub backup_start: Option<BackupStart>,
     pub offers: Vec<EarlyOffer>,
     pub presigned: Option<Box<Presigned>>,
 }
@@ -268,6 +269,8 @@ pub enum ToPhone {
     },
     /// The relay cannot reach that group, or carries no more pages for this phone.
     PageUncarried(u32),
+    /// The parts that follow go on from the hello's `backup_start`.
+    BackupResumed,
     /// Answers `AskWaivers`, by channel. It is empty for a second question in one block.
     Waivers(Vec<HoldWaivers>),
 }

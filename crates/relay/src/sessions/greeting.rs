@@ -26,7 +26,7 @@ impl Relay {
         let (tag, their_state) = (session.tag, hello.channel.map_or(0, |(_, state)| state));
         let news = self.channel_news(tag, their_state);
         if hello.restore {
-            self.send_backup(connection);
+            self.send_backup(connection, hello.backup_start);
         } else {
             self.take_word_on_draft(connection, their_state, hello.has_signed_next);
             hello.lookups.iter().for_each(|&bucket| self.show_bucket(connection, bucket));

@@ -382,30 +382,47 @@ fn syncs_beside_a_trickle(world: &mut World) -> bool {
     is_synced
 }
 
-/// The first sync is given up, so that the phone's own relay has shown its channel before the next two.
 #[test]
-#[should_panic(expected = "a sync is held up")]
 fn a_trickled_backup_holds_up_no_later_sync() {
     let mut world = World::new(shape(2));
     lose_phone(&mut world, PAYER);
     world.rewrite((Party::Replica(1, 0), Party::Phone(PAYER)), Vec::<ToPhone>::clear);
-    syncs_beside_a_trickle(&mut world);
-    assert!(syncs_beside_a_trickle(&mut world));
-    assert!(syncs_beside_a_trickle(&mut world), "a sync is held up");
-}
-
-#[test]
-fn a_strangers_endless_backup_does_not_keep_every_sync_from_finishing() {
-    let mut world = World::new(shape(2));
-    lose_phone(&mut world, PAYER);
-    world.rewrite((Party::Replica(1, 0), Party::Phone(PAYER)), Vec::<ToPhone>::clear);
-    assert!(!syncs_beside_a_trickle(&mut world), "a long backup is given its time");
-    assert!(syncs_beside_a_trickle(&mut world), "no sync finishes");
-    assert!(!syncs_beside_a_trickle(&mut world), "a long backup never comes through");
-    assert!(syncs_beside_a_trickle(&mut world));
+    for _ in 0..4 {
+        assert!(syncs_beside_a_trickle(&mut world), "a sync is held up");
+    }
     assert_eq!(world.wallet(PAYER).balance().spendable, START);
     world.remove_taps();
     assert!(!world.wallet(PAYER).is_settled(), "the relay is given up");
     world.wake(PAYER);
     wait(&mut world, |world| world.wallet(PAYER).is_settled());
+}
+
+/// Restores a payer with 300 holds at 8 kbit/s, in wakes of this length. Gives how many it takes to get the backup.
+fn wakes_for_a_long_backup(wake_ms: u64) -> usize {
+    let mut world = world();
+    for _ in 0..300 {
+        world.pay(PAYER, PAYEE, 1000, Expiry::After(5000)).unwrap();
+    }
+    visit(&mut world, PAYER);
+    lose_phone(&mut world, PAYER);
+    world.env.shape.phone_kbit_s = Some(8);
+    let wakes = (1..40).find(|_| {
+        world.wake(PAYER);
+        let has_all = |world: &World| {
+            world.wallet(PAYER).has_found_money()
+                && world.wallet(PAYER).unanswered_relay().is_none()
+        };
+        let has_all = world.run_until(wake_ms, has_all);
+        world.vanish(PAYER);
+        world.restart_phone(PAYER);
+        has_all
+    });
+    assert!(world.wallet(PAYER).balance().sending >= 300_000);
+    wakes.expect("the backup never comes through")
+}
+
+#[test]
+fn a_long_backup_comes_through_a_narrow_link_in_one_wake_or_in_many_short_ones() {
+    assert_eq!(wakes_for_a_long_backup(180_000), 1);
+    assert!(wakes_for_a_long_backup(12_000) > 2);
 }

@@ -22,6 +22,7 @@ use tallyfern_wire::{
     Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber, upgrade,
 };
 
+use crate::canvass::BackupStarts;
 use crate::closing::Phase;
 use crate::custody::Role;
 use crate::link::{Bustle, RoundTrip};
@@ -84,6 +85,8 @@ pub(crate) struct Account {
     /// For how long, over all wakes, the wallet has waited in vain for its next channel: for a relay to
     /// give one, for letters to let a deposit's splice begin, or for blocks with room to take `next`.
     pub waited_ms: u64,
+    #[serde(with = "upgrade::added")]
+    pub backup_starts: BackupStarts,
 }
 
 impl Account {
@@ -120,6 +123,7 @@ impl Account {
             silences: Silences::default(),
             bustle: Bustle::default(),
             waited_ms: 0,
+            backup_starts: BackupStarts::default(),
         }
     }
 }
