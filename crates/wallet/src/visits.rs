@@ -21,7 +21,9 @@ pub(crate) struct Revisit {
 impl Wallet {
     /// The earlier relays that have word of a payment, wait for a refund token, or must close a channel.
     fn awaited_relays(&self) -> BTreeSet<RelayId> {
-        let is_untold = |sent: &Outgoing| sent.outcome.is_none() || !sent.is_undecided();
+        let is_untold = |sent: &Outgoing| {
+            sent.outcome.is_none() || !sent.is_undecided() || self.wants_waiver(sent)
+        };
         let awaits = |home: &&Home| {
             home.is_stuck()
                 || self.lacks_locked_letters(home.line)

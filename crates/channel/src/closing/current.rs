@@ -3,11 +3,12 @@
 use bitcoin::{OutPoint, TxOut};
 use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::{Amount, Height};
 
 use super::locks::LockOutputs;
 use super::resolver::{Resolver, worth_taking};
-use super::{Fate, HoldChoice};
+use super::{Closing, Fate, HoldChoice, Waiver};
 use crate::LiveState;
 use crate::tx::Commitment;
 use crate::tx::bidding::Urgency;
@@ -129,14 +130,19 @@ impl Resolver<'_> {
     fn follow_split(&mut self, Current { outline, height, live }: Current, split: &Joint) {
         let (publisher, holds, vault) =
             (outline.publisher, &live.state.locks, outline.outpoint(VAULT));
+        let fees = SplitFees::new(self.closing.terms.kind, holds.len());
+        let (first, allowance) = (FIRST_HOLD, fees.lock_spend_fee);
         let Some(spend) = self.spend(vault) else {
             self.wait();
             if let Some(theirs) = live.their_splits
                 && self.reached(self.scripts.penalty_wait().first_tip(height))
             {
-                let signatures = self.countersign(split.digest(), theirs[publisher]);
-                let most = BUDGET + self.own_in_split(publisher, holds, split);
-                self.offer_split(split.signed(&signatures, &[]), split.value, most);
+                self.offer_signed_split(publisher, holds, split, theirs[publisher]);
+            } else if let Some((early, theirs)) = self.early_split(holds, split) {
+                self.offer_signed_split(publisher, holds, &early, theirs);
+                // The waived holds go in the same wake.
+                let height = self.chain.tip + 1;
+                self.follow_locks(holds, LockOutputs { tx: &early.tx, height, first, allowance });
             }
             return;
         };
@@ -145,13 +151,36 @@ impl Resolver<'_> {
             let fate = Fate::Penalized { height: spend.height };
             return self.out.locks.extend(holds.iter().map(|hold| (hold.hash, fate)));
         }
-        let fees = SplitFees::new(self.closing.terms.kind, holds.len());
         self.wins(Side::Host, fees.from_reserve);
         self.wins(publisher, split.tx.output[0].value.to_sat());
-        let (first, allowance) = (FIRST_HOLD, fees.lock_spend_fee);
-        self.follow_locks(
-            holds,
-            LockOutputs { tx: &split.tx, height: spend.height, first, allowance },
-        );
+        let early = Some(split.at_once()).filter(|early| early.tx.compute_txid() == spend.txid());
+        let (tx, height) = (&early.as_ref().unwrap_or(split).tx, spend.height);
+        self.follow_locks(holds, LockOutputs { tx, height, first, allowance });
+    }
+
+    fn offer_signed_split(
+        &mut self,
+        publisher: Side,
+        holds: &[Lock],
+        split: &Joint,
+        theirs: Signature,
+    ) {
+        let signatures = self.countersign(split.digest(), theirs);
+        let most = BUDGET + self.own_in_split(publisher, holds, split);
+        self.offer_split(split.signed(&signatures, &[]), split.value, most);
+    }
+
+    /// With the host's signature on it. It ends the window for a penalty, so a phone that cannot tell
+    /// whether the state is revoked never signs it.
+    fn early_split(&self, holds: &[Lock], split: &Joint) -> Option<(Joint, Signature)> {
+        let Closing { terms, may_be_behind, .. } = self.closing;
+        let signed = |hold: &Lock| match (self.waivers)(&hold.hash)? {
+            Waiver::OfHold { split, .. } => split,
+            Waiver::Given | Waiver::Got(_) => None,
+        };
+        let may_sign = terms.kind.waives_holds() && !may_be_behind;
+        let (theirs, early) =
+            (holds.iter().find_map(signed).filter(|_| may_sign)?, split.at_once());
+        terms.keys.host.verifies(early.digest(), &theirs).then_some((early, theirs))
     }
 }

@@ -36,6 +36,8 @@ struct Groups {
     timeouts: Vec<(Take, Window)>,
     /// A waiver fixes the lock time and the payout, so these cannot go with timeouts.
     returns: Vec<Take>,
+    /// Waived holds. Only their lock time is fixed.
+    refunds: Vec<(Take, Window)>,
     /// The receiver has taken a trunk lock that was due. It could take one more in each block, and so
     /// replace each joint timeout without showing the preimage of the lock that it wants.
     is_raided: bool,
@@ -57,6 +59,7 @@ impl Resolver<'_> {
                 }
             }
             self.offer_group(&groups.successes, outputs.allowance);
+            self.offer_group(&groups.refunds, outputs.allowance);
             if !groups.returns.is_empty() {
                 self.offer_returns(&Vec::from_iter(&groups.returns));
             }
@@ -131,8 +134,15 @@ impl Resolver<'_> {
             secrets,
             wait,
         };
-        let waiver = (self.waivers)(&lock.hash).filter(|_| kind.has_waivers());
-        let (take, window, group) = if lock.offered_by == side {
+        let waiver =
+            (self.waivers)(&lock.hash).filter(|_| kind.has_waivers() || kind.waives_holds());
+        let (take, window, group) = if let Some(Waiver::OfHold { hold, .. }) = waiver
+            && self.chain.tip < timeout
+            && let Some(waived) =
+                take(Vec::new(), Wait::default()).waived_hold(&hold, &scripts.keys.host)
+        {
+            (waived, Window::at_once(outputs.height), &mut groups.refunds)
+        } else if lock.offered_by == side {
             if !self.reached(timeout) {
                 let Some(Waiver::Got(signature)) = waiver else { return };
                 let (own, receiver) = (&scripts.keys[side], &scripts.keys[side.other()]);

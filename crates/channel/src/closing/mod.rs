@@ -54,13 +54,15 @@ pub enum HoldChoice {
     Wait,
 }
 
-/// A receiver's consent that a published trunk lock goes back to its offerer before its timeout.
+/// A receiver's consent that a published lock goes back to its offerer before its timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Waiver {
     /// This side has given the lock up. It signs that, and never takes the lock.
     Given,
     /// The receiver's signature, unchecked.
     Got(Signature),
+    /// A relay's signatures on a hold and, unless a split has confirmed, on the early split. Unchecked.
+    OfHold { split: Option<Signature>, hold: Signature },
 }
 
 type Waivers<'a> = &'a dyn Fn(&PaymentHash) -> Option<Waiver>;
@@ -201,7 +203,7 @@ pub enum Fate {
     },
     /// Not in what ended the channel: it was added later, or removed before.
     Absent,
-    /// A trunk lock went back to its offerer, with its receiver's waiver.
+    /// It went back to its offerer, with its receiver's waiver.
     Returned {
         height: Height,
     },
@@ -225,9 +227,13 @@ impl Closing<'_> {
     }
 
     /// `opener` decides on each claim lock as a whole, and `preimage` is not asked.
-    pub fn resolve_as_payee<'a>(&'a self, chain: ChainView<'a>, opener: Opener<'a>) -> Resolution {
-        let mut resolver =
-            resolver::Resolver::new(*self, chain, &|_| None, &|_| Backing::default());
+    pub fn resolve_as_payee<'a>(
+        &'a self,
+        chain: ChainView<'a>,
+        opener: Opener<'a>,
+        waivers: Waivers<'a>,
+    ) -> Resolution {
+        let mut resolver = resolver::Resolver::new(*self, chain, waivers, &|_| Backing::default());
         resolver.opener = Some(opener);
         resolver.run()
     }

@@ -105,6 +105,14 @@ impl Take {
         self.sign(self.hold_waiver_digest(), host)
     }
 
+    /// The phone's spend, unless `waiver` is wrong or was made for another split.
+    pub fn waived_hold(mut self, waiver: &Signature, host: &VerifyKey) -> Option<Self> {
+        self.verifies(self.hold_waiver_digest(), waiver, host).then(|| {
+            self.path.waiver = self.encode(waiver, Covers::OwnInput);
+            self
+        })
+    }
+
     pub fn waived_payout(&self, offerer: &VerifyKey) -> TxOut {
         output(self.value.saturating_sub(WAIVER_FEE), pay_to(offerer))
     }

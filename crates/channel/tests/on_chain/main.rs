@@ -2,6 +2,7 @@
 
 mod breaches;
 mod closes;
+mod early_splits;
 mod exits;
 mod extremes;
 mod funding;

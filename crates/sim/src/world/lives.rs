@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use tallyfern_channel::Channel;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
-use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{Amount, codec};
 
 use super::World;
 use crate::{Death, Disk, Party, Phone, PhoneStore, RelayStore};
@@ -77,6 +78,18 @@ impl World {
     /// All that is on the handset, its keystore included.
     pub fn image(&self, phone: usize) -> (PhoneStore, Option<Mark>) {
         (self.env.phone_stores[phone].clone(), self.phones[phone].keystore)
+    }
+
+    /// The phone's file without its channels' exits, as a release before 0.7.0 would have left it.
+    pub fn file_without_exits(&self, phone: usize) -> PhoneStore {
+        let (mut store, wallet) = (self.image(phone).0, self.wallet(phone));
+        for exit in wallet.channel().into_iter().chain(wallet.next_channel()).map(Channel::exit) {
+            let stored = codec::encode(&exit);
+            let at = store.account.windows(stored.len()).position(|it| it == stored);
+            let at = at.expect("the account has its channels");
+            store.account.splice(at..at + stored.len(), codec::encode(&None::<()>));
+        }
+        store
     }
 
     pub fn run_image(&mut self, phone: usize, (store, mark): (PhoneStore, Option<Mark>)) {

@@ -172,8 +172,7 @@ fn the_last_resort_follows_a_splice_that_the_file_has_signed_and_not_seen() {
     world.sleep(PAYEE);
     pass_blocks(&mut world, 4);
     world.kill_relay(0);
-    let (file, _) = world.image(PAYEE);
-    world.run_image(PAYEE, (file, None));
+    world.run_image(PAYEE, (world.file_without_exits(PAYEE), None));
     world.with_wallet(PAYEE, Wallet::close_unchecked).unwrap();
     world.wake(PAYEE);
     pass_blocks(&mut world, 50);

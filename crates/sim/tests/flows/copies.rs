@@ -177,13 +177,12 @@ fn with_its_relay_dead_a_restored_wallet_is_paid_elsewhere_and_gets_the_rest_lat
 }
 
 #[test]
-fn a_file_that_has_lost_its_mark_and_its_relay_can_still_close_unchecked() {
+fn a_file_with_no_exit_that_has_lost_its_mark_and_its_relay_can_still_close_unchecked() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);
     visit(&mut world, 1);
     world.kill_relay(1);
-    let (store, _) = world.image(1);
-    world.run_image(1, (store, None));
+    world.run_image(1, (world.file_without_exits(1), None));
     world.with_wallet(1, Wallet::close_unchecked).unwrap();
     world.wake(1);
     world.run_to_height(world.height() + 40);
@@ -200,16 +199,19 @@ fn a_refused_unchecked_close_leaves_a_copy_as_it_was() {
         |world: &World| world.wallet(1).close_report().is_some_and(|it| it.ending.is_some());
     assert!(world.run_until(30_000, is_in_a_block));
     assert!(world.wallet(1).channel().is_some());
-    let (store, _) = world.image(1);
-    world.run_image(1, (store, None));
-    assert_eq!(world.with_wallet(1, Wallet::close_unchecked), Err(CloseError::NoChannel));
-    assert_eq!(world.wallet(1).read_only(), Some(ReadOnly::Copy));
+    let files = [world.image(1).0, world.file_without_exits(1)];
+    for (store, refusal) in files.into_iter().zip([CloseError::HasExit, CloseError::NoChannel]) {
+        world.run_image(1, (store, None));
+        assert_eq!(world.with_wallet(1, Wallet::close_unchecked), Err(refusal));
+        assert_eq!(world.wallet(1).read_only(), Some(ReadOnly::Copy));
+    }
 }
 
 #[test]
 fn closing_unchecked_takes_the_stuck_channel_and_leaves_the_new_one() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.kill_relay(1);
+    world.run_image(1, (world.file_without_exits(1), None));
     world.take_over(1);
     world.wake(1);
     assert!(world.run_until(45_000, |world| shown!(world, 1, Opened) == 2));

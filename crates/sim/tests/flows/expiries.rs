@@ -155,7 +155,6 @@ fn control_a_refund_comes_by_its_expiry() {
 }
 
 #[test]
-#[should_panic(expected = "held past the expiry")]
 fn a_refund_in_a_closed_channel_comes_by_its_expiry() {
     assert_refunded_by_the_expiry(|world| world.close(PAYER).unwrap());
 }

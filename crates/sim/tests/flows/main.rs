@@ -30,6 +30,7 @@ mod slow_links;
 mod summons;
 mod takeovers;
 mod waits;
+mod waivers;
 
 use common::{AMOUNT, closers, hold, shown, visit};
 use tallyfern_sim::{Action, Frame, World};

@@ -9,6 +9,8 @@ pub(crate) struct Inquiries {
     asked_to_leave: Option<StateNumber>,
     next_for_news_ms: u64,
     asked_letters: BTreeSet<PaymentHash>,
+    awaits_waivers: bool,
+    next_for_waivers_ms: u64,
 }
 
 impl Inquiries {
@@ -25,6 +27,23 @@ impl Inquiries {
     /// Tells whether this is the first time.
     pub(super) fn ask_for_letter(&mut self, hash: PaymentHash) -> bool {
         self.asked_letters.insert(hash)
+    }
+
+    pub fn awaits_waivers(&self) -> bool {
+        self.awaits_waivers
+    }
+
+    /// `None` while a question is out.
+    pub(super) fn next_for_waivers_ms(&self) -> Option<u64> {
+        (!self.awaits_waivers).then_some(self.next_for_waivers_ms)
+    }
+
+    pub(super) fn ask_for_waivers(&mut self) {
+        self.awaits_waivers = true;
+    }
+
+    pub(super) fn on_waivers(&mut self, next_ms: u64) {
+        (self.awaits_waivers, self.next_for_waivers_ms) = (false, next_ms);
     }
 
     pub(super) fn next_for_news_ms(&self) -> u64 {

@@ -1,12 +1,14 @@
 //! Asking a relay how the payments of a channel that has ended turned out.
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::{HoldWaivers, Side};
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{MAX_WAIVERS, ToRelay};
 
 use crate::account::{Home, Line};
-use crate::{Incoming, IncomingStage, Wallet};
+use crate::{Incoming, IncomingStage, Outgoing, Wallet};
 
 impl Wallet {
     /// Whether `line` has ended on chain, and was with the relay that the phone is talking to.
@@ -24,6 +26,7 @@ impl Wallet {
             return;
         };
         self.ask_for_locked_letters();
+        self.ask_for_waivers();
         let got = self.incoming.select(|got| self.awaits_verdict(got));
         let sent = self.outgoing.select(|sent| sent.awaits_outcome() && self.is_here(sent.line));
         if got.len() + sent.len() > 0 && self.is_due(at_ms) {
@@ -35,7 +38,43 @@ impl Wallet {
         }
     }
 
-    pub(crate) fn on_waivers(&mut self, _: Vec<HoldWaivers>) {}
+    /// Whether its relay has refunded it, and can give its published hold back at once (R25).
+    pub(crate) fn wants_waiver(&self, sent: &Outgoing) -> bool {
+        let can_waive = |home: &Home| {
+            let published = home.report().and_then(|report| report.ending?.commitment);
+            home.phase.is_closing()
+                && home.channel.terms().kind.waives_holds()
+                && published.is_some_and(|it| it.standing == Standing::Live)
+                && home.states().any(|state| state.lock(&sent.face.hash).is_some())
+        };
+        sent.is_undecided()
+            && sent.outcome.is_some()
+            && !sent.safe
+            && self.account.line(sent.line).is_some_and(can_waive)
+    }
+
+    fn ask_for_waivers(&mut self) {
+        let mut wanted = self.outgoing.select(|it| self.wants_waiver(it) && self.is_here(it.line));
+        let (now_ms, block_ms) = (self.now_ms, self.setup.directory.block_ms);
+        let waivers = &self.covered().chain.waivers;
+        wanted.retain(|hash| !waivers.has_fresh(hash, now_ms, block_ms));
+        wanted.sort_by_key(|hash| waivers.get(hash).is_some());
+        wanted.truncate(MAX_WAIVERS);
+        let next_ms = self.talk().inquiries.next_for_waivers_ms().filter(|_| !wanted.is_empty());
+        if next_ms.is_some_and(|at_ms| self.is_due(at_ms)) {
+            self.talk().inquiries.ask_for_waivers();
+            self.say(&ToRelay::AskWaivers(wanted));
+        }
+    }
+
+    pub(crate) fn on_waivers(&mut self, given: Vec<HoldWaivers>) {
+        let (now_ms, block_ms) = (self.now_ms, self.setup.directory.block_ms);
+        self.talk().inquiries.on_waivers(now_ms + block_ms);
+        let wanted = BTreeSet::from_iter(self.outgoing.select(|sent| self.wants_waiver(sent)));
+        if self.covered().chain.waivers.keep(given, &wanted, now_ms) {
+            self.read_chain_now();
+        }
+    }
 
     /// While the claim can still be taken, only the chain decides it.
     fn awaits_verdict(&self, got: &Incoming) -> bool {

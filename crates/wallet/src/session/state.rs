@@ -48,7 +48,10 @@ impl Session {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.welcomed && self.inbox.is_empty() && self.application.is_idle()
+        self.welcomed
+            && self.inbox.is_empty()
+            && self.application.is_idle()
+            && !self.inquiries.awaits_waivers()
     }
 
     /// Tells whether this welcome is the first. A visit gets no further.

@@ -468,9 +468,9 @@ fn an_earlier_grant_of_the_faucet_is_no_rival_of_one_that_a_reorg_has_undone() {
     world.finish();
 }
 
-/// The hold stands on chain, so the wallet cannot prove its relay's word until it has it back (R5).
+/// The hold stands on chain, and its relay waives it (R25).
 #[test]
-fn a_refund_in_a_void_channel_that_comes_back_is_shown_only_after_its_expiry() {
+fn a_refund_in_a_void_channel_that_comes_back_is_shown_before_its_expiry() {
     let mut world = harsh_world(Shape::default());
     let expiry = hold(&mut world, 0, 1, LONG);
     let void = funding(&world, 0);
@@ -482,9 +482,9 @@ fn a_refund_in_a_void_channel_that_comes_back_is_shown_only_after_its_expiry() {
     undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
     pass_blocks(&mut world, 4);
     world.wake(0);
-    world.run_to_height(expiry - 1);
-    assert_eq!(shown!(world, 0, Refunded), 0);
-    assert!(world.wallet(0).balance().sending >= AMOUNT);
+    world.run_to_height(world.height() + 10);
+    assert!(world.height() < expiry);
+    assert_eq!((shown!(world, 0, Refunded), world.wallet(0).balance().sending), (1, 0));
     world.finish();
     assert_eq!(shown!(world, 0, Refunded), 1);
 }
