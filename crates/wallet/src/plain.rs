@@ -180,20 +180,6 @@ impl Wallet {
 
     /// Plans a payout, and offers it to the chain.
     pub(crate) fn advance_payout(&mut self, facts: &Facts) {
-        self.plan_payout(facts);
-        self.covered().awaits_depth =
-            self.awaits_deep_coins(facts) && self.has_shallow_coins(facts);
-    }
-
-    fn has_shallow_coins(&self, facts: &Facts) -> bool {
-        self.account.coins.iter().any(|own| self.may_vanish(own, facts))
-    }
-
-    pub(crate) fn withdrawal_awaits_depth(&self) -> bool {
-        self.coverage.as_ref().is_some_and(|coverage| coverage.awaits_depth)
-    }
-
-    fn plan_payout(&mut self, facts: &Facts) {
         let Some(Wish::PayOut(mut wish)) = self.account.wish else { return };
         if wish.coins == 0 && self.account.home.is_some() {
             // A funding took the coins first.
@@ -219,7 +205,7 @@ impl Wallet {
                 let is_paying_out = |home: &Home| home.is_restored() && !home.is_closed();
                 let awaits_close = wish.amount.is_some() && self.account.homes().any(is_paying_out);
                 if !awaits_close
-                    && !self.awaits_deep_coins(facts)
+                    && !self.awaits_final_coins(facts)
                     && !self.expects_coins_back(facts.tip)
                 {
                     self.drop_payout(wish);
@@ -237,7 +223,7 @@ impl Wallet {
     }
 
     /// Whether a withdrawal that is not signed has enough, once its coins can no longer vanish.
-    fn awaits_deep_coins(&self, facts: &Facts) -> bool {
+    fn awaits_final_coins(&self, facts: &Facts) -> bool {
         let Some(Wish::PayOut(wish)) = self.account.wish else { return false };
         let in_time = |own: &OwnCoin| facts.is_unspent(&own.coin) || self.may_vanish(own, facts);
         wish.amount.is_some()
@@ -303,7 +289,7 @@ impl Wallet {
         });
         match cancel {
             // Its fee could leave the withdrawal short, and its change would pass for a safe coin.
-            Some(_) if self.awaits_deep_coins(facts) => {}
+            Some(_) if self.awaits_final_coins(facts) => {}
             Some(tx) => self.covered().chain.packages.push(vec![tx]),
             None => {
                 let account = self.account.edit();

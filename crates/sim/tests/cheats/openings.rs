@@ -201,7 +201,6 @@ fn a_splice_that_never_confirms_ends_in_a_close_though_every_wake_is_short() {
 #[test]
 fn a_withdrawal_from_coins_is_paid_once_however_often_the_wallet_restarts() {
     let mut world = World::without_channels(shape(1));
-    world.mine(BURIED_BLOCKS);
     world.open(PAYER);
     fund_with_no_coin(&mut world);
     let funds = FundsError::Funds { needed: START + SPLICE_FEE, spendable: START };
@@ -222,20 +221,6 @@ fn a_withdrawal_of_all_of_a_new_deposit_is_paid_though_its_funding_is_stuck() {
     world.withdraw(PAYER, START - SPLICE_FEE).unwrap();
     world.run_to_height(world.height() + BURIED_BLOCKS + 10);
     assert_eq!(at_bank(&world), START - SPLICE_FEE, "{:?}", world.events(PAYER).last());
-    assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
-}
-
-#[test]
-fn a_withdrawal_from_a_new_deposit_waits_across_restarts_and_is_paid_once() {
-    let mut world = stuck(1);
-    world.withdraw(PAYER, AMOUNT).unwrap();
-    while world.height() < BURIED_BLOCKS + 20 {
-        assert!(at_bank(&world) == 0 || world.height() > BURIED_BLOCKS, "it was paid early");
-        world.restart_phone(PAYER);
-        world.wake(PAYER);
-        pass_blocks(&mut world, 20);
-    }
-    assert_eq!((at_bank(&world), worth(&world, PAYER)), (AMOUNT, START - AMOUNT));
     assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
 }
 

@@ -74,8 +74,6 @@ fn a_signed_withdrawal_waits_for_its_undone_deposit_and_is_then_made() {
     let (mut world, deposit) = withdrawing_from_undone_deposit();
     assert_eq!(lines(&world).last().unwrap().0, Withdrawing);
     assert!(world.confirm_instead(deposit));
-    world.run_to_height(world.height() + BURIED_BLOCKS);
-    assert!(world.ledger().coins(&world.bank_key(PHONE)).is_empty());
     world.run_to_height(world.height() + 5);
     assert_eq!(world.ledger().coins(&world.bank_key(PHONE)).len(), 1);
     let amount = AMOUNT.cast_signed();
@@ -239,16 +237,26 @@ fn a_cancelled_withdrawal_from_a_payout_is_not_paid_when_its_deposit_returns() {
 }
 
 #[test]
-fn a_withdrawal_that_waits_for_a_new_deposit_says_so() {
-    let (mut world, _) = opening_with_a_young_deposit(Shape::default());
+fn a_withdrawal_from_a_new_deposit_is_signed_once_that_is_final_and_then_never_cancelled() {
+    let (mut world, deposit) = opening_with_a_young_deposit(Shape::default());
+    let spends = |tx: &&Transaction| tx.input[0].previous_output.txid == deposit.compute_txid();
+    let signed = |world: &World| world.env.history.broadcasts.values().find(spends).cloned();
     world.withdraw(PHONE, AMOUNT).unwrap();
     world.wake(PHONE);
     world.run_for(3000);
-    let cause = world.wallet(PHONE).obstacle().expect("it gives no reason").to_string();
-    assert!(cause.contains("100 blocks deep"), "{cause}");
-    world.mine(BURIED_BLOCKS);
+    assert_eq!(signed(&world), None);
+    world.mine(1);
     world.run_for(3000);
-    assert_eq!(world.wallet(PHONE).obstacle(), None);
+    let withdrawal = signed(&world).expect("it waits for more than one block");
+
+    world.env.history.chain_is_harsh = true;
+    world.reorg_and_drop(2);
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + BURIED_BLOCKS + 20);
+    assert!([deposit.clone(), withdrawal].into_iter().all(|tx| world.confirm_instead(tx)));
+    world.run_to_height(world.height() + 5);
+    assert_eq!(world.ledger().coins(&world.bank_key(PHONE)).len(), 1);
+    assert!(lines(&world).iter().all(|line| line.0 != Cancelled), "{:?}", lines(&world));
 }
 
 /// One deep reorg replaces the funding under its coin, and another brings that back.

@@ -3,7 +3,6 @@
 use serde::Serialize;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{Amount, RelayId};
 
@@ -63,8 +62,6 @@ pub enum Obstacle {
     Channel,
     #[error("{0} has not answered since the restore, and may have this wallet's money")]
     Unanswered(RelayId),
-    #[error("a withdrawal with no channel waits until its deposit is {BURIED_BLOCKS} blocks deep")]
-    ShallowDeposit,
 }
 
 impl Wallet {
@@ -90,8 +87,7 @@ impl Wallet {
     }
 
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let depth = self.withdrawal_awaits_depth().then_some(Obstacle::ShallowDeposit);
-        depth.or(self.session_obstacle()).or(self.lasting_obstacle())
+        self.session_obstacle().or(self.lasting_obstacle())
     }
 
     /// What leaves a sync unfinished, though it has done all that it can.

@@ -30,12 +30,12 @@ impl Wallet {
         self.account.unburied.coins.iter().any(|it| it.own.coin.outpoint == outpoint)
     }
 
-    /// Whether a reorg could take the coin away, or has, with a transaction that the wallet lacks.
+    /// Whether the coin is not final, or has been undone, in a transaction that the wallet lacks.
     /// A spend of it could then be neither made nor called off, as its sender may bring it back.
     pub(crate) fn may_vanish(&self, own: &OwnCoin, facts: &Facts) -> bool {
         let outpoint = own.coin.outpoint;
         let is_shallow = match facts.status(&outpoint) {
-            Some(OutputStatus::Unspent { height, .. }) => facts.tip < height + BURIED_BLOCKS,
+            Some(&OutputStatus::Unspent { height, .. }) => !is_final(height, facts.tip),
             _ => self.is_young(outpoint),
         };
         is_shallow && !self.account.unburied.recent.knows(outpoint.txid)
