@@ -140,7 +140,7 @@ def gated(claim: dict, stamp_key: bytes, tag: bytes) -> bytes:
     uploader = derive(CHANNEL_KEY, "uploader key")
     key = derive(uploader, "claim key", sha(claim["bytes"]))
     sealed = seal(key, claim["bytes"])
-    slot = [stamp_key, le(claim["state"], 8), sha(sealed)]
+    slot = [stamp_key, le(claim["state"], 8), bytes(16), sha(sealed)]
     towers = DIRECTORY["towers"]
     pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", tag) for it in towers]
     shares = [derive(pair, "claim share", *slot) for pair in pairs]

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Nonce, Secret, sha256};
-use crate::gate::Slot;
+use crate::gate::Binding;
 use crate::ids::byte_string;
 use crate::limits::PROTOCOL_VERSION;
 use crate::stamp::Parcel;
@@ -122,8 +122,8 @@ impl PairKey {
     }
 
     /// For a gated claim record whose sealed part has this `hash`.
-    pub(crate) fn claim_share(&self, slot: Slot, hash: &[u8; 32]) -> Share {
-        let context = [&slot.stamp_key.0[..], &slot.state.to_le_bytes(), hash];
+    pub(crate) fn claim_share(&self, Binding { slot, before }: Binding, hash: &[u8; 32]) -> Share {
+        let context = [&slot.stamp_key.0[..], &slot.state.to_le_bytes(), &before.0, hash];
         Share(self.0.derive("claim share", &context).0)
     }
 

@@ -9,6 +9,7 @@
 
 use crate::crypto::{SEAL_OVERHEAD_BYTES, Secret, VerifyKey, sha256};
 use crate::envelope::{ONLY_MESSAGE, PairKey, Share, WrappedKey, gate_key, quorums, unwrap, wrap};
+use crate::stamp::RecordHash;
 use crate::{Height, StateNumber};
 
 /// For a group of five, the largest.
@@ -28,6 +29,15 @@ pub fn is_gated(record: &[u8]) -> bool {
 pub struct Slot {
     pub stamp_key: VerifyKey,
     pub state: StateNumber,
+}
+
+/// What a tower's share is good for.
+#[derive(Clone, Copy, Debug)]
+pub struct Binding {
+    pub slot: Slot,
+    /// Where the record's run begins. The stamp says only where it ends, so a colluder could otherwise
+    /// get the key without handing over the penalty records that the phone owes (R4).
+    pub before: RecordHash,
 }
 
 /// How long the first of a state's claim locks stands, once its commitment has confirmed.
@@ -68,13 +78,13 @@ impl<'a> GatedClaim<'a> {
     pub fn seal(
         secret: Secret,
         record: Vec<u8>,
-        (slot, term): (Slot, Term),
+        (binding, term): (Binding, Term),
         towers: &[PairKey],
     ) -> Vec<u8> {
         let key = secret.derive("claim key", &[&sha256(&record)]);
         let sealed = key.seal(ONLY_MESSAGE, &[], record);
         let hash = sha256(&sealed);
-        let shares: Vec<_> = towers.iter().map(|tower| tower.claim_share(slot, &hash)).collect();
+        let shares: Vec<_> = towers.iter().map(|tower| tower.claim_share(binding, &hash)).collect();
         let mut bytes = vec![quorums(shares.len()).count() as u8];
         bytes.extend(term.timeout.to_le_bytes());
         bytes.extend(term.window.to_le_bytes());
@@ -99,8 +109,8 @@ impl<'a> GatedClaim<'a> {
         self.term
     }
 
-    pub fn share(&self, tower: &PairKey, slot: Slot) -> Share {
-        tower.claim_share(slot, &sha256(self.sealed))
+    pub fn share(&self, tower: &PairKey, binding: Binding) -> Share {
+        tower.claim_share(binding, &sha256(self.sealed))
     }
 
     /// The record's key, if these are the shares of two towers of its group, in any order.
@@ -111,8 +121,8 @@ impl<'a> GatedClaim<'a> {
     }
 
     /// The record's key, if it is for a development group of this one tower.
-    pub fn sole_key(&self, tower: &PairKey, slot: Slot) -> Option<Secret> {
-        let share = (self.keys.len() == 1).then(|| self.share(tower, slot))?;
+    pub fn sole_key(&self, tower: &PairKey, binding: Binding) -> Option<Secret> {
+        let share = (self.keys.len() == 1).then(|| self.share(tower, binding))?;
         self.key(share, share)
     }
 
@@ -134,6 +144,7 @@ mod tests {
     use crate::crypto::DhKey;
 
     const SLOT: Slot = Slot { stamp_key: VerifyKey([1; 32]), state: 7 };
+    const BINDING: Binding = Binding { slot: SLOT, before: RecordHash::START };
     const TERM: Term = Term { timeout: 1000, window: 900 };
 
     fn sealed_for(count: u8) -> (Vec<u8>, Vec<PairKey>) {
@@ -141,7 +152,7 @@ mod tests {
         let pair =
             |it| PairKey::new(&uploader, &Secret([it; 32]).link_key().public(), &Tag([1; 16]));
         let towers: Vec<_> = (1..=count).filter_map(pair).collect();
-        (GatedClaim::seal(Secret([8; 32]), vec![5; 520], (SLOT, TERM), &towers), towers)
+        (GatedClaim::seal(Secret([8; 32]), vec![5; 520], (BINDING, TERM), &towers), towers)
     }
 
     #[test]
@@ -151,9 +162,9 @@ mod tests {
             let claim = GatedClaim::read(&bytes).unwrap();
             assert!(claim.term() == TERM && bytes.len() <= 520 + MAX_GATE_BYTES);
             for (at, tower) in towers.iter().enumerate() {
-                assert!(claim.sole_key(tower, SLOT).is_none());
+                assert!(claim.sole_key(tower, BINDING).is_none());
                 for (other_at, other) in towers.iter().enumerate() {
-                    let key = claim.key(claim.share(tower, SLOT), claim.share(other, SLOT));
+                    let key = claim.key(claim.share(tower, BINDING), claim.share(other, BINDING));
                     let opened = key.and_then(|key| claim.open(key));
                     assert_eq!(opened, (at != other_at).then(|| vec![5; 520]));
                 }
@@ -164,16 +175,21 @@ mod tests {
     #[test]
     fn the_only_tower_of_a_group_opens_a_record_alone() {
         let (bytes, towers) = sealed_for(1);
-        assert!(GatedClaim::read(&bytes).unwrap().sole_key(&towers[0], SLOT).is_some());
+        assert!(GatedClaim::read(&bytes).unwrap().sole_key(&towers[0], BINDING).is_some());
     }
 
     #[test]
-    fn a_share_for_another_shelf_or_state_opens_nothing() {
+    fn a_share_for_another_shelf_state_or_run_opens_nothing() {
         let (bytes, towers) = sealed_for(3);
         let claim = GatedClaim::read(&bytes).unwrap();
-        for slot in [Slot { stamp_key: VerifyKey([2; 32]), ..SLOT }, Slot { state: 8, ..SLOT }] {
+        let slots = [Slot { stamp_key: VerifyKey([2; 32]), ..SLOT }, Slot { state: 8, ..SLOT }];
+        let others = slots.map(|slot| Binding { slot, ..BINDING });
+        for other in others.into_iter().chain([Binding { before: RecordHash([1; 16]), ..BINDING }])
+        {
             assert!(
-                claim.key(claim.share(&towers[0], SLOT), claim.share(&towers[1], slot)).is_none()
+                claim
+                    .key(claim.share(&towers[0], BINDING), claim.share(&towers[1], other))
+                    .is_none()
             );
         }
     }

@@ -6,7 +6,8 @@ use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::envelope::{PairKey, Record, RecordKind};
-use tallyfern_wire::gate::{GatedClaim, Slot, Term};
+use tallyfern_wire::gate::{Binding, GatedClaim, Slot, Term};
+use tallyfern_wire::stamp::RecordHash;
 
 use super::claim_record;
 use crate::tx::published::Outline;
@@ -23,16 +24,17 @@ pub fn claim_term(locks: &[ClaimLock]) -> Option<Term> {
     Some(Term { timeout, window: locks.iter().map(|lock| lock.window).min()? })
 }
 
-/// For the phone's side of `channel`, and the pair keys of one group. `None` as for [`claim_record`].
+/// For the phone's side of `channel`, a run that begins at `before`, and the pair keys of one group.
+/// `None` as for [`claim_record`].
 pub fn gated_claim_record(
     (channel, live): (&Channel, &LiveState),
     preimages: &[Preimage],
     margins: Margins,
-    (stamp_key, towers): (VerifyKey, &[PairKey]),
+    (stamp_key, before, towers): (VerifyKey, RecordHash, &[PairKey]),
 ) -> Option<Record> {
     let (keys, state, locks) = (channel.keys(), live.state.number, &live.state.claims);
     let plain = claim_record(channel.terms(), live, keys.signer(), preimages)?;
-    let gate = (Slot { stamp_key, state }, claim_term(locks)?);
+    let gate = (Binding { slot: Slot { stamp_key, state }, before }, claim_term(locks)?);
     let deadline = locks.iter().map(|lock| margins.payee_deadline(lock)).min()?;
     let bytes = GatedClaim::seal(keys.uploader_secret(), plain, gate, towers);
     Some(Record { state, kind: RecordKind::Claim { deadline }, bytes })

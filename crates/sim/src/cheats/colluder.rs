@@ -12,7 +12,7 @@ use tallyfern_tower::{FromMate, Offer, Reply, ShelfName, ToMate, Writer};
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, shown_preimages};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{PairKey, Record, Share, Subject};
-use tallyfern_wire::gate::{GatedClaim, Slot, is_gated};
+use tallyfern_wire::gate::{Binding, GatedClaim, Slot, is_gated};
 use tallyfern_wire::stamp::Run;
 use tallyfern_wire::tower::{Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, Preimage, Tag, codec};
@@ -53,10 +53,6 @@ impl World {
 }
 
 impl Colluder {
-    pub fn tower(&self) -> Party {
-        self.0.borrow().me
-    }
-
     /// The channels with a claim record that it has, and cannot open.
     pub fn shut(&self) -> Vec<Tag> {
         self.0.borrow().shut.keys().copied().collect()
@@ -66,12 +62,19 @@ impl Colluder {
         self.0.borrow().opened.contains_key(&tag)
     }
 
-    /// Offers the channel's record and its own share to `mate`, for the key.
-    pub fn offer(&self, env: &mut Env, tag: Tag, mate: Party) {
+    /// Offers the channel's record and its own share to `mate`, for the key. A bare offer leaves out
+    /// the penalty records that came with it.
+    pub fn offer(&self, env: &mut Env, tag: Tag, mate: Party, is_bare: bool) {
         let hoard = self.0.borrow();
-        if let Some((offer, &link)) = hoard.shut.get(&tag).zip(hoard.dialled.get(&mate)) {
-            env.inject(link, codec::encode(&ToMate::Offer(vec![offer.clone()])));
+        let Some((offer, &link)) = hoard.shut.get(&tag).zip(hoard.dialled.get(&mate)) else {
+            return;
+        };
+        let mut offer = offer.clone();
+        if is_bare {
+            let penalties = std::mem::take(&mut offer.run.penalties);
+            offer.run.before = offer.run.before.then_all(&tag, &penalties);
         }
+        env.inject(link, codec::encode(&ToMate::Offer(vec![offer])));
     }
 
     /// What it can read with this signed commitment, which need not be published. It tells each once.
@@ -150,10 +153,9 @@ impl Hoard {
         }
         let pair_key = PairKey::new(&self.link_key, &ticket.uploader, &name.tag);
         let Some((claim, pair_key)) = GatedClaim::read(&record.bytes).zip(pair_key) else { return };
-        let share = claim.share(&pair_key, Slot { stamp_key, state: record.state });
+        let slot = Slot { stamp_key, state: record.state };
+        let share = claim.share(&pair_key, Binding { slot, before: run.before });
         let key = claim.key(share, mates_share.unwrap_or(share));
-        let before = run.before.then_all(&name.tag, &run.penalties);
-        let run = Run { before, penalties: Vec::new(), ..run };
         self.shut.insert(name.tag, Offer { name, ticket, run, share });
         key.inspect(|&key| self.open(&name.tag, key));
     }

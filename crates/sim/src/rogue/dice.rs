@@ -54,10 +54,14 @@ impl<M: Repertoire> Dice<M> {
     pub fn plays(&mut self, env: &Env, it: M) -> bool {
         let plays = self.chances.get(&it).is_some_and(|&chance| self.rng.random_bool(chance));
         if plays {
-            env.trace(M::PLAYER, format_args!("MOVE {it:?}"));
-            *self.made.entry(it).or_default() += 1;
+            self.note(env, it);
         }
         plays
+    }
+
+    pub fn note(&mut self, env: &Env, it: M) {
+        env.trace(M::PLAYER, format_args!("MOVE {it:?}"));
+        *self.made.entry(it).or_default() += 1;
     }
 
     /// For a move that works only if it is made at every chance.

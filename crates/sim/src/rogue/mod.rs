@@ -15,7 +15,9 @@ use tallyfern_wire::{Height, PaymentHash};
 
 use self::judge::Judge;
 use self::users::Users;
+use crate::cheats::TowerLie;
 use crate::random::{self, Report};
+use crate::shape::GROUP_TOWERS;
 use crate::{Shape, World};
 
 /// Users and the cheat get a turn this often.
@@ -82,6 +84,11 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         Role::Phone => intruder::enter_as_phones(shape, &mut rng),
         Role::Peer => intruder::enter_as_peer(shape, &mut rng),
     };
+    // A relay picks its own colluder.
+    if role != Role::Relay && rng.random_ratio(1, 4) {
+        let lie = TowerLie::ALL[rng.random_range(0..TowerLie::ALL.len())];
+        world.corrupt(crate::Party::Tower(rng.random_range(0..GROUP_TOWERS)), lie);
+    }
     let forgets = rng.random_ratio(1, 4);
     if forgets {
         world.env.chain.ledger.forget_replaced();

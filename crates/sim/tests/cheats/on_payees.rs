@@ -202,7 +202,8 @@ impl Plot {
 
     fn offer_to(&mut self, mate: Party) {
         self.world.run_for(1100);
-        self.colluder.offer(&mut self.world.env, self.forger.state().channel.terms().tag(), mate);
+        let tag = self.forger.state().channel.terms().tag();
+        self.colluder.offer(&mut self.world.env, tag, mate, false);
         self.world.run_for(300);
     }
 

@@ -184,9 +184,7 @@ impl<S: Store> Archive<S> {
         {
             return Ok(Filed::Needless);
         }
-        let before = run.before.then_all(&name.tag, &run.penalties);
-        let run = Run { before, penalties: Vec::new(), claim: run.claim.clone(), stamp: run.stamp };
-        let (run, sender) = (codec::encode(&run), (ticket.relay, is_vouched));
+        let (run, sender) = (codec::encode(run), (ticket.relay, is_vouched));
         let row = Row { state, sender, bytes: OVERHEAD_BYTES + run.len() as u64 };
         let old = self.shelf(name)?;
         let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
@@ -206,7 +204,12 @@ impl<S: Store> Archive<S> {
         Ok(Filed::Stored)
     }
 
-    /// For a shelf that has such a record.
+    /// Whether it has a claim record for this state, with its key or without.
+    pub fn holds_claim(&self, name: &ShelfName, state: StateNumber) -> Result<bool> {
+        Ok(self.keyless.state(name) == Some(state) || self.has_claim(name, state)?)
+    }
+
+    /// For a shelf that has such a record. The run is as the phone sent it.
     pub fn keyless_run(&self, name: &ShelfName) -> Result<(Ticket, Run)> {
         let missing = || StoreError::Damaged("a claim record is missing".into());
         let shelf = self.shelf(name)?.ok_or_else(missing)?;

@@ -26,6 +26,9 @@ pub(crate) enum Bearer {
     Phone,
     /// A copy never displaces or deletes a record.
     Copier,
+    /// With the first claim record for a commitment that has confirmed, whatever the quotas say. A
+    /// reorg could put a revoked state in its place.
+    LateClaimant,
 }
 
 /// What a claim record has to fit into.
@@ -110,7 +113,7 @@ impl<S: Store> Archive<S> {
     }
 
     /// Whether it has a claim record that it can use, for a state that is not revoked.
-    pub fn has_claim(&self, name: &ShelfName, state: StateNumber) -> Result<bool> {
+    pub(super) fn has_claim(&self, name: &ShelfName, state: StateNumber) -> Result<bool> {
         let shelf = self.shelf(name)?.filter(|shelf| shelf.summary.claims > 0);
         let Some(shelf) = shelf else { return Ok(false) };
         Ok(self.record(&shelf, CLAIMS, state)?.is_some() && !self.is_revoked(name, state)?)
@@ -168,7 +171,10 @@ impl<S: Store> Archive<S> {
         }
         let span = missing.first().map(|&start| Span::new(&name.tag, run, start));
         let spans = span.map(|span| self.add_span(&mut new, span)).transpose()?;
-        if span.is_some() && !self.has_room(name, old.as_ref(), &new) {
+        if span.is_some()
+            && bearer != Bearer::LateClaimant
+            && !self.has_room(name, old.as_ref(), &new)
+        {
             return Ok(Filed::Full);
         }
         for (last, span) in spans.into_iter().flatten() {

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{PairKey, Share};
-use tallyfern_wire::gate::GatedClaim;
+use tallyfern_wire::gate::{Binding, GatedClaim};
 use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
 
 use super::PAGE_BYTES;
-use crate::archive::{Archive, Filed, Funding, Line, Room, ShelfName};
+use crate::archive::{Archive, Bearer, Filed, Funding, Line, Room, ShelfName};
 use crate::store::{Result, Store};
 
 /// A usual payment's state is revoked sooner, and its record is never offered.
@@ -31,7 +31,7 @@ pub(crate) const MAX_UNANSWERED: usize = 16;
 pub struct Offer {
     pub name: ShelfName,
     pub ticket: Ticket,
-    /// With the claim record alone.
+    /// As the phone sent it, with the penalty records that it owed.
     pub run: Run,
     pub share: Share,
 }
@@ -181,19 +181,25 @@ pub(crate) fn take_offer<S: Store>(
     if archive.is_revoked(&name, slot.state)? || archive.is_buried(&name.tag)? {
         return Ok(Reply::Never);
     }
-    let is_held =
-        archive.keyless.state(&name) == Some(slot.state) || archive.has_claim(&name, slot.state)?;
     let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
-    let room = match funding.published(slot) {
-        _ if is_held => Room::Any,
+    let (bearer, room) = match funding.published(slot) {
+        // Its penalty records came with it.
+        _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
         _ if !is_following => return Ok(Reply::NotNow),
-        // The relay can fill its own quota, and a close makes room for only one record.
-        Some(published) if term.admits_offer(published, tip) => Room::Any,
+        // The relay can fill its own quota, and a close makes room for only one run.
+        Some(published) if term.admits_offer(published, tip) => {
+            (Some(Bearer::LateClaimant), Room::Any)
+        }
         Some(_) => return Ok(Reply::Never),
-        None if funding == Funding::Unspent => Room::Quotas,
+        None if funding == Funding::Unspent => (Some(Bearer::Copier), Room::Quotas),
         None => return Ok(Reply::NotNow),
     };
-    Ok(match file_opened(archive, (&name, &ticket), run, key, room)? {
+    let filed = bearer.map(|it| archive.file_penalties(&name, &ticket, &run, it)).transpose()?;
+    let filed = match filed.filter(|&it| it > Filed::Stored) {
+        Some(refusal) => refusal,
+        None => file_opened(archive, (&name, &ticket), run, key, room)?,
+    };
+    Ok(match filed {
         Filed::Needless | Filed::Stored => {
             archive.keys_mark = archive.mark();
             Reply::Key(key)
@@ -212,7 +218,7 @@ fn own_share<'a>(
     let record = run.claim.record().filter(|_| run.is_well_formed())?;
     let (claim, slot) = (GatedClaim::read(&record.bytes)?, name.slot(record.state)?);
     let pair_key = PairKey::new(link_key, &ticket.uploader, &name.tag)?;
-    Some((claim, claim.share(&pair_key, slot)))
+    Some((claim, claim.share(&pair_key, Binding { slot, before: run.before })))
 }
 
 fn file_opened<S: Store>(

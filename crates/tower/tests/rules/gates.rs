@@ -8,7 +8,7 @@ use tallyfern_tower::{
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
-use tallyfern_wire::gate::{GatedClaim, Slot, Term};
+use tallyfern_wire::gate::{Binding, GatedClaim, Slot, Term};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::stamp::{Claim, RecordHash};
 use tallyfern_wire::{GroupId, Height, codec};
@@ -24,11 +24,15 @@ const TERM: Term = Term { timeout: 1, window: 90 };
 const LAST_UPLOAD: Height = 28;
 const LAST_OFFER: Height = 58;
 
+fn binding(channel: &Channel) -> Binding {
+    let slot = Slot { stamp_key: channel.uploader(0).stamp_key.public(), state: 1 };
+    Binding { slot, before: RecordHash::START }
+}
+
 fn gate(channel: &Channel, record: Record, towers: impl Iterator<Item = usize>) -> Record {
     let pairs: Vec<_> = towers.map(|tower| channel.uploader(tower).pair_key).collect();
-    let slot = Slot { stamp_key: channel.uploader(0).stamp_key.public(), state: record.state };
     Record {
-        bytes: GatedClaim::seal(Secret([1; 32]), record.bytes, (slot, TERM), &pairs),
+        bytes: GatedClaim::seal(Secret([1; 32]), record.bytes, (binding(channel), TERM), &pairs),
         ..record
     }
 }
@@ -56,9 +60,8 @@ fn ask_as_colluder(rig: &mut Rig, tower: usize, request: &ToMate) -> Option<From
 /// The record as `writer` stamps it, with tower 0's share for the phone's own shelf.
 fn offer_by(writer: &Uploader, channel: &Channel) -> ToMate {
     let (record, own) = (gated(channel), channel.uploader(0));
-    let slot = Slot { stamp_key: own.stamp_key.public(), state: 1 };
-    let share = GatedClaim::read(&record.bytes).unwrap().share(&own.pair_key, slot);
-    let parcel = writer.stamp(RecordHash::START, &[record]);
+    let share = GatedClaim::read(&record.bytes).unwrap().share(&own.pair_key, binding(channel));
+    let parcel = writer.stamp(RecordHash::START, &[channel.penalty(0), record]);
     let name = ShelfName { tag: own.ticket.tag, writer: Writer::Stamp(parcel.stamp_key) };
     ToMate::Offer(vec![Offer { name, ticket: writer.ticket, run: parcel.run, share }])
 }
@@ -160,6 +163,53 @@ fn a_record_on_a_shelf_of_the_relays_own_gets_no_key() {
     let relay = Uploader { stamp_key: seed("forger", 0).identity_key(), ..channel.uploader(0) };
     assert!(!gives_key(&mut rig, 1, &offer_by(&relay, &channel)));
     assert!(gives_key(&mut rig, 1, &offer_by(&channel.uploader(0), &channel)));
+}
+
+/// The relay would take the preimage, and publish the state from before the lock.
+#[test]
+fn a_colluder_gets_no_key_without_the_penalty_records_that_came_with_the_claim() {
+    let (mut rig, channel) = with_colluder(Quotas::UNLIMITED);
+    let whole = offer_by(&channel.uploader(0), &channel);
+    let ToMate::Offer(offers) = &whole else { unreachable!() };
+    let mut bare = offers[0].clone();
+    bare.run.before =
+        bare.run.before.then_all(&bare.name.tag, &std::mem::take(&mut bare.run.penalties));
+    assert!(bare.run.is_stamped_by(&channel.uploader(0).stamp_key.public(), &bare.ticket));
+    assert!(!gives_key(&mut rig, 1, &ToMate::Offer(vec![bare])));
+    assert!(gives_key(&mut rig, 1, &whole));
+    rig.publish(channel.commitment(0));
+    rig.mine(4);
+    assert!(rig.is_avenged(&channel));
+}
+
+/// A reorg could put the revoked state in the commitment's place.
+#[test]
+fn a_full_tower_keeps_the_penalty_records_that_come_with_a_claim_after_a_close() {
+    for is_offered in [false, true] {
+        let (mut rig, channel) = with_colluder(Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
+        rig.publish(channel.commitment(1));
+        assert!(match is_offered {
+            true => gives_key(&mut rig, 1, &offer_by(&channel.uploader(0), &channel)),
+            false =>
+                rig.upload(1, &channel, &[channel.penalty(0), gated(&channel)]) == Finding::Taken,
+        });
+        assert!(rig.disk_holds(1, &channel.penalty(0).bytes));
+        rig.upload(1, &channel, &[junk(5), gated(&channel)]);
+        assert!(!rig.disk_holds(1, &junk(5).bytes), "a close makes room only once");
+    }
+}
+
+#[test]
+fn a_record_is_taken_for_a_lock_that_outlasts_the_usual_burial() {
+    let (mut rig, channel) = with_colluder(Quotas::UNLIMITED);
+    rig.publish(channel.commitment(1));
+    rig.mine(2 * BURY_BLOCKS);
+    let (record, pairs) =
+        (channel.claim(1, Height::MAX), [1, 2].map(|it| channel.uploader(it).pair_key));
+    let gate = (binding(&channel), Term { timeout: 5000, ..TERM });
+    let bytes = GatedClaim::seal(Secret([1; 32]), record.bytes, gate, &pairs);
+    assert_eq!(rig.upload(1, &channel, &[Record { bytes, ..record }]), Finding::Taken);
+    assert!(is_paid(&mut rig, &channel));
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Wallet {
         let (towers, pairs): (Vec<_>, Vec<_>) =
             directory.group(group).filter_map(|it| Some((it, keys.pair(home, it)?))).unzip();
         let (ticket, own_key, stamp_key) = (home.ticket, keys.uploader(home), keys.stamp(home));
-        let gate = (stamp_key.public(), &pairs[..]);
+        let gate = (stamp_key.public(), home.covered_hash, &pairs[..]);
         let record = gated_claim_record((&home.channel, live), preimages, directory.margins, gate);
         // A backup may lack the relay's signatures.
         let Some(record) = record else { return };

@@ -144,7 +144,8 @@ fn towers([host, guest]: &[Channel; 2], preimage: Preimage) -> Value {
     let pairs: Vec<_> = directory().towers.iter().map(pair).collect();
     let ticket = Ticket::new(RelayId(0), &RELAY.identity_key(), terms.tag(), uploader.public());
     let ([penalty, _], stamp_key) = (records.clone(), records::stamp_signer(terms, key));
-    let (live, gate) = ((guest, guest.publishable()), (stamp_key.public(), &pairs[..]));
+    let (live, gate) =
+        ((guest, guest.publishable()), (stamp_key.public(), RecordHash::START, &pairs[..]));
     let claim = records::gated_claim_record(live, &[preimage], directory().margins, gate);
     let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, vec![penalty], claim);
     let (envelope, subject) = Envelope::seal(ENVELOPE_KEY, &parcel, &pairs);

@@ -3,6 +3,7 @@
 
 mod backups;
 mod closes;
+mod collusion;
 mod line;
 mod moves;
 mod news;
@@ -24,6 +25,7 @@ use tallyfern_net::Event as LinkEvent;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
 
+use self::collusion::Collusion;
 use self::line::Line;
 use self::moves::{Dice, Move};
 use self::post::Post;
@@ -56,6 +58,7 @@ struct Host {
     sessions: BTreeMap<ConnectionId, Session>,
     post: Post,
     towers: Towers,
+    collusion: Option<Collusion>,
     /// The phones that have had a backup that was not the whole truth.
     misled: BTreeSet<PhoneId>,
     /// The highest that each phone has shown.
@@ -72,7 +75,7 @@ struct Rogue(Rc<RefCell<Host>>);
 pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat>) {
     let mut world =
         World::without_channels(Shape { relays: 2, added_relays: 1, block_txs: 50, ..shape });
-    let host = Host {
+    let mut host = Host {
         seed: world.env.shape.seed_of(ME),
         dice: Dice::new(ChaCha8Rng::from_seed(rng.random())),
         stage: Stage::Hosting,
@@ -80,6 +83,7 @@ pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat
         sessions: BTreeMap::new(),
         post: Post::default(),
         towers: Towers::default(),
+        collusion: None,
         misled: BTreeSet::new(),
         generations: BTreeMap::new(),
         staked: BTreeSet::new(),
@@ -87,6 +91,7 @@ pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat
     };
     world.env.trace(ME, format_args!("plays {:?}", host.dice));
     host.get_coins(&mut world.env);
+    host.find_colluder(&mut world);
     let rogue = Rogue(Rc::new(RefCell::new(host)));
     world.replace(ME, rogue.clone());
     world.run_to_height(world.height() + 2);
@@ -97,6 +102,7 @@ impl Cheat for Rogue {
     fn turn(&mut self, world: &mut World) {
         let host = &mut *self.0.borrow_mut();
         host.age_a_channel(world);
+        host.collude(world);
         if world.height() < host.next_chain_fault {
             return;
         }

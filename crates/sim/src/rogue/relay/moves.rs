@@ -45,11 +45,21 @@ moves! {
     Deluge: "moves: a flood that a claim must outbid",
     MineAnyOffer: "moves: any offer to the chain mined",
     OlderKind: "moves: a channel from before 0.6.0",
+    Collude: "moves: a tower on its side",
+    FavourColluder: "moves: a reveal passed on only to that tower, or to one more",
+    CutPayee: "moves: the payee's coverage ended with that reveal",
+    EarlyOffer: "moves: a claim record offered to a mate before a close",
+    LateOffer: "moves: a claim record offered to a mate late in its window",
+    BareOffer: "moves: a claim record offered without its penalty records",
+    ReadRecord: "claim records that its tower has read for it",
 }
 
-const PLOTS: [&[Move]; 10] = {
+const PLOTS: [&[Move]; 13] = {
     use Move::*;
     [
+        &[Collude, FavourColluder, CutPayee, LateOffer, PublishOdd, HideAnswers, Stall, Deluge],
+        &[Collude, FavourColluder, CutPayee, EarlyOffer, BareOffer, PublishOdd, PublishOld, Reorg],
+        &[Collude, WithholdRevocation, PublishOdd, LateLetter, LateOffer, ForgeBackup, Deluge],
         &[WithholdSignature, PublishOdd, ForgeBackup, FalseNews, OwnLetter],
         &[WithholdRevocation, PublishOdd, LateLetter, Deluge, Reorg],
         &[TwinLock, HideNews, HideLetters, WithholdRevocation, PublishOdd],

@@ -114,13 +114,16 @@ impl Host {
         let (ticket, state) = (line.ticket, line.channel.state().number);
         let is_late = reveal.is_some() && self.dice.plays(env, Move::LateUpload);
         let late = if is_late { self.moment(env, ticket.tag) } else { 0 };
+        let favoured = reveal.as_ref().and_then(|_| self.favoured(env, connection));
         for (place, tower) in env.directory.group(group).enumerate() {
             let message = message(RequestId { session: connection.0, number }, ticket, place);
             let at = if is_late { self.dice.of([0, late, late, late + 2, Height::MAX]) } else { 0 };
-            self.towers.waiting.push((at, tower.id, message));
+            if favoured.is_none_or(|it| it.contains(&tower.id)) {
+                self.towers.waiting.push((at, tower.id, message));
+            }
         }
         self.towers.send_due(env);
-        if is_late {
+        if is_late || favoured.is_some() {
             self.close_if_odd(env, ticket.tag);
         }
         let request = Request {

@@ -1,0 +1,119 @@
+//! A tower on its side, and what the two try on claim records.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::records::claim_term;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, TowerId};
+
+use super::moves::Move;
+use super::{CHAIN_FAULT_GAP_BLOCKS, Host};
+use crate::cheats::{Colluder, Job};
+use crate::shape::GROUP_TOWERS;
+use crate::{Env, Party, World};
+
+/// In usual fees: more than anybody bids.
+const STORM: f64 = 5000.0;
+
+pub(super) struct Collusion {
+    colluder: Colluder,
+    tower: u16,
+    /// The payees whose coverage ends with their reveal.
+    cuts: Vec<PhoneId>,
+    /// When it offers each channel's record to a mate, once it has chosen.
+    offers: BTreeMap<Tag, Moment>,
+}
+
+#[derive(Clone, Copy)]
+enum Moment {
+    /// So many blocks before the relay can take the published lock.
+    BeforeEnd(Height),
+    Never,
+}
+
+impl Host {
+    pub(super) fn find_colluder(&mut self, world: &mut World) {
+        if self.dice.keeps_playing(&world.env, Move::Collude) {
+            let tower = self.dice.between(0..=u32::from(GROUP_TOWERS) - 1) as u16;
+            let colluder = world.collude(Party::Tower(tower));
+            let (cuts, offers) = Default::default();
+            self.collusion = Some(Collusion { colluder, tower, cuts, offers });
+        }
+    }
+
+    /// The only towers that get this reveal's upload, unless all do.
+    pub(super) fn favoured(&mut self, env: &Env, from: ConnectionId) -> Option<[TowerId; 2]> {
+        let collusion = self.collusion.as_mut()?;
+        self.dice.plays(env, Move::FavourColluder).then_some(())?;
+        if self.dice.plays(env, Move::CutPayee) {
+            let tag = self.sessions[&from].tag;
+            collusion.cuts.extend(tag.map(|tag| self.lines[&tag].phone));
+        }
+        let other = (collusion.tower + self.dice.of([0, 0, 1, 2])) % GROUP_TOWERS;
+        Some([collusion.tower, other].map(TowerId))
+    }
+
+    pub(super) fn collude(&mut self, world: &mut World) {
+        let Some(mut collusion) = self.collusion.take() else { return };
+        for phone in world.honest_phones() {
+            let id = world.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+            if collusion.cuts.contains(&id) && world.phone(phone).is_online() {
+                world.vanish(phone);
+            }
+        }
+        collusion.cuts.clear();
+        for tag in collusion.colluder.shut() {
+            if self.lines.contains_key(&tag) && self.is_time_to_offer(world, &mut collusion, tag) {
+                let mate = Party::Tower((collusion.tower + self.dice.of([1, 2])) % GROUP_TOWERS);
+                let is_bare = self.dice.plays(&world.env, Move::BareOffer);
+                collusion.colluder.offer(&mut world.env, tag, mate, is_bare);
+            }
+        }
+        for tag in Vec::from_iter(self.lines.keys().copied()) {
+            if collusion.colluder.has_opened(tag) {
+                self.read_record(&world.env, &collusion.colluder, tag);
+            }
+        }
+        self.collusion = Some(collusion);
+    }
+
+    fn is_time_to_offer(&mut self, world: &mut World, collusion: &mut Collusion, tag: Tag) -> bool {
+        let (line, tip) = (&self.lines[&tag], world.height());
+        let Some(term) = claim_term(&line.channel.publishable().state.claims) else { return false };
+        let OutputStatus::Spent(spend) = line.funding(world.ledger()) else {
+            return self.dice.one_in(8) && self.dice.plays(&world.env, Move::EarlyOffer);
+        };
+        let third = Height::from(term.window) / 3;
+        let moment = collusion.offers.entry(tag).or_insert_with(|| {
+            match self.dice.plays(&world.env, Move::LateOffer) {
+                true => Moment::BeforeEnd(self.dice.of([third + 3, third + 1, third, 6, 2])),
+                false => Moment::Never,
+            }
+        });
+        let end = term.timeout.max(spend.height + Height::from(term.window) - 1);
+        if !matches!(*moment, Moment::BeforeEnd(left) if tip + left >= end) {
+            return false;
+        }
+        *moment = Moment::Never;
+        if tip >= self.next_chain_fault {
+            world.flood(6, STORM);
+            self.next_chain_fault = tip + CHAIN_FAULT_GAP_BLOCKS;
+        }
+        true
+    }
+
+    fn read_record(&mut self, env: &Env, colluder: &Colluder, tag: Tag) {
+        let (line, ledger) = (&self.lines[&tag], &env.chain.ledger);
+        let commitment = match line.funding(ledger) {
+            OutputStatus::Spent(spend) => (*spend.tx).clone(),
+            OutputStatus::Unspent { .. } => Job::new(&line.channel).commitment(ledger),
+            OutputStatus::Unknown => return,
+        };
+        let known = self.post.preimages.len();
+        self.post.learn(colluder.read(env, &commitment));
+        if self.post.preimages.len() > known {
+            self.dice.note(env, Move::ReadRecord);
+            self.close_if_odd(env, tag);
+        }
+    }
+}
