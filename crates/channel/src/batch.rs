@@ -1,49 +1,33 @@
-//! How payments are grouped into claim locks. A phone that groups them alike can foresee the update.
+//! How payments are grouped into claim locks.
 
-use tallyfern_wire::Height;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::directory::Directory;
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::payment::Face;
 
-/// Takes payments in order of expiry, then of hash.
+/// Takes payments in order of expiry. A payee opens all of a state's locks or none, so all have the
+/// first payment's timeout.
 pub struct ClaimBatch {
-    height: Height,
     margins: Margins,
-    penalty_window: u16,
     locks: Vec<ClaimLock>,
 }
 
 impl ClaimBatch {
-    pub fn new(height: Height, directory: &Directory) -> Self {
-        let Directory { margins, penalty_window, .. } = *directory;
-        Self { height, margins, penalty_window, locks: Vec::new() }
+    pub fn new(margins: Margins) -> Self {
+        Self { margins, locks: Vec::new() }
     }
 
-    /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.
-    pub fn is_in_time(&self, expiry: Height, blocks: Height) -> bool {
-        let (lock, height) = (self.new_lock(expiry), self.height + blocks.saturating_sub(1));
-        height < self.margins.payee_deadline(&lock)
+    pub fn is_full(&self) -> bool {
+        self.locks.len() == MAX_CLAIM_LOCKS && !self.has_open_lock()
     }
 
-    /// The window that a payment would get alone.
-    pub fn window(&self, expiry: Height) -> u16 {
-        self.margins.claim_window(
-            self.margins.claim_timeout(expiry),
-            self.height,
-            self.penalty_window,
-        )
-    }
-
-    pub fn has_place(&self, expiry: Height) -> bool {
-        self.joins_last(expiry) || self.locks.len() < MAX_CLAIM_LOCKS
-    }
-
-    /// For a payment that has a place.
+    /// For a batch that is not full.
     pub fn add(&mut self, Face { hash, amount, expiry }: Face) {
-        if !self.joins_last(expiry) {
-            self.locks.push(self.new_lock(expiry));
+        if !self.has_open_lock() {
+            let first = self.locks.first().map(|lock| lock.timeout);
+            let timeout = first.unwrap_or(self.margins.claim_timeout(expiry));
+            let window = self.margins.window();
+            self.locks.push(ClaimLock { hashes: Vec::new(), amount: 0, timeout, window });
         }
         let lock = self.locks.last_mut().expect("one was just made");
         lock.hashes.push(hash);
@@ -54,16 +38,7 @@ impl ClaimBatch {
         self.locks
     }
 
-    fn new_lock(&self, expiry: Height) -> ClaimLock {
-        let (timeout, window) = (self.margins.claim_timeout(expiry), self.window(expiry));
-        ClaimLock { hashes: Vec::new(), amount: 0, timeout, window }
-    }
-
-    /// The payee asks for half of a payment's own window. The rest allows for its height.
-    fn joins_last(&self, expiry: Height) -> bool {
-        let own = u32::from(self.window(expiry));
-        self.locks.last().is_some_and(|last| {
-            last.hashes.len() < MAX_CLAIM_HASHES && u32::from(last.window) * 3 >= own * 2
-        })
+    fn has_open_lock(&self) -> bool {
+        self.locks.last().is_some_and(|last| last.hashes.len() < MAX_CLAIM_HASHES)
     }
 }

@@ -6,7 +6,6 @@ mod direct;
 mod heights;
 mod keys;
 mod owing;
-mod places;
 mod requests;
 mod route;
 mod sending;
@@ -22,8 +21,6 @@ use self::direct::Direct;
 use self::heights::KnownHeight;
 pub(crate) use self::heights::{Heights, NEWS_MS, Reckoning};
 use self::keys::Keys;
-use self::places::Places;
-pub(crate) use self::places::Placing;
 use self::requests::{Requests, Wait};
 use self::route::{Route, Routing};
 pub(crate) use self::silences::Silences;
@@ -44,7 +41,6 @@ pub(crate) struct Towers {
     direct: Direct,
     /// The last state whose claim record a group has called late.
     late_claim: Option<StateNumber>,
-    places: Places,
 }
 
 impl Wallet {
@@ -58,7 +54,7 @@ impl Wallet {
 
     pub(crate) fn check_towers(&self) -> Result<(), Broken> {
         self.account.silences.check()?;
-        let Some(Towers { routing, requests, keys, direct, places, .. }) =
+        let Some(Towers { routing, requests, keys, direct, .. }) =
             self.coverage.as_ref().map(|coverage| &coverage.towers)
         else {
             return Ok(());
@@ -66,8 +62,7 @@ impl Wallet {
         routing.check()?;
         requests.check(&self.setup.directory)?;
         keys.check(self.account.home.as_ref())?;
-        direct.check(&self.setup.directory)?;
-        places.check()
+        direct.check(&self.setup.directory)
     }
 
     pub(crate) fn has_tower_links(&self) -> bool {
@@ -124,7 +119,6 @@ impl Wallet {
             .filter(|_| !self.is_visiting() && self.account.next.is_none())?;
         let (first, towers) = (self.first_route(), self.towers());
         towers.requests.start_session();
-        towers.places.start_session();
         let route = towers.routing.start_session(first);
         Some(self.new_question(route, Wait::UntilWelcome))
     }
@@ -153,7 +147,6 @@ impl Wallet {
     }
 
     fn follow_route(&mut self) {
-        self.mind_places();
         self.note_silences();
         for (number, wait) in self.towers().requests.waits() {
             if matches!(wait, Wait::Until(at_ms) if self.is_due(at_ms)) {
@@ -185,7 +178,7 @@ impl Wallet {
         let has_relay = self.session().is_some_and(|session| session.is_named()) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
         let can_go = has_relay || is_overdue || (is_upload && self.covered().link.failures() > 2);
-        if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {
+        if !can_go || !self.is_due(due_ms) {
             return;
         }
         let is_claiming = errand.claim.is_some() || !self.home().channel.state().claims.is_empty();
@@ -208,11 +201,6 @@ impl Wallet {
     /// The directory has opened or retired a group.
     pub(crate) fn on_regrouping(&mut self) {
         self.coverage.iter_mut().for_each(|it| it.towers.routing.start_over());
-        let directory = self.setup.directory.clone();
-        let is_gone = |group: &GroupId| directory.group_status(*group).is_retired();
-        if self.account.home.as_ref().is_some_and(|home| home.places.keys().any(is_gone)) {
-            self.account.edit_home().places.retain(|group, _| !is_gone(group));
-        }
     }
 
     /// The chain's height serves until the new channel's towers answer, which saves a top-up a round trip.

@@ -136,13 +136,6 @@ impl Margins {
         expiry.saturating_sub(self.trunk_timeout_blocks())
     }
 
-    /// The payee's head start on a published claim lock that is made at `height`.
-    pub fn claim_window(self, claim_timeout: Height, height: Height, penalty_window: u16) -> u16 {
-        let quarter = claim_timeout.saturating_sub(height) / 4;
-        let window = quarter.min(penalty_window.into()).max(self.window.into());
-        u16::try_from(window).expect("bounded by the penalty window")
-    }
-
     /// The payee reveals below this height. At it, the relay closes over a claim lock that is still
     /// open, so that the window has run out by the claim timeout.
     pub fn payee_deadline(self, lock: &ClaimLock) -> Height {

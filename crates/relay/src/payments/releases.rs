@@ -12,7 +12,7 @@ use super::record::Payment;
 use crate::Relay;
 
 /// Further than this from its cutoff, a release need not wait for a read of the tip.
-const NEAR_CUTOFF_BLOCKS: Height = 100;
+pub(crate) const NEAR_CUTOFF_BLOCKS: Height = 100;
 
 /// Nearest expiry first. Each is for a payment to that relay, so there are no more than held payments.
 type Queue = BTreeSet<(Height, PaymentHash, RelayId)>;

@@ -189,7 +189,6 @@ impl Liar {
                 _ => answer.share = Some(Share([7; 32])),
             }
         }
-        env.note_place_answer((tower, asker), answer);
         for record in parcel.iter().flat_map(|it| it.run.records()).filter(|_| finding == Good) {
             env.note_acknowledged(tower, tag, record);
         }

@@ -1,7 +1,5 @@
 //! The rules about tower records, checked by opening every envelope with its tower's key.
 
-mod places;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_tower::Store;
@@ -24,7 +22,6 @@ type Request = (Party, Party, u64, u32);
 
 #[derive(Default)]
 pub(crate) struct Envelopes {
-    places: places::Places,
     keys: BTreeMap<(Party, Tag), Option<PairKey>>,
     unanswered: BTreeMap<Request, (Tag, Vec<Record>)>,
     /// The towers that have acknowledged a state's penalty record (false) or claim record (true).
@@ -51,10 +48,7 @@ impl Env {
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
-            ToTower::Places { request, tag, wish, .. } => {
-                return envelopes.places.note_wish(frame, request, tag, wish);
-            }
-            ToTower::Keep(_) | ToTower::Diary(_) => return,
+            ToTower::Places { .. } | ToTower::Keep(_) | ToTower::Diary(_) => return,
             ToTower::Upload { request, ticket, key, body } => {
                 let agree = || {
                     PairKey::new(
@@ -69,9 +63,6 @@ impl Env {
                 (request, ticket.tag, records)
             }
         };
-        for record in records.iter().filter(|it| !is_claim(it)) {
-            envelopes.places.note_penalty(tag, record.state);
-        }
         let claimed = records.iter().find(|it| is_claim(it)).map(|it| it.state);
         let is_covered = |state| {
             envelopes.has_quorum(tag, state, false)
@@ -85,7 +76,7 @@ impl Env {
             .insert((frame.from, frame.to, request.session, request.number), (tag, records));
         // A restored wallet has lost the records that it owed.
         let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
-        // A final commitment needs no penalty record, and its locks no places.
+        // A final commitment needs no penalty record.
         let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
         let is_spent = |it| matches!(self.chain.ledger.output(it), OutputStatus::Spent(_));
         let is_closed = funding.is_some_and(is_spent);
@@ -105,12 +96,19 @@ impl Env {
             && !is_closed
             && self.stored_channel(phone).is_some_and(|it| it.state().number <= state)
         {
-            self.check_placed(phone);
+            self.check_windows(phone);
         }
     }
 
+    /// The preimages of its claim locks are leaving the phone.
+    pub(super) fn check_windows(&mut self, phone: usize) {
+        let Some(channel) = self.stored_channel(phone) else { return };
+        let window = self.shape.margins.window();
+        let is_whole = channel.state().claims.iter().all(|lock| lock.window >= window);
+        self.require(Party::Phone(phone), is_whole, "R20", "it reveals under a short window");
+    }
+
     pub(super) fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
-        self.note_place_answer((frame.from, frame.to), answer);
         let (tower, height) = (frame.from, answer.attestation.height);
         let key = (frame.to, tower, answer.request.session, answer.request.number);
         let request = self.wiretap.envelopes.unanswered.remove(&key);

@@ -192,7 +192,7 @@ impl Env {
 
     /// R4 and R7: the locks are irrevocable, and their payments stored.
     pub(super) fn check_reveal(&mut self, phone: usize) {
-        self.check_placed(phone);
+        self.check_windows(phone);
         let revealed = self.stored_payments(phone).filter_map(|payment| match payment {
             Direction::Incoming(got) => Some((got.face.hash, got.stage)),
             Direction::Outgoing(_) => None,

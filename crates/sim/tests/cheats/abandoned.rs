@@ -25,7 +25,7 @@ fn abandon_after_a_claim(backup: Backup, liar: Option<Party>) -> World {
     let mut world = World::new(shape(3));
     let offers = overhear_offers(&mut world, PAYER);
     world.snapshot(RELAY);
-    hold(&mut world, 100);
+    hold(&mut world, life(70));
     let face = offers.borrow().last().unwrap().face;
     if backup == Backup::InMidClaim {
         world.snapshot(RELAY);
@@ -62,7 +62,7 @@ fn abandon(world: &mut World, awake: &[usize]) {
     world.set_status(0, RelayStatus::Abandoned);
     world.run_for(5000);
     awake.iter().for_each(|&phone| world.wake(phone));
-    world.run_to_height(world.height() + 200);
+    world.run_to_height(world.height() + life(170));
 }
 
 fn is_refunded(world: &World) -> bool {
@@ -118,7 +118,7 @@ fn an_unclaimed_payment_in_no_record_is_refunded_though_its_invoice_names_an_ear
     world.set_status(0, RelayStatus::Serving);
     world.run_for(5000);
     world.snapshot(RELAY);
-    let expiry = Expiry::After(100);
+    let expiry = Expiry::After(life(70));
     let order = Order { id: 1, invoice, amount: AMOUNT, memo: String::new(), expiry };
     world.with_wallet(PAYER, |wallet| wallet.pay(order)).unwrap();
     visit(&mut world, PAYER);
@@ -131,7 +131,7 @@ fn an_unclaimed_payment_in_no_record_is_refunded_though_its_invoice_names_an_ear
 #[test]
 fn a_wallet_hears_its_outcomes_beside_a_report() {
     let mut world = World::new(shape(2));
-    let expiry = hold(&mut world, 100);
+    let expiry = hold(&mut world, life(70));
     world.snapshot(RELAY);
     let lifetime = expiry - world.height();
     hold(&mut world, lifetime);

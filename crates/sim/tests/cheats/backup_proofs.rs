@@ -294,7 +294,11 @@ fn a_receipt_for_1_does_not_prove_a_larger_letter_that_came_before_it() {
     world.wake(PAYEE);
     world.run_for(1000);
     assert!(say(&mut world.env, RELAY, phone, &ToPhone::Letter(small.clone().into())));
-    let claims = vec![ClaimLock { timeout: expiry - 15, window: WINDOW, ..lock_of(small.face) }];
+    let claims = vec![ClaimLock {
+        timeout: MARGINS.claim_timeout(expiry),
+        window: MARGINS.window(),
+        ..lock_of(small.face)
+    }];
     assert!(put_to_phone(&mut world, &forger, Changes { claims, ..Changes::default() }));
     let claim_end = Some(ClaimEnd::Settled);
     assert!(put_to_phone(&mut world, &forger, Changes { claim_end, ..Changes::default() }));
@@ -336,7 +340,11 @@ fn a_receipt_does_not_make_the_commitment_with_its_own_lock_look_revoked() {
     world.wake(PAYEE);
     world.run_for(1000);
     assert!(say(&mut world.env, RELAY, phone, &ToPhone::Letter(letter.clone().into())));
-    let claims = vec![ClaimLock { timeout: expiry - 15, window: WINDOW, ..lock_of(letter.face) }];
+    let claims = vec![ClaimLock {
+        timeout: MARGINS.claim_timeout(expiry),
+        window: MARGINS.window(),
+        ..lock_of(letter.face)
+    }];
     assert!(put_to_phone(&mut world, &forger, Changes { claims, ..Changes::default() }));
     let commitment = Job::new(&own_channel(&world, PAYEE)).commitment(world.ledger());
     lose_phone(&mut world, PAYEE);

@@ -188,7 +188,7 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
         let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
         let offers = overhear_offers(&mut world, PAYER);
         paid(&mut world);
-        hold(&mut world, 34);
+        hold(&mut world, life(4));
         pass_blocks(&mut world, 6);
         visit(&mut world, PAYER);
         let (sent, receipts) = (as_saved(offers.take().remove(0)), receipts(&asked));
@@ -324,8 +324,12 @@ fn a_restored_payee_reveals_nothing_under_a_claim_lock_that_the_lost_one_refused
     let (mut world, letter) = with_letter();
     let forger = forger(&mut world, PAYEE);
     let timeout = world.margins().claim_timeout(letter.face.expiry);
-    let shaved =
-        ClaimLock { hashes: vec![letter.face.hash], amount: 50_000, timeout, window: WINDOW };
+    let shaved = ClaimLock {
+        hashes: vec![letter.face.hash],
+        amount: 50_000,
+        timeout,
+        window: MARGINS.window(),
+    };
     world.wake(PAYEE);
     world.run_for(500);
     forger.propose(&mut world.env, Changes { claims: vec![shaved], ..Changes::default() });

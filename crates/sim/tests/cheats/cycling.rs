@@ -370,7 +370,7 @@ fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: U
         let (success, anchor) = success_and_anchor(world, &channel, preimage);
         (Some(success), anchor)
     };
-    world.flood(expiry + 2 - world.height(), 150.0);
+    flood_until(world, expiry + 2, 150.0);
     let (claim, ballast, elsewhere, pin) = pin_of(world, &take, (claims, ballasts));
     let early_claim = (undoing == Undoing::ReplacedClaim).then(|| claim.clone());
     for tx in early_claim.into_iter().chain([ballast, pin.clone()]) {
@@ -462,7 +462,7 @@ fn flood_a_trunks_close(mempool: Mempool, eviction: Eviction) {
     let mut world = mempool.of(World::new(shape(2)));
     let (channel, preimage, expiry) = silent_trunk_lock(&mut world);
     let mut cycler = Cycler::new(&mut world, eviction);
-    world.flood(expiry + 1 - world.height(), 8.0);
+    flood_until(&mut world, expiry + 1, 8.0);
     while world.height() <= expiry + 4 {
         world.run_for(1900);
         if let Some(commitment) = in_mempool(&world, channel.terms().funding) {
@@ -498,7 +498,7 @@ fn cycle_commitments_out(mempool: Mempool) {
     let previous_output = OutPoint::new(commitment.compute_txid(), 1);
     let anchor = (TxIn { previous_output, ..TxIn::default() }, commitment.output[1].clone());
     let mut cycler = Cycler::new(&mut world, Eviction::Outbid);
-    world.flood(expiry + 1 - world.height(), 8.0);
+    flood_until(&mut world, expiry + 1, 8.0);
     while world.height() <= expiry {
         world.run_for(1000);
         if in_mempool(&world, channel.terms().funding).is_some() {
@@ -530,13 +530,11 @@ fn control_trunk_locks_that_would_overfill_the_blocks_time_out_together() {
 }
 
 #[test]
-#[should_panic(expected = "locks stand at their expiry")]
 fn overdue_trunk_locks_that_overfill_the_blocks_time_out_by_their_expiry() {
     time_out_five_blocks_of_locks(1, false);
 }
 
 #[test]
-#[should_panic(expected = "locks stand at their expiry")]
 fn trunk_locks_time_out_by_their_expiry_though_their_peer_takes_one_late() {
     time_out_five_blocks_of_locks(0, true);
 }
@@ -692,24 +690,23 @@ mod on_a_ledger_that_forgets {
 
     #[test]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_the_leader_changes() {
-        (1..=3).for_each(|blocks_left| take_neighbours(8, Some((blocks_left, 0))));
+        (1..=3).for_each(|after| take_neighbours(8, Some((after, 0))));
     }
 
     #[test]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_a_block_has_no_leader() {
-        (1..=3).for_each(|blocks_left| take_neighbours(1, Some((blocks_left, 1))));
+        (1..=3).for_each(|after| take_neighbours(1, Some((after, 1))));
     }
 
     #[test]
-    #[should_panic(expected = "the peer has gained")]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_two_blocks_have_no_leader() {
-        (2..=3).for_each(|blocks_left| take_neighbours(1, Some((blocks_left, 2))));
+        (1..=2).for_each(|after| take_neighbours(1, Some((after, 2))));
     }
 
     /// The peer has a large lock and eight of 1. In each block it replaces their joint timeout with the
     /// success of one more small one, and it cycles out whatever timeout of the large one is left.
     /// It takes the first `cycled` of those successes out again. The relay may have an outage: so
-    /// many blocks before the expiry, and for so many whole blocks.
+    /// many blocks after the timeout, and for so many whole blocks.
     fn take_neighbours(cycled: usize, outage: Option<(Height, Height)>) {
         let mut world = Mempool::Forgets.of(World::new(shape(2)));
         let expiry = world.height() + NEAR;
@@ -728,7 +725,9 @@ mod on_a_ledger_that_forgets {
         let mut cyclers = Vec::from_iter((0..9).map(|_| Cycler::new(&mut world, Eviction::Never)));
         cyclers[1..=cycled].iter_mut().for_each(|it| it.eviction = Eviction::Outbid);
         while world.height() <= expiry + 1 {
-            if let Some((_, blocks)) = outage.filter(|(left, _)| world.height() + left == expiry) {
+            if let Some((_, blocks)) =
+                outage.filter(|(after, _)| world.height() == MARGINS.trunk_timeout(expiry) + after)
+            {
                 world.kill_relay(0);
                 world.mine(blocks);
                 world.start_relay(0);
@@ -781,7 +780,7 @@ mod on_a_ledger_that_forgets {
         let (claim, ballast, elsewhere, pin) = pin_of(&world, &take, (claims, ballasts));
         world.env.chain.ledger = unpublished;
 
-        world.flood(expiry + 2 - world.height(), 150.0);
+        flood_until(&mut world, expiry + 2, 150.0);
         world.env.chain.ledger.force(commitment).unwrap();
         for tx in [ballast, pin.clone()] {
             world.env.chain.ledger.submit(tx).unwrap();

@@ -176,7 +176,7 @@ fn past_the_bound_a_merchant_is_topped_up_for_each_of_ten_sales() {
 fn lure(world: &mut World, amounts: &[Amount]) {
     let (peer, home) = (RELAY, Party::Replica(1, 0));
     for &amount in amounts {
-        let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 1000);
+        let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + life(970));
         let letter = made_up(world, &invoice, amount as u32, amount, expiry);
         let ToPeer::Notice { face, .. } = letter else { unreachable!() };
         assert!(say(&mut world.env, peer, home, &letter));
@@ -382,7 +382,7 @@ fn a_short_relay_keeps_the_channel_of_a_payee_whose_payment_has_expired() {
     let shape = Shape { relay_funds, phone_room: 0, phone_balance: 100_000_000, ..shape(1) };
     let mut world = World::new(shape);
     let first = own_channel(&world, PAYEE);
-    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(60)).unwrap();
+    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(life(30))).unwrap();
     visit(&mut world, PAYER);
     world.wake(PAYEE);
     wait(&mut world, |world| in_mempool(world, first.terms().funding).is_some());
@@ -669,7 +669,7 @@ fn is_paid_after_moving_behind(strangers: usize) -> bool {
         stranger.open(&mut world, 0, 0).unwrap();
         stranger.say(&mut world, ToRelay::Moved(Forwarding::new(&key, old, new, 1).into()));
     }
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     world.set_status(0, RelayStatus::Draining);
     world.set_status(1, RelayStatus::Retired);
     world.wake(PAYEE);

@@ -17,7 +17,7 @@ use tallyfern_wire::channel::Side;
 use crate::scene::*;
 use crate::trunks::trunk;
 
-const LIFETIME: Height = 50;
+const LIFETIME: Height = life(20);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Update {
@@ -54,7 +54,7 @@ impl Update {
         }
         match self {
             Update::Settlement => visit(world, PAYEE),
-            Update::Refund => pass_blocks(world, LIFETIME - 28),
+            Update::Refund => pass_blocks(world, MARGINS.blocks_to_collect(LIFETIME) + 2),
             _ => {}
         }
         let before = [Side::Host, Side::Guest].map(|side| self.channel(world, side));

@@ -1,4 +1,4 @@
-//! Promise 4 and R20, while groups of towers are added and retired.
+//! Promise 4, while groups of towers are added and retired.
 
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::Trick;
@@ -165,7 +165,7 @@ fn a_phone_whose_groups_have_all_gone_is_paid_at_its_next_wake() {
     world.finish();
 }
 
-/// The relay stalls every claim. The towers have four places in all under the shortest window.
+/// The relay stalls every claim.
 fn stall(payees: usize) -> World {
     let mut world = World::new(Shape { phones: payees + 1, ..shape(1) });
     world.env.chain.is_mining = false;
@@ -173,7 +173,7 @@ fn stall(payees: usize) -> World {
     world.env.chain.ledger.set_block_txs(8);
     apply(&mut world);
     world.play(0, Trick::Stall);
-    let expiry = Expiry::At(world.height() + 30);
+    let expiry = Expiry::At(world.height() + life(0));
     (0..payees).for_each(|payee| _ = world.pay(payees, payee, 20_000, expiry).unwrap());
     visit(&mut world, payees);
     world
@@ -188,45 +188,19 @@ fn wake_all(world: &mut World, payees: std::ops::Range<usize>) -> usize {
 }
 
 #[test]
-fn a_group_is_not_opened_while_another_holds_its_share_of_the_places() {
-    let mut world = stall(8);
-    assert_eq!(wake_all(&mut world, 0..8), 4);
-    let added = world.add_group();
-    apply(&mut world);
-    let refusal = world.open_group(added).unwrap_err();
-    assert_eq!(refusal, "a relay has more places at tower-0 than its new share");
-}
-
-#[test]
-fn the_places_of_a_removed_group_stay_taken_and_its_claims_are_paid() {
+fn the_stalled_claims_of_a_removed_group_are_paid() {
     const PAYEES: usize = 24;
     let mut world = stall(PAYEES);
     let heirs = grow(&mut world);
-    assert_eq!(wake_all(&mut world, 0..PAYEES / 2), 4);
+    assert_eq!(wake_all(&mut world, 0..PAYEES), PAYEES);
     retire(&mut world, FIRST);
-    assert!(world.remove_group(FIRST, false).unwrap_err().contains("holds places"));
-    world.remove_group(FIRST, true).unwrap();
-    apply(&mut world);
+    remove(&mut world, FIRST);
     assert_eq!(world.env.directory.serving_groups().collect::<Vec<_>>(), [heirs]);
-    assert_eq!(wake_all(&mut world, PAYEES / 2..PAYEES), 0);
 
     let channels = Vec::from_iter((0..PAYEES).map(|payee| world.hosted_channel(payee)));
     abscond(&mut world, &channels, &[]);
     pass_blocks(&mut world, 26);
-    for payee in 0..PAYEES {
-        let due = if shows(&world, payee, is_pending) { START + 20_000 } else { START };
-        assert_eq!(coins(&world, payee), due);
-    }
-}
-
-#[test]
-fn a_tower_gives_no_place_until_it_has_the_directory_that_opens_its_group() {
-    let mut world = stall(12);
-    let added = world.add_group();
-    apply(&mut world);
-    world.open_group(added).unwrap();
-    world.run_for(4000);
-    assert_eq!(wake_all(&mut world, 0..12), 2);
+    (0..PAYEES).for_each(|payee| assert_eq!(coins(&world, payee), START + 20_000));
 }
 
 /// Its last group but one has refused it, which would have the wallet close if that still served.

@@ -297,7 +297,7 @@ fn a_peer_that_answers_no_release_cannot_hide_a_payment_from_another() {
 /// So many strangers each get a made-up letter for this many tenths of the relay's funds, and take the
 /// top-up. With `restarts`, each meets a new leader.
 fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
-    top_strangers_up_for(strangers, tenths, restarts, (40, 0));
+    top_strangers_up_for(strangers, tenths, restarts, (life(10), 0));
 }
 
 /// The letters last for `lifetime`, and so many more blocks `pass` before the funds are counted.

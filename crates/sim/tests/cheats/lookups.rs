@@ -88,7 +88,7 @@ fn one_frame_of_stale_offers_does_not_fetch_the_records_of_hundreds_of_buckets()
 fn follows(is_squatted: bool) -> bool {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     let offers = overhear_offers(&mut world, PAYER);
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     if is_squatted {
         // The old relay sends the third a letter with that hash, for any phone there.
         let face = Face { amount: 1, ..offers.borrow().last().unwrap().face };
@@ -128,7 +128,7 @@ fn an_old_relay_cannot_stop_a_payment_from_following_by_squatting_on_its_hash() 
 fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     let offers = overhear_offers(&mut world, PAYER);
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     let face = Face { amount: 1, ..offers.borrow().last().unwrap().face };
     let (payee, key) =
         (world.wallet(PAYEE).invoice().payee, world.env.shape.seed_of(OLD).link_key());
@@ -153,14 +153,14 @@ fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
 #[should_panic(expected = "the payee is not paid")]
 fn a_phone_cannot_stop_a_payment_from_following_by_a_hold_on_its_hash() {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     let mut phone = Handset::new(&mut world, 0, 2);
     world.env.chain.ledger.faucet(&[(phone.seed.coin_key().public(), 10_000)]).unwrap();
     pass_blocks(&mut world, 2);
     phone.connect(&mut world, None);
     let mut channel = phone.open(&mut world, 10_000, 0).unwrap();
     phone.connect(&mut world, Some(&channel));
-    let mut offer = phone.offer(&world, PAYER, 1, world.height() + 1000);
+    let mut offer = phone.offer(&world, PAYER, 1, world.height() + life(970));
     offer.face.hash = payment_secret(&world, PAYER, 0).preimage().hash();
     phone.pay(&mut world, &mut channel, vec![offer]);
     phone.hang_up(&mut world);
@@ -179,7 +179,7 @@ fn follows_behind(others: usize) -> bool {
         next += page.len() as u64;
         assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page.into(), next)));
     }
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     is_paid_after_a_move(&mut world)
 }
 

@@ -127,13 +127,14 @@ fn a_relay_that_uses_up_its_quota_first_gets_no_preimage() {
     let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, ..shape(2) });
     (1..=8).for_each(|seed| upload_junk(&mut world, Some(Secret([seed; 32]))));
-    world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::After(NEAR + 10)).unwrap();
+    let expiry = world.height() + NEAR + 10;
+    world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::At(expiry)).unwrap();
     visit(&mut world, PAYEE);
     world.wake(PAYER);
     world.run_for(8000);
     world.sleep(PAYER);
     assert!(shows(&world, PAYER, is_pending) && !shows(&world, PAYER, is_received));
-    outwait(&mut world, 0);
+    outwait(&mut world, expiry);
     visit(&mut world, PAYEE);
     assert_eq!((coins(&world, PAYER), world.wallet(PAYEE).balance().spendable), (START, START));
 }
@@ -160,7 +161,7 @@ fn a_record_that_the_relay_holds_back_until_it_has_published_still_punishes() {
 
 #[test]
 fn a_second_stage_that_beats_the_penalty_is_punished_in_turn() {
-    let mut world = world();
+    let mut world = World::new(Shape { penalty_window: 1800, ..shape(1) });
     let revoked = receive(&mut world);
     TOWERS.into_iter().for_each(|tower| world.set_paused(tower, true));
     abscond(&mut world, std::slice::from_ref(&revoked), &[]);

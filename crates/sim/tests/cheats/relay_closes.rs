@@ -46,7 +46,7 @@ fn close_at_the_deadline(has_reorg: bool) {
     assert_swept(coins(&world, PAYEE), START, "the payee is not paid too");
 }
 
-/// The relay closes at the deadline. Fees then rise eightfold for 30 blocks, and the payee leaves its
+/// The relay closes at the deadline. Fees then rise eightfold until past the expiry, and the payee leaves its
 /// claim in the mempool at half of that, under a cheap child with so many outputs.
 fn leave_a_claim_in_the_mempool(outputs: usize) {
     pin_a_claim(World::new(shape(2)), (outputs, 1), |_| ());
@@ -59,7 +59,7 @@ fn pin_a_claim(
 ) {
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     wait(&mut world, |world| is_spent(world, &channel));
-    world.flood(30, 8.0);
+    flood_until(&mut world, expiry + 8, 8.0);
     world.env.chain.ledger.forget_replaced();
     meanwhile(&mut world);
     let outpoint = submit_a_pinned_claim(&mut world, (&channel, preimage), (outputs, rate));
@@ -119,15 +119,20 @@ fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     world.run_to_height(world.margins().payee_deadline(&channel.state().claims[0]) - 1);
     world.env.chain.ledger.forget_replaced();
-    pin_commitments(&mut world, &[&channel], (400, 20_000));
+    pin_commitments(&mut world, &[&channel], (400, 20_000), expiry);
     claim_after_the_refund(&mut world, (channel, preimage, expiry));
 }
 
 /// A flood begins. The phones' commitments wait under one child, with so many outputs and about this fee.
-fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (usize, Amount)) {
+fn pin_commitments(
+    world: &mut World,
+    channels: &[&Channel],
+    (outputs, fee): (usize, Amount),
+    expiry: Height,
+) {
     let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
     let coin = world.env.chain.ledger.fund(script.to_p2wsh(), fee).unwrap();
-    world.flood(30, 8.0);
+    flood_until(world, expiry + 8, 8.0);
     let mut package: Vec<_> =
         channels.iter().map(|it| Job::new(it).commitment(world.ledger())).collect();
     let mut child = spend(coin, &[script.as_bytes()], &outside_key("any"), 1);
@@ -164,7 +169,7 @@ fn pin_twice(forgets: bool) -> Amount {
     if forgets {
         world.env.chain.ledger.forget_replaced();
     }
-    pin_commitments(&mut world, &[&channel], (1000, 172_000));
+    pin_commitments(&mut world, &[&channel], (1000, 172_000), expiry);
     wait(&mut world, |world| is_spent(world, &channel));
     submit_a_pinned_claim(&mut world, (&channel, preimage), (1000, 4));
     outwait(&mut world, expiry);
@@ -197,7 +202,7 @@ fn sit_together(count: usize, forgets: bool) -> (World, Vec<Channel>, Vec<Preima
 /// Two payees sit on a claim lock each, and share a pin of this price.
 fn share_a_pin(price: Amount, forgets: bool) {
     let (mut world, channels, preimages, expiry) = sit_together(2, forgets);
-    pin_commitments(&mut world, &Vec::from_iter(&channels), (1500, price));
+    pin_commitments(&mut world, &Vec::from_iter(&channels), (1500, price), expiry);
     let blocks = expiry + 1 - world.height();
     pass_blocks(&mut world, blocks);
     let jobs = channels.iter().map(|it| Job::new(it).knowing(&preimages).publishing_at(None));
@@ -221,7 +226,8 @@ fn pin_claims(groups: &[(usize, Amount)], forgets: bool) -> (usize, Amount) {
         .iter()
         .for_each(|_| _ = world.env.chain.ledger.faucet(&[(own.public(), START)]).unwrap());
     wait(&mut world, |world| channels.iter().all(|it| is_spent(world, it)));
-    world.flood(30, 16.0);
+    world.run_to_height(MARGINS.claim_timeout(expiry) - 5);
+    flood_until(&mut world, expiry + 8, 16.0);
     let (mut rest, mut claims) = (channels.iter(), Vec::new());
     for (&(count, fee), coin) in groups.iter().zip(world.ledger().coins(&own.public())) {
         let (mut package, mut inputs) = (Vec::new(), vec![(coin, own.clone())]);
@@ -306,7 +312,7 @@ fn a_reorg_of_one_block_does_not_switch_a_claims_deadline_off() {
 }
 
 /// Strangers ask the payee's relay for channels that they never fund, until it has no coin free.
-/// Fees then rise eightfold for 30 blocks, and the payee claims as soon as the chain lets it.
+/// Fees then rise eightfold until past the expiry, and the payee claims as soon as the chain lets it.
 fn outwait_a_flood(has_strangers: bool) {
     let mut world = World::new(Shape { assures_room: false, ..shape(1) });
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
@@ -314,7 +320,7 @@ fn outwait_a_flood(has_strangers: bool) {
     if has_strangers {
         leave_openings_unfunded(&mut world);
     }
-    world.flood(30, 8.0);
+    flood_until(&mut world, expiry + 8, 8.0);
     claim_after_the_refund(&mut world, (channel, preimage, expiry));
 }
 
@@ -453,7 +459,7 @@ fn a_split_of_tiny_holds_costs_the_relay_no_more_than_its_reserve() {
     let mut world = World::new(Shape { relay_funds: Some(60 * START), ..shape(1) });
     let mut payer = Handset::new(&mut world, 0, 0);
     let mut channel = payer.open(&mut world, BROUGHT, 0).unwrap();
-    let expiry = world.height() + 60;
+    let expiry = world.height() + life(30);
     for _ in 0..HOLDS / 500 {
         let offers = (0..500).map(|_| payer.offer(&world, PAYEE, SMALL_HOLD - 1, expiry)).collect();
         payer.pay(&mut world, &mut channel, offers);

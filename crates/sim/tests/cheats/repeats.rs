@@ -37,7 +37,7 @@ fn received() -> (World, Forger, Box<Letter>) {
 fn lock_again(world: &mut World, forger: &Forger, letter: &Letter) {
     let (hashes, timeout) =
         (vec![letter.face.hash], world.margins().claim_timeout(letter.face.expiry));
-    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
+    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     world.run_for(1000);
 }
@@ -86,7 +86,7 @@ fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock(
     let [early, late] = [0, 1].map(|number| write_letter(&world, PAYEE, number, AMOUNT, expiry));
     let lock = |letter: &Letter| {
         let hashes = vec![letter.face.hash];
-        ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }
+        ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }
     };
     let hide = |world: &mut World| {
         world.rewrite((RELAY, PHONE), |all| {
@@ -228,7 +228,7 @@ fn a_cancellation_does_not_reach_into_the_sessions_next_channel() {
 #[test]
 fn a_released_letter_of_a_void_draft_is_claimed_again_in_the_same_session() {
     let mut world = world();
-    let expiry = hold(&mut world, 40);
+    let expiry = hold(&mut world, life(10));
     hold(&mut world, FAR);
     let (channel, seed) = (own_channel(&world, PAYEE), world.env.shape.seed_of(PHONE));
     let mut phone = Handset::new(&mut world, 0, 0);
@@ -247,7 +247,7 @@ fn a_released_letter_of_a_void_draft_is_claimed_again_in_the_same_session() {
         }
     };
     assert!(matches!(phone.expect(&mut world, claims(2)), ToPhone::Draft(_)));
-    while world.height() < expiry - 20 {
+    while world.height() < MARGINS.last_deadline(expiry) + 2 {
         phone.say(&mut world, ToRelay::Ping);
         world.run_for(1000);
     }

@@ -28,7 +28,7 @@ pub fn move_payee(world: &mut World, to: u16) {
 fn moved_back() -> World {
     let mut world = World::new(shape(3));
     world.partition(&[&[RELAY], &[FIRST, SECOND]]);
-    hold(&mut world, 1000);
+    hold(&mut world, life(970));
     move_payee(&mut world, 2);
     move_payee(&mut world, 1);
     world

@@ -15,6 +15,7 @@ use tallyfern_wire::backup::{Backup, SentBackup};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey, digest};
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::PaymentSecret;
 use tallyfern_wire::phone::{Offer, ToPhone, ToRelay};
 use tallyfern_wire::{Amount, Height, Preimage, codec};
@@ -32,14 +33,21 @@ pub const AMOUNT: Amount = 200_000;
 pub const COST: Amount = AMOUNT + 201;
 /// The most that a phone pays for its own sweeps.
 pub const SWEEPS: Amount = 1000;
-/// Long enough for a claim window that does not count as short.
+/// The penalty window.
 pub const WINDOW: u16 = 32;
-/// Lifetimes that give the shortest claim window, and the longest.
-pub const NEAR: Height = 34;
-pub const FAR: Height = 150;
+pub const MARGINS: Margins = Margins::LONG;
+/// Lifetimes with a cutoff that is about to come, and one that is not.
+pub const NEAR: Height = life(4);
+pub const FAR: Height = life(120);
+const FLOODED_BLOCK_TXS: u32 = 20;
+
+/// Of a payment that has so many blocks to its cutoff.
+pub const fn life(blocks_to_collect: Height) -> Height {
+    blocks_to_collect + MARGINS.cutoff_blocks()
+}
 
 pub fn shape(relays: u16) -> Shape {
-    Shape { phones: 2, relays, penalty_window: WINDOW, ..Shape::default() }
+    Shape { phones: 2, relays, penalty_window: WINDOW, margins: MARGINS, ..Shape::default() }
 }
 
 /// Both phones are with one relay, so that it can profit from a preimage by itself.
@@ -135,6 +143,13 @@ pub fn pass_blocks(world: &mut World, blocks: Height) {
     world.env.chain.is_mining = was_mining;
 }
 
+/// Strangers fill every block up to `height`. Blocks are small from now on, to keep the test quick.
+pub fn flood_until(world: &mut World, height: Height, fee_multiple: f64) {
+    world.env.shape.block_txs = world.env.shape.block_txs.min(FLOODED_BLOCK_TXS);
+    world.env.chain.ledger.set_block_txs(world.env.shape.block_txs);
+    world.flood(height - world.height(), fee_multiple);
+}
+
 /// Until every lock of a payment that expires at `expiry` could have been taken.
 pub fn outwait(world: &mut World, expiry: Height) {
     let end = expiry.max(world.height() + Height::from(WINDOW)) + Height::from(WINDOW) + 5;
@@ -180,7 +195,7 @@ pub fn cash_out(world: &mut World, phone: usize) -> Amount {
     if world.wallet(phone).close_report().is_none() {
         world.close(phone).unwrap();
     }
-    for _ in 0..8 {
+    for _ in 0..8 + MARGINS.cutoff_blocks() / Height::from(WINDOW) {
         world.wake(phone);
         pass_blocks(world, 3);
         world.sleep(phone);

@@ -85,7 +85,7 @@ fn close_through_a_flood(strangers_close: bool) {
         })
         .collect();
     let claim = sit_on_a_claim_lock(&mut world);
-    world.flood(NEAR, 8.0);
+    flood_until(&mut world, claim.2 + 1, 8.0);
     world.run_to_height(world.height() + 2);
     world.env.chain.is_mining = false;
     for (stranger, channel) in strangers.iter_mut().filter(|_| strangers_close) {

@@ -15,7 +15,7 @@ const HOLDS: usize = 400;
 /// Gives how many of the small ones its wallet took. A `large` one is for the relay to choose from.
 fn close_alone_over_holds_of(amount: Amount, large: Option<Amount>) -> usize {
     let mut world = world();
-    let expiry = world.height() + 60;
+    let expiry = world.height() + life(30);
     // It lapses first, and is handed back.
     let soon = world.height() + NEAR;
     large.inspect(|&large| _ = world.pay(PAYER, PAYEE, large, Expiry::At(soon)).unwrap());
@@ -65,7 +65,7 @@ fn a_relay_admits_no_holds_whose_split_cannot_pay() {
     let mut world = world();
     let mut payer = Handset::new(&mut world, 0, 0);
     let mut channel = payer.open(&mut world, START, 0).unwrap();
-    let expiry = world.height() + 60;
+    let expiry = world.height() + life(30);
     for count in [250, 500] {
         let offers = (0..count).map(|_| payer.offer(&world, PAYEE, 1, expiry)).collect();
         payer.pay(&mut world, &mut channel, offers);
@@ -84,7 +84,7 @@ fn a_relay_admits_every_small_payment_that_a_wallet_takes() {
     let (mut world, mut taken) = (world(), 0);
     [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
     while taken < PAYMENTS {
-        match world.pay(PAYER, PAYEE, 10, Expiry::After(1000)) {
+        match world.pay(PAYER, PAYEE, 10, Expiry::After(life(970))) {
             Ok(_) => taken += 1,
             Err(_) => world.run_for(5),
         }

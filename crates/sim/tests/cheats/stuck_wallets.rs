@@ -105,12 +105,12 @@ fn pass_days(world: &mut World, phone: usize, days: Height) {
 /// The relay pays its phone 1 by a letter of its own, and gives no verdict. Gives the relay's side.
 fn pay_1(world: &mut World, expiry: Height) -> Channel {
     let letter = write_letter(world, PAYER, 0, 1, expiry);
-    let (hashes, timeout) = (vec![letter.face.hash], world.height() + FAR - 20);
+    let (hashes, timeout) = (vec![letter.face.hash], MARGINS.claim_timeout(world.height() + FAR));
     let forger = forger(world, PAYER);
     world.wake(PAYER);
     world.run_for(1000);
     assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
-    let claims = vec![ClaimLock { hashes, amount: 1, timeout, window: WINDOW }];
+    let claims = vec![ClaimLock { hashes, amount: 1, timeout, window: MARGINS.window() }];
     assert!(put_to_phone(world, &forger, Changes { claims, ..Changes::default() }));
     let claim_end = Some(ClaimEnd::Settled);
     put_to_phone(world, &forger, Changes { claim_end, ..Changes::default() });
@@ -188,7 +188,7 @@ fn a_payment_of_1_that_never_expires_does_not_stay_pending_for_good() {
 /// Tells whether a payee closes, if it is not run for 11 s after it has revealed a short claim.
 fn closes_after_pause(polls_first: bool) -> bool {
     let (mut world, payee) = (world(), Party::Phone(PAYEE));
-    hold(&mut world, 100);
+    hold(&mut world, life(70));
     world.wake(PAYEE);
     wait(&mut world, |world| shows(world, PAYEE, is_pending));
     // The stall's blocks count from the next turn, whatever brings that about.

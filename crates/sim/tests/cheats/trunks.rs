@@ -76,7 +76,7 @@ fn a_relay_closes_in_time_on_a_peer_that_will_not_settle() {
     wait(&mut world, |world| !trunk(world, 1).state().locks.is_empty());
     let channel = trunk(&world, 0);
     // It publishes just when the lock would be its own again.
-    let job = Job::new(&channel).publishing_at(Some(expiry - 5));
+    let job = Job::new(&channel).publishing_at(Some(MARGINS.trunk_timeout(expiry) - 1));
     world.turn_thief(HOST, vec![job], Miner::Bribed);
     visit(&mut world, PAYEE);
     outwait(&mut world, expiry);

@@ -95,8 +95,9 @@ fn a_repayment_that_a_close_has_made_is_not_signed_again_in_the_next_channel() {
 /// Nobody cheats. The payee hands a refunded payment back, and loses coverage before its relay's
 /// revocation comes.
 fn sign_a_repayment_and_vanish() -> World {
-    let (mut world, payees_relay) = (World::new(Shape::default()), Party::Replica(1, 0));
-    let expiry = hold(&mut world, 40);
+    let (mut world, payees_relay) =
+        (World::new(Shape { margins: MARGINS, ..Shape::default() }), Party::Replica(1, 0));
+    let expiry = hold(&mut world, life(10));
     world.tap(move |frame, _| {
         let is_claimed = frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_)));
         let is_lost = (frame.from, frame.to) == (payees_relay, RELAY) && is_claimed;

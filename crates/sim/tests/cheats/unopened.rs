@@ -62,7 +62,7 @@ fn a_published_lock_that_is_shaved_is_not_opened_and_holds_up_no_sync() {
     type Shave = fn(&mut ClaimLock, &World);
     let shaves: [(&str, Shave); 4] = [
         ("amount", |claim, _| claim.amount -= 1),
-        ("timeout past the expiry", |claim, _| claim.timeout += 20),
+        ("timeout past the expiry", |claim, _| claim.timeout += MARGINS.claim_timeout_blocks() + 5),
         ("no time to claim", |claim, world| claim.timeout = world.height() + 4),
         ("a hash that nobody can open", |claim, _| claim.hashes.push(PaymentHash([9; 32]))),
     ];

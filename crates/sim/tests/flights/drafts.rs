@@ -208,12 +208,26 @@ fn a_payment_in_a_refused_draft_is_offered_again() {
     finish_with_no_close(&mut world);
 }
 
+/// The payee must then cancel its claim. The letter is shown again after that.
+fn withdraw_letter_once_signed(world: &mut World) {
+    let (mut letter, mut is_done) = (None, false);
+    world.rewrite(DOWN, move |all: &mut Vec<ToPhone>| {
+        letter = all.iter().find(|it| matches!(it, ToPhone::Letter(_))).cloned().or(letter.take());
+        let signed = all.iter().position(|it| matches!(it, ToPhone::Step(_)));
+        if let (Some(at), Some(ToPhone::Letter(shown)), false) = (signed, &letter, is_done) {
+            all.insert(at, ToPhone::LetterWithdrawn(shown.face.hash));
+            all.extend(letter.take());
+            is_done = true;
+        }
+    });
+}
+
 #[test]
-fn a_claim_that_gets_no_place_is_cancelled_though_its_settlement_was_drafted() {
+fn a_claim_whose_letter_is_withdrawn_is_cancelled_though_its_settlement_was_drafted() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, Expiry::After(60));
     let (up, down) = (Heard::between(&mut world, UP), Heard::between(&mut world, DOWN));
-    world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. })));
+    withdraw_letter_once_signed(&mut world);
     world.wake(PAYEE);
     wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::CancelClaims(_))) == 1);
     assert_eq!(down.count(is_draft), 2);
@@ -374,7 +388,7 @@ fn a_repayment_in_a_withdrawn_draft_is_made_in_the_same_session() {
     let mut world = with_debt();
     hold(&mut world, PAYER, PAYEE, Expiry::After(60));
     let up = Heard::between(&mut world, UP);
-    world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. })));
+    withdraw_letter_once_signed(&mut world);
     // The request for the repayment comes with the signature, and so is left to the second draft.
     let mut repay = Vec::new();
     world.rewrite(UP, move |all| {

@@ -171,7 +171,7 @@ fn a_payee_that_reaches_no_tower_does_not_leave_its_relay_in_mid_claim() {
     hold(&mut world, PAYER, PAYEE, Expiry::After(100));
     world.partition(&[&[phone], &towers]);
     world.rewrite((phone, Party::Replica(1, 0)), |all| {
-        all.retain(|it| !matches!(it, ToRelay::Upload(_) | ToRelay::TakePlaces { .. }))
+        all.retain(|it| !matches!(it, ToRelay::Upload(_)))
     });
     let has_dialled = std::rc::Rc::new(std::cell::Cell::new(false));
     let seen = has_dialled.clone();

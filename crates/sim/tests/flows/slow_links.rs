@@ -234,24 +234,6 @@ fn on_a_narrow_link_a_payment_comes_before_the_outbox_and_each_wake_saves_some()
     assert_busy_payee_is_paid_first_and_each_wake_counts(false);
 }
 
-/// The relay's answer takes longer than a phone on a fast link would wait for it.
-#[test]
-fn a_payee_on_a_slow_link_asks_once_for_a_short_claims_place() {
-    let mut world = world();
-    hold(&mut world, PAYER, PAYEE, Expiry::After(60));
-    world.env.shape.phone_rtt_ms = 3000;
-    let asked = Rc::new(Cell::new(0));
-    let count = asked.clone();
-    world.tap(move |frame, _| {
-        let asks = |it: &ToRelay| matches!(it, ToRelay::TakePlaces { .. });
-        let is_payees = frame.from == Party::Phone(PAYEE) && !frame.is_hello;
-        count.set(count.get() + usize::from(is_payees && frame.messages().iter().any(asks)));
-        Action::Pass
-    });
-    wait_ms(&mut world, 1);
-    assert_eq!(asked.get(), 1);
-}
-
 /// The wallet closes over a short claim that has gone unsettled for five blocks of coverage.
 #[test]
 fn a_slow_dial_does_not_have_a_payee_close_over_the_claim_that_it_slept_on() {

@@ -63,7 +63,7 @@ impl Wallet {
         attestation: &Attestation,
     ) {
         let Some(sent) = self.towers().requests.sent(number) else {
-            return self.on_place_answer(number, tower, attestation);
+            return;
         };
         if !self.is_genuine(tower, sent.group, &sent.subject, attestation) {
             return;
@@ -124,7 +124,6 @@ impl Wallet {
             for state in first..=last {
                 towers.iter().for_each(|&tower| self.emit(Event::TowerAck { state, tower }));
             }
-            self.on_places_left(sent.group, last);
             self.on_states_covered(last);
         }
         if errand.claim == Some(self.home().channel.state().number) {

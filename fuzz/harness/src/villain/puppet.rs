@@ -15,7 +15,7 @@ use tallyfern_wire::{Preimage, codec};
 use super::Villain;
 use crate::dice::Dice;
 use crate::forge::Forge;
-use crate::world::{DIRECTORY, Route, WINDOW, Who, World, relay_of};
+use crate::world::{DIRECTORY, Route, Who, World, relay_of};
 
 pub(super) struct Puppet {
     pub owner: Who,
@@ -133,7 +133,7 @@ impl Villain {
             let Face { hash, amount, expiry } = forge.value(dice)?;
             let (timeout, offered_by) =
                 (DIRECTORY.margins.claim_timeout(expiry), dice.of([Side::Guest, Side::Host]));
-            let window = DIRECTORY.margins.claim_window(timeout, forge.tip, WINDOW);
+            let window = DIRECTORY.margins.window();
             match dice.below(8) {
                 0 => changes.added.push(Lock { hash, amount, expiry, offered_by }),
                 1 => {

@@ -11,7 +11,7 @@ use crate::Env;
 
 pub(super) fn fair_lock(env: &Env, Face { hash, amount, expiry }: Face) -> ClaimLock {
     let timeout = env.shape.margins.claim_timeout(expiry);
-    let window = env.shape.margins.claim_window(timeout, env.height(), env.shape.penalty_window);
+    let window = env.shape.margins.window();
     ClaimLock { hashes: vec![hash], amount, timeout, window }
 }
 

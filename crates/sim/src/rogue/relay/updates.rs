@@ -104,9 +104,9 @@ impl Host {
         let letter = |&hash| post.letter(line.phone, hash).map(|it| it.face);
         let mut faces: Vec<_> = session.released.iter().filter_map(letter).collect();
         faces.sort_by_key(|face| (face.expiry, face.hash));
-        let mut batch = ClaimBatch::new(env.height(), &env.directory);
+        let mut batch = ClaimBatch::new(env.shape.margins);
         for face in faces {
-            if batch.has_place(face.expiry) {
+            if !batch.is_full() {
                 batch.add(face);
             }
         }

@@ -265,7 +265,7 @@ fn miss_draft(world: &mut World, relay: Party) {
 #[test]
 fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk() {
     let mut world = World::new(shape(2));
-    let expiry = hold(&mut world, 40);
+    let expiry = hold(&mut world, life(10));
     miss_draft(&mut world, GUEST);
     let commitment = Job::new(&trunk(&world, 0)).commitment(world.ledger());
     world.env.chain.ledger.submit(commitment).unwrap();
@@ -279,8 +279,8 @@ fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk(
 fn a_sentry_does_not_panic_at_the_deadline_of_a_draft() {
     let mut world = World::new(Shape { replicas: 3, ..shape(2) });
     let (host, guest) = (world.leader(0).unwrap(), world.leader(1).unwrap());
-    let expiry = hold(&mut world, 60);
-    hold(&mut world, 61);
+    let expiry = hold(&mut world, life(30));
+    hold(&mut world, life(31));
     miss_draft(&mut world, guest);
     let (settled, channel) = (vec![payment_secret(&world, PAYER, 1).preimage()], trunk(&world, 0));
     let forger = Forger::take_over(&mut world, host, guest, channel);

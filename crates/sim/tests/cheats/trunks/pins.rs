@@ -21,8 +21,9 @@ fn pin_a_trunk_lock(outputs: usize) -> Amount {
     let channel = trunk(&world, 1);
     assert_eq!(channel.state().locks[0].offered_by, Side::Host);
     world.kill_relay(1);
+    world.run_to_height(MARGINS.trunk_close(expiry) - 1);
     wait(&mut world, |world| is_spent(world, &channel));
-    world.flood(30, 8.0);
+    flood_until(&mut world, expiry + 8, 8.0);
     let success = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());
     assert_eq!(shown_preimages(&success).next(), Some(preimage));
     let (key, lock) = (channel.keys().signer(), success.input[0].previous_output);
@@ -60,8 +61,9 @@ fn pin_among_two_locks(second: Amount, both: bool, rate: Amount) -> Amount {
     let key = channel.keys().signer();
     let own = world.env.shape.seed_of(ACCOMPLICE).coin_key();
     world.env.chain.ledger.faucet(&[(own.public(), START)]).unwrap();
+    world.run_to_height(MARGINS.trunk_close(expiry) - 1);
     wait(&mut world, |world| is_spent(world, &channel));
-    world.flood(30, 8.0);
+    flood_until(&mut world, expiry + 8, 8.0);
 
     let known = (0..=u64::from(both)).map(|at| payment_secret(&world, PAYER, at).preimage());
     let success = Job::new(&channel).knowing(&Vec::from_iter(known)).commitment(world.ledger());
