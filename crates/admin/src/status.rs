@@ -141,6 +141,9 @@ pub struct LeaderStatus {
     /// Of those, the ones that have ended.
     #[serde(default)]
     pub closing_channels: u64,
+    /// The height from which it closes its channels from before 0.6.0, while it has any.
+    #[serde(default)]
+    pub old_channels_close_at: Option<Height>,
     /// Its own phones' undecided payments, one entry for each of [`EXPIRY_BANDS`].
     pub held: Vec<HeldBand>,
     /// Until the expiry of the most urgent payment that is forwarded and undecided.

@@ -27,6 +27,7 @@ impl Relay {
             phones_online: self.sessions.len() as u64,
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
+            old_channels_close_at: self.sunset.height(),
             held: self.payments.held_bands(tip),
             lock_blocks_left: self
                 .payments
