@@ -125,7 +125,7 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
     body = seal(key, bytes.fromhex(TOWERS["parcel"]))
     subject, towers = sha(body), DIRECTORY["towers"]
     pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", ticket["tag"]) for it in towers]
-    keys = [seal(derive(pair, "wrapping key", subject, b"\6"), key) for pair in pairs]
+    keys = [seal(derive(pair, "wrapping key", subject, b"\7"), key) for pair in pairs]
     assert dec("Envelope", TOWERS["envelope"]) == {"body": body, "keys": keys}
     mac = derive(pairs[0], "attestation", subject, le(7000, 4), b"\0")[:16]
     assert dec("Attestation", TOWERS["attestation of tower 0"])["mac"] == mac

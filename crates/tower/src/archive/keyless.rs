@@ -92,11 +92,14 @@ impl Keyless {
         self.entries.get(name).map(|entry| entry.row.state)
     }
 
-    /// The first in `line` from number `from` on that `mate` has not declined, with its number and mark.
-    pub fn next(&self, line: Line, from: u64, mate: TowerId) -> Option<(ShelfName, u64, u64)> {
-        self.lines.range((line, from)..(line, u64::MAX)).find_map(|(&(_, number), name)| {
+    /// The first in `line` from number `from` on that `mate` has not declined, with its number and
+    /// mark. Moves `from` past those that it has.
+    pub fn next(&self, line: Line, from: &mut u64, mate: TowerId) -> Option<(ShelfName, u64, u64)> {
+        self.lines.range((line, *from)..(line, u64::MAX)).find_map(|(&(_, number), name)| {
             let entry = &self.entries[name];
-            (!entry.declined_by.contains(&mate)).then_some((*name, number, entry.mark))
+            let is_declined = entry.declined_by.contains(&mate);
+            *from = number + u64::from(is_declined);
+            (!is_declined).then_some((*name, number, entry.mark))
         })
     }
 

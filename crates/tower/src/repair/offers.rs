@@ -20,8 +20,8 @@ use crate::store::{Result, Store};
 
 /// A usual payment's state is revoked sooner, and its record is never offered.
 const STANDING_MS: u64 = 5000;
-/// Between passes over the records that a mate has put off.
-const RETRY_MS: u64 = 2000;
+/// Between passes over the records that a mate has put off, for each line. No window runs in the second.
+const RETRY_MS: [u64; 2] = [2000, 30_000];
 /// Each takes a key agreement and a signature check.
 pub(crate) const MAX_OFFERS: usize = 32;
 /// So that a relay's large records cannot hold the others back for long.
@@ -100,17 +100,18 @@ impl Offerer {
         for (line, end) in [(Line::Published, u64::MAX), (Line::Unspent, ripe)] {
             let pass = &mut self.passes[line as usize];
             // A share must never outlive its record, so a record that is not on disk is not due.
-            let due = |from| {
+            let due = |from: &mut u64| {
                 let next = archive.keyless.next(line, from, self.mate);
                 next.filter(|&(_, number, mark)| number < end && archive.is_durable(mark))
             };
-            if due(pass.from).is_none() && pass.again_ms.take_if(|it| *it <= now_ms).is_some() {
+            if due(&mut pass.from).is_none() && pass.again_ms.take_if(|it| *it <= now_ms).is_some()
+            {
                 pass.from = 0;
             }
             let (mut offers, mut names, mut bytes) = (Vec::new(), Vec::new(), 0);
             while offers.len() < MAX_OFFERS
                 && bytes < PAGE_BYTES
-                && let Some((name, number, _)) = due(pass.from)
+                && let Some((name, number, _)) = due(&mut pass.from)
             {
                 pass.from = number + 1;
                 let (ticket, run) = archive.keyless_run(&name)?;
@@ -146,7 +147,9 @@ impl Offerer {
                     file_opened(archive, (&name, &ticket), run, key, Room::Any)? == Filed::Refused
                 }
                 Reply::NotNow => {
-                    self.passes[line as usize].again_ms.get_or_insert(now_ms + RETRY_MS);
+                    self.passes[line as usize]
+                        .again_ms
+                        .get_or_insert(now_ms + RETRY_MS[line as usize]);
                     false
                 }
                 Reply::Never => true,

@@ -10,6 +10,7 @@ mod configs;
 mod crashes;
 mod disks;
 mod faults;
+mod gates;
 mod stalls;
 mod strangers;
 

@@ -8,38 +8,20 @@ use tallyfern_tower::{
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
-use tallyfern_wire::gate::{Binding, GatedClaim, Slot, Term};
+use tallyfern_wire::gate::{GatedClaim, Term};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::stamp::{Claim, RecordHash};
 use tallyfern_wire::{GroupId, Height, codec};
 
 use crate::rig::{BURY_BLOCKS, Rig};
+use crate::support::gated::{TERM, binding, gate, gated};
 use crate::support::network::seed;
 use crate::support::phone::{CLAIMED, Channel, Uploader, junk, junk_claim};
 
 const COLLUDER: ConnectionId = ConnectionId(50);
-/// The lock stands for 89 blocks after its commitment's.
-const TERM: Term = Term { timeout: 1, window: 90 };
 /// After the commitment's.
 const LAST_UPLOAD: Height = 28;
 const LAST_OFFER: Height = 58;
-
-fn binding(channel: &Channel) -> Binding {
-    let slot = Slot { stamp_key: channel.uploader(0).stamp_key.public(), state: 1 };
-    Binding { slot, before: RecordHash::START }
-}
-
-fn gate(channel: &Channel, record: Record, towers: impl Iterator<Item = usize>) -> Record {
-    let pairs: Vec<_> = towers.map(|tower| channel.uploader(tower).pair_key).collect();
-    Record {
-        bytes: GatedClaim::seal(Secret([1; 32]), record.bytes, (binding(channel), TERM), &pairs),
-        ..record
-    }
-}
-
-fn gated(channel: &Channel) -> Record {
-    gate(channel, channel.claim(1, Height::MAX), 0..3)
-}
 
 /// Tower 0 does only what the test has it do.
 fn with_colluder(quotas: Quotas) -> (Rig, Channel) {
