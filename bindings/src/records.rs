@@ -52,6 +52,8 @@ struct Holdings {
     /// The part of `closing` that waits for a relay to close a channel from before a restore.
     stuck: u64,
     on_chain: u64,
+    /// Once that relay is summoned: the block from which a sync takes the channel without it.
+    exit_height: Option<u32>,
 }
 
 #[uniffi::remote(Enum)]

@@ -80,6 +80,13 @@ impl Confirmed {
             .then(|| [pay_to(&leaf[1..33]), pay_to(&leaf[35..67])])
     }
 
+    /// If it spends a bell and nothing else: the funding beside that bell.
+    pub fn summoned_funding(&self) -> Option<OutPoint> {
+        let [input] = &self.tx.input[..] else { return None };
+        let is_bell = input.witness.second_to_last()?.starts_with(b"\x04bell");
+        is_bell.then_some(OutPoint::new(input.previous_output.txid, 0))
+    }
+
     pub fn is_commitment(&self) -> bool {
         self.tx.lock_time.to_consensus_u32() >> 24 == 0x20 && self.channel_sides().is_some()
     }

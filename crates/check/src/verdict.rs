@@ -24,6 +24,7 @@ pub enum Kind {
     UnprovokedBreach,
     NeedlessClose,
     NeverReopened,
+    UnansweredSummons,
     WrongBalance,
     MoneyNotOnChain,
     ChainDisagrees,
@@ -41,7 +42,7 @@ impl Kind {
             NotPaidIn30s | PaidPastCutoff => "promise 3",
             Unpunished | ThiefPaid => "promise 4",
             UnprovokedBreach | WrongBalance | MoneyNotOnChain => "promise 5",
-            NeedlessClose | NeverReopened => "the protocol",
+            NeedlessClose | NeverReopened | UnansweredSummons => "the protocol",
             ChainDisagrees | ImpossibleLine | ScriptNotPlayed => "the record",
         }
     }

@@ -3,6 +3,7 @@ mod closes;
 mod honesty;
 mod money;
 mod outcomes;
+mod summonses;
 mod waits;
 
 use crate::run::Run;
@@ -14,6 +15,7 @@ pub fn check(record: &Record, blocks: &Blocks) -> Verdict {
     outcomes::check(&run, &mut verdict);
     waits::check(&run, &mut verdict);
     closes::check(&run, blocks, &mut verdict);
+    summonses::check(&run, blocks, &mut verdict);
     breaches::check(&run, blocks, &mut verdict);
     money::check(&run, blocks, &mut verdict);
     honesty::check(&run, &mut verdict);

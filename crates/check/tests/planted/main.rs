@@ -392,3 +392,30 @@ fn found_with_2000_left_in_outputs_of(amount: u64, published_for: Option<u32>) -
             "onchain": 997_498, "chain_fees": 2000, "penalty": 0, "coins": [coin]});
     })
 }
+
+#[test]
+fn a_summons_needs_a_restore_before_it_and_a_commitment_after_it() {
+    let summoned = |is_restored: bool, is_answered: bool| {
+        found(|it| {
+            let funding = tx(OutPoint::null(), &[], &[(9, 2_100_000), (6, 670)]);
+            let at = |vout| OutPoint::new(funding.compute_txid(), vout);
+            let summons = tx(at(1), &[b"\x04bell", &[0; 33]], &[(6, 330)]);
+            let mut ending = it.chain[1].1.clone();
+            ending.input[0].previous_output = at(0);
+            if is_answered {
+                let txid = ending.compute_txid();
+                it.history.push(json!({"t": 160_000, "ev": "published", "phone": 2, "by": "relay",
+                    "state": 0, "revoked": false, "txid": txid}));
+            } else {
+                ending.lock_time = bitcoin::absolute::LockTime::ZERO;
+            }
+            let disk = if is_restored { "empty" } else { "kept" };
+            it.script.push(json!({"t": 100_000, "op": "restart", "phone": 2, "disk": disk}));
+            it.chain.extend([(155, funding), (158, summons), (160, ending)]);
+        })
+    };
+    let has = |kinds: Vec<Kind>| [NeedlessClose, UnansweredSummons].map(|it| kinds.contains(&it));
+    assert_eq!(has(summoned(true, true)), [false, false]);
+    assert_eq!(has(summoned(false, true)), [true, false]);
+    assert_eq!(has(summoned(true, false)), [false, true]);
+}

@@ -200,7 +200,10 @@ pub async fn close(
 ) -> anyhow::Result<()> {
     let was_stuck = online.phone.wallet().balance().stuck > 0;
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
-        bail!("only its relay can close a channel from before a restore, and each sync asks it to");
+        bail!(
+            "nothing was closed: each sync asks the relay to close a channel from before a restore, \
+             and summons it on chain if it does not"
+        );
     }
     let (present, earlier) = (online.phone.channel_number(), online.phone.last_closed_number()?);
     // With no number, a close is the first one, or its repeat.

@@ -370,6 +370,12 @@ fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result
     for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
         write!(f, "; {} {meaning}", money(amount))?;
     }
+    if let Some(height) = holdings.exit_height {
+        write!(
+            f,
+            ". The old relay is summoned, and from block {height} on a sync does without it"
+        )?;
+    }
     if let Some(cause) = holdings.status.read_only() {
         return write!(f, ".\nWarning: {cause}. {}", read_only_advice(cause));
     }

@@ -175,7 +175,13 @@ pub async fn restore(
                 format!("the relay has yet to close the old channel, which has {}", money(stuck))
             }
         };
-        bail!("the restore is not finished: {cause}. The wallet is kept, and a sync carries on.");
+        let exit = online.phone.wallet().exit_height().map(|height| {
+            format!(" If the relay never closes, a sync from block {height} on takes the channel.")
+        });
+        let exit = exit.unwrap_or_default();
+        bail!(
+            "the restore is not finished: {cause}. The wallet is kept, and a sync carries on.{exit}"
+        );
     }
     online.refuse_read_only()?;
     // A look keeps no coins while the payout of a leave that was called off stands.

@@ -222,7 +222,7 @@ pub enum Command {
         // Off, as an outdated copy forfeits the channel. It gets the money out with no relay: use
         // it only if no other copy has been used since. The gain was not measured (journal 200,
         // 202).
-        /// The last resort for a copy whose relay is gone. If the copy is old, all its money is lost.
+        /// The last resort for a copy with a channel from before 0.7.0, whose relay is gone. If the copy is old, all its money is lost.
         #[arg(long)]
         unchecked: bool,
         /// The channel's number. Once one has been closed, `close` needs it, and says which it is.

@@ -220,7 +220,7 @@ async fn a_deposit_after_a_leave_that_was_cut_short_stays() {
 }
 
 #[tokio::test]
-async fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
+async fn a_restore_of_a_copy_revives_no_old_leave() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
@@ -229,7 +229,7 @@ async fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
     shell.copy_wallet("alice", "copy");
     std::fs::remove_dir_all(shell.path(MARKS)).unwrap();
 
-    shell.ok("wallet close -w copy --unchecked --wait 90");
+    shell.feed("wallet restore -w copy --wait 90", &shell.ok("wallet words -w copy")).unwrap();
     shell.control().mine(1170).await.unwrap();
     let balance = shell.sync_until("copy", |it| it["closing"] == 0 && it["sending"] == 0);
     let kept = ["spendable", "on_chain"].map(|it| balance[it].as_u64().unwrap());

@@ -36,5 +36,6 @@ mod scenarios;
 mod scripts;
 mod sites;
 mod steps;
+mod summons;
 mod support;
 mod theft;

@@ -24,7 +24,7 @@ fn disks(shell: &Shell) -> [PathBuf; 3] {
 }
 
 /// A deployment's chain takes no orders, and the test cannot wait for expiries.
-fn control_chain(shell: &Rehearsal) -> ChainControl {
+pub fn control_chain(shell: &Rehearsal) -> ChainControl {
     let (config, address) =
         (on_some_host(shell, "config/chain.toml"), format!("{}:6999", shell.host(2)));
     let rest = std::fs::read_to_string(&config).unwrap();

@@ -96,7 +96,7 @@ async fn of_two_copies_only_one_ever_pays_and_the_other_is_restored_with_its_his
 }
 
 #[tokio::test]
-async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_can_close_as_a_last_resort() {
+async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_publishes_nothing() {
     let shell = Rehearsal::start("--block-ms 100 --penalty-window 60");
     shell.alice_and_bob();
     std::fs::remove_dir_all(shell.path("state")).unwrap();
@@ -110,29 +110,25 @@ async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_can_close_as_a_last_re
     assert!(restore("bob2", "bob").contains("has not answered. The wallet is kept"));
     assert!(restore("alice", "alice").contains("1,000,000 stuck"));
     assert_eq!(shell.balance("alice")["stuck"], 1_000_000);
-    shell.fails("wallet close -w alice", 1, "only its relay can close");
+    shell.fails("wallet close -w alice", 1, "each sync asks the relay to close");
+    shell.fails("wallet close -w alice --unchecked", 1, "needs no last resort");
     assert_eq!(shell.force_closes().await, 0);
 
-    shell.ok("wallet close -w alice --unchecked --wait 90");
-    assert_eq!((shell.force_closes().await, &shell.balance("alice")["stuck"]), (1, &0.into()));
     shell.ok("deploy start");
     shell.sync_until("alice", |it| worth(&shell, "alice", it) == 1_000_000);
     shell.sync_until("bob2", |it| worth(&shell, "bob2", it) == 1_000_000);
 }
 
 #[tokio::test]
-async fn the_repeat_of_an_unchecked_close_leaves_the_next_channel_open() {
+async fn an_unchecked_close_leaves_a_sound_channel_open() {
     let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    let _up = shell.up(SMALL_CLUSTER);
     shell.alice_and_bob();
-    std::fs::remove_dir_all(shell.path("state")).unwrap();
-    shell.ok("wallet close -w alice --unchecked --wait 90");
-    shell.sync_until("alice", |it| it["status"] == "open");
-
-    shell.fails("wallet close -w alice --unchecked --wait 90", 1, "nothing was closed");
-    assert_eq!(shell.balance("alice")["status"], "open");
-    assert_eq!(shell.force_closes().await, 1);
     shell.fails("wallet close -w alice --unchecked", 1, "would close the present channel");
+    assert_eq!(
+        (shell.force_closes().await, &shell.balance("alice")["status"]),
+        (0, &"open".into())
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::Block;
-use tallyfern_wire::chain::is_commitment;
+use tallyfern_wire::chain::{is_commitment, is_exit};
 use tallyfern_wire::{Amount, Height};
 
 use super::record::Record;
@@ -16,6 +16,7 @@ use crate::script::RunHeight;
 struct Facts {
     /// In the chain's order.
     commitments: Vec<(Txid, Height)>,
+    exits: Vec<Txid>,
     /// What each penalty that the history names spends from, once it is found.
     penalties: HashMap<Txid, Option<Vec<Txid>>>,
     /// The value of each output that a balance names, while it is unspent.
@@ -27,6 +28,8 @@ impl Facts {
         let txid = tx.compute_txid();
         if is_commitment(tx) {
             self.commitments.push((txid, height));
+        } else if is_exit(tx) {
+            self.exits.push(txid);
         }
         if let Some(parents) = self.penalties.get_mut(&txid) {
             *parents = Some(tx.input.iter().map(|input| input.previous_output.txid).collect());
@@ -61,6 +64,9 @@ pub fn check(
     }
     check_commitments(record, &facts, found);
     check_penalties(record, &facts, found);
+    for txid in &facts.exits {
+        found.add(Kind::ChainDisagrees, txid, "an exit: a relay has left a summons unanswered");
+    }
     balances().for_each(|balance| check_holdings(balance, &mut facts, found));
     Ok(())
 }

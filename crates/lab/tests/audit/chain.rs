@@ -100,6 +100,18 @@ fn every_commitment_on_chain_is_in_the_history() {
 }
 
 #[test]
+fn no_relay_loses_a_channel_to_an_exit() {
+    let chain = Chain::new().then(|chain| {
+        let mut exit =
+            Transaction { lock_time: LockTime::ZERO, ..commit(output(&chain.fundings, 3)) };
+        let witness = Witness::from_slice(&[&b"\x04bell"[..], &[0xc0; 33]]);
+        exit.input.push(TxIn { witness, ..TxIn::default() });
+        exit
+    });
+    chain.objects(&chain.history(), Some("left a summons unanswered"));
+}
+
+#[test]
 fn published_and_penalized_lines_name_real_transactions() {
     let chain = Chain::new();
     let other = || json!({"txid": chain.fundings.compute_txid()});

@@ -1,7 +1,7 @@
 //! A wallet's payments and money as a user is shown them.
 
 use serde::Serialize;
-use tallyfern_wire::{Amount, PaymentHash};
+use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use super::{Entry, Status};
 use crate::{
@@ -140,6 +140,8 @@ pub struct Holdings {
     /// The part of `closing` that waits for a relay to close a channel from before a restore.
     pub stuck: Amount,
     pub on_chain: Amount,
+    /// Once that relay is summoned: the block from which a sync takes the channel without it.
+    pub exit_height: Option<Height>,
 }
 
 impl Holdings {
@@ -185,8 +187,17 @@ impl Wallet {
             (*pot, apart) = (*pot - taken, apart - taken);
         }
         let stuck = stuck.min(closing);
-        let holdings =
-            Holdings { status, spendable, sending, pending, withdrawing, closing, stuck, on_chain };
+        let holdings = Holdings {
+            status,
+            spendable,
+            sending,
+            pending,
+            withdrawing,
+            closing,
+            stuck,
+            on_chain,
+            exit_height: self.exit_height(),
+        };
         (holdings, if self.read_only().is_some() { 0 } else { apart })
     }
 }

@@ -1,0 +1,93 @@
+//! A restored wallet and a relay that does not close its channel.
+
+use tallyfern_chain::ChainControl;
+
+use crate::old_disks::{control_chain, pages};
+use crate::rig::{MARKS, Rehearsal, Shell, eventually};
+
+/// A summons gives a relay 36 of them.
+const WINDOW: u64 = 1800;
+
+/// Alice has paid and been paid since her channel opened. Her file then loses its mark.
+fn start(options: &str) -> (Rehearsal, ChainControl) {
+    let shell = Rehearsal::start(&format!("--block-ms 200 --penalty-window {WINDOW} {options}"));
+    let control = control_chain(&shell);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w bob {} 700 --wait 90", shell.invoice("alice")));
+    shell.ok("wallet sync -w alice --wait 90");
+    shell.ok(&format!("wallet pay -w alice {bob} 5000 --wait 90"));
+    shell.copy_wallet("alice", "copy");
+    std::fs::remove_dir_all(shell.path(MARKS)).unwrap();
+    (shell, control)
+}
+
+/// Restores the copy until it has rung, and gives the first height of its exit.
+fn summon(shell: &Shell) -> u64 {
+    let words = shell.ok("wallet words -w copy");
+    eventually(|| {
+        let said = shell.feed("wallet restore -w copy --wait 30", &words).unwrap_err();
+        let height = shell.balance("copy")["exit_height"].as_u64().ok_or(said.clone())?;
+        assert!(said.contains(&format!("from block {height}")), "{said}");
+        Ok(height)
+    })
+}
+
+async fn mine_to(control: &ChainControl, height: u64) {
+    let tip = u64::from(control.mine(1).await.unwrap().height);
+    control.mine(height.saturating_sub(tip).try_into().unwrap()).await.unwrap();
+}
+
+fn sync_until_spendable(shell: &Shell, least: u64) -> u64 {
+    eventually(|| {
+        let said = shell.feed("wallet sync -w copy --wait 20", "");
+        let spendable = shell.balance("copy")["spendable"].as_u64().unwrap();
+        if spendable > least { Ok(spendable) } else { Err(format!("{spendable}: {said:?}")) }
+    })
+}
+
+#[tokio::test]
+async fn a_relay_that_never_returns_forfeits_the_channel_to_a_restored_file() {
+    let (shell, control) = start("--replicas 1");
+    shell.ok("deploy stop relay-0 --force");
+    shell.fails("wallet close -w copy --unchecked", 1, "Once its file is restored");
+    let exit = summon(&shell);
+    shell.fails("wallet close -w copy --unchecked", 1, "Once its file is restored");
+
+    mine_to(&control, exit).await;
+    sync_until_spendable(&shell, 1_000_700);
+    let balance = shell.balance("copy");
+    assert!(balance["stuck"] == 0 && balance["exit_height"].is_null(), "{balance}");
+    assert_eq!(shell.force_closes().await, 0, "no state is published");
+    let lines = shell.transfers("copy");
+    assert!(lines.iter().any(|(status, _)| status == "penalized"), "{lines:?}");
+}
+
+#[tokio::test]
+async fn a_replica_with_no_quorum_raises_the_alarm_and_answers_at_the_last_call() {
+    let (shell, control) = start("--replicas 3");
+    shell.ok("deploy stop relay-0.0 relay-0.1 --force");
+    let exit = summon(&shell);
+    eventually(|| {
+        let said = pages(&shell, "/metrics");
+        if said.contains("tallyfern_summons_blocks_left") { Ok(()) } else { Err(said) }
+    });
+    let status = shell.command("status").output().unwrap();
+    assert!(String::from_utf8_lossy(&status.stdout).contains("relay-0 is summoned"));
+    assert_eq!(shell.force_closes().await, 0);
+
+    mine_to(&control, exit - WINDOW).await;
+    assert!(sync_until_spendable(&shell, 990_000) < 1_000_000, "the relay keeps its side");
+}
+
+#[tokio::test]
+async fn a_refund_comes_at_once_though_the_channel_has_closed() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("--replicas 1 --block-ms 200 --penalty-window {WINDOW}"));
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 5000 --expiry 1300 --wait 90"));
+    shell.ok("wallet close -w alice --wait 90");
+    shell.control().mine(101).await.unwrap();
+    shell.sync_until("alice", |it| it["sending"] == 0 && it["closing"] == 0);
+    assert_eq!(shell.statuses("alice"), ["refunded"]);
+    assert!(u64::from(shell.control().mine(1).await.unwrap().height) < 1300);
+}
