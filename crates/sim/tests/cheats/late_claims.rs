@@ -1,6 +1,6 @@
 //! A relay chooses when a phone opens a published lock, and how large the claim is (R4).
 
-use tallyfern_channel::Channel;
+use tallyfern_channel::{Channel, ClaimBatch};
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_tower::Quotas;
@@ -10,12 +10,14 @@ use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::{Height, Preimage};
+use tallyfern_wire::{Amount, Height, Preimage};
 
 use crate::scene::*;
 use crate::tools::*;
 
 const PHONE: Party = Party::Phone(PAYEE);
+const LARGE_PAYMENT: Amount = ClaimBatch::LARGE_PAYMENT;
+const MAX_RIDERS: usize = ClaimBatch::MAX_RIDERS;
 const CLAIM_WINDOW: u16 = Margins::LONG.window();
 /// Towers take a phone's record with more blocks left than this.
 const TWO_THIRDS: Height = 2 * CLAIM_WINDOW as Height / 3;
@@ -38,11 +40,11 @@ struct Bait {
 impl Bait {
     /// The relay fills the lock up to `hashes` with letters of its own, and shows none. The payee is awake.
     fn new(hashes: usize, publisher: Side) -> Self {
-        Self::with_window(hashes, publisher, CLAIM_WINDOW)
+        Self::with((hashes, LARGE_PAYMENT), publisher, CLAIM_WINDOW)
     }
 
-    fn with_window(hashes: usize, publisher: Side, window: u16) -> Self {
-        let mut world = World::new(long_shape());
+    fn with((hashes, each): (usize, Amount), publisher: Side, window: u16) -> Self {
+        let mut world = World::new(Shape { phone_room: 2 * START, ..long_shape() });
         let expiry = hold(&mut world, LIFETIME);
         let preimage = payment_secret(&world, PAYER, 0).preimage();
         let told = overhear(&mut world, (RELAY, PHONE));
@@ -53,7 +55,7 @@ impl Bait {
             ToPhone::Letter(letter) => Some(*letter),
             _ => None,
         });
-        let padding = (1..hashes).map(|it| write_letter(&world, PAYEE, it, 1, expiry));
+        let padding = (1..hashes).map(|it| write_letter(&world, PAYEE, it, each, expiry));
         let letters: Vec<_> = padding.chain(honest).collect();
         let timeout = world.margins().claim_timeout(expiry);
         let claims = vec![ClaimLock {
@@ -102,6 +104,7 @@ impl Bait {
     #[track_caller]
     fn ends_paid_or_else_refunded(self, case: &str) -> bool {
         let Self { mut world, channel, preimage, timeout, expiry, .. } = self;
+        let padding = channel.state().claims[0].amount - AMOUNT;
         world.run_for(60_000);
         world.sleep(PAYEE);
         let blocks = timeout.saturating_sub(world.height());
@@ -111,7 +114,7 @@ impl Bait {
         let (known, payers) = (is_shown.then_some(preimage), world.hosted_channel(PAYER));
         abscond(&mut world, &[channel.clone(), payers], known.as_slice());
         outwait(&mut world, expiry);
-        let gained = cash_out(&mut world, PAYEE).saturating_sub(START);
+        let gained = cash_out(&mut world, PAYEE).saturating_sub(START + padding);
         let spent = START - cash_out(&mut world, PAYER);
         assert!(
             spent <= gained + 2 * SWEEPS,
@@ -135,7 +138,7 @@ fn a_lock_is_opened_with_two_thirds_of_its_window_left_and_not_with_less() {
 /// Towers would take its record until a few blocks before its timeout.
 #[test]
 fn a_lock_with_a_shorter_window_is_not_opened() {
-    let mut bait = Bait::with_window(1, Side::Host, CLAIM_WINDOW - 1);
+    let mut bait = Bait::with((1, 0), Side::Host, CLAIM_WINDOW - 1);
     assert!(!bait.hand_over_letters(TWO_THIRDS + 400));
     assert!(!bait.ends_paid_or_else_refunded("a shorter window"));
 }
@@ -151,6 +154,13 @@ fn a_claim_is_not_timed_by_an_old_answer_from_the_chain() {
         bait.world.set_paused(PHONE, false);
         bait.ends_paid_or_else_refunded(&format!("after {blocks} blocks"));
     }
+}
+
+#[test]
+fn a_lock_that_is_padded_with_small_payments_is_not_opened() {
+    let mut bait = Bait::with((MAX_RIDERS + 2, LARGE_PAYMENT - 1), Side::Host, CLAIM_WINDOW);
+    assert!(!bait.hand_over_letters(TWO_THIRDS + 300));
+    assert!(!bait.ends_paid_or_else_refunded("small payments"));
 }
 
 #[test]
@@ -191,7 +201,7 @@ fn a_payee_is_paid_after_a_close_though_one_tower_is_down() {
 
 /// Gives the relay's channel once the payee has revealed for `locks` of so many hashes. The first has
 /// the honest payment, and the others are the relay's own.
-fn draw_padded(world: &mut World, locks: &[usize]) -> Option<Channel> {
+fn draw_padded(world: &mut World, locks: &[usize], each: Amount) -> Option<Channel> {
     let expiry = hold(world, LIFETIME);
     let forger = forger(world, PAYEE);
     world.wake(PAYEE);
@@ -200,9 +210,9 @@ fn draw_padded(world: &mut World, locks: &[usize]) -> Option<Channel> {
     changes.claims.resize(locks.len(), empty);
     for (at, (lock, &hashes)) in changes.claims.iter_mut().zip(locks).enumerate() {
         for number in lock.hashes.len()..hashes {
-            let letter = write_letter(world, PAYEE, at * MAX_CLAIM_HASHES + number, 1, expiry);
+            let letter = write_letter(world, PAYEE, at * MAX_CLAIM_HASHES + number, each, expiry);
             lock.hashes.push(letter.face.hash);
-            lock.amount += 1;
+            lock.amount += each;
             assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
         }
     }
@@ -213,9 +223,9 @@ fn draw_padded(world: &mut World, locks: &[usize]) -> Option<Channel> {
 
 /// The budget would pay for the honest payment's claim in this flood. The towers stop once they have
 /// the record.
-fn claim_padded_in_a_flood(hashes: usize) {
+fn claim_padded_in_a_flood(hashes: usize, each: Amount) {
     let mut world = World::new(Shape { block_txs: 8, ..long_shape() });
-    let channel = draw_padded(&mut world, &[hashes]).expect("it reveals");
+    let channel = draw_padded(&mut world, &[hashes], each).expect("it reveals");
     world.run_for(5000);
     TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
     world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
@@ -230,14 +240,19 @@ fn claim_padded_in_a_flood(hashes: usize) {
 
 #[test]
 fn control_a_flood_that_the_budget_meets_costs_a_payee_nothing() {
-    claim_padded_in_a_flood(1);
+    claim_padded_in_a_flood(1, 0);
 }
 
-/// Seed 97200011.
 #[test]
-#[should_panic(expected = "it has paid for the padding, and kept 142347 of")]
 fn a_payee_does_not_pay_for_its_relays_padding_in_a_flood() {
-    claim_padded_in_a_flood(44);
+    assert!(draw_padded(&mut World::new(long_shape()), &[44], LARGE_PAYMENT - 1).is_none());
+    claim_padded_in_a_flood(44, LARGE_PAYMENT);
+}
+
+#[test]
+#[should_panic(expected = "it has paid for the padding")]
+fn a_payee_does_not_pay_for_the_few_small_payments_that_ride_with_a_large_one() {
+    claim_padded_in_a_flood(1 + MAX_RIDERS, 1);
 }
 
 /// The relay's quota is full at every tower, and it swallows the upload.
@@ -246,7 +261,7 @@ fn the_largest_batch_is_paid_after_a_close_though_every_quota_is_full() {
     let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, ..long_shape() });
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
-    let channel = draw_padded(&mut world, &[1, MAX_CLAIM_HASHES, MAX_CLAIM_HASHES]).unwrap();
+    let channel = draw_padded(&mut world, &[1, MAX_CLAIM_HASHES, MAX_CLAIM_HASHES], 1).unwrap();
     let preimage = payment_secret(&world, PAYER, 0).preimage();
     world.run_for(30_000);
     assert!(public_claim(&world, preimage).is_none());

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::{Height, PaymentHash};
 
@@ -71,7 +72,11 @@ impl Unopened {
         }
         let (locks, tip) = self.locks.remove(&line).unwrap_or_default();
         let mut hashes = locks.iter().flat_map(|lock| &lock.hashes);
+        let amount = |hash| Some(self.letters.get(hash)?.face.amount);
         let is_fair = pays_in_full(&locks, &self.letters)
+            && !locks
+                .iter()
+                .any(|lock| ClaimBatch::is_padded(lock.hashes.iter().filter_map(amount)))
             && hashes.all(|hash| is_mortal(self.letters[hash].face, tip));
         if is_fair { locks } else { Vec::new() }
     }

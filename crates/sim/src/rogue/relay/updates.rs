@@ -106,7 +106,7 @@ impl Host {
         faces.sort_by_key(|face| (face.expiry, face.hash));
         let mut batch = ClaimBatch::new(env.shape.margins);
         for face in faces {
-            if !batch.is_full() {
+            if batch.has_place(face.amount) {
                 batch.add(face);
             }
         }
