@@ -16,7 +16,7 @@ use crate::{Block, Cursor, Read, Store, Writes};
 
 const FOLDER: &str = "ledger";
 const FORMAT_KEY: &[u8] = b"v";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const CACHE_BYTES: u64 = 64 << 20;
 /// These two bound what a restart replays.
 const MEMTABLE_BYTES: u64 = 32 << 20;
@@ -66,7 +66,9 @@ impl DiskStore {
         let view = DiskView { snapshot: database.snapshot(), records, failure: Arc::default() };
         let mut store = Self { view, database };
         match store.get(FORMAT_KEY) {
-            Some(format) if format != [1] => codec::decode_versioned(FORMAT_VERSION, &format)?,
+            Some(format) if !matches!(format[..], [1 | 2]) => {
+                codec::decode_versioned(FORMAT_VERSION, &format)?
+            }
             // The ledger converts the coins of version 1 when it opens.
             _ => store.commit([(FORMAT_KEY.into(), Some(vec![FORMAT_VERSION]))].into()),
         }
