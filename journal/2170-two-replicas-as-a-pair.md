@@ -61,7 +61,9 @@ for the five delays. So pairs win by far, and 3 to 30 s are alike within the noi
 ## Runs
 
 On real processes, on a busy machine, one run each: the restart beside a dead replica cost 2.3 s, and the restart after a lost site 2.7 s, each with 1 s of
-downtime and no missed payment. The scenario `pair` has both. SEEDLINE
+downtime and no missed payment. The scenario `pair` has both.
+
+Seeds 0 to 40,000 of both seeded fault tests pass, two thirds of them with marks after 0.4 s or 1 s. So do 2,000 of the test of pairs.
 The power-cut rig now leaves one replica out of half its lives. 240 lives with 190 cuts, and 16 recoveries of a pair without the third, lost nothing.
 
 ## What the seeds found
@@ -80,4 +82,6 @@ The roll call also changed when far replicas learn their distance, and at 900 ms
 - `every_committed_batch_is_in_every_later_leaders_state` failed about one seed in 300: one replica had been empty since the group began, and another lost its disk. That is the
   documented wait for the operator. The test now gives `go-on` in that case alone, and still demands every batch and a return to service.
 - `a_replica_whose_owner_hangs_still_passes_on` cuts the laggard from the leader alone, as 17 s of silence now makes a pair. `a_pair_that_loses_a_member_waits` shows that case.
+- `two_that_hear_each_other_serve_steadily` now runs with marks after 0.6 s, the shortest real wait. At 0.4 s, 2 seeds of 2,000 failed: a leader that had just stopped hearing its
+  follower took the missing roll call for the third's silence. The wait must be longer than a roll call plus the 0.3 s for which a follower counts as answering.
 - Both checkers stop excusing a restart once two have served alone for 13 s. They must also excuse the new wait, and do so only if the third had been silent for 9 s.
