@@ -70,12 +70,7 @@ impl Page<'_> {
             ("tower_fullest_relay_bytes", "Of the relay with the most.", tower.fullest_relay_bytes),
             ("tower_relay_quota_bytes", "For one relay's records.", tower.relay_quota_bytes),
             ("tower_open_cases", "Penalties and claims yet to confirm.", tower.open_cases),
-            ("tower_places", "Held by claims with short windows.", tower.places.held),
-            ("tower_places_peak", "One relay's, when nearest its cap.", tower.places.peak),
-            ("tower_places_cap_at_peak", "That cap.", tower.places.cap_at_peak),
         ])?;
-        self.metric("tower_places_refused", "Questions for places.", MetricType::Counter)?
-            .encode_counter::<NoLabelSet, _, u64>(&tower.places.refused, None)?;
         self.gauge_if(
             "tower_case_blocks_left",
             "To the nearest deadline.",

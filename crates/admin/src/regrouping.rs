@@ -15,7 +15,7 @@ pub struct Regrouping<'a> {
 }
 
 impl<'a> Regrouping<'a> {
-    /// A tower's word on copies and caps holds only for the directory that it runs on.
+    /// A tower's word on copies holds only for the directory that it runs on.
     pub fn new(
         directory: &'a Directory,
         towers: impl IntoIterator<Item = &'a TowerStatus>,
@@ -29,14 +29,10 @@ impl<'a> Regrouping<'a> {
         }
     }
 
-    /// R20: a joining group's share of the places must be free at every other tower.
     pub fn check_opening(&self, group: GroupId) -> Result<(), String> {
         self.directory.check_group_step(group, GroupStatus::Serving)?;
         for entry in self.directory.running_towers() {
             let (id, tower) = (entry.id, self.answer_of(entry.id)?);
-            if tower.places.is_overdrawn {
-                return Err(format!("a relay has more places at {id} than its new share"));
-            }
             if entry.group == group && !tower.acknowledges() {
                 return Err(format!("{id} has yet to read the chain, or cannot take records"));
             }
@@ -46,11 +42,12 @@ impl<'a> Regrouping<'a> {
 
     /// The status for a retiring group, once it may be switched off.
     ///
-    /// `is_forced` passes over towers that do not answer, and over places, whose room stays taken.
-    /// It never gives up a record that a running tower has.
+    /// `is_forced` passes over towers that do not answer. It never gives up a record that a
+    /// running tower has.
     pub fn check_removal(&self, group: GroupId, is_forced: bool) -> Result<GroupStatus, String> {
         let directory = self.directory;
-        directory.check_group_step(group, GroupStatus::Retired { kept_ppm: 0 })?;
+        let retired = GroupStatus::Retired { kept_ppm: 0 };
+        directory.check_group_step(group, retired)?;
         let leaving = self.answers_of(group, is_forced)?;
         if let Some(tower) = leaving.iter().find(|tower| tower.is_salvaging) {
             return Err(format!(
@@ -68,17 +65,7 @@ impl<'a> Regrouping<'a> {
         if let Some(tower) = leaving.iter().find(|tower| tower.open_cases > 0) {
             return Err(format!("{} has penalties or claims that are yet to confirm", tower.id));
         }
-        if let Some(tower) = leaving.iter().find(|tower| tower.places.held > 0 && !is_forced) {
-            return Err(format!("{} holds places for claims that have not ended", tower.id));
-        }
-        // A joining group has not had its share yet.
-        let sharing = [GroupStatus::Serving, GroupStatus::Retiring];
-        let groups =
-            directory.group_ids().filter(|&it| sharing.contains(&directory.group_status(it)));
-        let share_ppm = directory.free_ppm() / groups.count() as u32;
-        let held_ppm = |id| self.towers.get(&id).map_or(share_ppm, |tower| tower.places.held_ppm);
-        let most_ppm = directory.group(group).map(|tower| held_ppm(tower.id)).max();
-        Ok(GroupStatus::Retired { kept_ppm: most_ppm.unwrap_or(0).min(share_ppm) })
+        Ok(retired)
     }
 
     fn answer_of(&self, tower: TowerId) -> Result<&'a TowerStatus, String> {

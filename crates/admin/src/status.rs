@@ -90,8 +90,6 @@ pub struct TowerStatus {
     /// Until the nearest deadline among them.
     pub case_blocks_left: Option<Height>,
     pub breaches: Breaches,
-    #[serde(default)]
-    pub places: crate::PlaceUse,
 }
 
 /// One replica.

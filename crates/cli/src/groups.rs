@@ -45,9 +45,9 @@ enum Command {
         #[command(flatten)]
         group: Group,
         // Off, as records that heirs have not copied may be lost. It ends a removal that a dead
-        // tower or a lost phone's place blocks: give it only then. The gain was not measured
+        // tower blocks: give it only then. The gain was not measured
         // (journal 334, 892).
-        /// Go ahead even if a tower does not answer, or the group still holds places.
+        /// Go ahead even if a tower does not answer.
         #[arg(long)]
         force: bool,
     },

@@ -186,8 +186,7 @@ pub(crate) fn config(
         Node::Tower(id) => {
             let seed = shape.tower_seed(id);
             let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, seed);
-            let block_txs = std::num::NonZeroU32::new(shape.block_txs);
-            toml::to_string(&tallyfern_tower::Config { admin, block_txs, ..usual })?
+            toml::to_string(&tallyfern_tower::Config { admin, ..usual })?
         }
         Node::Replica(id, replica) => {
             let raft = |peer| match peer == node {

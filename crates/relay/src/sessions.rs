@@ -266,12 +266,6 @@ impl Relay {
             ToRelay::Repay(hash) => self.on_repay(connection, hash),
             ToRelay::Release(release) => self.on_phone_release(connection, release),
             ToRelay::Ask(question) => drop(self.ask_towers(connection, question)),
-            ToRelay::TakePlaces { request, group, state } => {
-                self.take_places((connection, request), group, state)
-            }
-            ToRelay::LeavePlaces { request, group, state, proofs } => {
-                self.leave_places((connection, request), group, state, &proofs)
-            }
             ToRelay::Upload(upload) => {
                 self.note_upload(connection, &upload);
                 return self.upload(connection, *upload);

@@ -10,9 +10,8 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES, Share};
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
-use tallyfern_wire::places::{self, PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId};
+use tallyfern_wire::{ConnectionId, GroupId, Tag, TowerId};
 
 use self::allowances::{Allowances, Cargo};
 pub(crate) use self::pages::Pages;
@@ -49,8 +48,6 @@ struct Request {
     awaited: Vec<bool>,
     shares: Vec<Option<Share>>,
     good: usize,
-    /// A `Good` may be forged, and a phone cannot ask for places directly. So it gets every answer.
-    outlasts_quorum: bool,
 }
 
 impl Towers {
@@ -180,49 +177,6 @@ impl Relay {
         })
     }
 
-    /// The windows are the channel's own, so a phone can take no more places than it has locks (R20).
-    pub(crate) fn take_places(
-        &mut self,
-        (connection, number): (ConnectionId, u32),
-        group: GroupId,
-        state: StateNumber,
-    ) {
-        let may_ask =
-            |tag: &Tag| places::groups_for(&self.settings.directory, tag).contains(&group);
-        let channel =
-            self.sessions[&connection].tag.filter(may_ask).and_then(|it| self.open_channel(&it));
-        let live = channel.and_then(|it| it.live_states().find(|it| it.state.number == state));
-        if let Some(windows) = live.map(|live| Windows::of(&live.state.claims)) {
-            self.forward_wish((connection, number), group, |_| {
-                PlaceWish::Take(state, windows.as_slice().into())
-            });
-        }
-    }
-
-    pub(crate) fn leave_places(
-        &mut self,
-        request: (ConnectionId, u32),
-        group: GroupId,
-        state: StateNumber,
-        proofs: &[Share],
-    ) {
-        if proofs.len() == self.settings.directory.group(group).count() {
-            self.forward_wish(request, group, |place| PlaceWish::Leave(state, proofs[place]));
-        }
-    }
-
-    fn forward_wish(
-        &mut self,
-        request: (ConnectionId, u32),
-        group: GroupId,
-        wish: impl Fn(usize) -> PlaceWish,
-    ) {
-        self.forward(request, group, None, |request, Ticket { tag, uploader, .. }, place| {
-            ToTower::Places { request, tag, uploader, wish: wish(place) }
-        });
-        self.towers.requests.entry(request).and_modify(|sent| sent.outlasts_quorum = true);
-    }
-
     fn forward(
         &mut self,
         (connection, number): (ConnectionId, u32),
@@ -236,14 +190,7 @@ impl Relay {
         };
         let Towers { links, silences, requests, .. } = &mut self.towers;
         let (directory, own) = (&self.settings.directory, (connection, 0)..=(connection, u32::MAX));
-        // One silent tower must not hold a busy phone up.
-        let is_full = requests.range(own.clone()).count() >= MAX_REQUESTS
-            && requests
-                .extract_if(own, |_, it| {
-                    it.good >= directory.quorum(it.group) && it.outlasts_quorum
-                })
-                .next()
-                .is_none();
+        let is_full = requests.range(own).count() >= MAX_REQUESTS;
         if is_full || requests.contains_key(&(connection, number)) {
             return false;
         }
@@ -262,15 +209,7 @@ impl Relay {
         // Counted even with no quorum, or one tower's link could be flooded.
         if reached > 0 {
             let shares = vec![None; awaited.len()];
-            let request = Request {
-                tag: ticket.tag,
-                group,
-                reveal,
-                awaited,
-                shares,
-                good: 0,
-                outlasts_quorum: false,
-            };
+            let request = Request { tag: ticket.tag, group, reveal, awaited, shares, good: 0 };
             requests.insert((connection, number), request);
             self.is_due(self.now_ms + REQUEST_LIFETIME_MS, Timer::TowerRequest(connection, number));
         }
@@ -302,7 +241,6 @@ impl Relay {
         request.good += usize::from(attestation.finding == Finding::Good);
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
         let has_quorum = request.good >= directory.quorum(request.group)
-            && !request.outlasts_quorum
             && request.reveal.is_some() == preimages.is_some();
         let (tag, is_over) = (request.tag, has_quorum || !request.awaited.contains(&true));
         if is_over {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
-use tallyfern_chain::Params;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, OwnDirectory};
@@ -38,7 +37,7 @@ pub struct Config {
     pub max_ticket_mib: Option<NonZeroU32>,
     /// No less than the penalty window.
     pub bury_blocks: Option<Height>,
-    /// The chain's, if it is not the usual one.
+    /// Unused since 0.7.0. Older configs have it.
     pub block_txs: Option<NonZeroU32>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
@@ -116,15 +115,6 @@ impl Config {
             relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
-        let block_txs = self.block_txs.map_or(Params::default().block_txs, NonZeroU32::get);
-        Ok(Settings {
-            id,
-            seed: self.seed,
-            directory,
-            signed_directory,
-            quotas,
-            bury_blocks,
-            block_txs,
-        })
+        Ok(Settings { id, seed: self.seed, directory, signed_directory, quotas, bury_blocks })
     }
 }

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::PlaceUse;
 use tallyfern_wire::Height;
 
 const FILE: &str = "stats.json";
@@ -25,7 +24,6 @@ pub struct Stats {
     pub open_cases: u64,
     /// Funding spends that are yet to be looked up.
     pub unexamined_closings: u64,
-    pub places: PlaceUse,
 }
 
 impl Stats {

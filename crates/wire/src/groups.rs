@@ -9,20 +9,18 @@ use crate::crypto::digest;
 use crate::directory::Directory;
 use crate::{GroupId, Tag};
 
-/// All the room in blocks that places for short claims may take (R20).
-pub const WHOLE_PPM: u32 = 1_000_000;
-
 /// A group goes through these in order. One that the network began with starts as `Serving`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum GroupStatus {
-    /// No phone uses it. It reads the chain, while the others give up its share of the places.
+    /// No phone uses it. It reads the chain.
     Joining,
     Serving,
-    /// It takes no more records and gives no more places, while the serving groups copy from it.
+    /// It takes no more records, while the serving groups copy from it.
     Retiring,
-    /// It may be switched off. Places that it may still have had are never given again.
+    /// It may be switched off.
     Retired {
+        /// Unused since 0.7.0. An older directory's signature covers it.
         kept_ppm: u32,
     },
 }
@@ -105,14 +103,6 @@ impl Directory {
             && self.towers.len() >= earlier.towers.len()
     }
 
-    /// The room for places that retired groups have not kept.
-    pub fn free_ppm(&self) -> u32 {
-        self.group_changes.iter().fold(WHOLE_PPM, |free, change| match change.to {
-            GroupStatus::Retired { kept_ppm } => free.saturating_sub(kept_ppm),
-            _ => free,
-        })
-    }
-
     /// Says why the group cannot go from where it is to `to`.
     pub fn check_group_step(&self, group: GroupId, to: GroupStatus) -> Result<(), String> {
         if group.0 >= self.group_count() {
@@ -165,7 +155,6 @@ mod tests {
     use crate::TowerId;
     use crate::crypto::{DhPublic, Secret, sha256};
     use crate::directory::TowerEntry;
-    use crate::places::Allowance;
 
     const TAGS: u32 = 6000;
 
@@ -222,16 +211,6 @@ mod tests {
             let is_even = |group: GroupId| even.abs_diff(shares[usize::from(group.0)]) < even / 10;
             assert!(pair[1].serving_groups().all(is_even), "{shares:?}");
         }
-    }
-
-    #[test]
-    fn a_group_has_a_share_of_the_places_from_its_joining_until_none_can_be_left() {
-        let cap = |groups, changes: &[_]| {
-            Allowance::new(&directory(groups, changes), GroupId(1), 2000).up_to(5)
-        };
-        assert_eq!((cap(2, &[]), cap(4, &[(2, Joining), (3, Joining)])), (500, 250));
-        let retired = |kept_ppm| cap(2, &[(0, Retiring), (0, Retired { kept_ppm })]);
-        assert_eq!((cap(2, &[(0, Retiring)]), retired(0), retired(100_000)), (500, 1000, 900));
     }
 
     #[test]

@@ -20,7 +20,6 @@ pub mod limits;
 pub mod payment;
 pub mod peer;
 pub mod phone;
-pub mod places;
 pub mod request;
 pub mod stamp;
 pub mod text;

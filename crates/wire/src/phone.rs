@@ -7,7 +7,7 @@ use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
 use crate::directory::SignedDirectory;
-use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal, Share};
+use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
@@ -151,19 +151,6 @@ pub enum ToRelay {
     Closing,
     /// For a payment in a claim lock that is on chain, and that the phone has not opened.
     AskLetter(PaymentHash),
-    /// Asks a group of towers for places for this state's short claim locks (R20).
-    TakePlaces {
-        request: u32,
-        group: GroupId,
-        state: StateNumber,
-    },
-    /// For a state whose penalty record went to another group. It has a proof for each tower.
-    LeavePlaces {
-        request: u32,
-        group: GroupId,
-        state: StateNumber,
-        proofs: Vec<Share>,
-    },
     /// Answers `Behind`.
     Revoked(Revoked),
     /// The phone has not signed the draft of this state, and will not.

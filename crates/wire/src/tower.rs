@@ -10,7 +10,6 @@ use crate::diary::DiaryRequest;
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
 use crate::peer::Edition;
-use crate::places::PlaceWish;
 use crate::{RelayId, Tag};
 
 /// A relay's word that `uploader` may store records for channel `tag`.
@@ -65,13 +64,6 @@ pub enum ToTower {
         key: WrappedKey,
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
-    },
-    /// Only from a relay, whose own places it is about (R20).
-    Places {
-        request: RequestId,
-        tag: Tag,
-        uploader: DhPublic,
-        wish: PlaceWish,
     },
     /// From a relay, to be shown to it on each new link (R24). It has no answer.
     Keep(Edition),

@@ -126,22 +126,11 @@ fn by_role(cluster: &Cluster, fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRo
 
 pub(super) async fn count_towers(cluster: &Cluster, measured: &mut Measured) {
     sleep(STATS_AGE).await;
-    let mut places = Vec::new();
     for tower in cluster.shape().tower_ids().map(Node::Tower) {
         let stats = Stats::read(&cluster.folder().data(tower)).unwrap_or_default();
         measured.tower_updates += stats.records_added;
         measured.tower_disk_bytes += cluster.disk_bytes(tower);
-        places.push(stats.places);
     }
-    let fullest = places.iter().max_by_key(|it| it.peak * 1_000_000 / it.cap_at_peak.max(1));
-    let figures = [
-        ("places_given", places.iter().map(|it| it.given).sum()),
-        ("places_refused", places.iter().map(|it| it.refused).sum()),
-        ("places_left", places.iter().map(|it| it.held).sum()),
-        ("places_peak", fullest.map_or(0, |it| it.peak)),
-        ("places_cap_at_peak", fullest.map_or(0, |it| it.cap_at_peak)),
-    ];
-    measured.extra.extend(figures.map(|(name, figure)| (name.into(), figure.into())));
 }
 
 pub(super) fn percentiles(values_ms: impl IntoIterator<Item = f32>) -> Percentiles {

@@ -131,9 +131,6 @@ fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
         Figure::new("set-up, s", extra("set_up_s")).at_most(SET_UP_S),
         Figure::new("drain, s", extra("drain_s")),
         Figure::new("older records on each tower", traffic.tower_history as f64),
-        Figure::new("most places of one relay at one tower", extra("places_peak")),
-        Figure::new("  of a cap of", extra("places_cap_at_peak")),
-        Figure::new("  refusals by all towers", extra("places_refused")),
         Figure::new("phones' bytes for a payment", evidence.phone_bytes_each()),
         Figure::new("phones' cores", measured.cpu_s.phones / report.scripted_s),
     ];

@@ -117,10 +117,6 @@ impl Liar {
                 (*request, ticket.tag, ticket.uploader, Subject::of_body(body))
             }
             ToTower::Keep(_) | ToTower::Diary(_) => return vec![message],
-            ToTower::Places { request, tag, uploader, wish } => {
-                let Some(relay) = asker.relay() else { return vec![message] };
-                (*request, *tag, *uploader, wish.subject(tallyfern_wire::RelayId(relay)))
-            }
         };
         let key = PairKey::new(&env.shape.seed_of(tower).link_key(), &uploader, &tag);
         let Some(key) = key.filter(|_| request != OWN_REQUEST) else { return vec![message] };

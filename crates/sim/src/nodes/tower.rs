@@ -33,7 +33,6 @@ impl TowerNode {
             signed_directory: env.signed_directory(),
             quotas: env.shape.tower_quotas,
             bury_blocks: Height::from(env.shape.penalty_window) + EXTRA_BURY_BLOCKS,
-            block_txs: env.shape.block_txs,
         };
         let tower = Tower::open(settings.clone(), store.clone()).expect(SOUND);
         Self { settings, tower, store, write: None }

@@ -1,5 +1,8 @@
 //! Old copies of a wallet, and two copies at once.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, PayError, ReadOnly, Wallet};
 use tallyfern_wire::backup::Generation;
@@ -439,15 +442,24 @@ fn world_with_a_restored_twin() -> (World, usize) {
 #[test]
 fn a_second_handset_is_paid_by_its_own_wake_and_not_by_the_first_ones() {
     let (mut world, twin) = world_with_a_restored_twin();
-    world.rewrite((Party::Phone(twin), Party::Replica(1, 0)), |all| {
-        all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. }))
+    // The twin signs its claim lock, and has the relay's signature only past the cutoff.
+    let (relay, kept) = (Party::Replica(1, 0), Rc::<RefCell<Vec<ToPhone>>>::default());
+    let shelf = kept.clone();
+    world.rewrite((relay, Party::Phone(twin)), move |all: &mut Vec<ToPhone>| {
+        if all.iter().any(|it| matches!(it, ToPhone::Step(_))) {
+            shelf.borrow_mut().append(all);
+        }
     });
     let expiry = world.height() + 31;
     world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
     world.wake(0);
     world.run_to_height(world.cutoff(expiry) + 1);
+    assert_eq!(shown!(world, 1, Pending), 0);
     world.wake(1);
     world.remove_taps();
+    for message in kept.take() {
+        assert!(tallyfern_sim::cheats::say(&mut world.env, relay, Party::Phone(twin), &message));
+    }
     assert!(world.run_until(10_000, |world| shown!(world, 1, Received) == 1));
     world.finish();
 }

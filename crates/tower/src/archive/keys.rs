@@ -33,8 +33,7 @@ const CLAIM: u8 = b'C';
 const KEYLESS: u8 = b'G';
 /// Shelf id → the `Run` with that record.
 const KEYLESS_RUN: u8 = b'I';
-/// Tag, relay → `Holder`.
-const HOLDER: u8 = b'L';
+// A few rows from before 0.7.0 may be left under b'L'. Nothing reads them.
 /// A diary's key → `Diary`.
 const DIARY: u8 = b'J';
 /// In place of a penalty's shelf id, as no shelf has it: half a diary's key, page id → `DiaryPage`.
@@ -153,18 +152,6 @@ pub(super) fn contents_from(shelf_id: u64, from: StateNumber) -> [Range<Vec<u8>>
 
 pub(super) fn record_state(key: &[u8]) -> Result<StateNumber> {
     Ok(u64::from_be_bytes(field(key, 4)?) % STATE_LIMIT)
-}
-
-pub(super) fn holder((tag, relay): (Tag, RelayId)) -> Vec<u8> {
-    [&[HOLDER][..], &tag.0, &relay.0.to_be_bytes()].concat()
-}
-
-pub(super) fn holders() -> Range<Vec<u8>> {
-    vec![HOLDER]..end_of(&[HOLDER])
-}
-
-pub(super) fn holder_name(key: &[u8]) -> Result<(Tag, RelayId)> {
-    Ok((Tag(field(key, 1)?), RelayId(u16::from_be_bytes(field(key, 17)?))))
 }
 
 pub(super) fn diary(key: &VerifyKey) -> Vec<u8> {

@@ -7,7 +7,6 @@ mod editions;
 mod keyless;
 pub(crate) mod keys;
 mod overflow;
-mod places;
 mod records;
 mod runs;
 mod shelf;
@@ -21,8 +20,6 @@ pub use copies::Copies;
 pub use diaries::Contents;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
-pub(crate) use places::Holder;
-use places::Places;
 use quick_cache::unsync::Cache;
 pub(crate) use records::Filed;
 pub use records::Page;
@@ -111,7 +108,6 @@ pub(crate) struct Archive<S> {
     quotas: Quotas,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
-    places: Places,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk.
     pub keys_mark: u64,
@@ -149,14 +145,12 @@ impl<S: Store> Archive<S> {
             quotas,
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
-            places: Places::default(),
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),
             grown_diaries: Vec::new(),
             damaged: Vec::new(),
         };
-        archive.load_places()?;
         archive.load_keyless()?;
         archive.clear_overflow()?;
         Ok(archive)

@@ -5,16 +5,14 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
+use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Spend;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
-use tallyfern_wire::places::Allowance;
-use tallyfern_wire::{Amount, GroupId};
 
 use crate::bidding::rig_with_coins;
 use crate::ladders::{burn, on_anchor, rig_without_coins};
 use crate::pins::rig_that_forgets;
 use crate::rig::{Rig, WINDOW};
-use crate::support::network::directory;
 use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
 use crate::support::shapes::Locked;
 
@@ -107,16 +105,16 @@ fn on_a_ledger_that_forgets_cycling_its_children_keeps_no_claim_out_of_a_dearer_
     assert!(is_claimed_though_children_are_cycled(1, 100.0), "the relay can take the lock");
 }
 
-/// R20. The relay fills blocks with its commitments, and a child takes a third slot for each lock.
+/// The relay fills blocks with its commitments, and a child takes a third slot for each lock.
 #[test]
-fn as_many_claims_as_have_places_are_paid_in_a_flood_that_gives_each_a_child() {
+fn as_many_claims_as_a_window_has_slots_for_are_paid_in_a_flood_that_gives_each_a_child() {
     const SLOTS: usize = 16;
-    let alone = Allowance::new(&directory("", &[String::new()], WINDOW), GroupId(0), SLOTS as u32);
     for window in [5, 7, 14, 29] {
-        let places = alone.up_to(window);
+        let blocks = usize::from(window);
+        let fitting = ((blocks - 3) * SLOTS).min((blocks - 1) * SLOTS * 2 / 3).div_ceil(2);
         let mut rig = rig_with_coins(64);
         rig.ledger.set_block_txs(2000);
-        let channels = Vec::from_iter((0..places).map(|_| rig.open_channel()));
+        let channels = Vec::from_iter((0..fitting).map(|_| rig.open_channel()));
         let states =
             Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, 1).with_window(window)));
         channels.iter().zip(&states).for_each(|(channel, it)| rig.cover(channel, &[it.claim()]));

@@ -16,7 +16,6 @@ mod gates;
 mod ladders;
 mod lookups;
 mod pins;
-mod places;
 mod quotas;
 mod repair;
 mod rig;

@@ -41,7 +41,6 @@ pub struct Rig {
     pub nodes: Vec<Node>,
     pub quotas: Quotas,
     /// For towers that start from now on.
-    pub block_txs: u32,
     /// Likewise. It may put them into groups of their own.
     pub regroup: fn(&mut Directory),
     pub now_ms: u64,
@@ -83,7 +82,6 @@ impl Rig {
             ledger: Ledger::default(),
             nodes: (0..towers).map(node).collect(),
             quotas,
-            block_txs: 2000,
             regroup: |_| {},
             now_ms: 0,
             kind: ChannelKind::Phone,
@@ -130,7 +128,6 @@ impl Rig {
             signed_directory: None,
             quotas,
             bury_blocks: BURY_BLOCKS,
-            block_txs: self.block_txs,
         }
     }
 

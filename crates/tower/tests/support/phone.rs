@@ -9,7 +9,6 @@ use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::envelope::{
     Challenge, Envelope, Finding, PairKey, Record, RecordKind, Subject,
 };
-use tallyfern_wire::places::{PlaceWish, leaving};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{Amount, Height, Preimage, RelayId, RevocationSecret, StateNumber, Tag};
@@ -75,21 +74,6 @@ impl Uploader {
         Question { message, subject, pair_key: self.pair_key }
     }
 
-    pub fn take_places(&self, state: StateNumber, windows: &[u16]) -> Question {
-        self.wish(PlaceWish::Take(state, windows.to_vec()))
-    }
-
-    pub fn leave_places(&self, state: StateNumber, prover: &Self) -> Question {
-        self.wish(PlaceWish::Leave(state, prover.pair_key.share(&leaving(state))))
-    }
-
-    fn wish(&self, wish: PlaceWish) -> Question {
-        let Ticket { relay, tag, uploader, .. } = self.ticket;
-        let (request, subject) = (RequestId { session: 0, number: 0 }, wish.subject(relay));
-        let message = ToTower::Places { request, tag, uploader, wish };
-        Question { message, subject, pair_key: self.pair_key }
-    }
-
     pub fn ask(&self) -> Question {
         let (Ticket { tag, uploader, .. }, challenge) = (self.ticket, Challenge([7; 16]));
         let request = RequestId { session: 0, number: 0 };
@@ -100,9 +84,7 @@ impl Uploader {
 
 impl Question {
     pub fn numbered(mut self, session: usize) -> Self {
-        let (ToTower::Ask { request, .. }
-        | ToTower::Upload { request, .. }
-        | ToTower::Places { request, .. }) = &mut self.message
+        let (ToTower::Ask { request, .. } | ToTower::Upload { request, .. }) = &mut self.message
         else {
             panic!("it is no question")
         };

@@ -130,7 +130,6 @@ fn roles() -> [Role; 3] {
         open_cases: 1,
         case_blocks_left: Some(3),
         breaches: Default::default(),
-        places: Default::default(),
     };
     let leader = LeaderStatus {
         is_fresh: true,

@@ -23,10 +23,6 @@ impl Villain {
                 (request, ticket.tag, ticket.uploader, Subject::of_body(&body))
             }
             ToTower::Keep(_) | ToTower::Diary(_) => return false,
-            ToTower::Places { request, tag, uploader, wish } => {
-                let Who::Relay(relay) = route.to else { return false };
-                (request, tag, uploader, wish.subject(RelayId(relay as u16)))
-            }
         };
         let Some((height, finding)) = self.lie else { return false };
         let Some(key) = PairKey::new(&route.from.seed().link_key(), &uploader, &tag) else {

@@ -171,7 +171,6 @@ impl Disks {
             quotas: Quotas { ticket_bytes: 200_000, ..Quotas::UNLIMITED },
             signed_directory: Some(Arc::new(DIRECTORY.signed(&Secret([0; 32]).identity_key()))),
             bury_blocks: 40,
-            block_txs: 4,
         }
     }
 

@@ -202,9 +202,6 @@ impl Host {
             (ToRelay::Release(release), _) => drop(session.released.insert(release.hash)),
             (ToRelay::Ask(question), _) => self.ask_towers(env, connection, question),
             (ToRelay::Upload(upload), _) => self.upload(env, connection, *upload),
-            (ToRelay::TakePlaces { request, group, state }, _) => {
-                self.take_places(env, (connection, request), group, state)
-            }
             (ToRelay::AskLetter(hash), _) => self.answer_letter(env, connection, hash),
             (ToRelay::AskVerdict(hash), _) => self.answer_verdict(connection, hash),
             (ToRelay::AskOutcome(hash), _) => self.answer_outcome(env, connection, hash),

@@ -7,7 +7,6 @@ use tallyfern_wire::channel::ClaimEnd;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::envelope::{GatedReveal, Share};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
-use tallyfern_wire::places::{PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, Height, StateNumber, Tag, TowerId, codec, frame};
 
@@ -82,22 +81,6 @@ impl Host {
                 ToTower::Upload { request, ticket: Box::new(ticket), key, body }
             });
         }
-    }
-
-    pub(super) fn take_places(
-        &mut self,
-        env: &mut Env,
-        request: (ConnectionId, u32),
-        group: GroupId,
-        number: StateNumber,
-    ) {
-        let line = self.sessions[&request.0].tag.map(|tag| &self.lines[&tag]);
-        let state = line.and_then(|it| it.states().filter(|it| it.number == number).last());
-        let Some(windows) = state.map(|state| Windows::of(&state.claims)) else { return };
-        self.forward(env, request, group, None, |request, Ticket { tag, uploader, .. }, _| {
-            let wish = PlaceWish::Take(number, windows.as_slice().into());
-            ToTower::Places { request, tag, uploader, wish }
-        });
     }
 
     fn forward(
