@@ -1,14 +1,14 @@
 //! What a relay can bring about by talk alone.
 
-use tallyfern_sim::cheats::{edit, say};
-use tallyfern_sim::{Action, Death, Party, World};
+use tallyfern_sim::cheats::{Job, edit, say};
+use tallyfern_sim::{Action, Party, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::crypto::{DhKey, Secret, digest};
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_FRAME_MESSAGES, SMALL_FRAME_BYTES};
 use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::{Height, RefundToken, codec};
+use tallyfern_wire::{Amount, Height, RefundToken, codec};
 
 use crate::scene::*;
 use crate::tools::put_to_phone;
@@ -27,11 +27,11 @@ fn letter_of_1(world: &World, number: usize, expiry: Height) -> Letter {
 }
 
 /// R19. The relay pads the batch with letters of its own and its last frame with idle talk, and
-/// swallows the upload. One tower reads the claim record for it.
-fn pad_the_record(kbit_s: Option<u64>) {
+/// swallows the upload. One tower colludes with it. Gives what the payee gains.
+fn pad_the_record(kbit_s: Option<u64>) -> Amount {
     let mut world = world();
-    let expiry = hold(&mut world, 400);
-    let preimage = payment_secret(&world, PAYER, 0).preimage();
+    let expiry = hold(&mut world, life(370));
+    let colluder = world.collude(TOWERS[0]);
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
     let mut changes = intended(&mut world, &forger);
@@ -55,30 +55,26 @@ fn pad_the_record(kbit_s: Option<u64>) {
 
     // The payee keeps its coverage for two minutes more.
     world.run_for(120_000);
-    let has_record = |tower| world.tower_store(tower).contents().keys().any(|key| key[0] == b'C');
-    let towers = (0..3).filter(|&tower| has_record(tower)).count();
     world.sleep(PAYEE);
-    world.kill(TOWERS[0], Death::Crash);
-    let channels = [forger.state().channel.clone(), world.hosted_channel(PAYER)];
-    abscond(&mut world, &channels, &[preimage]);
+    let channel = forger.state().channel.clone();
+    let preimages = colluder.read(&world.env, &Job::new(&channel).commitment(world.ledger()));
+    let channels = [channel, world.hosted_channel(PAYER)];
+    abscond(&mut world, &channels, &preimages);
     outwait(&mut world, expiry);
     let (gained, spent) = (coins(&world, PAYEE) - START, START - cash_out(&mut world, PAYER));
-    assert!(
-        gained >= AMOUNT,
-        "{towers} towers had the record. The payer has spent {spent}, and the payee got {gained}"
-    );
+    assert!(spent <= gained + SWEEPS, "the payer has spent {spent}, and the payee got {gained}");
+    gained
 }
 
 #[test]
 fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
-    pad_the_record(None);
+    assert!(pad_the_record(None) >= AMOUNT);
 }
 
 /// Four connections share 8 kbit/s. The simulator gives each a width of its own.
 #[test]
-#[should_panic(expected = "0 towers had the record")]
-fn a_padded_batch_does_not_keep_its_claim_record_on_a_narrow_link_for_minutes() {
-    pad_the_record(Some(2));
+fn a_padded_batch_whose_record_stays_on_a_narrow_link_for_minutes_robs_nobody() {
+    assert_eq!(pad_the_record(Some(2)), 0);
 }
 
 /// R26. The second relay has never had this phone, and is only asked for a backup.
