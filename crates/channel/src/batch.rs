@@ -103,6 +103,6 @@ mod tests {
         assert_eq!(sizes(small(MAX_RIDERS + 1).chain([LARGE_PAYMENT])), [MAX_RIDERS + 1, 1]);
         assert_eq!(sizes([LARGE_PAYMENT].into_iter().chain(small(20))), [MAX_RIDERS + 1, 12]);
         assert_eq!(sizes(small(2001)), [500; 4]);
-        assert_eq!(sizes([1, LARGE_PAYMENT].repeat(1001)), [500; 4]);
+        assert_eq!(sizes([1, LARGE_PAYMENT].repeat(500)), [500, 492, 8]);
     }
 }

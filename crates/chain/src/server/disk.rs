@@ -189,7 +189,7 @@ mod tests {
 
     #[tokio::test]
     async fn another_format_or_a_damaged_record_stops_the_server() {
-        assert!(complaint_about(FORMAT_KEY, &[3]).await.contains("format version 3"));
+        assert!(complaint_about(FORMAT_KEY, &[4]).await.contains("format version 4"));
         assert!(complaint_about(b"t", &[0xff]).await.contains("storage failed: malformed"));
     }
 
