@@ -185,6 +185,11 @@ impl Channel {
         &self.current.state
     }
 
+    /// The same, with its signatures.
+    pub fn current(&self) -> &LiveState {
+        &self.current
+    }
+
     /// What the update under way does. A draft is not under way until the guest has signed it.
     pub fn pending_changes(&self) -> Option<&Changes> {
         self.updates.pending().map(|pending| &pending.changes)
@@ -202,9 +207,10 @@ impl Channel {
     }
 
     /// The one state that this side can publish: signed by the other, and not revoked by this one.
+    /// A recalled channel has none, and gives its last.
     pub fn publishable(&self) -> &LiveState {
         let signed = self.live_states().filter(|live| live.their_commitment.is_some());
-        signed.last().expect("the current state is signed")
+        signed.last().unwrap_or(&self.current)
     }
 
     pub fn their_secret(&self, state: StateNumber) -> Option<RevocationSecret> {

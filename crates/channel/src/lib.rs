@@ -9,6 +9,7 @@ mod keys;
 mod memo;
 mod mirror;
 mod open;
+mod recalled;
 pub mod records;
 mod shachain;
 mod signing;

@@ -162,6 +162,15 @@ impl Draft {
         self.their_exit
     }
 
+    /// On the guest: the channel as its diary keeps it.
+    pub fn recalled(&self) -> Channel {
+        let first = LiveState {
+            their_splits: self.their_splits,
+            ..LiveState::unsigned(self.state.clone())
+        };
+        Channel::recalled(self.terms(), self.their_exit, self.stake.keys.signing_secret(), first)
+    }
+
     pub fn stake(&self) -> &Stake {
         &self.stake
     }

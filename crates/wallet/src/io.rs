@@ -1,5 +1,6 @@
 //! What goes into the wallet, and what comes out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
@@ -10,6 +11,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
+use crate::phone::Transfer;
 use crate::{Mark, Payment};
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
@@ -85,6 +87,10 @@ pub struct Turn {
     pub directory: Option<Arc<Directory>>,
     /// Each replaces the stored payment with its number.
     pub payments: Vec<Payment>,
+    /// When each payment or transfer began that a restore has found in the diary, by its number.
+    pub recalled_ms: BTreeMap<u64, u64>,
+    /// For the books.
+    pub recalled_transfers: Vec<Transfer>,
     pub outputs: Vec<Output>,
     pub events: Vec<Event>,
     /// Poll again by this time, even with no input.

@@ -9,6 +9,7 @@ mod canvass;
 mod choosing;
 mod closing;
 mod custody;
+mod diary;
 mod drafts;
 mod foresight;
 mod funds;

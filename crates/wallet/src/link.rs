@@ -69,7 +69,7 @@ impl Wallet {
         self.connection_mut().map(Connection::session_mut)
     }
 
-    fn relay_link(&self) -> Option<LinkId> {
+    pub(crate) fn relay_link(&self) -> Option<LinkId> {
         self.link()?.id()
     }
 

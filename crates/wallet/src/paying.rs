@@ -24,10 +24,9 @@ pub use self::life::{Life, LifeError, Lifetime, Span, SpanError};
 pub(crate) use self::offers::Offers;
 pub(crate) use self::open::OutgoingPayments;
 use self::open::Terms;
-#[cfg(test)]
-pub(crate) use self::record::Origin;
 use self::record::Sealing;
 pub use self::record::{Expiry, Outgoing, OutgoingStage};
+pub(crate) use self::record::{Origin, PayeeMark};
 use crate::account::{Custody, Home, Wish};
 use crate::invariants::{Broken, holds};
 use crate::{ReadOnly, Wallet};

@@ -12,7 +12,7 @@ use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Height, PaymentHash, RelayId, codec};
 
-use crate::account::{Custody, Home, Line};
+use crate::account::{BORROWED_LINES, Home, Line};
 use crate::canvass::RETIRED_TRIES;
 use crate::choosing::PATIENCE_MS;
 use crate::opening::payout_secret;
@@ -21,8 +21,6 @@ use crate::{Event, IncomingStage, Outgoing, OutgoingStage, Setup, Wallet};
 
 /// Leaves the wallet as many indexes again.
 const MAX_SAID_INDEX: u32 = 1 << 30;
-/// Lines from here on are no index of a channel that this wallet may open.
-const BORROWED_LINES: Line = 1 << 31;
 /// Once one relay has known the phone, the silent ones are waited for only this long.
 const STRAGGLERS_MS: u64 = 3000;
 /// Puts generations above those of 0.4.0, which were the clock's milliseconds.
@@ -54,6 +52,7 @@ impl Wallet {
     pub(crate) fn begin_recovery(&mut self) {
         let known_at = self.account.ended.last().map(|_| self.account.relay);
         self.account.edit().recovery = Some(Recovery { has_generation: false, known_at });
+        self.begin_reading_diary();
         self.coverage.iter_mut().for_each(|coverage| coverage.chain.forget_tip());
         self.fall_silent();
     }
@@ -87,6 +86,32 @@ impl Wallet {
         let account = self.account.edit();
         let last = account.generation;
         account.generation = if number > last { number } else { last.saturating_add(step) };
+        account.diary.begin_volume(account.generation);
+    }
+
+    /// The diary shows the generations that relays may be unable to tell of.
+    pub(crate) fn count_generations_from(&mut self, last: u64) {
+        if self.awaits_generation() {
+            self.account.edit().generation = last.max(self.account.generation);
+        }
+    }
+
+    /// What a diary tells of the indexes that the phone has used, and the relays that it has had.
+    pub(crate) fn recall_whereabouts(
+        &mut self,
+        relay: RelayId,
+        past_relays: impl Iterator<Item = RelayId>,
+        last_index: Option<u32>,
+    ) {
+        let directory = self.setup.directory.clone();
+        let Some(last_index) = last_index.filter(|_| directory.relay(relay).is_some()) else {
+            return;
+        };
+        self.note_past(past_relays.chain([relay]), last_index);
+        match &mut self.account.edit().recovery {
+            Some(recovery) => recovery.known_at = Some(relay),
+            None => self.on_late_news(),
+        }
     }
 
     /// The height of the last restore, once that has stopped waiting for relays.
@@ -104,7 +129,8 @@ impl Wallet {
             return;
         };
         if !has_generation {
-            let Some(tip) = self.covered_tip() else { return };
+            let tip = self.covered_tip().filter(|_| !self.account.diary.is_unread());
+            let Some(tip) = tip else { return };
             self.begin_generation(tip);
             self.account.edit().recovery = Some(Recovery { has_generation: true, known_at });
             return self.ask_every_relay();
@@ -193,10 +219,14 @@ impl Wallet {
                 self.account.edit().stays = true;
                 self.emit(Event::Restored { found: true });
             }
-            self.renew_forwardings();
-            self.start_scan();
+            self.on_late_news();
         }
         Ok(())
+    }
+
+    fn on_late_news(&mut self) {
+        self.renew_forwardings();
+        self.start_scan();
     }
 
     /// What a backup tells of the indexes that the phone has used, and the relays that it has had.
@@ -204,9 +234,15 @@ impl Wallet {
         let identity = self.setup.seed.identity_key().public();
         let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
         let account = self.account.edit();
-        account.next_channel = account.next_channel.max(last_index.saturating_add(1));
         account.moves = own.clone().map(|it| it.moves).fold(account.moves, u32::max);
-        for past in own.map(|it| it.from).chain([relay]) {
+        self.note_past(own.map(|it| it.from).chain([relay]), last_index);
+    }
+
+    /// `relays` has the latest last.
+    fn note_past(&mut self, relays: impl Iterator<Item = RelayId>, last_index: u32) {
+        let account = self.account.edit();
+        account.next_channel = account.next_channel.max(last_index.saturating_add(1));
+        for past in relays {
             account.past_relays.retain(|&known| known != past);
             account.past_relays.insert(0, past);
         }
@@ -234,28 +270,26 @@ impl Wallet {
         let channel = Channel::from_mirror(&backup.mirror, payout_secret(&self.setup.seed, index))?;
         let fits = (ticket.relay, ticket.tag) == (relay, channel.terms().tag());
         require(fits && ticket.is_valid(&self.setup.directory), "the ticket is not valid")?;
-        let mut home = Home::new(channel, ticket, index, index | BORROWED_LINES, Custody::Restored);
-        // A relay can offer any old state.
-        home.is_old = true;
+        let mut home = Home::restored(channel, ticket, index);
         home.uncovered.extend(home.channel.other_state_in(&backup.mirror));
         home.unheard = home.channel.unheard_in(&backup.mirror).map(Box::new);
-        home.phase.begin(false);
         Ok(home)
     }
 
-    fn restore_channel(&mut self, mut home: Home, backup: &ChannelBackup) {
+    /// Gives its line, unless the wallet has the channel as its own or can learn nothing of it.
+    pub(crate) fn keep_restored(&mut self, mut home: Home) -> Option<Line> {
         let next = self.account.next.iter().map(|next| &next.home);
         let known = self.account.homes().chain(next).find(|it| it.ticket.tag == home.ticket.tag);
         match known {
             Some(known) if known.is_restored() => {
                 let is_later = home.channel.state().number > known.channel.newest_state().number;
                 if !is_later && (known.has_had_backup || self.has_ended_void(known)) {
-                    return;
+                    return None;
                 }
                 home.line = known.line;
                 self.account.edit_line(home.line).learn(home.clone());
             }
-            Some(_) => return,
+            Some(_) => return None,
             None => {
                 // Two phones with these words may have given two channels the same index.
                 while self.account.line(home.line).is_some() {
@@ -264,6 +298,12 @@ impl Wallet {
                 self.account.edit().ended.push(home.clone());
             }
         }
+        Some(home.line)
+    }
+
+    fn restore_channel(&mut self, mut home: Home, backup: &ChannelBackup) {
+        let Some(line) = self.keep_restored(home.clone()) else { return };
+        home.line = line;
         self.account.edit_line(home.line).has_had_backup = true;
         let receipts = Receipts::new(&backup.receipts);
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, &receipts, sent));

@@ -11,6 +11,7 @@ mod cutoffs;
 mod cuts;
 mod dead_groups;
 mod departures;
+mod diaries;
 mod expiries;
 mod handovers;
 mod histories;

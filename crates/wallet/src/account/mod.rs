@@ -25,6 +25,7 @@ use tallyfern_wire::{
 use crate::canvass::BackupStarts;
 use crate::closing::Phase;
 use crate::custody::Role;
+use crate::diary::Diary;
 use crate::link::{Bustle, RoundTrip};
 use crate::mark::Marks;
 use crate::opening::Next;
@@ -86,6 +87,8 @@ pub(crate) struct Account {
     /// give one, for letters to let a deposit's splice begin, or for blocks with room to take `next`.
     pub waited_ms: u64,
     #[serde(with = "upgrade::added")]
+    pub diary: Diary,
+    #[serde(with = "upgrade::added")]
     pub backup_starts: BackupStarts,
 }
 
@@ -123,6 +126,7 @@ impl Account {
             silences: Silences::default(),
             bustle: Bustle::default(),
             waited_ms: 0,
+            diary: Diary::default(),
             backup_starts: BackupStarts::default(),
         }
     }
@@ -136,6 +140,8 @@ pub(crate) fn spend_try(tries: &mut BTreeMap<RelayId, u8>, relay: RelayId) {
 
 /// Names a channel and all its splices: the index of the first.
 pub(crate) type Line = u32;
+/// Lines from here on are no index of a channel that this wallet may open.
+pub(crate) const BORROWED_LINES: Line = 1 << 31;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Wish {
@@ -272,6 +278,14 @@ impl Home {
         }
     }
 
+    /// From a diary or a backup, either of which may have an old state.
+    pub fn restored(channel: Channel, ticket: Ticket, index: u32) -> Self {
+        let mut home = Self::new(channel, ticket, index, index | BORROWED_LINES, Custody::Restored);
+        home.is_old = true;
+        home.phase.begin(false);
+        home
+    }
+
     pub fn report(&self) -> Option<&CloseReport> {
         self.phase.report()
     }
@@ -299,6 +313,13 @@ impl Home {
 
     /// Adds what another backup of this restored channel knows.
     pub fn learn(&mut self, mut other: Home) {
+        // A diary lacks the relay's secrets, and its signatures on claims.
+        if self.channel.is_recalled()
+            && !other.channel.is_recalled()
+            && other.channel.state().number == self.channel.state().number
+        {
+            std::mem::swap(&mut self.channel, &mut other.channel);
+        }
         if other.channel.state().number > self.channel.newest_state().number {
             std::mem::swap(&mut self.channel, &mut other.channel);
             // Only a later copy can have signed that state.

@@ -1,11 +1,12 @@
 //! One session's dealings over a new channel or a splice, from asking for it to switching to it.
 
 use tallyfern_channel::{Draft, Stake};
+use tallyfern_wire::channel::Open;
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, RevocationSecret};
 
-use crate::account::Custody;
+use crate::account::{Custody, Home};
 
 const REFUSAL_PAUSE_MS: u64 = 3000;
 
@@ -23,7 +24,8 @@ pub(super) struct Applying {
 
 pub(super) enum Stage {
     Requested(Box<Stake>),
-    Committed(Box<Draft>),
+    /// With the channel as the diary is told of it, and the relay's answer if that has come first.
+    Committed(Box<Draft>, Box<Home>, Option<Box<Open>>),
 }
 
 #[derive(Default)]
@@ -50,7 +52,21 @@ impl Application {
     }
 
     pub fn is_committed(&self) -> bool {
-        self.applying.as_ref().is_some_and(|it| matches!(it.stage, Stage::Committed(_)))
+        self.drafted().is_some()
+    }
+
+    pub fn drafted(&self) -> Option<&Home> {
+        match &self.applying.as_ref()?.stage {
+            Stage::Requested(_) => None,
+            Stage::Committed(_, home, _) => Some(home),
+        }
+    }
+
+    pub(super) fn take_early_answer(&mut self) -> Option<Open> {
+        match &mut self.applying.as_mut()?.stage {
+            Stage::Requested(_) => None,
+            Stage::Committed(.., answer) => answer.take().map(|it| *it),
+        }
     }
 
     /// Tells whether this is the first time for the channel.

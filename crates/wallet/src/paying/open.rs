@@ -231,6 +231,25 @@ impl OutgoingPayments {
         self.0.note_restored(&hash);
     }
 
+    pub fn recall(&mut self, number: u64, sent: Outgoing, is_open: bool) {
+        self.0.recall(sent.face.hash, number, sent, is_open);
+    }
+
+    /// Ends one that is undecided as the diary has it, since a later copy has seen that.
+    #[must_use]
+    pub fn end_as(&mut self, ended: Outgoing) -> Option<Event> {
+        let (id, hash, sent) = (ended.id, ended.face.hash, self.selected(&ended.face.hash));
+        *sent = Outgoing { payee: sent.payee, origin: sent.origin, line: sent.line, ..ended };
+        let event = match sent.stage {
+            OutgoingStage::Delivered { decided } => Some(Event::Delivered { id, decided }),
+            OutgoingStage::Refunded { decided } => Some(Event::Refunded { id, decided }),
+            OutgoingStage::Rejected(reason) => Some(Event::Rejected { id, reason }),
+            OutgoingStage::Queued | OutgoingStage::Saved | OutgoingStage::Elsewhere => None,
+        };
+        self.0.finish(&hash);
+        event
+    }
+
     pub fn take_restored(&mut self) -> Vec<Outgoing> {
         self.0.take_restored()
     }
@@ -241,12 +260,7 @@ impl OutgoingPayments {
     }
 
     /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.
-    pub(super) fn rejoin(
-        &mut self,
-        hash: &PaymentHash,
-        line: Line,
-        back_from: Option<StateNumber>,
-    ) {
+    pub fn rejoin(&mut self, hash: &PaymentHash, line: Line, back_from: Option<StateNumber>) {
         let sent = self.selected(hash);
         // The chain is read again for what the file alone could not prove.
         let has_moved = std::mem::replace(&mut sent.line, line) != line;

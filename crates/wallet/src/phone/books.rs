@@ -138,6 +138,8 @@ impl Books {
         let finished = turn.payments.iter().filter(|payment| !payment.is_open());
         self.sum += finished.map(Payment::change).sum::<i64>();
         let now = Sight::of(wallet);
+        let recalled = std::mem::take(&mut turn.recalled_transfers);
+        self.sum += recalled.iter().map(Transfer::change).sum::<i64>();
         let mut page = Page { books: self, wallet, written: BTreeMap::new() };
         let known_fees = page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
@@ -155,7 +157,7 @@ impl Books {
             Topic::Correction | Topic::Shortfall => !transfer.is_void(),
         });
         self.seen = now;
-        written
+        [recalled, written].concat()
     }
 
     /// On the new phone the money has gone nowhere. Gives the number of the transfer that said so.
@@ -275,7 +277,14 @@ impl Page<'_> {
             let was_over = books.seen.closes.get(&home.line).is_some_and(|it| it.is_over);
             !(was_over && home.is_closed())
         };
-        let homes = self.wallet.account.homes().filter(is_followed);
+        // A restored channel's money is brought forward. Its close is watched for a penalty long
+        // after it has paid out, and has no line meanwhile unless it has something to show.
+        let has_line = |home: &&Home| {
+            let is_bare = |it: &CloseReport| it.chain_fees == 0 && !is_breach(it);
+            !(home.is_restored() && !home.is_closed() && home.report().is_some_and(is_bare))
+                || books.open.contains_key(&Topic::Close(home.line))
+        };
+        let homes = self.wallet.account.homes().filter(is_followed).filter(has_line);
         let closes: Vec<_> = homes.filter_map(|it| Some((it.line, close_of(it)?))).collect();
         let (exit, mut grown) = (books.exit, 0);
         for (line, (status, fee)) in closes {
@@ -383,6 +392,12 @@ impl Page<'_> {
     }
 
     fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
+        for &transfer in self.written.values() {
+            // The turn's pages have left already.
+            if self.wallet.note_transfer(transfer) {
+                turn.wake_at_ms = self.wallet.coverage.as_ref().map(|_| self.wallet.now_ms);
+            }
+        }
         // New transfers have taken numbers.
         self.wallet.store_account(turn);
         self.written.into_values().collect()

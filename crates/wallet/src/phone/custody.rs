@@ -65,13 +65,13 @@ impl Wallet {
         self.unanswered_relay().filter(|_| !self.has_found_money())
     }
 
-    /// Whether a relay has sent a channel with money in this restore.
+    /// Whether a relay or the diary has shown a channel with money in this restore.
     pub fn has_found_money(&self) -> bool {
         // A file's own channel may be long gone, and an empty one an earlier restore's stopgap.
         let is_found = |home: &Home| {
             let state = home.channel.state();
             let is_empty = state.balances.guest == 0 && state.locks.is_empty();
-            home.is_restored() && home.has_had_backup && !is_empty
+            home.is_restored() && (home.has_had_backup || home.channel.is_recalled()) && !is_empty
         };
         self.account.ended.iter().any(is_found)
     }

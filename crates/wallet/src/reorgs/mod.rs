@@ -64,6 +64,10 @@ impl Unburied {
         self.spare_homes.push(Home { is_old: old.is_old || old.replaced, ..old });
     }
 
+    pub fn spare_homes(&self) -> impl Iterator<Item = &Home> {
+        self.spare_homes.iter()
+    }
+
     pub fn spare_homes_mut(&mut self) -> impl Iterator<Item = &mut Home> {
         self.spare_homes.iter_mut()
     }

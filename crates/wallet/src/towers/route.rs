@@ -14,7 +14,7 @@ const CLAIM_PAUSE_MS: u64 = 250;
 /// Counts through the ways to a quorum: two groups through the relay, the same two directly,
 /// then the next two. So a relay can choose between two groups, and no more.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Route(u32);
+pub(crate) struct Route(u32);
 
 impl Route {
     /// To the first pair of `order` that has a group which is not silent.
@@ -30,6 +30,20 @@ impl Route {
     /// To the same group.
     pub fn through_relay(self) -> Self {
         Self(self.0 / 4 * 4 + self.0 % 2)
+    }
+
+    /// To the same group.
+    pub fn directly(self) -> Self {
+        Self(self.through_relay().0 + 2)
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// The same way, in an order that begins with its group.
+    pub fn restarted(self) -> Self {
+        if self.is_direct() { Self::default().directly() } else { Self::default() }
     }
 
     /// How many groups it passes over.

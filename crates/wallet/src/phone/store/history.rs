@@ -19,6 +19,7 @@ pub const SCHEMA: &str = "
     ) STRICT;";
 const PUT_TRANSFER: &str = "INSERT INTO transfers VALUES (?, ?, ?, ?)
     ON CONFLICT (number) DO UPDATE SET body = excluded.body";
+const ID_HOLDER: &str = "SELECT 1 FROM transfers WHERE order_id = ? AND number != ?";
 const PAGE: &str = "WHERE number < ? ORDER BY number DESC LIMIT ?";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +63,11 @@ pub struct Booked<'a> {
 }
 
 impl Booked<'_> {
-    pub(super) fn put(&self, writing: &mut Writing, now_ms: u64) -> Result<(), Problem> {
+    pub(super) fn put(
+        &self,
+        writing: &mut Writing,
+        began_ms: impl Fn(u64) -> u64,
+    ) -> Result<(), Problem> {
         if let Some(books) = self.books {
             writing.put_part("books", &books.encode())?;
         }
@@ -74,7 +79,12 @@ impl Booked<'_> {
                 continue;
             }
             let body = writing.cipher().seal(Place::Transfer(transfer.number), &transfer.encode());
-            let row = (transfer.number, transfer.id.map(u64::cast_signed), now_ms, body);
+            // A diary can bring a withdrawal whose id another phone with the words has used too.
+            let mut is_taken = writing.connection().prepare_cached(ID_HOLDER)?;
+            let id = transfer.id.map(u64::cast_signed);
+            let id = if is_taken.exists((id, transfer.number))? { None } else { id };
+            drop(is_taken);
+            let row = (transfer.number, id, began_ms(transfer.number), body);
             writing.change(Table::Transfers, its_row, (PUT_TRANSFER, row))?;
         }
         Ok(())

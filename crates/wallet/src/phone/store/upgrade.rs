@@ -105,7 +105,7 @@ impl Store {
             self.put_note(upgrading.connection(), &intent, id)?;
         }
         let booked = Booked { books: Some(&books), transfers: &transfers };
-        booked.put(upgrading, Clock::now().unix_ms())
+        booked.put(upgrading, |_| Clock::now().unix_ms())
     }
 }
 

@@ -1,0 +1,302 @@
+//! What a wallet's words bring back from its towers, whatever has become of its relay.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
+use tallyfern_wallet::phone::TransferStatus;
+use tallyfern_wallet::{Direction, Event, Expiry, Payment};
+use tallyfern_wire::channel::Open;
+use tallyfern_wire::codec;
+use tallyfern_wire::diary::{DiaryRequest, Excerpt, MIN_PAGE_BYTES, PageId};
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::tower::ToTower;
+
+use crate::{AMOUNT, BALANCE, FEE, LONG, hold, shown, visit};
+
+const OWNER: usize = 0;
+const OTHER: usize = 1;
+const PHONE: Party = Party::Phone(OWNER);
+const RELAY: Party = Party::Replica(0, 0);
+
+fn world() -> World {
+    World::new(Shape { phones: 2, ..Shape::default() })
+}
+
+/// Each payment's id, status and worth, oldest first.
+fn history(world: &World) -> Vec<(Option<u64>, String, i64)> {
+    let stage = |it: &Payment| match &it.direction {
+        Direction::Outgoing(sent) => format!("{:?}", sent.stage),
+        Direction::Incoming(got) => format!("{:?}", got.stage),
+    };
+    let line = |it: &Payment| (it.order_id(), stage(it), it.change());
+    world.env.phone_stores[OWNER].payments.values().map(line).collect()
+}
+
+/// Leaves one payment delivered, one received, one refunded and one held.
+fn live_a_little(world: &mut World) {
+    hold(world, OWNER, OTHER, LONG);
+    hold(world, OTHER, OWNER, LONG);
+    [OTHER, OWNER].into_iter().for_each(|phone| visit(world, phone));
+    let expiry = hold(world, OWNER, OTHER, Expiry::After(40));
+    world.run_to_height(expiry);
+    hold(world, OWNER, OTHER, Expiry::After(2000));
+    let (lines, stages) = (history(world), ["Delivered", "Received", "Refunded", "Saved"]);
+    assert!(
+        lines.len() == 4 && lines.iter().zip(stages).all(|(it, stage)| it.1.starts_with(stage))
+    );
+}
+
+fn restore(world: &mut World) {
+    let before = shown!(world, OWNER, Restored);
+    world.restore_from_seed(OWNER);
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |world| shown!(world, OWNER, Restored) > before));
+}
+
+/// The pages that the phone sends from now on, by either way, with their sizes.
+fn watch_pages(world: &mut World) -> Rc<RefCell<Vec<(PageId, usize)>>> {
+    let pages = Rc::new(RefCell::new(Vec::new()));
+    let seen = pages.clone();
+    world.tap(move |frame, _| {
+        if matches!(frame.to, Party::Tower(0)) && !matches!(frame.from, Party::Tower(_)) {
+            for message in frame.messages() {
+                if let ToTower::Diary(request) = message
+                    && let DiaryRequest::Write { upload, .. } = *request
+                {
+                    seen.borrow_mut().push((upload.page.id, upload.page.sealed.len()));
+                }
+            }
+        }
+        Action::Pass
+    });
+    pages
+}
+
+/// Counts the pages that towers send to the phone from now on.
+fn count_read_pages(world: &mut World) -> Rc<Cell<usize>> {
+    let pages = Rc::new(Cell::new(0));
+    let count = pages.clone();
+    world.tap(move |frame, _| {
+        if matches!((frame.from, frame.to), (Party::Tower(_), PHONE)) {
+            let read = codec::decode::<Excerpt>(&frame.bytes).map_or(0, |it| it.pages.len());
+            count.set(count.get() + read);
+        }
+        Action::Pass
+    });
+    pages
+}
+
+#[test]
+fn the_words_bring_back_outcomes_ids_and_open_payments_with_the_relay_dead() {
+    let mut world = world();
+    live_a_little(&mut world);
+    let before = history(&world);
+    world.kill_relay(0);
+    restore(&mut world);
+    assert_eq!(history(&world), before);
+    let balance = world.wallet(OWNER).balance();
+    assert_eq!((balance.stuck, balance.sending), (BALANCE - AMOUNT - 2 * FEE, AMOUNT + FEE));
+    assert!(world.wallet(OWNER).is_restoring());
+    world.start_relay(0);
+    world.finish();
+    assert_eq!(history(&world)[..3], before[..3]);
+    assert_eq!(history(&world).len(), 4);
+}
+
+#[test]
+fn a_wallet_that_is_lost_again_and_again_has_each_line_once() {
+    let mut world = world();
+    world.deposit(OWNER, 50_000).unwrap();
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |world| shown!(world, OWNER, Spliced) == 1));
+    visit(&mut world, OWNER);
+    live_a_little(&mut world);
+    let before = history(&world);
+    for _ in 0..3 {
+        restore(&mut world);
+        assert!(world.run_until(120_000, |world| world.wallet(OWNER).channel().is_some()));
+        visit(&mut world, OWNER);
+        assert_eq!(history(&world), before);
+        let transfers = world.env.phone_stores[OWNER].transfers.values();
+        let deposits = transfers.filter(|it| it.status == TransferStatus::Deposited);
+        assert_eq!(deposits.filter(|it| it.amount == 50_000).count(), 1);
+    }
+    world.finish();
+}
+
+#[test]
+fn an_old_file_that_is_restored_gains_what_a_later_copy_did_and_nothing_twice() {
+    let mut world = world();
+    hold(&mut world, OTHER, OWNER, LONG);
+    hold(&mut world, OWNER, OTHER, LONG);
+    let file = world.env.phone_stores[OWNER].clone();
+    visit(&mut world, OTHER);
+    hold(&mut world, OTHER, OWNER, LONG);
+    hold(&mut world, OWNER, OTHER, LONG);
+    let before = history(&world);
+    world.kill_relay(0);
+    world.run_copy(OWNER, file);
+    world.take_over(OWNER);
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |world| shown!(world, OWNER, Restored) == 1));
+    assert_eq!(history(&world), before);
+    world.start_relay(0);
+    world.finish();
+}
+
+#[test]
+fn a_hold_comes_back_from_a_relay_that_publishes_and_never_answers() {
+    let mut world = world();
+    let expiry = hold(&mut world, OWNER, OTHER, LONG);
+    let job = tallyfern_sim::cheats::Job::new(&world.hosted_channel(OWNER));
+    world.kill_relay(0);
+    assert!(world.confirm_instead(job.commitment(world.ledger())));
+    restore(&mut world);
+    world.run_to_height(expiry + 60);
+    let balance = world.wallet(OWNER).balance();
+    assert!(balance.spendable + balance.on_chain > BALANCE - AMOUNT / 2, "{balance:?}");
+}
+
+#[test]
+fn a_funding_is_signed_only_once_two_towers_have_its_page() {
+    let mut world = world();
+    let signed = Rc::new(Cell::new(false));
+    let seen = signed.clone();
+    world.tap(move |frame, _| {
+        let is_signed =
+            |it: &ToRelay| matches!(it, ToRelay::Open(it) if matches!(**it, Open::Signed(_)));
+        seen.set(seen.get() || (frame.from == PHONE && frame.messages().iter().any(is_signed)));
+        Action::Pass
+    });
+    (1..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.deposit(OWNER, 50_000).unwrap();
+    world.wake(OWNER);
+    world.run_for(15_000);
+    assert!(!signed.get() && world.wallet(OWNER).next_channel().is_none());
+    world.start(Party::Tower(1), Disk::Kept);
+    assert!(world.run_until(90_000, |world| shown!(world, OWNER, Spliced) == 1));
+    world.start(Party::Tower(2), Disk::Kept);
+    world.finish();
+}
+
+#[test]
+fn a_phone_that_is_lost_as_it_signs_a_splice_finds_the_channel_that_has_the_money() {
+    for confirms in [true, false] {
+        let mut world = world();
+        hold(&mut world, OWNER, OTHER, Expiry::After(2000));
+        let old = world.wallet(OWNER).channel().unwrap().terms().clone();
+        world.deposit(OWNER, 50_000).unwrap();
+        world.wake(OWNER);
+        assert!(world.run_until(60_000, |world| world.wallet(OWNER).next_channel().is_some()));
+        let new = world.wallet(OWNER).next_channel().unwrap().terms().clone();
+        if !confirms {
+            world.partition(&[&[PHONE], &[RELAY, Party::Chain]]);
+        }
+        world.vanish(OWNER);
+        world.run_for(if confirms { 10_000 } else { 0 });
+        world.kill_relay(0);
+        world.heal();
+        restore(&mut world);
+        world.run_for(10_000);
+        let is_funded =
+            world.ledger().output(new.funding) != tallyfern_wire::chain::OutputStatus::Unknown;
+        assert_eq!(is_funded, confirms);
+        let followed = Vec::from_iter(world.wallet(OWNER).closes().map(|it| it.0.terms().clone()));
+        assert_eq!(followed, [if confirms { new } else { old }]);
+        assert_eq!(world.wallet(OWNER).balance().sending, AMOUNT + FEE);
+        world.start_relay(0);
+        world.finish();
+    }
+}
+
+#[test]
+fn pages_go_round_a_relay_that_drops_them() {
+    let mut world = world();
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
+    world.pay(OWNER, OTHER, AMOUNT, LONG).unwrap();
+    world.wake(OWNER);
+    assert!(world.run_until(30_000, |world| world.wallet(OWNER).is_synced()));
+    let before = history(&world);
+    world.sleep(OWNER);
+    world.kill_relay(0);
+    restore(&mut world);
+    assert_eq!(history(&world), before);
+}
+
+#[test]
+fn every_page_of_single_payments_has_one_size_whatever_they_are() {
+    let mut world = world();
+    let pages = watch_pages(&mut world);
+    live_a_little(&mut world);
+    let sizes = BTreeSet::from_iter(pages.take().into_iter().map(|(_, bytes)| bytes));
+    assert_eq!(sizes, [MIN_PAGE_BYTES].into());
+}
+
+#[test]
+fn a_tower_that_hides_the_diary_or_has_no_end_to_it_changes_nothing() {
+    let lies: [fn(&mut Excerpt); 3] = [
+        |it| *it = Excerpt::default(),
+        |it| it.next = Some(PageId::default()),
+        |it| it.pages.iter_mut().for_each(|page| page.keep_from = page.id),
+    ];
+    for (liar, lie) in (0..3).flat_map(|liar| lies.map(|lie| (liar, lie))) {
+        let mut world = world();
+        live_a_little(&mut world);
+        let before = history(&world);
+        world.tap(move |frame, _| {
+            if (frame.from, frame.to) == (Party::Tower(liar), PHONE)
+                && let Ok(mut excerpt) = codec::decode(&frame.bytes)
+            {
+                lie(&mut excerpt);
+                frame.bytes = codec::encode(&excerpt);
+            }
+            Action::Pass
+        });
+        world.kill_relay(0);
+        restore(&mut world);
+        assert_eq!(history(&world), before);
+    }
+}
+
+#[test]
+fn a_restore_goes_on_without_its_towers_and_gets_its_history_when_they_are_back() {
+    let mut world = world();
+    live_a_little(&mut world);
+    let before = BTreeSet::from_iter(history(&world).into_iter().map(|it| format!("{it:?}")));
+    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    restore(&mut world);
+    let is_warning =
+        |it: &Event| matches!(it, Event::Delayed(it) if it.contains("may be incomplete"));
+    assert!(world.events(OWNER).any(is_warning) && history(&world).len() == 1);
+    (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    assert!(world.run_until(90_000, |world| history(world).len() > 1));
+    let after = Vec::from_iter(history(&world).into_iter().map(|it| format!("{it:?}")));
+    assert_eq!((after.len(), BTreeSet::from_iter(after)), (4, before));
+    world.finish();
+}
+
+#[test]
+fn a_diary_is_read_in_short_wakes_on_a_narrow_link_and_pages_are_not_fetched_again() {
+    let mut world = world();
+    let written = watch_pages(&mut world);
+    for _ in 0..100 {
+        hold(&mut world, OWNER, OTHER, Expiry::After(2000));
+    }
+    let (before, written) = (history(&world), written.take().len());
+    world.kill_relay(0);
+    world.restore_from_seed(OWNER);
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (600, Some(8));
+    let (read, mut wakes) = (count_read_pages(&mut world), 0);
+    while history(&world).is_empty() {
+        wakes += 1;
+        assert!(wakes < 20, "the reading does not go on");
+        world.wake(OWNER);
+        world.run_for(12_000);
+        world.vanish(OWNER);
+        world.restart_phone(OWNER);
+    }
+    assert_eq!(history(&world), before);
+    assert!(wakes > 2 && read.get() < 2 * written, "{wakes} wakes, {read:?} of {written} pages");
+}

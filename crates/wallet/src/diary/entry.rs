@@ -1,0 +1,237 @@
+//! What a diary says. A later entry replaces an earlier one with the same subject in its volume.
+//!
+//! Pages outlive releases, so a new kind of entry goes at the end and no kind's fields change.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::Terms;
+use tallyfern_wire::channel::ExitSignatures;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber};
+
+use super::states::BriefState;
+use crate::account::{Account, Line};
+use crate::paying::{Origin, PayeeMark};
+use crate::phone::Transfer;
+use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage};
+
+/// A channel's line and index, as its volume's writer had them.
+pub(super) type ChannelName = (Line, u32);
+
+/// In the order in which they are written, so that no page names a payment that a later one begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Subject {
+    Head,
+    Channel(ChannelName),
+    /// By the number that the volume's writer gave it.
+    Payment(u64),
+    Progress(u64),
+    Transfer(u64),
+    Standing(ChannelName),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Entry {
+    Head(Head),
+    Channel(ChannelName, Box<ChannelTerms>),
+    /// With the Unix time in seconds at which it began.
+    Payment(u64, u64, Begun),
+    Progress(u64, Progress),
+    /// Likewise.
+    Transfer(u64, Transfer),
+    Standing(ChannelName, Standing),
+}
+
+impl Entry {
+    pub fn subject(&self) -> Subject {
+        match *self {
+            Self::Head(_) => Subject::Head,
+            Self::Channel(name, _) => Subject::Channel(name),
+            Self::Payment(number, ..) => Subject::Payment(number),
+            Self::Progress(number, _) => Subject::Progress(number),
+            Self::Transfer(_, transfer) => Subject::Transfer(transfer.number),
+            Self::Standing(name, _) => Subject::Standing(name),
+        }
+    }
+}
+
+/// Where the wallet is, and where its printed invoices may point.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub relay: RelayId,
+    pub next_channel: u32,
+    pub room: Amount,
+    pub past_relays: Vec<RelayId>,
+    pub moves: u32,
+}
+
+impl Head {
+    pub fn of(account: &Account) -> Self {
+        let Account { relay, next_channel, room, moves, .. } = *account;
+        Self { relay, next_channel, room, past_relays: account.past_relays.clone(), moves }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ChannelTerms {
+    pub terms: Terms,
+    pub ticket: Ticket,
+    /// Only a channel from before 0.7.0 has none.
+    pub exit: Option<ExitSignatures>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Standing {
+    pub stage: ChannelStage,
+    /// The one that the phone would publish comes first.
+    pub states: Vec<BriefState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum ChannelStage {
+    /// Only the chain can tell whether it has the money: it is signed, or a reorg may bring it back.
+    Possible,
+    Funded,
+    Over,
+}
+
+/// What never changes in a payment. A sent one has no key with which it could be offered again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Begun {
+    Sent {
+        id: u64,
+        face: Face,
+        fee: Amount,
+        memo: String,
+        payee: Option<PayeeMark>,
+    },
+    Claimed {
+        preimage: Preimage,
+        amount: Amount,
+        expiry: Height,
+        memo: String,
+        refund_hash: Option<RefundHash>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub line: Line,
+    pub is_open: bool,
+    pub step: Step,
+}
+
+/// The fields of [`Outgoing`] and [`Incoming`] that change.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Step {
+    Sent {
+        stage: OutgoingStage,
+        outcome: Option<Outcome>,
+        returned_after: Option<StateNumber>,
+        safe: bool,
+        back_from: Option<StateNumber>,
+    },
+    Claimed {
+        stage: IncomingStage,
+        settled: bool,
+        guarded: bool,
+        delivered: bool,
+        known_to_relay: bool,
+        paid_from: Option<StateNumber>,
+    },
+}
+
+impl Step {
+    pub fn of_sent(sent: &Outgoing) -> Self {
+        let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
+        Self::Sent { stage, outcome, returned_after, safe, back_from }
+    }
+
+    pub fn of_claimed(got: &Incoming) -> Self {
+        let Incoming { stage, settled, guarded, delivered, known_to_relay, paid_from, .. } = *got;
+        Self::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from }
+    }
+
+    /// Whether its user has been shown how it ended.
+    pub fn has_outcome(self) -> bool {
+        !matches!(
+            self,
+            Self::Sent { stage: OutgoingStage::Queued | OutgoingStage::Saved, .. }
+                | Self::Claimed { stage: IncomingStage::Pending, .. }
+        )
+    }
+}
+
+impl Begun {
+    pub fn of_sent(sent: &Outgoing) -> Self {
+        let Outgoing { id, face, fee, .. } = *sent;
+        let payee = match sent.origin {
+            Origin::Label(mark) => Some(mark),
+            _ => sent.payee.as_ref().map(PayeeMark::of),
+        };
+        Self::Sent { id, face, fee, memo: sent.memo.clone(), payee }
+    }
+
+    pub fn of_claimed(got: &Incoming) -> Self {
+        let Incoming { face: Face { amount, expiry, .. }, preimage, refund_hash, .. } = *got;
+        Self::Claimed { preimage, amount, expiry, memo: got.memo.clone(), refund_hash }
+    }
+
+    pub fn face(&self) -> Face {
+        match *self {
+            Self::Sent { face, .. } => face,
+            Self::Claimed { preimage, amount, expiry, .. } => {
+                Face { hash: preimage.hash(), amount, expiry }
+            }
+        }
+    }
+
+    pub fn sent(&self, Progress { line, step, .. }: Progress) -> Option<Outgoing> {
+        let (
+            &Self::Sent { id, face, fee, ref memo, payee },
+            Step::Sent { stage, outcome, returned_after, safe, back_from },
+        ) = (self, step)
+        else {
+            return None;
+        };
+        Some(Outgoing {
+            id,
+            payee: None,
+            face,
+            fee,
+            memo: memo.clone(),
+            stage,
+            line,
+            origin: payee.map_or(Origin::UnmarkedLabel, Origin::Label),
+            outcome,
+            returned_after,
+            safe,
+            back_from,
+        })
+    }
+
+    pub fn claimed(&self, Progress { line, step, .. }: Progress) -> Option<Incoming> {
+        let (
+            &Self::Claimed { preimage, ref memo, refund_hash, .. },
+            Step::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from },
+        ) = (self, step)
+        else {
+            return None;
+        };
+        Some(Incoming {
+            face: self.face(),
+            memo: memo.clone(),
+            stage,
+            preimage,
+            line,
+            refund_hash,
+            settled,
+            guarded,
+            delivered,
+            known_to_relay,
+            paid_from,
+            paid_until: None,
+        })
+    }
+}
