@@ -14,7 +14,7 @@ use super::current::Current;
 use super::opening::Opener;
 use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
-use crate::tx::fees::{LOCK_SPEND_FEE, lock_costs};
+use crate::tx::fees::{HOLD_WAIVER_FEE, LOCK_SPEND_FEE, lock_costs};
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
 use crate::tx::sweep::{Take, vbytes};
@@ -221,7 +221,9 @@ impl<'a> Resolver<'a> {
 
     /// An output that does not pay for its own spend is left for good.
     pub fn leave_to_guest(&mut self, value: Amount) {
-        self.out.guest_has_more |= self.closing.side == Side::Host && value > LOCK_SPEND_FEE;
+        let for_waiver = if self.closing.terms.kind.waives_holds() { HOLD_WAIVER_FEE } else { 0 };
+        self.out.guest_has_more |=
+            self.closing.side == Side::Host && value > LOCK_SPEND_FEE + for_waiver;
     }
 
     /// Not done until a spend appears or the caller learns something.

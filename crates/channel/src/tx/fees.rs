@@ -26,6 +26,8 @@ const EXIT_VBYTES: u64 = 260;
 pub const BUDGET: Amount = 12_000 * USUAL_FEE_RATE;
 /// Added to a lock's output, so that a lock of any amount is worth taking at the usual rate.
 pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
+/// What a waiver adds to a hold's spend.
+pub(crate) const HOLD_WAIVER_FEE: Amount = 19 * USUAL_FEE_RATE;
 /// What a waived lock leaves for the fee of its return: four times the usual.
 pub(crate) const WAIVER_FEE: Amount = 680 * USUAL_FEE_RATE;
 

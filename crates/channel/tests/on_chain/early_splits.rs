@@ -51,6 +51,15 @@ fn a_waived_hold_is_back_in_the_next_block_and_the_host_takes_its_neighbour() {
 }
 
 #[test]
+fn the_host_waits_for_no_waived_hold_that_the_phone_leaves_as_too_small() {
+    for amount in 1..=25 {
+        let (mut ledger, host, guest) = waived(Phone, Guest, amount);
+        let [host, guest] = finish(&mut ledger, [&host, &guest]);
+        assert_eq!((host.guest_has_more, won(&guest)), (false, 5000 + amount));
+    }
+}
+
+#[test]
 fn the_usual_split_cannot_be_hurried() {
     let (mut ledger, host, _) = waived(Phone, Host, 900);
     let before = ledger.clone();

@@ -30,17 +30,26 @@ pub(super) fn worth(world: &World, relay: u16) -> Amount {
     let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
     let at_key = world.ledger().coins(&key).into_iter().map(|coin| coin.outpoint);
     let coins: BTreeSet<_> = store.coins().chain(at_key).collect();
-    let coins = coins.into_iter().map(|coin| match world.ledger().output(coin) {
-        OutputStatus::Unspent { amount, .. } => amount,
-        _ => 0,
-    });
+    let coins = coins.into_iter().map(|coin| unspent(world, coin));
     let open = store.kept_channels().map(|it| it.channel).filter(|it| is_open(world, it));
     let shares = open.map(|channel| {
         let own_reserve =
             if channel.side() == Side::Host { reserve(channel.terms().kind) } else { 0 };
-        channel.state().balances[channel.side()] + own_reserve
+        channel.state().balances[channel.side()] + own_reserve + bell(world, &channel)
     });
     coins.chain(shares).sum()
+}
+
+fn unspent(world: &World, outpoint: OutPoint) -> Amount {
+    match world.ledger().output(outpoint) {
+        OutputStatus::Unspent { amount, .. } => amount,
+        _ => 0,
+    }
+}
+
+/// A splice gives it back, and any other close leaves it on chain.
+fn bell(world: &World, channel: &Channel) -> Amount {
+    channel.terms().bell().map_or(0, |bell| unspent(world, bell))
 }
 
 /// Nothing has left the relay but fees, and those are no more than its channels allow at the
@@ -109,7 +118,8 @@ fn forfeit(world: &World, channel: &Channel) -> Amount {
     balances.min().filter(|_| is_revoked).unwrap_or(0).saturating_sub(kept)
 }
 
-/// Of every transaction that spends the relay's coins or from its channels, and the dust that they leave.
+/// Of every transaction that spends the relay's coins or from its channels, and the dust and
+/// the bells that they leave.
 fn fees(world: &World, relay: u16, channels: &[Channel]) -> Amount {
     let script = |key| coin_script(&key).expect("the key is valid");
     let keys_of = |side: fn(&Channel) -> Side| {
@@ -122,6 +132,7 @@ fn fees(world: &World, relay: u16, channels: &[Channel]) -> Amount {
     // Holds, trunk locks and plain vaults: whoever takes one pays for that, past what was prepaid.
     let mut leaves = BTreeSet::new();
     let (mut values, mut shared, mut fees) = (BTreeMap::new(), scripted.clone(), 0);
+    shared.extend(channels.iter().filter_map(|it| it.terms().bell()));
     let blocks = (1..=world.height()).filter_map(|height| world.ledger().block(height));
     for tx in blocks.flat_map(|block| block.txs) {
         let spent = || tx.input.iter().map(|input| input.previous_output);
@@ -150,5 +161,6 @@ fn fees(world: &World, relay: u16, channels: &[Channel]) -> Amount {
         }
         fees += fee.min(put_in);
     }
-    fees + leaves.len() as Amount * PREPAID_SPEND
+    let left = channels.iter().filter(|it| !is_open(world, it)).map(|it| bell(world, it));
+    fees + left.sum::<Amount>() + leaves.len() as Amount * PREPAID_SPEND
 }

@@ -29,7 +29,14 @@ fn age(bytes: &mut Vec<u8>, channel: &Channel, their_key: &SignKey) {
     balances[Side::Host] += reserve(terms.kind) - reserve(OLDER);
     let older_state = State { balances, ..state.clone() };
     let signed = channel.publishable().their_commitment.as_ref().expect("it is publishable");
-    let signature = their_key.sign(Commitment::new(&older_terms, &older_state, side).digest());
+    let older = Commitment::pair(&older_terms, &older_state);
+    let splits = older.host.split_digest().zip(older.guest.split_digest());
+    let splits = splits.map(|(host, guest)| [host, guest].map(|it| their_key.sign(it)));
+    for (old, new) in channel.publishable().their_splits.iter().zip(&splits) {
+        replace(bytes, &[old.host, old.guest], new);
+    }
+    channel.exit().into_iter().for_each(|exit| replace(bytes, &Some(exit), &None));
+    let signature = their_key.sign(older[side].digest());
     replace(bytes, terms, &older_terms);
     replace(bytes, state, &older_state);
     replace(bytes, &signed.commitment, &signature);
