@@ -184,7 +184,13 @@ pub enum Event {
     },
     Published(Published),
     Penalized {
+        phone: Option<Phone>,
+        state: u64,
         txid: Txid,
+    },
+    Cause {
+        txid: Txid,
+        cause: String,
     },
     Fault(Fault),
     Balance(Balance),

@@ -52,6 +52,10 @@ pub enum Event {
         cutoff: RunHeight,
         fee: Amount,
     },
+    /// The payee's wallet has stored that it gives the preimage away.
+    Revealed {
+        id: PaymentId,
+    },
     Received {
         id: PaymentId,
         phone: Phone,
@@ -91,6 +95,11 @@ pub enum Event {
         state: StateNumber,
         #[serde(skip_serializing_if = "Option::is_none")]
         txid: Option<Txid>,
+    },
+    /// Why a relay says that it closed the channel whose commitment this is.
+    Cause {
+        txid: Txid,
+        cause: String,
     },
     Fault(Fault),
     Balance(Balance),
@@ -229,6 +238,7 @@ impl Event {
                 cutoff: height(keys, "cutoff")?,
                 fee: keys.required("fee")?,
             },
+            "revealed" => Self::Revealed { id: keys.required("id")? },
             "received" => Self::Received {
                 id: keys.required("id")?,
                 phone: keys.required("phone")?,
@@ -258,6 +268,7 @@ impl Event {
                 state: keys.required("state")?,
                 txid: keys.optional("txid")?,
             },
+            "cause" => Self::Cause { txid: keys.required("txid")?, cause: keys.required("cause")? },
             "fault" => Self::Fault(Fault::parse(keys)?),
             "balance" => Self::Balance(Balance {
                 phone: keys.required("phone")?,

@@ -15,6 +15,8 @@ type Acks = HashMap<(Phone, u64), Vec<u16>>;
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     let (mut published, mut acks) = (BTreeMap::new(), Acks::new());
+    // The penalties of each state, and those of them that a reorg may have undone.
+    let (mut penalties, mut undone) = (BTreeMap::new(), BTreeMap::new());
     for line in &run.record.history {
         match line.event {
             Event::TowerAck { phone, state, tower } => {
@@ -22,12 +24,17 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
             }
             // After a reorg, the last line counts.
             Event::Published(ref it) => drop(published.insert(it.txid, (line.height, it))),
-            Event::Penalized { txid } => {
-                let example = format_args!("penalty {txid} is in no block");
-                verdict.require(blocks.get(txid).is_some(), Kind::ChainDisagrees, example);
+            Event::Penalized { phone, state, txid } => {
+                undone.remove(&(phone, state));
+                penalties.entry((phone, state)).or_insert_with(Vec::new).push(txid);
             }
+            Event::Fault(ref fault) if fault.op == "reorg" => undone.append(&mut penalties),
             _ => {}
         }
+    }
+    for &txid in penalties.values().chain(undone.values()).flatten() {
+        let example = format_args!("penalty {txid} is in no block");
+        verdict.require(blocks.get(txid).is_some(), Kind::ChainDisagrees, example);
     }
     for confirmed in blocks.all().filter(|it| it.channel_sides().is_some()) {
         if !confirmed.is_commitment() {

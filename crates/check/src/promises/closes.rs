@@ -4,6 +4,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use bitcoin::Txid;
+
 use super::waits::{first_chance, poor_link, restarts};
 use crate::blocks::Blocks;
 use crate::moves::Gap;
@@ -13,12 +15,15 @@ use crate::verdict::{Kind, Verdict};
 
 /// Two blocks to confirm, and one that may have been on its way.
 const CLOSING_BLOCKS: Height = 3;
+/// How a relay's cause begins, for a claim lock at its deadline and for a void draft.
+const MID_CLAIM: &str = "its phone vanished in mid-claim";
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     let mut incoming = HashMap::<_, Vec<_>>::new();
     for payment in run.payments.values().filter(|it| !run.phones[&it.to].gaps.is_empty()) {
         incoming.entry(payment.to).or_default().push(payment);
     }
+    let causes = stated_causes(run);
     for (phone, life) in &run.phones {
         for gap in &life.gaps {
             if gap.end == Millis::MAX && gap.commitment.is_some() {
@@ -26,28 +31,41 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
             }
             let Some(commitment) = gap.commitment.filter(|it| !it.revoked) else { continue };
             let payments = incoming.get(phone).map_or(&[][..], Vec::as_slice);
+            let stated = causes.get(&commitment.txid);
+            let says_mid_claim = stated.map(|all| all.iter().any(|it| it.starts_with(MID_CLAIM)));
             let cause = if gap.is_scripted || life.cheats {
                 "closes: the user's"
-            } else if commitment.by == "phone" && blocks.has_locks(commitment.txid) {
-                "closes: over a stalled claim"
             } else if commitment.by == "relay"
+                && says_mid_claim.unwrap_or_else(|| blocks.has_locks(commitment.txid))
                 && payments.iter().any(|it| was_overdue(run, it, gap))
             {
                 "closes: at a payee's deadline"
             } else if commitment.by == "relay" && is_retired(life, gap) {
                 "closes: at a restore"
             } else if commitment.by == "relay"
+                && says_mid_claim != Some(false)
                 && payments.iter().any(|it| left_void_draft(run, it, payments, gap))
             {
                 "closes: over a void draft"
             } else {
-                let example = format_args!("phone {phone}, by the {}", commitment.by);
+                let example = format_args!("phone {phone}, by the {}: {stated:?}", commitment.by);
                 verdict.require(false, Kind::NeedlessClose, example);
                 "closes: needless"
             };
             verdict.count(cause);
         }
     }
+}
+
+/// By commitment. A record from other machines has none.
+fn stated_causes<'a>(run: &Run<'a>) -> HashMap<Txid, Vec<&'a str>> {
+    let mut causes = HashMap::<_, Vec<_>>::new();
+    for line in &run.record.history {
+        if let Event::Cause { txid, cause } = &line.event {
+            causes.entry(*txid).or_default().push(cause.as_str());
+        }
+    }
+    causes
 }
 
 /// Whether the phone was restored while it had this channel.

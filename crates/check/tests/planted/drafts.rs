@@ -37,12 +37,7 @@ fn receive(it: &mut Sample, id: i64, t: i64) {
 #[test]
 fn a_void_draft_is_a_cause_only_for_the_relay() {
     assert!(!is_needless(&[VANISHED, BACK], |_| {}));
-    assert!(is_needless(&[VANISHED, BACK], |it| {
-        it.line("published")["by"] = "phone".into();
-        // With a lock, a phone could have closed over a stalled claim.
-        it.chain[1].1.output.pop();
-        it.line("published")["txid"] = json!(it.chain[1].1.compute_txid());
-    }));
+    assert!(is_needless(&[VANISHED, BACK], |it| it.line("published")["by"] = "phone".into()));
 }
 
 #[test]
@@ -96,9 +91,25 @@ fn a_void_draft_closes_in_the_first_stay_that_reaches_the_relay() {
     assert!(!is_needless(&long, |it| it.script.push(poor)));
 }
 
+#[test]
+fn a_relays_stated_cause_must_be_the_one_that_the_record_shows() {
+    let is_found = |stays: &[(i64, i64)], t: i64, cause: &str| {
+        is_needless(stays, |it| {
+            it.line("published")["t"] = t.into();
+            let txid = it.line("published")["txid"].clone();
+            it.history.push(json!({"t": 130_000, "ev": "cause", "txid": txid, "cause": cause}));
+        })
+    };
+    let (mid_claim, other) = ("its phone vanished in mid-claim", "the relay is retired");
+    for (stays, t) in [(&[VANISHED][..], 30_000), (&[VANISHED, BACK], 120_000)] {
+        assert!(!is_found(stays, t, mid_claim));
+        assert!(is_found(stays, t, other));
+    }
+    assert!(is_found(&[VANISHED], 20_000, mid_claim));
+}
+
 /// As when a relay takes an unused top-up back.
 #[test]
-#[should_panic(expected = "it passes for a close in mid-claim")]
 fn a_close_with_no_lock_on_a_sleeper_is_needless_at_its_deadline_too() {
     let is_found_at = |t: i64| {
         is_needless(&[VANISHED], |it| {

@@ -268,6 +268,22 @@ fn a_history_that_contradicts_the_chain_is_found() {
 }
 
 #[test]
+fn a_penalty_may_be_missing_only_if_a_reorg_has_let_another_take_its_place() {
+    let with = |has_reorg: bool, is_replaced: bool| {
+        found(|it| {
+            let real = it.chain[2].1.compute_txid().to_string();
+            let noted = |t: i64, txid: &str| json!({"t": t, "ev": "penalized", "phone": 3, "state": 1, "txid": txid});
+            it.history.push(noted(20_000, &"0".repeat(64)));
+            has_reorg.then(|| it.fault(21_000, "reorg", &["chain"]));
+            it.history.extend(is_replaced.then(|| noted(22_000, &real)));
+        })
+    };
+    assert_eq!(with(true, true), []);
+    assert_eq!(with(false, true), [ChainDisagrees]);
+    assert_eq!(with(true, false), [ChainDisagrees]);
+}
+
+#[test]
 fn a_history_that_no_wallet_could_have_written_is_found() {
     assert_eq!(found(|it| it.line("received")["t"] = 4000.into()), [ImpossibleLine]);
     assert_eq!(found(|it| it.line("saved")["t"] = 500.into()), [ImpossibleLine]);

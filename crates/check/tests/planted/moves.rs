@@ -101,9 +101,6 @@ fn a_restore_is_the_cause_of_one_close_by_the_relay_of_that_phone() {
         let kinds = found(|it| {
             it.line("published")["revoked"] = false.into();
             it.line("published")["by"] = by.into();
-            // With a lock, a phone could have closed over a stalled claim.
-            it.chain[1].1.output.pop();
-            it.line("published")["txid"] = json!(it.chain[1].1.compute_txid());
             it.history.push(json!({"t": 5000, "ev": "opened", "phone": 3, "relay": 1}));
             it.script.push(json!({"t": lost_t, "op": "restart", "phone": phone, "disk": disk}));
         });

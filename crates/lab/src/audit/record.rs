@@ -344,6 +344,7 @@ impl Record {
                 }
             }
             Event::Drain => unsorted.drain_t = Some(at.t),
+            Event::Revealed { .. } | Event::Cause { .. } => {}
         }
     }
 

@@ -266,6 +266,10 @@ impl Handset {
                 self.undecided.remove(&id.cast_signed());
                 history::Event::Elsewhere { id: id.cast_signed() }
             }
+            Event::Pending { ref memo, .. } => {
+                let Ok(id) = memo.parse() else { return };
+                history::Event::Revealed { id }
+            }
             Event::Received { amount, ref memo, .. } => {
                 let Ok(id) = memo.parse() else { return };
                 history::Event::Received { id, phone, amount }

@@ -1,5 +1,6 @@
 //! `tallyfern run`: set a cluster up, play a script on it, drain, and audit. See `docs/lab.md`.
 
+mod causes;
 mod drain;
 mod faults;
 mod folder;
@@ -151,6 +152,7 @@ async fn perform(run: &Run, checked: &Checked, gate: Option<&Path>) -> anyhow::R
     measured.extra.insert("drain_s".into(), draining.elapsed().as_secs().into());
     measured.extra.insert("nodes_measured".into(), (!run.is_remote()).into());
     if !run.is_remote() {
+        causes::record(run)?;
         measured.extra.insert("crashes".into(), run.crashes.load(Relaxed).into());
         measure::count_towers(&run.cluster, &mut measured).await;
     }

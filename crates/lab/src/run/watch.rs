@@ -6,9 +6,9 @@ use std::convert::Infallible;
 use anyhow::Context;
 use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use tallyfern_chain::{ChainEvent, Cursor};
-use tallyfern_channel::records::state_number;
+use tallyfern_channel::records::{funding_tag, state_number};
 use tallyfern_wire::chain::{funding_leaf, is_commitment};
-use tallyfern_wire::{Height, StateNumber};
+use tallyfern_wire::{Height, StateNumber, Tag};
 
 use super::outline::Outline;
 use super::{Run, outside};
@@ -33,6 +33,8 @@ pub(super) struct Seen {
     pub first_inputs: HashMap<Txid, OutPoint>,
     /// Funding outputs that are spent, or that a thief is spending.
     pub ending: HashSet<OutPoint>,
+    /// Each channel's last commitment to confirm.
+    pub commitments: HashMap<Tag, Txid>,
     /// The thieves' commitments, by funding, while their vaults are still to be taken.
     pub unpunished: HashMap<OutPoint, Txid>,
 }
@@ -144,6 +146,7 @@ impl Watcher<'_> {
             let Commitment { funding, txid, .. } = commitment;
             self.run.seen.send_modify(|seen| {
                 seen.ending.insert(funding);
+                seen.commitments.extend(funding_tag(tx).map(|tag| (tag, txid)));
                 if seen.unpunished.get(&funding).is_some_and(|theirs| *theirs != txid) {
                     seen.unpunished.remove(&funding);
                 }
