@@ -170,8 +170,17 @@ class Node:
             return bytes(answer.read())
         return None
 
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.ask("status") or "{}"))
+
     def leads(self) -> bool:
-        return bool(json.loads(self.ask("status") or "{}").get("leader"))
+        return bool(self.status().get("leader"))
+
+    def back_up(self) -> None:
+        send([self], signal.SIGSTOP)
+        time.sleep(0.05)
+        self.copy(self.data, self.backup)
+        send([self], signal.SIGCONT)
 
     def copy(self, source: Path, target: Path) -> None:
         shutil.rmtree(target, ignore_errors=True)
@@ -195,7 +204,9 @@ class Cluster:
 
     def __init__(self, rig: Rig, relays: int, block_ms: int, window: int = PENALTY_WINDOW) -> None:
         self.rig, self.relays, self.block_ms, subnet = rig, relays, block_ms, own_subnet()
-        (rig.dir / "hosts.txt").write_text("".join(f"{subnet}.{host}\n" for host in (2, 3, 4)))
+        site = " site=site{}" if rig.binary == rig.new_binary else ""  # 0.6.2 has no sites.
+        hosts = (f"{subnet}.{host}{site.format(host)}\n" for host in (2, 3, 4))
+        (rig.dir / "hosts.txt").write_text("".join(hosts))
         rig.must(
             "deploy",
             "init",
@@ -303,10 +314,7 @@ class Cluster:
         """
         nodes, rng = self.service(name), self.rig.rng(name)
         for node in nodes:
-            send([node], signal.SIGSTOP)
-            time.sleep(0.05)
-            node.copy(node.data, node.backup)
-            send([node], signal.SIGCONT)
+            node.back_up()
         began = self.rig.now()
         spared = (
             ["reorg"]

@@ -26,7 +26,7 @@ DEFAULTS = {
     "phone_inbound": 1_000_000,
     "rtt_ms": 0,
 }
-REVEAL_ROUND_TRIPS = 3  # A hello, a release and a signature: docs/protocol.md, "Receiving".
+TRUNK_CLOSE = {"short": 9, "long": 138}  # Blocks before the expiry.
 BACKLOGS = [
     (100, 8, 60),
     (1000, 64, 500),
@@ -181,6 +181,7 @@ class FleetJudge:
                 self.check_refund(pay, told, story)
                 self.check_wait(pay, told, story)
                 self.check_cutoff(pay, told, story)
+                self.check_held_refund(pay, told, story)
         for (_, _, excuse), waits in self.late.items():
             self.verdict.check(
                 "P3",
@@ -324,11 +325,7 @@ class FleetJudge:
                 "P1",
                 "decided after the expiry",
                 story,
-                "the payer's relay was out at the expiry"
-                if is_out
-                else "the payer's channel had closed"
-                if closes
-                else "",
+                "the payer's relay was out at the expiry" if is_out else "",
             )
         if told["refunded"] and end["decided"] < saved["cutoff"]:
             is_closing = closes or any(span[0] < end["t"] for span in self.closing(pay["to"], ""))
@@ -343,7 +340,7 @@ class FleetJudge:
                 self.drain < expiry_t < wake["start"] and wake["end"] < end["t"]
             )
             if told["refunded"] and is_long:
-                causes = closes + self.out(self.relays_of(payer), since, since + LIMIT_MS)
+                causes = self.out(self.relays_of(payer), since, since + LIMIT_MS)
                 v.broke(
                     "P1",
                     "stuck past the expiry",
@@ -455,74 +452,54 @@ class FleetJudge:
             )
             return
 
-    def could_reveal(self, pay: Line, saved: Line, early: list[Line]) -> bool:
-        """Whether the payee had a reveal's whole round trips with its relay, by the cutoff."""
-        outages = [span for relay in self.relays_of(pay["to"]) for span in self.outages[relay]]
-        covered = (w["start"] for w in self.wakes[pay["from"]] if w["end"] > pay["t"])
-        locked = max(pay["t"], next(covered, saved["t"])) if pay["t"] >= 0 else -math.inf
-        closed = min(  # Until the drain, blocks come no faster than their pace.
-            (
-                e["t"] - (e["height"] - saved["cutoff"] - 1) * self.world["block_ms"]
-                for e in self.history
-                if e["height"] > saved["cutoff"] and e["t"] <= self.drain
-            ),
-            default=self.drain,
-        )
-        count = 0.0
-        for wake in early:  # To a phone that is awake, a letter takes half a round trip.
-            start, end = max(wake["start"], locked - wake["rtt_ms"] / 2), min(wake["end"], closed)
-            lost = sum(max(0, min(end, b) - max(start, a)) for a, b, _ in outages)
-            count += max(0, end - start - lost) // max(wake["rtt_ms"], 1)
-        return count >= REVEAL_ROUND_TRIPS
-
-    def could_finish(self, pay: Line, saved: Line, wake: Line) -> bool:
-        """Whether this wake had time for a whole claim, with nothing in its way."""
-        start = max(wake["start"], saved["t"])
-        end = start + self.claim_ms(wake)
-        services = self.relays_of(pay["to"]) | self.relays_of(pay["from"]) | {"chain", "towers"}
-        is_poor = wake.get("loss_percent") or wake.get("kbit_s")
-        return end < wake["end"] and not is_poor and not self.out(services, start, end)
-
     def check_cutoff(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
-        """A payment may be delivered after its cutoff only within a wake that began by then.
-
-        A claim that was revealed by the cutoff may finish later. A history has no reveals, so that
-        takes time for one, and something that kept each earlier wake from finishing the claim.
-        """
-        saved = told["saved"][0]
-        wakes = [w for w in self.wakes[pay["to"]] if w["end"] > pay["t"]]
-        early = [w for w in wakes if w["height"] <= saved["cutoff"]]
-        later = [w for w in wakes if w["height"] > saved["cutoff"]]
-        decided = told["delivered"][0]["decided"] if told["delivered"] else math.inf
-        if (
-            told["received"]
-            and early
-            and (
-                decided <= saved["cutoff"]
-                or not later
-                or decided < later[0]["height"]
-                or told["received"][0]["t"] < later[0]["start"]
+        """A payee is paid only what it has revealed by the cutoff. The claim may finish later."""
+        saved, reveal = told["saved"][0], next(iter(told["revealed"]), {})
+        if not told["received"] or reveal.get("height", math.inf) <= saved["cutoff"]:
+            self.verdict.checks["P3"] += 1
+            return
+        wakes = [w for w in self.wakes[pay["to"]] if w["start"] <= reveal.get("t", -math.inf)]
+        what = "the payee never revealed"
+        if wakes:
+            what = (
+                f"the payee woke at block {wakes[-1]['height']}, {wakes[-1]['rtt_ms']} ms away, "
+                f"and revealed at {reveal['height']}"
             )
-        ):
-            return
-        if (
-            told["received"]
-            and early
-            and self.could_reveal(pay, saved, early)
-            and not any(self.could_finish(pay, saved, wake) for wake in early)
-        ):
-            return
-        spans = ", ".join(
-            f"{w['start'] / 1000:.1f} to {w['end'] / 1000:.1f} s (block {w['height']}, "
-            f"{w['rtt_ms']} ms away)"
-            for w in early[-1:] + later[:1]
-        )
+        is_timely = bool(wakes) and wakes[-1]["height"] <= saved["cutoff"]
+        is_race = is_timely and told["received"][0]["t"] <= wakes[-1]["end"]
         self.verdict.check(
             "P3",
-            not told["received"],
+            is_race,  # It reconnected in time, and so P3 owes it the payment.
             "paid past the cutoff",
-            f"{story}; the payee was online {spans}",
+            f"{story}; {what}",
+            "it revealed past the cutoff, in a wake that began by then" if is_timely else "",
         )
+
+    def check_held_refund(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
+        """What no payee has come for is back at its cutoff, even from a channel that has closed."""
+        saved, payer = told["saved"][0], pay["from"]
+        if not told["refunded"] or any(
+            w["end"] > pay["t"] and w["height"] <= saved["cutoff"] for w in self.wakes[pay["to"]]
+        ):
+            return
+        shown, due = told["refunded"][0], saved["cutoff"] + 1
+        closes = [e for e in self.of_phone[payer, "published"] if pay["t"] < e["t"] < shown["t"]]
+        due = max([due] + [e["height"] for e in closes])
+        if shown["height"] < due:
+            return
+        restores = [op for op in self.asked_closes(payer) if op["op"] == "restart"]
+        is_restored = any(op["t"] < e["t"] for op in restores for e in closes)
+        for wake in self.wakes[payer]:
+            since = max(wake["start"], self.time_of(due))
+            if min(wake["end"], self.drain) - since > LIMIT_MS and shown["t"] > wake["start"]:
+                services = self.relays_of(payer) | {"chain", "towers"}
+                causes = [why for _, _, why in self.out(services, since, since + LIMIT_MS)]
+                causes += ["a restored payer waits for one penalty window"] * is_restored
+                causes += ["the payer's channel was breached" for e in closes if e["revoked"]]
+                is_prompt = shown["t"] - since <= LIMIT_MS
+                kind = "a refund came late" + " after a close" * bool(closes)
+                self.verdict.check("P32", is_prompt, kind, story, causes[0] if causes else "")
+                return
 
     def deadline(self, pay: Line, expiry: int, closed_t: float) -> float:
         """Of the payee. A claim lock needs a wake of the payer, and then one of the payee."""
@@ -535,6 +512,21 @@ class FleetJudge:
             return math.inf
         margin, grace = MARGINS[self.world["margins"]]
         return expiry - margin + grace
+
+    def states(self, close: Line, words: str) -> bool:
+        """Whether the relay's log gives this cause for the close."""
+        causes = (e["cause"] for e in self.of_kind["cause"] if e["txid"] == close["txid"])
+        return close["by"] == "relay" and any(words in cause for cause in causes)
+
+    def has_due_trunk_lock(self, close: Line) -> bool:
+        """Whether a payment between the trunk's relays had come to its trunk close."""
+        ends = {f"relay-{n}" for n in close["trunk"].split("#")[0].split("-")}
+        return any(
+            saved["expiry"] - TRUNK_CLOSE[self.world["margins"]] <= close["height"]
+            and ends <= self.relays_of(pay["from"]) | self.relays_of(pay["to"])
+            for pay in self.pays.values()
+            for saved in self.told[pay["id"]]["saved"][:1]
+        )
 
     def is_in_mid_claim(self, close: Line, outputs: list[int]) -> bool:
         """Whether a payment that was due is in a lock of the commitment, or in a void draft."""
@@ -549,16 +541,20 @@ class FleetJudge:
             if close["height"] < deadline:
                 continue
             others = [other["amount"] for other, _ in terms if other is not pay]
-            if any(adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:]):
+            if self.states(close, "the payment is about to expire") and any(
+                adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:]
+            ):
                 return True
-            if close["by"] == "relay" and self.left_void_draft(pay, deadline, close):
+            if self.states(close, "the payment has expired") and self.left_void_draft(
+                pay, deadline, close
+            ):
                 return True
         return False
 
     def left_void_draft(self, pay: Line, deadline: float, close: Line) -> bool:
         """Whether the payee may have signed a draft, and was closed on when it next met its relay.
 
-        No record shows the signature (R27).
+        Only its relay's word shows the signature (R27).
         """
         told, phone = self.told[pay["id"]], pay["to"]
         if any(e["t"] < close["t"] for e in told["received"]) or any(
@@ -680,19 +676,21 @@ class FleetJudge:
                 )
         for e in (e for e in published.values() if not e["revoked"]):
             phone = e.get("phone")
+            story = f"{e}: {[c['cause'] for c in self.of_kind['cause'] if c['txid'] == e['txid']]}"
             if phone is None:
                 was_out = self.out(set(self.outages), end=e["t"])
-                v.check("P8", was_out, "a close with no cause", str(e))
+                is_due = self.states(e, "a trunk lock is about to") and self.has_due_trunk_lock(e)
+                v.check("P8", was_out and is_due, "a close with no cause", story)
             elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
                 excuse = (
                     "a reorg took its top-up's coin"
-                    if self.lost_its_coin(e)
+                    if self.states(e, "a reorg has") and self.lost_its_coin(e)
                     else "its relay took back an unused top-up"
-                    if self.left_its_top_up(e)
+                    if self.states(e, "its top-up was never used") and self.left_its_top_up(e)
                     else ""
                 )
                 has_cause = self.is_in_mid_claim(e, txs.get(e["txid"], {}).get("outputs", []))
-                v.check("P8", has_cause, "a close with no cause", str(e), excuse)
+                v.check("P8", has_cause, "a close with no cause", story, excuse)
                 unasked[phone] = has_cause and unasked.get(phone, True)
         for relay in (
             relay for relay in range(self.world["relays"]) if self.outages[f"relay-{relay}"]

@@ -7,10 +7,12 @@ import itertools
 from collections.abc import Iterator
 from typing import Any
 
+from scripts import MARGIN
 from verdict import Verdict
 
 Line = dict[str, Any]
 OUTCOMES = {"delivered", "refunded", "rejected"}
+OPEN = ("queued", "saved", "pending", "withdrawing")
 LIMIT_S, RECOVERY_S = 30, 10
 NOTICE_S = 3  # A sync is held to the payments that were saved this long before it began.
 CHAIN_FEE, CLOSE_COST = 700, 15_000
@@ -48,7 +50,7 @@ class WalletsJudge:
     def told(self, name: str) -> Iterator[Line]:
         """All that any of a user's files printed or stored, in one form."""
         yield from (
-            line | {"tag": call["tag"]}
+            line | {"tag": call["tag"], "is_old": call.get("is_old")}
             for call in self.calls[name]
             for line in call["lines"]
             if call["args"][0] != "withdraw" or line["kind"] != "repeated"
@@ -78,6 +80,11 @@ class WalletsJudge:
             if f["is_outage"] and f["start"] < end and f["end"] + RECOVERY_S > start
         ]
         return "a whole relay, the towers or the chain was down" if faults else ""
+
+    def old_close(self, name: str) -> str:
+        """Only a channel of an earlier release keeps a refund after its close."""
+        is_old = self.closes[name] and self.record.get("upgrades")
+        return "the payer's channel was from before 0.7.0, and had closed" if is_old else ""
 
     def judge(self) -> None:
         self.due = {name: user["initial"] for name, user in self.users.items()}
@@ -199,9 +206,7 @@ class WalletsJudge:
                 ),
                 order["start"],
             )
-            excuse = self.outage(expiry_t - 1, expiry_t) or (
-                "the payer's channel had closed" if self.closes[order["payer"]] else ""
-            )
+            excuse = self.outage(expiry_t - 1, expiry_t) or self.old_close(order["payer"])
             v.broke(
                 "P1", "decided after the expiry", f"{story}; decided at {end['decided']}", excuse
             )
@@ -211,6 +216,7 @@ class WalletsJudge:
                 self.closes[order["payer"]] or self.closes[order["payee"]],
                 "refunded before the cutoff",
                 f"{story}; at {end['decided']}",
+                "the upgrade moved its cutoff" * (end["decided"] >= saved["expiry"] - MARGIN),
             )
         if not any(
             call["end"] > order["start"]
@@ -221,6 +227,9 @@ class WalletsJudge:
             v.check("P3", not got, "paid past the cutoff", story)
         if "t" not in saved:
             return
+        if not saved["is_old"]:
+            is_long = saved["expiry"] - saved["cutoff"] == MARGIN
+            v.check("P3", is_long, "the cutoff does not fit the margins", story)
         extra, slack = (
             saved["expiry"] - saved["at_height"] - order["life"],
             order["life"] // 100 + 1,
@@ -304,7 +313,7 @@ class WalletsJudge:
         )
         if not sync or self.outage(sync["start"], sync["end"]):
             return
-        excuse = "the payer's channel had closed" if self.closes[name] else ""
+        excuse = self.old_close(name)
         if sync["code"] == 0 and balance["status"] == "open":
             queued = [line["memo"] for line in snapshot["open"] if line["status"] == "queued"]
             v.check(
@@ -312,7 +321,7 @@ class WalletsJudge:
                 not queued,
                 "shown as queued after a sync that succeeded",
                 f"{where}: {queued}",
-                excuse and "its hold is in a closed channel",
+                "its hold is in a closed channel" if self.closes[name] else "",
             )
         for line in (line for line in snapshot["open"] if line["status"] == "saved"):
             expiry = next(
@@ -548,6 +557,17 @@ class WalletsJudge:
             )
             self.verdict.notes.append(f"statuses at the upgrade: {dict(statuses)}")
 
+    def check_service(self, promise: str, span: Line) -> None:
+        """Traders never close, and so stay with their first relay."""
+        is_serving = any(
+            line["kind"] == "saved" and span["start"] < call["start"] and line["t"] < span["end"]
+            for name, user in self.users.items()
+            if (user["habit"], user["relay"]) == ("trader", span["relay"])
+            for call in self.calls[name]
+            for line in call["lines"]
+        )
+        self.verdict.check(promise, is_serving, "a relay saved nothing", str(span))
+
     def check_operations(self) -> None:
         v, record = self.verdict, self.record
         for fault in record["faults"]:
@@ -557,6 +577,8 @@ class WalletsJudge:
                 "a node did not mend",
                 f"after {fault['kind']} {fault.get('detail')}: {fault['trouble']}",
             )
+            for span in fault.get("serving", []):
+                self.check_service("P33" if fault["kind"] == "pair" else "P34", span)
         for name in record["deaths"]:
             v.broke("P24", "a node died by itself", name)
         for step in record["steps"]:

@@ -1,16 +1,21 @@
 """Faults of one kind each, which strike while users of the command line trade."""
 
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import chain
 from cluster import Cluster, Node, send
+from judge_wallets import LIMIT_S
 
 LENGTH_S = 90
 DISK_FULL = "28 always write"
 SYNCS_HANG, SYNCS_FAIL = "0 always sync", "5 always sync"
+TRADE_S = 8  # Ample for one of a relay's traders to pay.
 SPLICE_WAIT = 30  # Blocks for which a relay leads before it splices an older channel.
 
 
@@ -119,6 +124,70 @@ def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
             node.start()
 
 
+def wait_until(cluster: Cluster, is_so: Callable[[], bool]) -> None:
+    """The judge finds what follows if it never is."""
+    deadline = cluster.rig.now() + LIMIT_S
+    while not is_so() and cluster.rig.now() < deadline:
+        time.sleep(0.1)
+
+
+def expect_service(cluster: Cluster, fault: dict[str, Any], relays: list[str], why: str) -> None:
+    """Each of the relays must save a payment before this returns."""
+    start = cluster.rig.now()
+    running = [[it for it in cluster.service(r) if it.name not in fault["nodes"]] for r in relays]
+    wait_until(cluster, lambda: all(any(map(Node.leads, nodes)) for nodes in running))
+    time.sleep(TRADE_S)
+    fault.setdefault("serving", []).extend(
+        {"relay": relay, "start": start, "end": cluster.rig.now(), "why": why} for relay in relays
+    )
+
+
+def restart_in_pair(cluster: Cluster, relay: str, rng: random.Random) -> None:
+    """One replica is dead or paused. The others restart, with each kind of disk and together."""
+    third = leader_or_any(nodes := cluster.service(relay), rng)
+    pair, is_paused = [node for node in nodes if node is not third], rng.random() < 0.4
+    for node in pair:
+        node.back_up()
+    with cluster.fault("pair", [third], is_outage=False) as fault:
+        send([third], signal.SIGSTOP if is_paused else signal.SIGKILL)
+        wait_until(cluster, lambda: all(it.status().get("replica_away") is not None for it in pair))
+        time.sleep(1)
+        for disk in rng.sample(["kept", "old", "empty", "both"], 4):
+            victims = pair if disk == "both" else [leader_or_any(pair, rng)]
+            send(victims, signal.SIGKILL)
+            if disk == "empty":
+                shutil.rmtree(victims[0].data)
+            elif disk == "old":
+                victims[0].copy(victims[0].backup, victims[0].data)
+            for node in victims:
+                node.start()
+            why = f"a restart of {[node.name for node in victims]} ({disk}) without {third.name}"
+            expect_service(cluster, fault, [relay], why)
+        send([third], signal.SIGCONT) if is_paused else third.start()
+
+
+def restart_in_pairs(cluster: Cluster) -> None:
+    in_each(cluster, ["relay-0", "relay-1"], restart_in_pair)
+
+
+def lose_sites(cluster: Cluster) -> None:
+    """Each site but the chain's in turn. The first comes back with empty disks."""
+    sites: dict[Path, list[Node]] = {}
+    for node in cluster.nodes.values():
+        sites.setdefault(node.config.parent, []).append(node)
+    del sites[cluster.nodes["chain"].config.parent]
+    for n, nodes in enumerate(cluster.rig.rng("sites").sample(list(sites.values()), len(sites))):
+        time.sleep(TRADE_S)
+        with cluster.fault("site", nodes, is_outage=False) as fault:
+            send(nodes, signal.SIGKILL)
+            for _ in range(4):
+                expect_service(cluster, fault, ["relay-0", "relay-1"], f"losing {fault['nodes']}")
+            for node in nodes:
+                if n == 0:
+                    shutil.rmtree(node.data)
+                node.start()
+
+
 def fill_disks(cluster: Cluster) -> None:
     in_each(cluster, ["tower", "relay-0", "relay-1"], fill_disk)
 
@@ -133,5 +202,7 @@ ORDEALS = {
     "full-disks": fill_disks,
     "power-cuts": cut_powers,
     "bad-fsyncs": spoil_syncs,
+    "pairs": restart_in_pairs,
+    "lost-site": lose_sites,
 }
 NEED_SHIM = ("full-disks", "bad-fsyncs", "power-cuts")

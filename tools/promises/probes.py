@@ -19,6 +19,7 @@ from typing import Any
 import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig, send
 from judge_wallets import EQUAL
+from scripts import MARGIN
 from wallets import Line, User, first, new_record
 
 BLOCK_MS = 500
@@ -160,6 +161,10 @@ class Probes:
             ("pay", to, 5, "--memo", "é" * 71),
             ("pay", to, 5, "--expiry", 0),
             ("pay", to, 5, "--expiry", 1214),
+            ("pay", to, 5, "--collect-within", "1s"),
+            ("pay", to, 5, "--collect-within", "9999d"),
+            ("pay", to, 5, "--collect-within", "soon"),
+            ("pay", to, 5, "--collect-within", "2h", "--expiry", 5000),
             ("pay", to, 5, "--expiry", 1_400_000),
             ("pay", to, 5, "--expiry", 2**32 - 1),
             ("pay", f"tallyfern:{to}?amount=6", 5),
@@ -225,6 +230,16 @@ class Probes:
         )
         code, output = self.rig.tool("run", script, "--out", self.rig.dir / "bad")
         self.see("P30", code == 2 and "2" in output, "a bad script was not refused", output)
+
+    def time_to_collect(self) -> None:
+        """A payee has as long as the payer says, or else a day."""
+        for options, seconds in (((), 86_400), (("--collect-within", "2h"), 7200)):
+            call = self.payer.call("pay", self.payee.invoice, seconds, *options)
+            saved, blocks = first(call, "saved"), seconds * 1000 // self.cluster.block_ms
+            cutoff, slack = saved.get("cutoff", 0), (blocks + MARGIN) // 100 + 1
+            what = f"at block {call['height']}, for {blocks} blocks: {saved or brief(call)}"
+            self.see("P10", cutoff >= call["height"] + blocks - slack, "expiry too short", what)
+            self.see("P10", cutoff <= call["end_height"] + blocks + slack, "expiry too long", what)
 
     def stray_digits(self) -> None:
         """A pasted request for 2,500 has a number after it. It pays 2,500, or nothing."""
@@ -346,7 +361,7 @@ class Probes:
             self.cluster.service("relay-0"),
             [self.user(f"closer{n}", 0) for n in range(4)],
         )
-        absent, life = self.user("absent", 1), 1230
+        absent, life = self.user("absent", 1), MARGIN + 30
         for turn, user in zip(
             (0.15, 0.25, 0.4), users[1:], strict=True
         ):  # The relay and the wallet take turns, and the wallet's last flight is lost.
@@ -381,6 +396,9 @@ class Probes:
         users[0].call("pay", absent.invoice, 400_000, "--expiry", life)
         users[0].call("close")
         expiry = self.cluster.height + life
+        self.mine_to(expiry - MARGIN + 2)
+        seen = users[0].look(users[0].call("sync", "--stay", "--wait", 10))
+        self.see("P32", not seen["open"], "a refund came late after a close", str(seen))
         for is_last, height in enumerate((expiry + 5, expiry + 2 * PENALTY_WINDOW + 15)):
             for stop in range(self.cluster.height + 20, height, 100):
                 self.mine_to(stop)
@@ -401,7 +419,6 @@ class Probes:
                     and seen["balance"]["spendable"] + seen["balance"]["on_chain"] > 900_000,
                     "stuck past the expiry",
                     what,
-                    "" if is_last else "the payer's channel had closed",
                 )
                 self.see(
                     "P12",
@@ -547,7 +564,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
         rig.thread(probes.undone_leave).join()
     elif name == "requests":
         probes = Probes(Cluster(rig, relays=2, block_ms=BLOCK_MS))
-        for probe in (probes.stray_digits, probes.ids_after_restores):
+        for probe in (probes.stray_digits, probes.ids_after_restores, probes.time_to_collect):
             rig.thread(probe).join()
     else:
         probes = Probes(Cluster(rig, relays=2, block_ms=BLOCK_MS))

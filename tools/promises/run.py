@@ -24,6 +24,7 @@ import breaches
 import cut_short
 import first_start
 import fleet
+import lost_phone
 import probes
 import replaced
 import selftest
@@ -36,12 +37,12 @@ from ordeals import ORDEALS
 from verdict import Verdict
 
 WAVES = [
-    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced"],
+    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone"],
     ["wallets", "operator", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
-    ["slow-towers", "cut-short", "slow-leader", "leader-disk", "leader-log"],
+    ["slow-towers", "cut-short", "slow-leader", "leader-disk", "leader-log", "paired-fleet"],
 ]
 NEED_OLD = ("upgrade", "old-channels")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
@@ -52,6 +53,7 @@ PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
+PLAYERS |= {"lost-phone": lost_phone.play}
 
 
 def judge(part: str, record: dict[str, Any]) -> Verdict:

@@ -500,6 +500,29 @@ def poor_relay(seed: int) -> list[Line]:
     return s.end(115)
 
 
+def paired_fleet(seed: int) -> list[Line]:
+    """Each relay lacks one replica throughout. The others restart in turn, with each disk."""
+    s = Script("paired-fleet", seed, phones=600, relays=2, towers=3, links="frames")
+    rng = s.rng
+    for phone in range(600):
+        t = rng.uniform(0, 60)
+        s.stay(t, 45, phone)
+        for _ in range(4):
+            payee = (phone + rng.randrange(1, 600)) % 600
+            s.pay(t + rng.uniform(0, 20), phone, payee, rng.randint(1, 5000))
+    for relay in range(2):
+        third, *pair = (f"relay-{relay}.{n}" for n in rng.sample(range(3), 3))
+        s.at(1, "snapshot", node=pair[0])
+        s.down(3, 100, third)
+        for t, (node, disk) in zip(
+            (rng.uniform(18, 22), rng.uniform(36, 40), rng.uniform(54, 58)),
+            rng.sample([(pair[0], "old"), (pair[1], "empty"), (rng.choice(pair), "kept")], 3),
+            strict=True,
+        ):
+            s.down(t, 0.5, node, disk)
+    return s.end(106)
+
+
 def outage(seed: int) -> list[Line]:
     """A whole relay is dead from mid-traffic until past the expiries.
 
@@ -526,6 +549,7 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "cutoff": cutoff,
     "breach": breach,
     "outage": outage,
+    "paired-fleet": paired_fleet,
     "reveals": reveals,
     "letters": letters,
     "thief": thief,

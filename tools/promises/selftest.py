@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from scripts import MARGIN
 from verdict import Verdict
 
 Line = dict[str, Any]
@@ -38,8 +39,10 @@ def bump(line: Line, key: str, by: int) -> None:
 def deliver_a_refund(r: Record) -> None:
     """To a payee that first woke after the cutoff."""
     woke = {e["phone"]: e for e in reversed(r["history"]) if e["ev"] == "online"}
-    pay = next(p for p in r["script"] if p.get("expires_at") == 48 and woke[p["to"]]["height"] > 19)
+    racing = (p for p in r["script"] if p.get("expires_at") == MARGIN + 18)
+    pay = pick(p for p in racing if woke[p["to"]]["height"] > 19)
     event(r, "refunded", id=pay["id"])["ev"] = "delivered"
+    add(r, woke[pay["to"]], ev="revealed", id=pay["id"])
     add(
         r,
         woke[pay["to"]],
@@ -66,10 +69,11 @@ def hear_late(r: Record) -> None:
 
 
 def refund_late(r: Record) -> None:
-    refund = event(r, "refunded", id=1)
-    add(r, refund, ev="online", phone=pick(r["script"], id=1)["from"], t=0, height=0)
-    r["history"][-1].pop("id")
-    refund["t"] += 1000
+    """Its payer wakes just past the expiry, and is shown the refund 31 s later."""
+    t, height = max(e["t"] for e in r["history"]) + 1, event(r, "saved", id=1)["expiry"] + 1
+    payer = pick(r["script"], id=1)["from"]
+    r["history"].append({"t": t, "height": height, "ev": "online", "phone": payer})
+    event(r, "refunded", id=1).update(t=t + 31_000, height=height)
 
 
 def move_penalties(r: Record, blocks: int) -> None:
@@ -116,6 +120,22 @@ def close_on_a_paid_payee(r: Record) -> None:
     drain = event(r, "drain")
     add(r, event(r, "published"), phone=paid["phone"], txid="planted")
     r["history"][-1].update(by="relay", t=drain["t"], height=drain["height"])
+    for cause in ("the payment is about to expire", "the payment has expired"):
+        add(r, drain, ev="cause", txid="planted", cause=cause)
+
+
+def misstate_causes(r: Record) -> None:
+    for e in (e for e in r["history"] if e["ev"] == "cause"):
+        e["cause"] = "the relay is retired"
+
+
+def keep_closed_hold(r: Record) -> None:
+    """A payer that has closed, and stays awake, has its refund only at the end."""
+    closers = {op["phone"] for op in r["script"] if op.get("op") == "close"}
+    for pay in (op for op in r["script"] if op.get("from") in closers):
+        for e in (e for e in r["history"] if e["ev"] == "refunded" and e["id"] == pay["id"]):
+            e.update(t=event(r, "drain")["t"], height=event(r, "drain")["height"])
+    r["history"] = [e for e in r["history"] if e["ev"] != "fault"]
 
 
 def take_back_used_room(r: Record) -> None:
@@ -131,6 +151,14 @@ def deliver_unrevealed(r: Record, payment: int = 1) -> None:
     back = [e for e in r["history"] if e["ev"] == "online" and e["phone"] == pay["to"]][1]
     event(r, "refunded", id=pay["id"]).update(ev="delivered", decided=back["height"])
     add(r, back, ev="received", id=pay["id"], amount=pay["amount"], t=back["t"] + 500)
+
+
+def reveal_on_return(r: Record) -> None:
+    """A payee that had time to reveal before the cutoff does so only in its next wake."""
+    reveal = event(r, "revealed")
+    payee = pick(r["script"], id=reveal["id"])["to"]
+    back = [e for e in r["history"] if e["ev"] == "online" and e["phone"] == payee][1]
+    reveal.update(t=back["t"] + 1, height=back["height"])
 
 
 def deliver_after_wake(r: Record, start: int, end: int) -> None:
@@ -219,6 +247,11 @@ def leave_open(r: Record, status: str) -> None:
     r["faults"] = []
 
 
+def forget_saves(r: Record) -> None:
+    for call in r["calls"]:
+        call["lines"] = [line for line in call["lines"] if line["kind"] != "saved"]
+
+
 def banker(r: Record) -> Line:
     return pick(
         u
@@ -242,6 +275,9 @@ def close_on_phone_2(record: Record, reorg_t: int = 7400, close_t: int = 14_000)
     pick(record["script"], op="reorg")["t"] = reorg_t
     close = {"ev": "published", "phone": 2, "by": "relay", "revoked": False, "txid": "planted"}
     record["history"].append(close | {"t": close_t, "height": 4, "state": 0})
+    add(
+        record, event(record, "drain"), ev="cause", txid="planted", cause="a reorg has taken a coin"
+    )
 
 
 LIES: list[Lie] = [
@@ -291,6 +327,8 @@ LIES: list[Lie] = [
     ("stalls", "P8", "a close with no cause", close_early),
     ("stalls", "P8", "a close with no cause", close_with_no_lock),
     ("stalls", "P8", "a close with no cause", close_on_a_paid_payee),
+    ("stalls", "P8", "a close with no cause", misstate_causes),
+    ("cutoff", "P32", "a refund came late after a close", keep_closed_hold),
     ("poor-relay", "P8", "a close with no cause", take_back_used_room),
     ("cutoff", "P8", "mass closes", lambda r: close_channels(r, 15)),
     (
@@ -455,6 +493,9 @@ LIES: list[Lie] = [
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, reorg_t=100_000)),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, close_t=8000)),
     ("reveals", "P3", "paid past the cutoff", deliver_unrevealed),
+    ("reveals", "P3", "paid past the cutoff", reveal_on_return),
+    ("pairs", "P33", "a relay saved nothing", forget_saves),
+    ("lost-site", "P34", "a relay saved nothing", forget_saves),
     ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 16_500, 19_900)),
     ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 0, 12_000)),
     (

@@ -14,7 +14,7 @@ from typing import Any, TypedDict, Unpack
 
 import chain
 from cluster import PENALTY_WINDOW, Cluster, Rig
-from judge_wallets import DONE, EQUAL
+from judge_wallets import DONE, EQUAL, OPEN
 from ordeals import NEED_SHIM, ORDEALS
 from scripts import MARGIN
 
@@ -27,7 +27,6 @@ BALANCE = 20_000_000
 MEDIUM_LIFE = MARGIN + 370
 KILLER = Path(__file__).with_name("kill_at.c")
 RESTORE_TRIES = 6
-OPEN = ("queued", "saved", "pending", "withdrawing")
 
 
 class Options(TypedDict, total=False):
@@ -96,6 +95,7 @@ class User:
             "file": file or self.file,
             "is_main": file in ("", self.file),
             "tag": tag,
+            "is_old": self.binary != self.rig.new_binary,
             "harm": "",
             "lines": [],
             "args": [str(arg)[:40] for arg in args],
@@ -215,7 +215,7 @@ class User:
         return call
 
     def open(self, relay: int, balance: int) -> "User":
-        self.initial = balance
+        self.initial, self.relay = balance, relay
         call = self.insist("new", "--relay", relay, "--balance", balance, tries=3)
         if call["code"]:
             raise RuntimeError(f"no wallet: {call['errors']}")
@@ -457,6 +457,7 @@ class User:
                 "name": self.name,
                 "habit": self.habit,
                 "initial": self.initial,
+                "relay": f"relay-{self.relay}",
                 "file": self.file,
                 "last": self.look(),
                 "left": {"code": left["code"], "errors": left["errors"]},
