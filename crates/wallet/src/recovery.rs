@@ -290,6 +290,8 @@ impl Wallet {
                 self.account.edit_line(home.line).learn(home.clone());
             }
             Some(_) => return None,
+            // A reorg may bring its line back to it, and it would then be listed twice.
+            None if self.account.unburied.has_own_spare(home.ticket.tag) => return None,
             None => {
                 // Two phones with these words may have given two channels the same index.
                 while self.account.line(home.line).is_some() {

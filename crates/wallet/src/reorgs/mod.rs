@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
-use tallyfern_wire::{Height, PaymentHash, Preimage};
+use tallyfern_wire::{Height, PaymentHash, Preimage, Tag};
 
 use self::coins::YoungCoin;
 use self::recent::{Recent, Role, Standing};
@@ -66,6 +66,10 @@ impl Unburied {
 
     pub fn spare_homes(&self) -> impl Iterator<Item = &Home> {
         self.spare_homes.iter()
+    }
+
+    pub fn has_own_spare(&self, tag: Tag) -> bool {
+        self.spare_homes.iter().any(|it| it.ticket.tag == tag && !it.is_restored())
     }
 
     pub fn spare_homes_mut(&mut self) -> impl Iterator<Item = &mut Home> {

@@ -490,7 +490,6 @@ fn a_refund_in_a_void_channel_that_comes_back_is_shown_before_its_expiry() {
 }
 
 #[test]
-#[should_panic(expected = "the penalty is listed 2 times")]
 fn a_restored_wallet_lists_the_penalty_of_a_void_splice_once() {
     let mut world = harsh_world(Shape { phones: 2, relays: 1, phone_room: 0, ..Shape::default() });
     let fork = world.height();
