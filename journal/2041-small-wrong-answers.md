@@ -11,6 +11,7 @@ Each had an expected failure, which now passes with no mark unless it says other
 | `shows_no_coin_that_its_successor_has_spent` | The balance leaves the coins out. Deleting them was not tried: the recheck of young coins would count them again, and a takeover needs them. |
 | `a_short_life_is_whole` | If towers differ by over 1% of the time to collect, the phone reads the tip, and waits three round trips for it at most. The tip counts only between the two answers. |
 | `denied_after_a_breach` | A claim that ended as *elsewhere* with its money gets a key in the index of received payments. A second lock that lapses is looked up, and ends as *elsewhere* too. Its letter is still taken. |
+| `lists_the_penalty_of_a_void_splice_once` | A backup brought back a channel that the wallet still kept as a spare. The scene also showed that a restored wallet's summons could void a splice that a reorg had undone. It now waits for such transactions. |
 | `a_second_handset_may_cancel_a_withdrawal` | The check looked for a lost store under the handset's number, and not its owner's. |
 | `catches_up_just_as_a_block_comes` | The simulator now counts a relay as out until it has been told that it is at the tip, as R6 has it wait. |
 

@@ -5,6 +5,7 @@
 #[repr(u8)]
 pub enum Prefix {
     RefundedLetters = b'B',
+    GroupsKeptBy = b'C',
     Doubts = b'D',
     Editions = b'E',
     ToldRefunds = b'G',

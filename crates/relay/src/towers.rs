@@ -230,6 +230,7 @@ impl Relay {
         }
         let FromTower { request: RequestId { session, number }, attestation, share } = answer;
         self.towers.silences[usize::from(tower.0)].end();
+        let height = self.height();
         let (connection, directory) = (ConnectionId(session), &self.settings.directory);
         let Some(request) = self.towers.requests.get_mut(&(connection, number)) else { return };
         let place = directory.group(request.group).position(|member| member.id == tower);
@@ -239,6 +240,9 @@ impl Relay {
         self.towers.lateness[usize::from(tower.0)].end();
         request.shares[place] = share;
         request.good += usize::from(attestation.finding == Finding::Good);
+        if attestation.finding == Finding::Good {
+            self.rollback.note_keeping(request.group, attestation.height.max(height));
+        }
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
         let has_quorum = request.good >= directory.quorum(request.group)
             && request.reveal.is_some() == preimages.is_some();

@@ -1,7 +1,7 @@
 //! What towers are asked, by a relay for its phone or by the phone itself, and what they answer.
 //!
 //! The asker dials with an empty hello, the tower's first frame is empty, and every later frame is
-//! a run of messages. To a relay whose edition it keeps, the first frame is that edition.
+//! a run of messages. To a relay, the first frame is a [`Greeting`].
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,15 @@ use crate::diary::DiaryRequest;
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
 use crate::peer::Edition;
-use crate::{RelayId, Tag};
+use crate::{Height, RelayId, Tag};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The last that this relay has handed the tower.
+    pub edition: Option<Edition>,
+    /// The tower may lack what its group took before this height. `Height::MAX` for a new store.
+    pub records_since: Height,
+}
 
 /// A relay's word that `uploader` may store records for channel `tag`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

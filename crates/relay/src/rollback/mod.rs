@@ -20,7 +20,7 @@ use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Outcome;
-use tallyfern_wire::{ConnectionId, Height, PaymentHash, RelayId};
+use tallyfern_wire::{ConnectionId, GroupId, Height, PaymentHash, RelayId};
 
 use self::outcomes::Reading;
 use self::proofs::Stray;
@@ -103,7 +103,12 @@ impl Rollback {
         self.halt().map(|halt| &*halt.proof)
     }
 
-    pub fn groups_emptied(&self) -> Vec<tallyfern_wire::GroupId> {
+    /// A tower of `group` has answered for its records at `height`.
+    pub fn note_keeping(&mut self, group: GroupId, height: Height) {
+        self.witnesses.emptied.note_keeping(group, height);
+    }
+
+    pub fn groups_emptied(&self) -> Vec<GroupId> {
         self.witnesses.emptied.groups()
     }
 

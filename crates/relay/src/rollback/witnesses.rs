@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Violation, require};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::peer::{Edition, Revoked, ToPeer};
-use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::tower::{Greeting, ToTower};
 use tallyfern_wire::{ConnectionId, RelayId, codec};
 
 use super::emptied::Emptied;
@@ -33,11 +33,8 @@ pub(super) struct Witnesses {
     /// The links on which a witness has answered. Only those get an edition, so a witness that is
     /// silent now can still show the relay up later.
     answered: BTreeMap<Node, ConnectionId>,
-    /// Towers that have shown no edition. They get one though nothing has changed, or a later leader
-    /// would take towers that were replaced in turn for a group that has lost everything.
+    /// Witnesses that have lost their edition. They get one though nothing has changed.
     blank: BTreeSet<Node>,
-    /// Towers whose edition has an orphan's seal, by which a later leader learns what this one saw.
-    sealed_as_orphans: BTreeSet<Node>,
     pub emptied: Emptied,
     next_edition_ms: u64,
     wait: Option<Wait>,
@@ -68,8 +65,7 @@ impl Witnesses {
             ungreeted: BTreeSet::new(),
             answered: BTreeMap::new(),
             blank: BTreeSet::new(),
-            sealed_as_orphans: BTreeSet::new(),
-            emptied: Emptied::default(),
+            emptied: Emptied::load(state)?,
             next_edition_ms: 0,
             wait: None,
         })
@@ -78,6 +74,7 @@ impl Witnesses {
     pub fn write_changes(&mut self, batch: &mut Batch) {
         self.editions.write_changes(batch);
         self.kept.write_changes(batch);
+        self.emptied.write_changes(batch);
     }
 
     pub fn await_answers(&mut self) {
@@ -125,15 +122,8 @@ impl Witnesses {
         self.editions.get(&()).and_then(|it| it.handed.get(&witness)).copied().unwrap_or(0)
     }
 
-    fn note_seal(&mut self, witness: Node, is_orphans: bool) {
-        self.sealed_as_orphans.remove(&witness);
-        self.sealed_as_orphans.extend(is_orphans.then_some(witness));
-    }
-
     fn lacks_its_edition(&self, witness: Node) -> bool {
-        self.handed(witness) < self.latest()
-            || self.blank.contains(&witness)
-            || self.sealed_as_orphans.contains(&witness) != self.emptied.is_orphan(witness)
+        self.handed(witness) < self.latest() || self.blank.contains(&witness)
     }
 
     fn change(&mut self, change: impl FnOnce(&mut Editions)) {
@@ -144,9 +134,8 @@ impl Witnesses {
 }
 
 impl Relay {
-    fn edition_for(&self, witness: Node, number: u64, is_orphan: bool) -> Edition {
-        let purpose = if is_orphan { "orphan's edition seal" } else { "edition seal" };
-        let seal = self.settings.seed.derive(purpose, &[&codec::encode(&(witness, number))]);
+    fn edition_for(&self, witness: Node, number: u64) -> Edition {
+        let seal = self.settings.seed.derive("edition seal", &[&codec::encode(&(witness, number))]);
         Edition { number, seal: seal.0 }
     }
 
@@ -178,44 +167,29 @@ impl Relay {
     }
 
     pub(super) fn on_towers_greeting(&mut self, connection: ConnectionId, bytes: &[u8]) {
-        if let Some(&tower) = self.servers.get(&connection) {
-            self.on_answer(tower, connection, codec::decode(bytes).ok());
+        let Some(&Node::Tower(tower)) = self.servers.get(&connection) else { return };
+        let Greeting { edition, records_since } = codec::decode(bytes).unwrap_or_default();
+        self.on_answer(Node::Tower(tower), connection, edition);
+        let emptied = &mut self.rollback.witnesses.emptied;
+        for mate in emptied.on_greeting(&self.settings.directory, tower, records_since) {
+            let link = self.rollback.witnesses.answered.get(&Node::Tower(mate)).copied();
+            if let Some(link) = link.filter(|it| self.servers.contains_key(it)) {
+                self.hang_up(link);
+            }
         }
     }
 
     fn on_answer(&mut self, witness: Node, connection: ConnectionId, edition: Option<Edition>) {
         let handed = self.rollback.witnesses.handed(witness);
-        let is_sealed =
-            |it: &Edition, is_orphan| *it == self.edition_for(witness, it.number, is_orphan);
-        let was_orphan = edition.is_some_and(|it| is_sealed(&it, true));
-        let edition = edition.filter(|it| was_orphan || is_sealed(it, false));
-        self.rollback.witnesses.note_seal(witness, was_orphan);
+        let edition = edition.filter(|it| *it == self.edition_for(witness, it.number));
         if edition.is_some_and(|it| it.number > handed) {
             self.halt(format!("{witness} has its seal on a later edition of its records"));
         }
-        let Witnesses { answered, editions, wait, .. } = &mut self.rollback.witnesses;
+        let Witnesses { answered, blank, editions, wait, .. } = &mut self.rollback.witnesses;
         answered.insert(witness, connection);
         let is_new = editions.get(&()).is_none_or(|it| it.handed.is_empty());
         wait.iter_mut().for_each(|wait| wait.is_vouched_for |= edition.is_some() || is_new);
-        // A halted relay hands out no editions, so their lack tells it nothing.
-        if let Node::Tower(tower) = witness
-            && !self.rollback.is_old()
-        {
-            let directory = &self.settings.directory;
-            // A new relay's first edition may never have left, and it has no records to lose by then.
-            // A tower that was added has only what its mates have given it.
-            let had_records = directory.tower(tower).is_some_and(|it| {
-                directory
-                    .group(it.group)
-                    .any(|it| self.rollback.witnesses.handed(Node::Tower(it.id)) > 1)
-            });
-            let Witnesses { answered, blank, emptied, .. } = &mut self.rollback.witnesses;
-            blank.extend((edition.is_none() && handed > 0).then_some(witness));
-            let is_empty = was_orphan || (edition.is_none() && had_records);
-            let is_up =
-                |it| answered.get(&Node::Tower(it)).is_some_and(|it| self.servers.contains_key(it));
-            emptied.on_greeting(directory, (tower, is_empty), is_up);
-        }
+        blank.extend((edition.is_none() && handed > 0).then_some(witness));
     }
 
     /// The relay serves nobody until a witness has shown an edition, or all have answered.
@@ -275,9 +249,7 @@ impl Relay {
         behind.iter().for_each(|(to, _)| _ = witnesses.blank.remove(to));
         witnesses.change(|it| it.handed.extend(behind.iter().map(|&(to, _)| (to, latest))));
         for (witness, connection) in behind {
-            let is_orphan = self.rollback.witnesses.emptied.is_orphan(witness);
-            self.rollback.witnesses.note_seal(witness, is_orphan);
-            let edition = self.edition_for(witness, latest, is_orphan);
+            let edition = self.edition_for(witness, latest);
             match witness {
                 Node::Relay(relay) => self.tell_peer(relay, ToPeer::Keep(edition)),
                 Node::Tower(_) => {

@@ -127,8 +127,11 @@ impl Hoard {
                 }
             }
             Ok(FromMate::Listing { .. }) => {
-                frame.bytes =
-                    codec::encode(&FromMate::Listing { shelves: Vec::new(), more: false });
+                frame.bytes = codec::encode(&FromMate::Listing {
+                    shelves: Vec::new(),
+                    more: false,
+                    since: 0,
+                });
             }
             _ => {}
         }

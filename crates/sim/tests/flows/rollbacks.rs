@@ -478,7 +478,6 @@ fn a_new_tower_does_not_hide_that_its_group_has_lost_all_its_records() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn towers_that_a_relay_has_never_met_raise_no_alarm() {
     let mut world = World::without_channels(Shape { relays: 1, ..Shape::default() });
     [1, 2].into_iter().for_each(|it| world.kill(Party::Tower(it), Death::Crash));
@@ -531,9 +530,7 @@ fn towers_that_have_refilled_since_they_were_alone_raise_no_alarm() {
     assert_eq!(world.leader_status(0).groups_emptied, []);
 }
 
-/// An idle relay of 0.6.0 leaves the same disks behind, as it hands new towers no edition.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn towers_that_were_replaced_in_turn_unseen_raise_no_alarm() {
     let mut world = with_later_delivery(Shape { relays: 1, replicas: 1, ..Shape::default() });
     world.run_for(START_MS);
@@ -581,9 +578,7 @@ fn towers_that_are_replaced_in_turn_or_restarted_together_raise_no_alarm() {
     assert_eq!(world.leader_status(0).groups_emptied, []);
 }
 
-/// A relay cannot tell these from towers that had refilled.
 #[test]
-#[should_panic(expected = "all is well")]
 fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
     let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
     world.run_for(START_MS);
@@ -596,6 +591,20 @@ fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
     world.heal();
     world.run_for(START_MS);
     assert!(world.tower_statuses().all(|it| it.records == 0));
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
+}
+
+#[test]
+#[should_panic(expected = "all is well")]
+fn towers_that_all_get_old_disks_are_noticed() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    towers(&world).for_each(|tower| world.snapshot(tower));
+    hold(&mut world, 0, 1, SHORT);
+    world.run_for(START_MS);
+    towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    towers(&world).for_each(|tower| world.start(tower, Disk::Old));
+    world.run_for(START_MS);
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 

@@ -29,7 +29,7 @@ pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{RelayId, Tag, TowerId, codec, upgrade};
+use tallyfern_wire::{Height, RelayId, Tag, TowerId, codec, upgrade};
 
 use crate::store::{Result, Staged, Store, Writes};
 
@@ -76,6 +76,9 @@ pub(crate) struct Totals {
     /// This store has once had all that every mate had.
     #[serde(with = "upgrade::added")]
     pub was_refilled: bool,
+    /// The first tip of this store, or of the oldest that it has been filled from.
+    #[serde(with = "upgrade::added")]
+    pub records_since: Height,
 }
 
 impl Totals {
@@ -135,6 +138,7 @@ impl<S: Store> Archive<S> {
                 mate_bytes: BTreeMap::new(),
                 diary_bytes: BTreeMap::new(),
                 was_refilled: false,
+                records_since: Height::MAX,
             },
         };
         keys::check_shelf_id(totals.next_shelf_id)?;
@@ -171,6 +175,13 @@ impl<S: Store> Archive<S> {
 
     pub fn note_refilled(&mut self) {
         if !std::mem::replace(&mut self.totals.was_refilled, true) {
+            self.stage_totals();
+        }
+    }
+
+    pub fn note_records_since(&mut self, height: Height) {
+        if height < self.totals.records_since {
+            self.totals.records_since = height;
             self.stage_totals();
         }
     }

@@ -15,10 +15,10 @@ pub use offers::{Offer, Reply};
 pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
-use tallyfern_wire::StateNumber;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::diary::{Excerpt, Wanted};
 use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Height, StateNumber};
 
 use crate::archive::{Contents, Copies, ShelfName, Summary};
 
@@ -43,6 +43,8 @@ pub enum FromMate {
     Listing {
         shelves: Vec<(ShelfName, Summary)>,
         more: bool,
+        /// The mate has its group's records from this height on.
+        since: Height,
     },
     /// For the first shelves of a fetch, in order. `None` for one that has gone.
     Copies(Vec<Option<(Summary, Copies)>>),

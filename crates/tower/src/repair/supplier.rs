@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::StateNumber;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Height, StateNumber};
 
 use super::diaries::{self, DiarySupplier};
 use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
@@ -47,7 +47,11 @@ impl Supplier {
 
     /// The link's first frame, if it is not to be empty. An heir waits for it.
     pub fn greeting(&self) -> Option<FromMate> {
-        self.is_for_heir.then(|| FromMate::Listing { shelves: Vec::new(), more: true })
+        self.is_for_heir.then(|| FromMate::Listing {
+            shelves: Vec::new(),
+            more: true,
+            since: Height::MAX,
+        })
     }
 
     pub fn note_growth(&mut self, name: ShelfName) {
@@ -131,7 +135,8 @@ impl Supplier {
         }
         // An heir cannot open what was sealed for this group, so it has all only once each has its key.
         more |= self.is_for_heir && archive.keyless.awaits_keys();
-        Ok(FromMate::Listing { shelves, more: more || self.diaries.has_backlog() })
+        let (more, since) = (more || self.diaries.has_backlog(), archive.totals.records_since);
+        Ok(FromMate::Listing { shelves, more, since })
     }
 }
 

@@ -14,7 +14,7 @@ use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
-use tallyfern_wire::tower::FromTower;
+use tallyfern_wire::tower::{FromTower, Greeting};
 use tallyfern_wire::{Amount, Height, TowerId, codec, frame};
 
 use crate::support::network::{directory, seed};
@@ -239,6 +239,7 @@ impl Rig {
                     self.bytes_between_towers += bytes.len();
                     self.tell(mate, Input::Link(Event::Frame { connection, bytes }));
                 }
+                None if codec::decode::<Greeting>(&bytes).is_ok() => {}
                 None => {
                     self.nodes[tower].answers.extend(frame::messages::<FromTower>(&bytes).unwrap())
                 }

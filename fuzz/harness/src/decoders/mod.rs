@@ -20,10 +20,10 @@ use serde::de::DeserializeOwned;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Share, Subject};
 use tallyfern_wire::payment::{Face, Letter, Notice};
-use tallyfern_wire::peer::{Edition, ToPeer};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::stamp::Parcel;
-use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::tower::{FromTower, Greeting, ToTower};
 use tallyfern_wire::{Tag, codec, frame};
 
 use crate::dice::Dice;
@@ -39,7 +39,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     messages::<ToPeer>,
     messages::<ToTower>,
     messages::<FromTower>,
-    messages::<Edition>,
+    messages::<Greeting>,
     datagrams::datagram,
     datagrams::packets,
     admin::request,

@@ -12,9 +12,9 @@ pub use lures::Lure;
 use puppet::Puppet;
 use tallyfern_tower::{FromMate, ToMate};
 use tallyfern_wire::envelope::Finding;
-use tallyfern_wire::peer::{Edition, ToPeer};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Hello, Release, ToPhone, ToRelay, Verdict};
-use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::tower::{FromTower, Greeting, ToTower};
 use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, codec};
 
 use crate::dice::Dice;
@@ -43,7 +43,7 @@ fn language(network: &Network, route: Route) -> Language {
         (Who::Tower(_), Who::Tower(_)) if network.is_dialled(route) => Language::of::<ToMate>(),
         (Who::Tower(_), Who::Tower(_)) => Language::of::<FromMate>(),
         (Who::Tower(_), Who::Relay(_)) if network.awaits_greeting(route) => {
-            Language::of::<Edition>()
+            Language::of::<Greeting>()
         }
         (Who::Tower(_), _) => Language::of::<FromTower>(),
         (_, Who::Tower(_)) => Language::of::<ToTower>(),
