@@ -22,17 +22,15 @@ use tallyfern_wire::{Amount, GroupId, Preimage, RefundToken};
 use crate::scene::*;
 
 const PHONE: Party = Party::Phone(PAYEE);
-/// Their claim windows are over 1.5 times apart, so each gets a lock.
-const LIFETIMES: [u32; 4] = [150, 250, 420, 700];
 /// What a close may cost an honest relay: a commitment, and four claims at the usual bid.
 const FAIR_COST: Amount = 6000;
 
-/// A stranger's first phone pays its second 1, four times. The second signs the locks, and uploads nothing.
-fn four_locks() -> (World, Channel, Vec<Preimage>) {
+/// A stranger's first phone pays its second 1, four times. The second signs their lock, and uploads nothing.
+fn four_payments() -> (World, Channel, Vec<Preimage>) {
     let stranger = Shape { phone_balance: 100, phone_room: 100, penalty_window: 1800, ..shape(1) };
     let mut world = World::new(stranger);
-    for lifetime in LIFETIMES {
-        world.pay(PAYER, PAYEE, 1, Expiry::At(world.height() + lifetime)).unwrap();
+    for blocks in [120, 220, 390, 670] {
+        world.pay(PAYER, PAYEE, 1, Expiry::At(world.height() + life(blocks))).unwrap();
     }
     visit(&mut world, PAYER);
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -106,7 +104,7 @@ fn loss_and_gain(world: &World, channel: &Channel) -> (Amount, Amount) {
 }
 
 fn close_with(change: fn(Transaction, &Transaction, &Channel) -> Transaction) -> (Amount, Amount) {
-    let (mut world, channel, preimages) = four_locks();
+    let (mut world, channel, preimages) = four_payments();
     let (commitment, claims) = claims_on_the_relays_commitment(&mut world, &channel, &preimages);
     assert_eq!(claims.len(), channel.state().claims.len());
     for claim in claims {
@@ -138,7 +136,7 @@ fn control_an_honest_payee_returns_the_budgets() {
 #[test]
 #[should_panic(expected = "for four payments of")]
 fn a_payee_that_closes_in_mid_claim_does_not_burn_its_relays_reserve() {
-    let (mut world, channel, preimages) = four_locks();
+    let (mut world, channel, preimages) = four_payments();
     world.turn_thief(PHONE, vec![Job::new(&channel).knowing(&preimages)], Miner::Neutral);
     pass_blocks(&mut world, 5);
     let (loss, _) = loss_and_gain(&world, &channel);
@@ -149,7 +147,7 @@ fn a_payee_that_closes_in_mid_claim_does_not_burn_its_relays_reserve() {
 #[test]
 #[should_panic(expected = "for four payments of")]
 fn a_payee_that_bids_as_in_a_flood_does_not_burn_its_relays_reserve() {
-    let (mut world, channel, preimages) = four_locks();
+    let (mut world, channel, preimages) = four_payments();
     claims_on_the_relays_commitment(&mut world, &channel, &preimages);
     for claim in crate::tools::claims_at(&world, &channel, &preimages, 50) {
         world.env.chain.ledger.submit(claim).unwrap();
@@ -252,7 +250,7 @@ fn control_a_restored_payee_keeps_a_received_payment_whatever_token_it_is_shown(
 /// A claim has seconds and a penalty an hour, so a claim must be able to outbid a penalty's first offer.
 #[test]
 fn control_a_claims_budget_outbids_the_first_offer_of_a_penalty() {
-    let (mut world, channel, preimages) = four_locks();
+    let (mut world, channel, preimages) = four_payments();
     let (_, claims) = claims_on_the_relays_commitment(&mut world, &channel, &preimages);
     let claims_best_rate = BUDGET / claims[0].vsize() as Amount;
 

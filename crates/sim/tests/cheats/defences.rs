@@ -121,6 +121,8 @@ fn a_wallet_that_0_2_0_left_in_mid_claim_uploads_its_claim_record() {
 #[test]
 fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
     let mut plot = Plot::new();
+    // Its wake must have begun by the lock's cutoff.
+    plot.world.run_to_height(plot.world.height() + MARGINS.grace());
     plot.world.env.chain.is_mining = false;
     let lock = &mut plot.changes.claims[0];
     lock.timeout -= plot.world.margins().payee_deadline(lock) - (plot.world.height() + 1);

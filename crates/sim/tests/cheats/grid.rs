@@ -119,7 +119,8 @@ fn publish_live_states(update: Update) -> u32 {
             let is_paid = shows(&world, PAYER, |it| matches!(it, Event::Delivered { id: 0, .. }));
             let due = if is_paid { [START - COST, START + AMOUNT] } else { [START; 2] };
             for phone in [PAYER, PAYEE] {
-                assert!(world.wallet(phone).chain_fees() <= SWEEPS);
+                let fees = world.wallet(phone).chain_fees();
+                assert!(fees <= SWEEPS, "{fees} in fees");
                 // The drain's own payments cancel out, but for their fees.
                 assert!((due[phone] - 3..=due[phone]).contains(&worth(&world, phone)));
             }

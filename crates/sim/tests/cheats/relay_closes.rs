@@ -177,8 +177,12 @@ fn pin_twice(forgets: bool) -> Amount {
 }
 
 /// So many payees sit on a claim lock each. The next block is their deadline.
-fn sit_together(count: usize, forgets: bool) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
-    let mut world = World::new(Shape { phones: 1 + count, ..shape(1) });
+fn sit_together(
+    count: usize,
+    forgets: bool,
+    penalty_window: u16,
+) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
+    let mut world = World::new(Shape { phones: 1 + count, penalty_window, ..shape(1) });
     if forgets {
         world.env.chain.ledger.forget_replaced();
     }
@@ -201,7 +205,7 @@ fn sit_together(count: usize, forgets: bool) -> (World, Vec<Channel>, Vec<Preima
 
 /// Two payees sit on a claim lock each, and share a pin of this price.
 fn share_a_pin(price: Amount, forgets: bool) {
-    let (mut world, channels, preimages, expiry) = sit_together(2, forgets);
+    let (mut world, channels, preimages, expiry) = sit_together(2, forgets, WINDOW);
     pin_commitments(&mut world, &Vec::from_iter(&channels), (1500, price), expiry);
     let blocks = expiry + 1 - world.height();
     pass_blocks(&mut world, blocks);
@@ -217,8 +221,10 @@ fn share_a_pin(price: Amount, forgets: bool) {
 /// The payees' claims are pinned in a flood, in groups of so many under one child of this fee each.
 /// Gives how many claims confirm after the refund, and what the relay has lost beside those.
 fn pin_claims(groups: &[(usize, Amount)], forgets: bool) -> (usize, Amount) {
+    // The relay sweeps its balances only then, so their fees do not count as burnt.
+    const PAST_THE_FLOOD: u16 = 1250;
     let (mut world, channels, preimages, expiry) =
-        sit_together(groups.iter().map(|it| it.0).sum(), forgets);
+        sit_together(groups.iter().map(|it| it.0).sum(), forgets, PAST_THE_FLOOD);
     let before =
         purse(&world) + channels.iter().map(|it| it.terms().capacity - START).sum::<Amount>();
     let own = world.env.shape.seed_of(ACCOMPLICE).coin_key();
@@ -226,7 +232,6 @@ fn pin_claims(groups: &[(usize, Amount)], forgets: bool) -> (usize, Amount) {
         .iter()
         .for_each(|_| _ = world.env.chain.ledger.faucet(&[(own.public(), START)]).unwrap());
     wait(&mut world, |world| channels.iter().all(|it| is_spent(world, it)));
-    world.run_to_height(MARGINS.claim_timeout(expiry) - 5);
     flood_until(&mut world, expiry + 8, 16.0);
     let (mut rest, mut claims) = (channels.iter(), Vec::new());
     for (&(count, fee), coin) in groups.iter().zip(world.ledger().coins(&own.public())) {
@@ -246,6 +251,8 @@ fn pin_claims(groups: &[(usize, Amount)], forgets: bool) -> (usize, Amount) {
     outwait(&mut world, expiry);
     visit(&mut world, PAYER);
     assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
+    world.mine(PAST_THE_FLOOD.into());
+    pass_blocks(&mut world, 10);
     let paid = claims.iter().filter(|&&txid| world.ledger().height_of(txid).is_some()).count();
     (paid, before - purse(&world) - paid as Amount * AMOUNT)
 }

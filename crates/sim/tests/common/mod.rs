@@ -1,5 +1,6 @@
 //! Steps that the flows and the flights share.
 
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::{Amount, Height};
@@ -42,4 +43,10 @@ pub(crate) use shown;
 /// Those who have broadcast a commitment, in order.
 pub fn closers(world: &World) -> Vec<Party> {
     world.env.history.commitments.iter().map(|close| close.party).collect()
+}
+
+/// The relay's last commitment confirms, long before any deadline would make it close.
+pub fn publish_hosted(world: &mut World, phone: usize) {
+    let commitment = Job::new(&world.hosted_channel(phone)).commitment(world.ledger());
+    assert!(world.confirm_instead(commitment));
 }

@@ -208,16 +208,19 @@ fn a_payment_in_a_refused_draft_is_offered_again() {
     finish_with_no_close(&mut world);
 }
 
-/// The payee must then cancel its claim. The letter is shown again after that.
+/// The payee must then cancel its claim. It has the letter again with the next frame.
 fn withdraw_letter_once_signed(world: &mut World) {
-    let (mut letter, mut is_done) = (None, false);
+    let (mut letter, mut is_withdrawn) = (None, false);
     world.rewrite(DOWN, move |all: &mut Vec<ToPhone>| {
+        if is_withdrawn {
+            all.splice(..0, letter.take());
+            return;
+        }
         letter = all.iter().find(|it| matches!(it, ToPhone::Letter(_))).cloned().or(letter.take());
         let signed = all.iter().position(|it| matches!(it, ToPhone::Step(_)));
-        if let (Some(at), Some(ToPhone::Letter(shown)), false) = (signed, &letter, is_done) {
+        if let (Some(at), Some(ToPhone::Letter(shown))) = (signed, &letter) {
             all.insert(at, ToPhone::LetterWithdrawn(shown.face.hash));
-            all.extend(letter.take());
-            is_done = true;
+            is_withdrawn = true;
         }
     });
 }

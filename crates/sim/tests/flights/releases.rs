@@ -7,6 +7,7 @@ use tallyfern_wire::ReleaseToken;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
 
+use crate::common::publish_hosted;
 use crate::scene::*;
 
 const PEERS: (Party, Party) = (PAYEES_RELAY, PAYERS_RELAY);
@@ -146,12 +147,9 @@ fn a_lock_on_chain_is_opened_only_in_a_wake_that_begins_by_the_cutoff() {
         world.wake(PAYEE);
         lose(&mut world, DOWN, |it| matches!(it, ToPhone::Step(_)));
         world.sleep(PAYEE);
-        world.run_to_height(if is_late {
-            world.cutoff(expiry) + 1
-        } else {
-            world.cutoff(expiry) - 8
-        });
-        assert_eq!(closers(&world), [PAYEES_RELAY]);
+        publish_hosted(&mut world, PAYEE);
+        let cutoff = world.cutoff(expiry);
+        world.run_to_height(if is_late { cutoff + 1 } else { cutoff - 8 });
         assert_eq!(revealed_and_refunded(&mut world), expected);
     }
 }
@@ -177,7 +175,6 @@ fn a_restored_payee_opens_a_lock_on_chain_only_in_a_wake_that_begins_by_the_cuto
 
 /// To cancel takes two round trips more than to reveal, and the relay closes at the deadline.
 #[test]
-#[should_panic(expected = "it loses its channel")]
 fn a_payee_that_wakes_just_past_the_cutoff_on_a_slow_link_cancels_its_claim_with_no_close() {
     let mut world = new_world(shape());
     let expiry = hold(&mut world, PAYER, PAYEE, SHORT);

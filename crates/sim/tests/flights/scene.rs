@@ -19,7 +19,7 @@ pub const UP: (Party, Party) = (Party::Phone(PAYEE), PAYEES_RELAY);
 pub const DOWN: (Party, Party) = (PAYEES_RELAY, Party::Phone(PAYEE));
 
 pub const START: Amount = 1_000_000;
-/// Lifetimes that give the shortest claim window, and one that needs no place.
+/// Lifetimes with a cutoff that is near, and one that is not.
 pub const SHORT: Expiry = Expiry::After(40);
 pub const LONG: Expiry = Expiry::After(200);
 pub const DAY: Expiry = Expiry::After(43_200);

@@ -346,7 +346,7 @@ fn an_old_copy_whose_payout_has_gone_into_a_new_channel_says_so_and_opens_none()
 }
 
 #[test]
-fn a_restored_payee_takes_a_published_claim_lock_whose_neighbour_has_timed_out() {
+fn a_restored_payee_is_paid_a_payment_whose_lock_has_timed_out_with_a_nearer_one() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let near = hold(&mut world, 0, 1, Expiry::After(36));
     hold(&mut world, 0, 1, LONG);
@@ -356,7 +356,7 @@ fn a_restored_payee_takes_a_published_claim_lock_whose_neighbour_has_timed_out()
         frame.from == Party::Phone(1) && frame.messages().iter().any(reveals)
     });
     world.sleep(1);
-    assert_eq!(world.wallet(1).channel().unwrap().state().claims.len(), 2);
+    assert_eq!(world.wallet(1).channel().unwrap().state().claims[0].hashes.len(), 2);
     world.run_to_height(near);
     world.restore_from_seed(1);
     world.finish();

@@ -258,6 +258,14 @@ fn a_peer_that_is_silent_to_all_is_shown_and_moves_each_leader_once() {
     assert!(!world.leader_status(0).peers[0].is_linked, "it counts as reached");
 }
 
+/// One payment to relay 0's phone every 5 s, as a relay judges its towers only by its phones' requests.
+fn pay_under_one_leader(world: &mut World, payments: usize) {
+    for _ in 0..payments {
+        world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+        assert_eq!(new_leaders(world, 0, 5000), []);
+    }
+}
+
 #[test]
 fn towers_that_are_linked_but_silent_are_shown_until_they_answer_and_move_no_leader() {
     let (mut world, is_silent) = (world(), Arc::new(AtomicBool::new(true)));
@@ -269,13 +277,12 @@ fn towers_that_are_linked_but_silent_are_shown_until_they_answer_and_move_no_lea
         _ => Action::Pass,
     });
     (0..2).for_each(|phone| world.wake(phone));
-    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
-    assert_eq!(new_leaders(&mut world, 0, 40_000), []);
+    pay_under_one_leader(&mut world, 8);
     let status = world.leader_status(0);
     assert!(status.reaches_no_group && status.towers_unreached.len() == 2, "they count as reached");
     is_silent.store(false, Relaxed);
-    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1));
-    world.run_for(1000);
+    pay_under_one_leader(&mut world, 12);
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Received) == 20));
     assert_eq!(world.leader_status(0).towers_unreached, []);
 }
 
@@ -293,18 +300,16 @@ fn towers_that_answer_too_late_are_shown_until_they_are_in_time() {
     let mut world = world();
     delay_towers(&mut world, 1600);
     (0..2).for_each(|phone| world.wake(phone));
-    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
-    assert_eq!(new_leaders(&mut world, 0, 40_000), []);
+    pay_under_one_leader(&mut world, 8);
     let status = world.leader_status(0);
     assert!(status.reaches_no_group && status.towers_unreached.len() == 3, "they count as reached");
     delay_towers(&mut world, 1300);
-    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1));
-    world.run_for(1000);
+    pay_under_one_leader(&mut world, 12);
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Received) == 20));
     assert_eq!(world.leader_status(0).towers_unreached, []);
 }
 
 #[test]
-#[should_panic(expected = "the leader stays")]
 fn towers_that_answer_only_the_leader_too_late_do_not_stop_its_payments() {
     let mut world = world();
     delay_towers(&mut world, 1600);
@@ -349,9 +354,8 @@ fn a_leader_whose_reads_of_the_tip_are_all_late_does_not_stop_its_payments() {
     assert!(world.run_until(30_000, |it| shown!(it, 1, Received) == 1), "the leader stays");
 }
 
-/// A follower's probe cannot tell them from towers whose disks hang.
+/// The payee goes to them directly.
 #[test]
-#[should_panic(expected = "the leader stays")]
 fn towers_that_are_silent_only_to_the_leader_do_not_stop_its_payments() {
     let mut world = world();
     let leader = world.leader(0).unwrap();

@@ -172,13 +172,14 @@ fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
     [0, PAYEE, 0].into_iter().for_each(|phone| crate::visit(&mut world, phone));
     assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
     (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
-    let expiry = hold(&mut world, 0, PAYEE, Expiry::After(65));
+    crate::visit(&mut world, 0);
     world.wake(PAYEE);
-    let is_signed = |it: &World| it.hosted_channel(PAYEE).publishable().state.claims.len() > 2;
+    let is_signed = |it: &World| it.hosted_channel(PAYEE).publishable().state.claims.len() > 1;
     assert!(world.run_until(5000, is_signed));
     world.vanish(PAYEE);
-    world.run_to_height(expiry);
-    assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, PAYMENTS));
+    crate::common::publish_hosted(&mut world, PAYEE);
+    world.run_to_height(world.height() + 3);
+    assert_eq!(shown!(world, PAYEE, Pending), PAYMENTS);
     world.env.shape.phone_rtt_ms = 2000;
     world.wake(PAYEE);
     world.run_for(PROMISED_MS);

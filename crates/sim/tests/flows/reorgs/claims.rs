@@ -8,7 +8,8 @@ use tallyfern_wire::chain::{OutputStatus, shown_preimages};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, MAX_EXPIRY_BLOCKS};
 
 use super::{funding, harsh_world, pass_blocks, undo};
-use crate::{AMOUNT, BALANCE, closers, hold, shown, visit};
+use crate::common::publish_hosted;
+use crate::{AMOUNT, BALANCE, hold, shown, visit};
 
 const PAYEE: usize = 1;
 
@@ -16,7 +17,7 @@ fn is_paid_on_chain(world: &World) -> bool {
     world.wallet(PAYEE).close_report().is_some_and(|it| it.on_chain() >= BALANCE + AMOUNT)
 }
 
-/// The payee vanishes before it reveals, and is paid on chain once its relay has closed. By then that
+/// The payee vanishes before it reveals, and is paid on chain once its relay has published. By then that
 /// relay has lost the chain, and `stopping` then stop. Gives the commitment and the claim, past the timeout.
 fn claimed_unseen(relays: u16, stopping: &[Party]) -> (World, [Txid; 2]) {
     let mut world = harsh_world(Shape { phones: 2, relays, ..Shape::default() });
@@ -25,7 +26,7 @@ fn claimed_unseen(relays: u16, stopping: &[Party]) -> (World, [Txid; 2]) {
     let is_signed = |it: &World| !it.hosted_channel(PAYEE).publishable().state.claims.is_empty();
     assert!(world.run_until(5000, is_signed));
     world.vanish(PAYEE);
-    assert!(world.run_until(200_000, |world| !closers(world).is_empty()));
+    publish_hosted(&mut world, PAYEE);
     pass_blocks(&mut world, 3);
 
     let blind = [Party::Replica(relays - 1, 0)];
