@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell, eventually};
 
@@ -301,7 +302,7 @@ async fn a_leave_that_is_called_off_before_it_has_signed_takes_no_later_coins() 
 }
 
 #[tokio::test]
-async fn a_deposit_that_an_app_finds_calls_off_a_leave_that_was_cut_short() {
+async fn a_deposit_that_an_app_finds_stays_out_of_a_leave_that_was_cut_short() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
     shell.alice_and_bob();
@@ -317,8 +318,19 @@ async fn a_deposit_that_an_app_finds_calls_off_a_leave_that_was_cut_short() {
     shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
     shell.control().mine(1).await.unwrap();
     phone.find_coins().await.unwrap();
+    drop(phone);
+    let mut phone = open_phone(&shell, "alice");
+    assert!(phone.is_leaving(), "a stranger's coin calls the leave off");
     assert!(phone.sync(budget, drop).await.unwrap());
     assert_eq!((worth(&shell, own).await, worth(&shell, to).await), (50_000, 1_000_000));
+    assert_eq!((phone.is_leaving(), phone.wallet().holdings().on_chain), (false, 50_000));
+
+    phone.withdraw_as(1, 5000, to).unwrap();
+    let refusal = phone.open_with_coins().unwrap_err().to_string();
+    assert!(refusal.contains("a withdrawal or a leave is under way"), "{refusal}");
+    let is_paid = |it: &Phone| it.wallet().awaited_withdrawal() == 0;
+    shell.control().mine(BURIED_BLOCKS).await.unwrap();
+    assert!(phone.run_until(budget, drop, is_paid).await.unwrap());
 
     // The faucet's coin comes even if its call is cut short.
     phone.leave(own).unwrap();
@@ -351,7 +363,6 @@ async fn a_coin_too_small_to_deposit_calls_no_leave_off() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the leave is called off")]
 async fn a_coin_from_before_a_leave_does_not_call_it_off() {
     assert_a_leave_outlasts_a_look_at_an_earlier_coin(50_000).await;
 }

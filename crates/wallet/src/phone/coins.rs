@@ -29,7 +29,7 @@ impl Wallet {
         self.is_young(coin.outpoint) || self.coins().any(|it| it.outpoint == coin.outpoint)
     }
 
-    pub(super) fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
+    fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
         // A payout's change confirms before its coins are known to be gone.
         if matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
             return;
@@ -42,6 +42,11 @@ impl Wallet {
 }
 
 impl Phone {
+    pub(super) fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
+        coins.retain(|coin| !self.deposits.contains(&coin.outpoint));
+        self.wallet.keep_found_coins(coins);
+    }
+
     /// [`Self::open_channel`] with a coin from the simulated chain's faucet, which takes a block.
     /// A call that is repeated after a crash gets the same coin. A `balance` of 0 needs none.
     pub async fn open_from_faucet(&mut self, balance: Amount, room: Amount) -> Result<(), Error> {
@@ -82,19 +87,20 @@ impl Phone {
 
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
     /// into the channel, if there is one and they are worth the fee. A restored wallet also looks
-    /// for what an earlier phone's closes have paid out. A new coin that is worth a deposit calls a
-    /// leave off.
+    /// for what an earlier phone's closes have paid out. While a leave stands, a new coin that is
+    /// worth a deposit waits for its end.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
-        if coins.iter().any(|coin| coin.amount > 2 * SPLICE_FEE && !self.wallet.knows_coin(coin)) {
-            self.call_off_leave()?;
+        if self.exit.is_some() {
+            let is_deposit = |it: &&Coin| it.amount > 2 * SPLICE_FEE && !self.wallet.knows_coin(it);
+            self.hold_back(coins.iter().filter(is_deposit).map(|it| it.outpoint).collect())?;
         }
         // A leave that is called off still sends all that the wallet knows of.
         let is_called_off = self.exit.is_none()
             && matches!(self.wallet.account.wish, Some(Wish::PayOut(it)) if it.amount.is_none());
         if !is_called_off {
-            self.wallet.keep_found_coins(coins);
+            self.keep_found_coins(coins);
         }
         self.wallet.scan_again();
         self.finish_turn()?;

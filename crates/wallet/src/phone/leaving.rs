@@ -8,6 +8,9 @@ use crate::account::{Home, Wish};
 use crate::choosing::was_cheated;
 use crate::{Event, FundsError, Outgoing};
 
+const DEPOSIT_WAITS: &str = "a deposit was found while the wallet is leaving. It stays at the \
+    wallet's address, and is in the balance once the leave is over";
+
 /// What has been done for a wallet with no channel in this coverage.
 #[derive(Default)]
 pub(super) struct Errands {
@@ -96,12 +99,27 @@ impl Phone {
     }
 
     pub(super) fn set_exit(&mut self, exit: Option<Address>) -> Result<(), Error> {
+        self.store_exit(exit, Vec::new())
+    }
+
+    fn store_exit(&mut self, exit: Option<Address>, deposits: Vec<OutPoint>) -> Result<(), Error> {
         self.check_disk()?;
-        if self.exit != exit {
-            self.store.set_exit(exit).inspect_err(|_| self.write_failed = true)?;
-            self.exit = exit;
+        if (self.exit, &self.deposits) != (exit, &deposits) {
+            self.store.set_exit(exit, &deposits).inspect_err(|_| self.write_failed = true)?;
+            // Those that have waited are still to be found.
+            self.errands.has_looked &= self.deposits.len() <= deposits.len();
+            (self.exit, self.deposits) = (exit, deposits);
         }
         Ok(())
+    }
+
+    /// Keeps these coins out of the leave that stands. No wallet can tell whether they came before
+    /// it was ordered, as that needs no coverage.
+    pub(super) fn hold_back(&mut self, deposits: Vec<OutPoint>) -> Result<(), Error> {
+        if deposits.iter().any(|it| !self.deposits.contains(it)) {
+            self.wallet.emit(Event::Trouble(DEPOSIT_WAITS.into()));
+        }
+        self.store_exit(self.exit, deposits)
     }
 
     fn next_errand(&self) -> Option<Errand> {
@@ -152,7 +170,7 @@ impl Phone {
             Some(Errand::Look) => {
                 let radio = self.radio.as_mut().expect("the phone has just gone online");
                 if let Some(coins) = radio.coins_at(&self.wallet.address().0).await {
-                    self.wallet.keep_found_coins(coins);
+                    self.keep_found_coins(coins);
                     self.errands.has_looked = true;
                 }
             }

@@ -28,6 +28,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::OutPoint;
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::Secret;
@@ -73,6 +74,8 @@ pub struct Phone {
     books: Books,
     /// Where the wallet is leaving to.
     exit: Option<Address>,
+    /// Coins that [`Self::find_coins`] has met since. They wait for the leave to end.
+    deposits: Vec<OutPoint>,
     errands: Errands,
     standstill: Standstill,
     chain: ChainClient,
@@ -158,7 +161,7 @@ impl Phone {
     fn with_store(store: Store, keystore: Arc<dyn Keystore>) -> Result<Self, Error> {
         let (wallet, mark) = store.wallet_and_mark(&keystore)?;
         let (chain, clock) = (ChainClient::on_phone(&wallet.setup.directory.chain), Clock::now());
-        let (books, exit) = (store.books()?, store.exit()?);
+        let (books, exit, deposits) = (store.books()?, store.exit()?, store.deposits()?);
         let (errands, radio, wake_at, events, write_failed) = Default::default();
         let mut phone = Self {
             wallet,
@@ -167,6 +170,7 @@ impl Phone {
             mark,
             books,
             exit,
+            deposits,
             errands,
             standstill: Standstill::new(),
             chain,
