@@ -100,9 +100,13 @@ impl Relay {
 
     pub(crate) fn tell_endings(&mut self, connection: ConnectionId, signed: StateNumber) {
         self.tell_outcomes(connection, signed);
+        let record = self.sessions[&connection].tag.and_then(|tag| self.channels.get(&tag));
+        // Its lock may stand untaken, long after the relay has stopped waiting for that.
+        let is_closing = record.is_some_and(|it| matches!(it.phase, Phase::Closing(_)));
         let session = &mut self.sessions[&connection];
         for mail in self.mail.of(session.phone) {
-            let revealed = mail.preimage.filter(|_| mail.claim.is_some() || mail.verdict.is_none());
+            let may_stand = mail.claim.is_some() || mail.verdict.is_none() || is_closing;
+            let revealed = mail.preimage.filter(|_| may_stand);
             revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
             let (hash, verdict) = (mail.letter.face.hash, mail.untold_verdict());
             verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(hash, verdict)));

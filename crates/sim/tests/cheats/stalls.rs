@@ -133,7 +133,7 @@ enum Rush {
     Waiting,
 }
 
-/// The claims fill `blocks`, and time out after fifteen. Gives the number of payees that are paid.
+/// The claims fill `blocks`. Gives the number of payees that are paid.
 fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
     spread_mass_stall(payees, blocks, rush, 0)
 }
@@ -143,7 +143,7 @@ fn spread_mass_stall(payees: usize, blocks: u32, rush: Rush, spread_ms: u64) -> 
     let (payers, amount) = (payees.div_ceil(MAX_HOLDS / 2), 200);
     let mut world = World::new(Shape { phones: payees + payers, block_txs: u32::MAX, ..shape(1) });
     world.env.chain.is_mining = false;
-    let expiry = world.height() + 30;
+    let expiry = world.height() + life(0);
     for payee in 0..payees {
         world.pay(payees + payee % payers, payee, amount, Expiry::At(expiry)).unwrap();
     }
