@@ -1,5 +1,6 @@
 //! A restored wallet and a relay that does not close its channel.
 
+use serde_json::Value;
 use tallyfern_chain::ChainControl;
 
 use crate::old_disks::{control_chain, pages};
@@ -21,11 +22,10 @@ fn start(options: &str) -> (Rehearsal, ChainControl) {
     (shell, control)
 }
 
-/// Restores the copy until it has rung, and gives the first height of its exit.
-fn summon(shell: &Shell) -> u64 {
-    let words = shell.ok("wallet words -w copy");
+/// Restores `copy` until it has rung, and gives the first height of its exit.
+fn summon(shell: &Shell, words: &str) -> u64 {
     eventually(|| {
-        let said = shell.feed("wallet restore -w copy --wait 30", &words).unwrap_err();
+        let said = shell.feed("wallet restore -w copy --wait 30", words).unwrap_err();
         let height = shell.balance("copy")["exit_height"].as_u64().ok_or(said.clone())?;
         assert!(said.contains(&format!("from block {height}")), "{said}");
         Ok(height)
@@ -50,7 +50,7 @@ async fn a_relay_that_never_returns_forfeits_the_channel_to_a_restored_file() {
     let (shell, control) = start("--replicas 1");
     shell.ok("deploy stop relay-0 --force");
     shell.fails("wallet close -w copy --unchecked", 1, "Once its file is restored");
-    let exit = summon(&shell);
+    let exit = summon(&shell, &shell.ok("wallet words -w copy"));
     shell.fails("wallet close -w copy --unchecked", 1, "Once its file is restored");
 
     mine_to(&control, exit).await;
@@ -63,10 +63,32 @@ async fn a_relay_that_never_returns_forfeits_the_channel_to_a_restored_file() {
 }
 
 #[tokio::test]
+async fn the_words_alone_get_the_money_and_the_history_from_a_relay_that_never_returns() {
+    let (shell, control) = start("--replicas 1");
+    let before = shell.payments("copy");
+    let words = shell.ok("wallet words -w copy");
+    shell.ok("deploy stop relay-0 --force");
+    for lost in ["alice", "copy"] {
+        std::fs::remove_file(shell.wallet_file(lost)).unwrap();
+    }
+    let exit = summon(&shell, &words);
+    assert_eq!(shell.balance("copy")["stuck"], 995_694);
+
+    mine_to(&control, exit).await;
+    sync_until_spendable(&shell, 1_000_700);
+    let rows = |rows: Vec<Value>| {
+        Vec::from_iter(rows.iter().map(|it| ["id", "amount", "status"].map(|key| it[key].clone())))
+    };
+    assert_eq!(rows(shell.payments("copy")), rows(before));
+    assert_eq!(shell.statuses("copy").len(), 2);
+    assert_eq!(shell.force_closes().await, 0, "no state is published");
+}
+
+#[tokio::test]
 async fn a_replica_with_no_quorum_raises_the_alarm_and_answers_at_the_last_call() {
     let (shell, control) = start("--replicas 3");
     shell.ok("deploy stop relay-0.0 relay-0.1 --force");
-    let exit = summon(&shell);
+    let exit = summon(&shell, &shell.ok("wallet words -w copy"));
     eventually(|| {
         let said = pages(&shell, "/metrics");
         if said.contains("tallyfern_summons_blocks_left") { Ok(()) } else { Err(said) }

@@ -130,6 +130,14 @@ fn a_retired_relay_keeps_nothing_of_a_sleeper_with_a_refund() {
 /// sleeps. So one answer of the chain ends both, and with them a handover that has begun.
 fn hand_over_after_a_refund_on_chain(begins_asleep: bool) {
     let mut world = World::new(Shape::default());
+    // With no waiver, the refund waits for its timeout.
+    world.rewrite((OLD_RELAY, PHONE), |all| {
+        for message in all {
+            if let ToPhone::Waivers(given) = message {
+                given.clear();
+            }
+        }
+    });
     hold(&mut world, 1, 0, Expiry::After(40));
     world.run_to_height(world.height() + 15);
     world.set_status(1, RelayStatus::Retired);

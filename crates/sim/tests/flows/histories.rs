@@ -360,7 +360,8 @@ fn a_refund_that_only_the_published_state_has_is_in_the_balance() {
         }
         publish(&mut world);
         let holdings = world.wallet(PHONE).holdings();
-        assert_eq!(holdings.total() + holdings.sending, BALANCE, "cut at {frames}: {holdings:?}");
+        let worth = holdings.total() + holdings.sending + world.wallet(PHONE).chain_fees();
+        assert_eq!(worth, BALANCE, "cut at {frames}: {holdings:?}");
         closes += shown!(world, PHONE, Refunded);
     }
     assert!(closes > 0);

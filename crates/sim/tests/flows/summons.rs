@@ -23,6 +23,10 @@ fn exits(world: &World) -> usize {
 /// Phone 0 restores its file, and sleeps once it has rung. Gives the first height of its exit.
 fn summon(world: &mut World) -> Height {
     world.take_over(0);
+    ring(world)
+}
+
+fn ring(world: &mut World) -> Height {
     world.wake(0);
     assert!(world.run_until(60_000, |world| world.wallet(0).exit_height().is_some()));
     world.sleep(0);
@@ -191,4 +195,45 @@ fn the_exit_of_a_splice_works_and_the_splice_leaves_no_bell_behind() {
     world.run_to_height(exit);
     world.wake(0);
     assert!(world.run_until(60_000, |world| world.wallet(0).balance().spendable > 2 * BALANCE));
+}
+
+#[test]
+fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
+    let mut world = world(1);
+    hold(&mut world, 1, 0, LONG);
+    visit(&mut world, 0);
+    hold(&mut world, 0, 1, LONG);
+    let capacity = world.wallet(0).channel().unwrap().terms().capacity;
+    world.kill_relay(0);
+    world.restore_from_seed(0);
+    let exit = ring(&mut world);
+    assert_eq!(world.wallet(0).balance().stuck, BALANCE - FEE);
+    world.run_to_height(exit);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| world.wallet(0).balance().spendable > capacity - 2000));
+    assert_eq!((exits(&world), world.env.phone_stores[0].payments.len()), (1, 2));
+}
+
+/// However far the splice has come, some exit in the diary is for the funding that the chain has.
+#[test]
+fn the_words_get_the_money_of_a_phone_and_a_relay_that_are_lost_at_any_frame_of_a_splice() {
+    let mut spliced = 0;
+    for frames in 1..=12 {
+        let mut world = world(1);
+        let first = world.wallet(0).channel().unwrap().terms().bell().unwrap();
+        world.withdraw(0, 1000).unwrap();
+        world.cut_after(0, frames);
+        world.wake(0);
+        world.run_for(1500);
+        world.kill_relay(0);
+        world.restore_from_seed(0);
+        world.run_to_height(world.height() + 2);
+        spliced += usize::from(matches!(world.ledger().output(first), OutputStatus::Spent(_)));
+        let exit = ring(&mut world);
+        world.mine(exit - world.height());
+        world.wake(0);
+        let is_paid = |world: &World| world.wallet(0).balance().spendable > 2 * BALANCE;
+        assert!(world.run_until(60_000, is_paid), "cut after {frames}");
+    }
+    assert!((1..12).contains(&spliced), "{spliced} were spliced");
 }
