@@ -9,3 +9,15 @@
 | `--memo -tea` was refused. | It is taken, unless it is an option's name: `--memo $EMPTY --quote` would else have paid. | `a_memo_may_start_with_a_hyphen` |
 | `--quote` did not say that money was lacking. | It says how much. | The same |
 | A `restore` took a copy over before it refused its directory. | It checks first. | `a_directory_that_has_dropped_a_group` |
+| `open_channel` beside a withdrawal said that a channel exists. | It has an error of its own. | `a_deposit_that_an_app_finds_stays_out` |
+
+## A coin that called a leave off
+
+Any new coin that `find_coins` met called a standing leave off, a stranger's too ([1501](1501-a-deposit-in-an-app-after-a-cut-leave.md)).
+
+The plan was to store the leave's height, and to send only earlier coins. But a leave is ordered with no coverage, and so has no height. The first height that it hears
+later would count a deposit in between as earlier, and send it away. A height worked out from the clock errs both ways, as blocks keep no time.
+
+So every coin that a look for deposits finds counts as later. It calls nothing off, stays out of the leave, and is kept when that is over. Giving `leave` again sends it.
+The cost is that the balance leaves it out meanwhile, and a warning says so. A coin that only the leave's own look finds is sent, as before, and so is one that
+waits at a handover. `a_coin_from_before_a_leave` now passes.
