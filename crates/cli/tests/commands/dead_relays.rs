@@ -332,7 +332,6 @@ fn a_restore_names_a_retired_relay_that_is_down_and_keeps_its_wallet() {
 }
 
 #[test]
-#[should_panic(expected = "the leave succeeds without the balance")]
 fn a_leave_does_not_succeed_while_a_retired_relay_has_the_balance() {
     let shell = Rehearsal::start(QUICK);
     let words = retire_a_relay_that_is_down(&shell);

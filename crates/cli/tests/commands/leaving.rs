@@ -44,6 +44,7 @@ async fn a_small_hold_that_came_back_after_a_close_leaves_too() {
     let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
     shell.ok(&format!("wallet pay -w alice {bob} 500 --expiry 1260"));
     shell.ok("wallet close -w alice --wait 90");
+    shell.sync_until("alice", |it| it["spendable"] != 0);
     shell.control().mine(1170).await.unwrap();
     let before = shell.sync_until("alice", |it| {
         it["sending"] == 0 && it["closing"] == 0 && it["spendable"] != 0 && it["on_chain"] != 0
@@ -52,7 +53,9 @@ async fn a_small_hold_that_came_back_after_a_close_leaves_too() {
     assert!(hold < SPLICE_FEE, "{before}");
 
     let leave = format!("wallet leave -w alice {to} --wait 90 --json");
-    assert!(eventually(|| shell.feed(&leave, "")).ends_with("\"on_chain\":0}\n"));
+    assert!(
+        eventually(|| shell.feed(&leave, "")).ends_with("\"on_chain\":0,\"exit_height\":null}\n")
+    );
     assert!(worth(&shell, to).await > in_channel + hold / 2);
     assert!(shell.transfers("alice").iter().all(|(status, _)| status != "corrected"));
 }
