@@ -541,8 +541,9 @@ class FleetJudge:
             if close["height"] < deadline:
                 continue
             others = [other["amount"] for other, _ in terms if other is not pay]
-            if self.states(close, "the payment is about to expire") and any(
-                adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:]
+            has_lock = any(adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:])
+            if self.states(close, "the payment is about to expire") and (
+                has_lock or self.left_proposal(pay, deadline, close)
             ):
                 return True
             if self.states(close, "the payment has expired") and self.left_void_draft(
@@ -550,6 +551,20 @@ class FleetJudge:
             ):
                 return True
         return False
+
+    def left_proposal(self, pay: Line, deadline: float, close: Line) -> bool:
+        """Whether the payee vanished just after it had to cancel a claim, for want of towers.
+
+        Its relay then signs the next claim first, so only the phone's commitment has the lock.
+        """
+        told = self.told[pay["id"]]
+        wakes = [w for w in self.wakes[pay["to"]] if w["height"] < deadline and w["end"] > pay["t"]]
+        return any(
+            w["end"] < close["t"]
+            and self.out({"towers"}, w["end"] - 1, w["end"])
+            and not any(e["t"] < close["t"] for e in told["received"])
+            for w in wakes[-1:]
+        )
 
     def left_void_draft(self, pay: Line, deadline: float, close: Line) -> bool:
         """Whether the payee may have signed a draft, and was closed on when it next met its relay.

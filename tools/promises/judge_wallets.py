@@ -506,7 +506,7 @@ class WalletsJudge:
             )
         for move in self.record["moves"]:
             if move["kind"] == "restore":
-                self.verdict.check("P20", move["code"] == 0, "a restore failed", str(move))
+                self.check_restore(move)
             else:
                 lost = set(move["before"]) - set(move["after"])
                 self.verdict.check(
@@ -515,6 +515,16 @@ class WalletsJudge:
                     "a handover failed or lost history",
                     f"{move['user']}: {move['errors']} {lost}",
                 )
+
+    def check_restore(self, move: Line) -> None:
+        v, story = self.verdict, f"{move['user']} at {move.get('start')} s"
+        is_done = v.check("P20", not move["code"], "a restore failed", f"{story}: {move['errors']}")
+        if is_done and move.get("before"):
+            lost = set(move["before"]) - set(move["after"])
+            excuse = "no diary has the history from before 0.7.0" * bool(self.record["upgrades"])
+            story += f": {len(lost)} of {len(move['before'])}, such as {sorted(lost)[:1]}"
+            excuse = excuse or self.outage(move["start"], move["end"])
+            v.check("P20", not lost, "a restore lost history", story, excuse)
 
     def check_equal(self, call: Line) -> None:
         """Only orders that are repeats have the same tag, and a close has none."""

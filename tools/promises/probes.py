@@ -232,10 +232,11 @@ class Probes:
         self.see("P30", code == 2 and "2" in output, "a bad script was not refused", output)
 
     def time_to_collect(self) -> None:
-        """A payee has as long as the payer says, or else a day."""
-        for options, seconds in (((), 86_400), (("--collect-within", "2h"), 7200)):
-            call = self.payer.call("pay", self.payee.invoice, seconds, *options)
-            saved, blocks = first(call, "saved"), seconds * 1000 // self.cluster.block_ms
+        """A payee has as long as the payer says, or else 43,200 blocks."""
+        two_hours = 7_200_000 // self.cluster.block_ms
+        for options, blocks in (((), 43_200), (("--collect-within", "2h"), two_hours)):
+            call = self.payer.call("pay", self.payee.invoice, blocks, *options)
+            saved = first(call, "saved")
             cutoff, slack = saved.get("cutoff", 0), (blocks + MARGIN) // 100 + 1
             what = f"at block {call['height']}, for {blocks} blocks: {saved or brief(call)}"
             self.see("P10", cutoff >= call["height"] + blocks - slack, "expiry too short", what)

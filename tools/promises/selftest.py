@@ -252,6 +252,11 @@ def forget_saves(r: Record) -> None:
         call["lines"] = [line for line in call["lines"] if line["kind"] != "saved"]
 
 
+def lose_history(r: Record) -> None:
+    pick(r["moves"], kind="restore", code=0)["before"].append("lost")
+    r["faults"] = []
+
+
 def banker(r: Record) -> Line:
     return pick(
         u
@@ -489,6 +494,7 @@ LIES: list[Lie] = [
             {"kind": "trouble", "message": "the withdrawal is cancelled, as the chain lacks coins"}
         ),
     ),
+    ("wallets", "P20", "a restore lost history", lose_history),
     ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, reorg_t=100_000)),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, close_t=8000)),

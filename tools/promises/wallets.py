@@ -56,6 +56,10 @@ def first(call: Line, kind: str) -> Line:
     return next((line for line in call["lines"] if line.get("kind") == kind), {})
 
 
+def paid_hashes(history: list[Line]) -> list[str]:
+    return [line["hash"] for line in history if line["status"] in ("delivered", "received")]
+
+
 class User:
     def __init__(
         self, cluster: Cluster, record: dict[str, Any], name: str, habit: str = "trader"
@@ -267,6 +271,7 @@ class User:
             if rng.random() < 0.01
             else rng.randint(1, 3000),
             "forbidden": forbidden,
+            "is_old": self.binary != self.rig.new_binary,
             "life": min(life, MEDIUM_LIFE)
             if self.habit in ("roamer", "closer", "wanderer")
             else life,
@@ -311,7 +316,12 @@ class User:
         self.look(file=file)
 
     def restore(self, payee: "User") -> None:
-        old, self.file, self.repeatable = self.file, self.next_file(), []
+        """Half the phones are lost just after a sync, which must have saved their history."""
+        is_synced = self.rng.random() < 0.5 and not self.call("sync", "--wait", 10)["code"]
+        before, start = self.read("history") if is_synced else [], self.rig.now()
+        old, self.file = self.file, self.next_file()
+        # No diary has what an earlier release paid.
+        self.repeatable = [order for order in self.repeatable if not order["is_old"]]
         harm, tries = self.harm(4), RESTORE_TRIES
         while (call := self.insist("restore", text=self.words, harm=harm))["code"]:
             harm = None
@@ -322,7 +332,16 @@ class User:
                 break
             time.sleep(1)
         self.record["moves"].append(
-            {"kind": "restore", "user": self.name, "code": call["code"], "errors": call["errors"]}
+            {
+                "kind": "restore",
+                "user": self.name,
+                "code": call["code"],
+                "errors": call["errors"],
+                "start": start,
+                "end": call["end"],
+                "before": paid_hashes(before),
+                "after": paid_hashes(self.read("history")),
+            }
         )
         if not call["code"]:
             self.use_old_file(old, "superseded", payee)
