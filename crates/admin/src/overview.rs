@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use serde::Serialize;
 use tallyfern_wire::directory::RelayStatus as Listing;
-use tallyfern_wire::{GroupId, Height, RelayId, deadlines};
+use tallyfern_wire::{GroupId, Height, RelayId};
 
 use crate::{
     ChainStatus, Endpoint, LeaderStatus, Outage, Peer, RelayStatus, Role, Status, TowerStatus,
@@ -221,7 +221,6 @@ impl RelayView {
         if leader.old_disks.is_some() {
             return Vec::from_iter(self.old_disks());
         }
-        let is_overdue = |blocks_left| blocks_left < deadlines::Margins::SHORT.cutoff_blocks() / 2;
         // What is held for a relay that has been stopped follows its payee.
         let (running, unlisted): (Vec<&Peer>, Vec<_>) =
             leader.peers.iter().partition(|it| network.relays.iter().any(|of| of.id == it.relay));
@@ -246,10 +245,7 @@ impl RelayView {
                 "has lost too much today, and takes no new phones",
             ),
             (leader.liquidity.coins / 2 < leader.liquidity.fee_reserve, "has little left for fees"),
-            (
-                leader.lock_blocks_left.is_some_and(is_overdue),
-                "has a forwarded payment that is about to expire",
-            ),
+            (leader.has_overdue_lock, "has a forwarded payment that is about to expire"),
             (leader.breaches.missed.count > 0, "has missed a penalty"),
             (!leader.own_breaches.latest.is_empty(), "has published an old state"),
         ];

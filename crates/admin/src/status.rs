@@ -146,6 +146,9 @@ pub struct LeaderStatus {
     pub held: Vec<HeldBand>,
     /// Until the expiry of the most urgent payment that is forwarded and undecided.
     pub lock_blocks_left: Option<Height>,
+    /// That payment is past its claim timeout.
+    #[serde(default)]
+    pub has_overdue_lock: bool,
     /// Payments to its own phones.
     pub mailbox_letters: u64,
     pub saved: u64,

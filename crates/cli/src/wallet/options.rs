@@ -316,7 +316,8 @@ pub struct Pay {
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
     pub id: Option<u64>,
-    /// How long the payee has to collect it, such as 2h or 1d12h. It is then refunded [default: 1d]
+    /// How long the payee has to collect it, such as 2h or 1d12h. It is then refunded
+    /// [default: 43,200 blocks, a day at 2 s a block]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     collect_within: Option<Span>,
     /// Instead of that, the blocks until it expires. The payee cannot collect in the last 1,200.

@@ -19,6 +19,7 @@ impl Relay {
         let mut serving = self.settings.directory.serving_groups();
         let reaches_no_group =
             !groups_unreached.is_empty() && serving.all(|it| groups_unreached.contains(&it));
+        let first_expiry = self.payments.first_forwarded_expiry();
         LeaderStatus {
             groups_unreached,
             reaches_no_group,
@@ -29,10 +30,8 @@ impl Relay {
             closing_channels: self.channels.ended() as u64,
             old_channels_close_at: self.sunset.height(),
             held: self.payments.held_bands(tip),
-            lock_blocks_left: self
-                .payments
-                .first_forwarded_expiry()
-                .map(|it| it.saturating_sub(tip)),
+            lock_blocks_left: first_expiry.map(|it| it.saturating_sub(tip)),
+            has_overdue_lock: first_expiry.is_some_and(|it| tip > self.margins().claim_timeout(it)),
             mailbox_letters: self.mail.len() as u64,
             saved: gauges.saved,
             delivered: gauges.delivered,

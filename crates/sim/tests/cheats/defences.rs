@@ -124,6 +124,8 @@ fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
     // Its wake must have begun by the lock's cutoff.
     plot.world.run_to_height(plot.world.height() + MARGINS.grace());
     plot.world.env.chain.is_mining = false;
+    // By its clock, too, that block has come.
+    plot.world.run_for(1000);
     let lock = &mut plot.changes.claims[0];
     lock.timeout -= plot.world.margins().payee_deadline(lock) - (plot.world.height() + 1);
     let channel = plot.draw_reveal();

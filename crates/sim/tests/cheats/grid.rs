@@ -120,7 +120,9 @@ fn publish_live_states(update: Update) -> u32 {
             let due = if is_paid { [START - COST, START + AMOUNT] } else { [START; 2] };
             for phone in [PAYER, PAYEE] {
                 let fees = world.wallet(phone).chain_fees();
-                assert!(fees <= SWEEPS, "{fees} in fees");
+                // A claim that is made after the wake pays out later, and needs a deposit of its own.
+                let deposits = world.events(phone).filter(|it| is_spliced(it)).count().clamp(1, 2);
+                assert!(fees <= deposits as u64 * SWEEPS, "{fees} in fees");
                 // The drain's own payments cancel out, but for their fees.
                 assert!((due[phone] - 3..=due[phone]).contains(&worth(&world, phone)));
             }

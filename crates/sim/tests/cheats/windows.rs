@@ -56,3 +56,20 @@ fn a_batch_has_the_whole_window_and_its_first_timeout_in_every_lock() {
         assert_eq!((lock.timeout, lock.window), (MARGINS.claim_timeout(first), MARGINS.window()));
     }
 }
+
+/// Nobody cheats. The payee has signed for both, and its relay closes at the first one's deadline.
+#[test]
+#[should_panic(expected = "it waits for the timeout")]
+fn a_payment_does_not_wait_for_a_lapsed_neighbour() {
+    let mut world = world();
+    hold(&mut world, NEAR);
+    hold(&mut world, 43_200);
+    let channel = own_channel(&world, PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |world| !world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
+    world.vanish(PAYEE);
+    assert!(world.run_until(100_000, |world| is_spent(world, &channel)));
+    world.wake(PAYEE);
+    let is_paid = world.run_until(60_000, |world| shows(world, PAYEE, is_received));
+    assert!(is_paid, "it waits for the timeout");
+}

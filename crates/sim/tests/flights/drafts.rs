@@ -234,7 +234,6 @@ fn a_claim_whose_letter_is_withdrawn_is_cancelled_though_its_settlement_was_draf
     world.wake(PAYEE);
     wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::CancelClaims(_))) == 1);
     assert_eq!(down.count(is_draft), 2);
-    world.remove_taps();
     wait(&mut world, |world| shown!(world, PAYEE, Received) == 1);
     assert_eq!(shown!(world, PAYEE, Trouble), 0);
     finish_with_no_close(&mut world);
@@ -403,7 +402,6 @@ fn a_repayment_in_a_withdrawn_draft_is_made_in_the_same_session() {
     world.wake(PAYEE);
     wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::CancelClaims(_))) == 1);
     assert_eq!(world.hosted_channel(PAYEE).draft_changes().unwrap().repaid.len(), 1);
-    world.remove_taps();
     world.run_for(3000);
     assert_eq!(world.wallet(PAYEE).balance().channel, START + AMOUNT);
 }

@@ -202,8 +202,7 @@ pub(crate) struct Home {
     pub unheard: Option<Box<Unheard>>,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
-    /// The groups that may hold places for its claims, and the last state that each was asked for.
-    pub places: BTreeMap<GroupId, StateNumber>,
+    pub places: upgrade::Dropped<BTreeMap<GroupId, StateNumber>>,
 }
 
 /// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
@@ -274,7 +273,7 @@ impl Home {
             shown: BTreeSet::new(),
             unheard: None,
             farewell: None,
-            places: BTreeMap::new(),
+            places: upgrade::Dropped::default(),
         }
     }
 
