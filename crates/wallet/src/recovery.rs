@@ -21,6 +21,8 @@ use crate::{Event, IncomingStage, Outgoing, OutgoingStage, Setup, Wallet};
 
 /// Leaves the wallet as many indexes again.
 const MAX_SAID_INDEX: u32 = 1 << 30;
+/// By which a generation counts on from the last.
+const MAX_STEP: u64 = 1 << 16;
 /// Once one relay has known the phone, the silent ones are waited for only this long.
 const STRAGGLERS_MS: u64 = 3000;
 /// Puts generations above those of 0.4.0, which were the clock's milliseconds.
@@ -66,7 +68,12 @@ impl Wallet {
     pub(crate) fn on_later_generation(&mut self, later: Generation) -> Result<(), Violation> {
         let is_genuine = later == Generation::new(&self.setup.seed, later.number);
         require(is_genuine && later.number > self.account.generation, "a made-up generation")?;
+        let is_written = !self.awaits_generation() && self.account.diary.has_stored_volume();
         let account = self.account.edit();
+        // A restore that has read this one's page counts on from it, and so is the later of the two.
+        if is_written && later.number - account.generation <= MAX_STEP {
+            account.recovery = None;
+        }
         account.generation = later.number;
         match &mut account.recovery {
             // An earlier restore had a number that was ahead.
@@ -82,7 +89,7 @@ impl Wallet {
         let blocks = u64::from(tip.min(MAX_HEIGHT) + CLOCK_ERA_BLOCKS);
         let number = (blocks << 32) | u64::from(self.now_ms as u32);
         // Two copies of one file must not count on to the same number.
-        let step = 1 + u64::from(u16::from_le_bytes(self.draw_bytes()));
+        let step = 1 + u64::from_le_bytes(self.draw_bytes()) % MAX_STEP;
         let account = self.account.edit();
         let last = account.generation;
         account.generation = if number > last { number } else { last.saturating_add(step) };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tallyfern_channel::Channel;
+use tallyfern_tower::Store;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::crypto::VerifyKey;
@@ -46,6 +47,13 @@ impl World {
         if !self.env.history.twins.contains(&phone) {
             self.env.history.old_copies.remove(&phone);
         }
+    }
+
+    /// No tower has a page of the wallet's any more, as if its phone had last run before 0.7.0.
+    pub fn erase_diary(&mut self, phone: usize) {
+        let key = self.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]).identity_key();
+        let erasure = [([&b"J"[..], &key.public().0].concat(), None)].into();
+        self.env.tower_stores.values().for_each(|it| it.write(&erasure).expect("it is in memory"));
     }
 
     /// Starts another copy of the wallet in the phone's place, and gives the one that it had.

@@ -530,7 +530,6 @@ fn a_few_payments_that_a_slow_link_left_pending_are_received_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a delivered payment is never received")]
 fn a_backlog_that_a_slow_link_left_pending_is_received_after_a_restore() {
     assert_received_after_slow_claims_and_a_restore(11);
 }
@@ -547,7 +546,6 @@ fn a_payment_that_was_handed_back_is_not_received_by_an_older_file() {
 
 /// The commitment is from before the payment, or from before it was handed back.
 #[test]
-#[should_panic(expected = "it is shown as received")]
 fn a_payment_that_was_handed_back_is_not_received_after_a_restore_and_a_penalty() {
     for (has_older_file, revoked) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         hand_back_and_restore(has_older_file, Some(revoked));
@@ -622,7 +620,6 @@ fn old_payments_that_a_backup_lists_hold_up_no_sync() {
 }
 
 #[test]
-#[should_panic(expected = "old payments are listed as pending")]
 fn old_payments_that_a_backup_lists_do_not_stay_pending() {
     let (world, _) = restore_beside_old_payments();
     let is_over = world.env.phone_stores[PAYEE].payments.values().all(|it| !it.is_open());

@@ -18,13 +18,14 @@ use crate::scene::*;
 
 type Heard = Rc<RefCell<Vec<ToRelay>>>;
 
-/// The phone is lost, and the new one gets a backup that `twist` has been at. It is awake.
+/// The phone is lost with no diary, and the new one gets a backup that `twist` has been at. It is awake.
 fn restore(
     world: &mut World,
     phone: usize,
     mut twist: impl FnMut(&mut ChannelBackup) + 'static,
 ) -> Heard {
     lose_phone(world, phone);
+    world.erase_diary(phone);
     world.distrust(RELAY);
     edit_backups(world, phone, move |backup| backup.channels.iter_mut().for_each(&mut twist));
     let heard = overhear(world, (Party::Phone(phone), RELAY));
@@ -151,9 +152,10 @@ fn a_relay_cannot_make_up_a_restore_or_a_later_state_to_freeze_a_wallet() {
     world.distrust(RELAY);
     let heard = overhear::<ToRelay>(&mut world, (Party::Phone(PAYEE), RELAY));
     // The relay keeps a splice from finishing, once the phone has revoked the old channel.
-    world.partition(&[&[Party::Phone(PAYEE), RELAY], &TOWERS]);
     world.withdraw(PAYEE, 1000).unwrap();
     world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).next_channel().is_some());
+    world.partition(&[&[Party::Phone(PAYEE), RELAY], &TOWERS]);
     let last_secret = || {
         heard.borrow().iter().find_map(|message| match message {
             ToRelay::LastSecret(secret) => Some(*secret),

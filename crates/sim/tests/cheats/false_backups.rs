@@ -129,7 +129,6 @@ fn a_letter_is_not_restored_as_worth_the_whole_lock_that_it_shared() {
 
 /// A lock names only the sum of its payments. Their payer is the relay's accomplice.
 #[test]
-#[should_panic(expected = "a payment is shown with another's money")]
 fn letters_that_shared_a_lock_are_not_restored_with_each_others_money() {
     let mut world = world();
     (0..2).for_each(|_| _ = hold(&mut world, FAR));
@@ -255,7 +254,6 @@ fn a_phone_with_a_slow_clock_does_not_take_over_from_a_later_restore() {
 
 /// As above, with no block between the two, and a first clock that is fast.
 #[test]
-#[should_panic(expected = "the earlier restore has won")]
 fn the_later_of_two_restores_in_one_block_wins() {
     let mut world = World::new(shape(2));
     world.env.chain.is_mining = false;
@@ -316,6 +314,7 @@ fn restore_with_vault_left_out(has_hold: bool) -> World {
     let channel = own_channel(&world, PAYEE);
     world.close(PAYEE).unwrap();
     world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
+    world.erase_diary(PAYEE);
     restore(&mut world, PAYEE, move |it| it.mirror = mirror.clone());
     world.kill_relay(0);
     pass_blocks(&mut world, 3 * u32::from(WINDOW));
@@ -358,6 +357,7 @@ fn a_restore_with_a_slow_clock_draws_payments_from_the_relay_before() {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     for dead in 0..2 {
         lose_phone(&mut world, 0);
+        world.erase_diary(0);
         world.shift_clock(0, -YEAR_MS * i64::from(dead));
         world.kill_relay(dead);
         world.wake(0);

@@ -12,11 +12,20 @@ use crate::tools::put_to_phone;
 
 const PHONE: Party = Party::Phone(PAYER);
 
-/// With the token the relay has the payment back from its payee, which has had no verdict. Nobody
-/// loses money, but the lost phone had shown *delivered*.
+#[test]
+fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
+    assert_no_token_is_given(true);
+}
+
 #[test]
 #[should_panic(expected = "a delivered payment is undone")]
-fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
+fn a_restored_payer_gives_no_token_though_the_lost_ones_last_page_was_dropped() {
+    assert_no_token_is_given(false);
+}
+
+/// With the token the relay has the payment back from its payee, which has had no verdict. Nobody
+/// loses money, but the lost phone had shown *delivered*.
+fn assert_no_token_is_given(carries_pages: bool) {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
@@ -24,6 +33,9 @@ fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
     let to_payee = (RELAY, Party::Phone(PAYEE));
     world.rewrite(to_payee, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Step(_))));
+    world.rewrite((PHONE, RELAY), move |all| {
+        all.retain(|it| carries_pages || !matches!(it, ToRelay::Page { .. }))
+    });
     [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
     assert!(shows(&world, PAYER, |it| matches!(it, Event::Delivered { .. })));
 
@@ -35,7 +47,7 @@ fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
     let is_back = |world: &World| coins(world, PAYER) > START - SWEEPS;
     wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Restored { .. })));
     outwait(&mut world, expiry);
-    assert!(is_back(&world));
+    assert_eq!(is_back(&world), !carries_pages, "a hold that was paid is left to the relay");
 
     let heard = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
     let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: expiry };
@@ -48,7 +60,6 @@ fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
 
 /// The relay locks a paid payment again, and lets that lock time out. The payee keeps its money.
 #[test]
-#[should_panic(expected = "a received payment is shown as lapsed")]
 fn a_restored_payee_does_not_show_as_lapsed_what_the_lost_one_had_received() {
     let mut world = world();
     hold(&mut world, FAR);

@@ -56,8 +56,11 @@ fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
     let mut draft = None;
     let heard = overhear(world, (PHONE, RELAY));
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| matches!(it, ToRelay::Ping)));
-    while !heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
+    loop {
         wait(world, |_| !heard.borrow().is_empty());
+        if heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
+            return;
+        }
         for message in heard.take() {
             let answer = match message {
                 ToRelay::Request { request, uploader, .. } => {

@@ -256,7 +256,6 @@ fn control_a_restore_finds_a_payout_that_its_relay_hides_20_splices_away() {
 }
 
 #[test]
-#[should_panic(expected = "the payout is missed")]
 fn a_restore_finds_a_payout_that_its_relay_hides_70_splices_away() {
     assert_a_hidden_payout_is_found_after(70);
 }

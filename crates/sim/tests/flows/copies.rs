@@ -142,6 +142,7 @@ fn a_dead_session_of_a_higher_generation_does_not_keep_a_relay_from_answering() 
 fn a_second_restore_that_finds_its_relay_back_has_no_move_left_to_announce() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.kill_relay(1);
+    world.erase_diary(1);
     world.restore_from_seed(1);
     world.wake(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Restored) == 1));
@@ -171,7 +172,7 @@ fn with_its_relay_dead_a_restored_wallet_is_paid_elsewhere_and_gets_the_rest_lat
         assert!(world.run_until(45_000, |world| shown!(world, 1, Received) == 1));
         let balance = world.wallet(1).balance();
         assert_eq!((world.wallet(1).relay(), balance.spendable), (RelayId(0), AMOUNT));
-        assert_eq!(balance.stuck, if has_file { BALANCE } else { 0 });
+        assert_eq!(balance.stuck, BALANCE);
         assert_eq!(closers(&world), [], "no timer moves that money");
         world.start_relay(1);
         assert!(world.run_until(90_000, |world| world.wallet(1).balance().spendable > BALANCE));
@@ -369,6 +370,7 @@ fn a_restore_that_missed_its_retired_relay_opens_a_channel_once_that_answers() {
     world.set_status(1, RelayStatus::Retired);
     world.run_to_height(world.height() + 4);
     world.kill_relay(1);
+    world.erase_diary(1);
     world.restore_from_seed(1);
     world.wake(1);
     assert!(world.run_until(30_000, |world| has_shown(world, 1, |it| *it

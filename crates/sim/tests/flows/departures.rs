@@ -297,6 +297,7 @@ fn a_restore_with_an_old_directory_finds_the_new_relay() {
     let mut world = World::new(Shape::default());
     let old = world.env.directory.clone();
     replace_both_relays(&mut world, RelayStatus::Retired);
+    world.erase_diary(1);
     world.restore_from_seed(1);
     world.env.phone_stores[1].directory = old;
     world.restart_phone(1);
@@ -322,7 +323,6 @@ fn a_sleeper_that_reaches_no_tower_finds_the_one_relay_that_is_left_in_one_wake(
 
 /// The phone closes, and is lost before it can sweep. The relay's disks have that very state.
 #[test]
-#[should_panic(expected = "the restored wallet lacks its balance")]
 fn a_phone_that_is_lost_while_it_leaves_an_abandoned_relay_is_restored_with_its_balance() {
     let mut world = World::new(Shape::default());
     world.set_status(1, RelayStatus::Abandoned);
@@ -350,10 +350,13 @@ fn a_running_abandoned_relay_holds_up_no_sync_of_a_restored_wallet() {
 }
 
 /// Phone 1 is lost with a payment held for it, and its relay is gone before it is restored.
-fn restored_after_its_relay_is_gone() -> World {
+fn restored_after_its_relay_is_gone(has_diary: bool) -> World {
     let mut world = World::new(Shape::default());
     hold(&mut world, 0, 1, LONG);
     switch_off(&mut world, 1..2, RelayStatus::Retired);
+    if !has_diary {
+        world.erase_diary(1);
+    }
     world.restore_from_seed(1);
     world.wake(1);
     assert!(world.run_until(60_000, |it| shown!(it, 1, Restored) == 1 && it.wallet(1).is_synced()));
@@ -362,16 +365,15 @@ fn restored_after_its_relay_is_gone() -> World {
 
 #[test]
 fn held_payments_follow_a_restore_from_a_removed_relay_to_its_next_channel() {
-    let mut world = restored_after_its_relay_is_gone();
+    let mut world = restored_after_its_relay_is_gone(false);
     let opening = Opening { coins: Vec::new(), balance: 0, room: world.env.shape.phone_room };
     world.with_wallet(1, |wallet| wallet.open(opening)).unwrap();
     assert_is_paid(&mut world, 30_000, 1);
 }
 
 #[test]
-#[should_panic(expected = "the payee is stranded")]
 fn held_payments_follow_a_restore_from_a_removed_relay_with_no_deposit() {
-    assert_is_paid(&mut restored_after_its_relay_is_gone(), 30_000, 1);
+    assert_is_paid(&mut restored_after_its_relay_is_gone(true), 30_000, 1);
 }
 
 #[test]
@@ -379,6 +381,7 @@ fn a_restore_that_has_found_nothing_never_gives_up_on_a_retired_relay() {
     let mut world = World::new(Shape::default());
     world.tap(|it, _| if it.to == OLD_RELAY { Action::Drop } else { Action::Pass });
     world.set_status(1, RelayStatus::Retired);
+    world.erase_diary(1);
     world.restore_from_seed(1);
     for _ in 0..80 {
         world.wake(1);

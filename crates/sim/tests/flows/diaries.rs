@@ -102,7 +102,7 @@ fn the_words_bring_back_outcomes_ids_and_open_payments_with_the_relay_dead() {
     world.start_relay(0);
     world.finish();
     assert_eq!(history(&world)[..3], before[..3]);
-    assert_eq!(history(&world).len(), 4);
+    assert_eq!(history(&world).iter().filter(|it| it.0 == before[3].0).count(), 1);
 }
 
 #[test]
@@ -229,7 +229,13 @@ fn pages_go_round_a_relay_that_drops_them() {
 fn every_page_of_single_payments_has_one_size_whatever_they_are() {
     let mut world = world();
     let pages = watch_pages(&mut world);
-    live_a_little(&mut world);
+    for (from, to) in [(OWNER, OTHER), (OTHER, OWNER)] {
+        hold(&mut world, from, to, LONG);
+        [to, from].into_iter().for_each(|phone| visit(&mut world, phone));
+    }
+    let expiry = hold(&mut world, OWNER, OTHER, Expiry::After(40));
+    world.run_to_height(expiry);
+    visit(&mut world, OWNER);
     let sizes = BTreeSet::from_iter(pages.take().into_iter().map(|(_, bytes)| bytes));
     assert_eq!(sizes, [MIN_PAGE_BYTES].into());
 }

@@ -176,6 +176,7 @@ fn a_restore_shows_no_invoice_of_a_relay_that_it_has_only_guessed() {
         if is_down {
             world.kill(Party::Replica(1, 0), Death::Crash);
         }
+        world.erase_diary(1);
         world.restore_from_seed(1);
         world.wake(1);
         assert!((0..300_000).any(|_| world.run_until(1, |it| it.wallet(1).knows_its_relay())));

@@ -161,6 +161,7 @@ fn a_restored_wallet_stops_waiting_for_an_outcome_that_another_copy_has_had() {
     visit(&mut world, 1);
     assert_eq!(shown!(world, 1, Refunded), 1);
     world.run_copy(1, original);
+    world.erase_diary(1);
     world.take_over(1);
     world.wake(1);
     world.run_for(20_000);
@@ -522,7 +523,6 @@ fn a_second_restore_that_finds_only_a_stopgap_does_not_look_finished() {
 
 /// The lost phone's payment is held at the relay that is down, so the restored one takes its id again.
 #[test]
-#[should_panic(expected = "2 payments have one id")]
 fn two_payments_around_a_restore_do_not_share_an_id_in_the_events() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     pay_with_id(&mut world, (1, 0), 7, 1000);

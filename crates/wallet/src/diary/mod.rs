@@ -52,6 +52,11 @@ impl Diary {
         self.reading.as_ref().is_some_and(|it| !it.is_recalled())
     }
 
+    /// Whether two towers have a page that this restore has written.
+    pub fn has_stored_volume(&self) -> bool {
+        self.reading.is_none() && self.writer.has_stored_volume()
+    }
+
     pub fn begin_volume(&mut self, generation: u64) {
         self.writer.begin_volume(generation);
     }

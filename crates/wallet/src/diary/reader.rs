@@ -15,6 +15,8 @@ const AT_ONCE: usize = 12;
 const PATIENCE_MS: u64 = 6000;
 /// Once every group has a quorum. The last tower has more only if one of those lies or has lost pages.
 const STRAGGLERS_MS: u64 = 500;
+/// A tower is as near as the chain. If none has answered so long after that, a restore goes on.
+const ALL_SILENT_MS: u64 = 1500;
 /// The pause after a failure doubles within these bounds.
 const PAUSE_MS: (u64, u64) = (1000, 64_000);
 const FIRST_BYTES: u32 = 2048;
@@ -29,7 +31,12 @@ pub(super) struct Reader {
     calls: BTreeMap<LinkId, Call>,
     /// For each tower that has failed: when to try again, and the last pause.
     pauses: BTreeMap<TowerId, (u64, u64)>,
+    /// 0 until a tower has answered.
     heard_ms: u64,
+    /// When the chain first answered.
+    networked_ms: Option<u64>,
+    /// The pages are to be taken in, and whether they are all.
+    recall: Option<bool>,
     doublings: u32,
 }
 
@@ -117,14 +124,30 @@ impl Wallet {
         if is_whole && !expects_pages && (has_tried_all || self.is_due(heard_ms + STRAGGLERS_MS)) {
             let links = std::mem::take(&mut self.covered().diary.reader).into_links();
             links.for_each(|link| self.output(Output::Close { link }));
-            return self.recall_diary(true);
+            return self.recall_soon(true);
         }
         // Only the chain's answer shows that the phone has a network at all.
-        if has_tried_all && self.covered_tip().is_some() && self.account.diary.is_unread() {
-            self.recall_diary(false);
+        if self.covered_tip().is_some() && self.account.diary.is_unread() {
+            let since_ms = *self.covered().diary.reader.networked_ms.get_or_insert(now_ms);
+            if has_tried_all || (heard_ms == 0 && self.is_due(since_ms + ALL_SILENT_MS)) {
+                self.recall_soon(false);
+            }
         }
         self.call_towers(unread);
         self.give_turn(&directory);
+    }
+
+    /// The history is compared with what a turn brings only before the turn, so this takes another.
+    fn recall_soon(&mut self, is_whole: bool) {
+        self.covered().diary.reader.recall = Some(is_whole);
+        self.turn.wake_at_ms = Some(self.now_ms);
+    }
+
+    pub(crate) fn recall_if_due(&mut self) {
+        if let Some(is_whole) = self.coverage.as_mut().and_then(|it| it.diary.reader.recall.take())
+        {
+            self.recall_diary(is_whole);
+        }
     }
 
     fn call_towers(&mut self, mut unread: Vec<&TowerEntry>) {

@@ -11,7 +11,7 @@ use tallyfern_wire::{GroupId, TowerId, codec, frame};
 
 use super::courier::{Errand, Result};
 use crate::towers::Route;
-use crate::{LinkId, Output, Wallet};
+use crate::{LinkId, OutgoingStage, Output, Wallet};
 
 /// With no session for so long, pages go directly.
 const SESSION_PATIENCE_MS: u64 = 4000;
@@ -44,20 +44,34 @@ impl Wallet {
         if writer.is_written() {
             return self.send_notices(session);
         }
+        // A restore has no session, and a later one must find its generation.
+        let patience_ms = if self.account.recovery.is_some() { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.covered().diary.courier;
         let (mut route, mut due_ms) = (courier.route(), courier.not_before_ms());
         if session.is_none() && !route.is_direct() {
-            due_ms = due_ms.max(courier.wait_for_session(now_ms) + SESSION_PATIENCE_MS);
+            due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
             route = route.directly();
         }
-        if self.is_due(due_ms) {
+        if !self.is_link_needed() && self.is_due(due_ms) {
             self.send_pages(route, session);
         }
     }
 
+    /// On a slow link, payments that wait for their turn come before any page but a new channel's.
+    fn is_link_needed(&self) -> bool {
+        let session = self.trading_session().filter(|_| self.slow_round_trip_ms().is_some());
+        session.filter(|it| !it.application.is_committed()).is_some_and(|session| {
+            !session.inbox.is_empty()
+                || session.inbox.has_more()
+                || self.incoming.iter().filter(|got| !got.guarded).nth(1).is_some()
+                || session.offers.has_more_outcomes()
+                || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+        })
+    }
+
     fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
         let is_slow = self.slow_round_trip_ms().is_some();
-        while self.account.diary.writer.is_page_due() {
+        while self.account.diary.writer.is_page_due(is_slow) {
             let (nonce, most_bytes) =
                 (self.draw_bytes(), if is_slow { SLOW_PAGE_BYTES } else { usize::MAX });
             let keys = self.coverage.as_mut().expect("it is online").diary.keys(&self.setup.seed);

@@ -1,6 +1,7 @@
 //! What the wallet has told its diary, and what two towers have yet to get. It is stored.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Nonce, sha256};
@@ -17,6 +18,8 @@ pub(super) const KEPT_BLOCKS: Height = 90 * 43_200;
 const MAX_UNSTORED_PAGES: usize = 6;
 /// Beside those of open payments. Past this, towers have been away for long, and history is left out.
 const MAX_UNWRITTEN_HISTORY: usize = 8192;
+
+const CHANNELS: Range<Subject> = Subject::Channel((0, 0))..Subject::Payment(0);
 
 /// When an entry needs a page.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -118,7 +121,7 @@ impl Writer {
     }
 
     pub fn open_channels(&self) -> impl Iterator<Item = ChannelName> {
-        let all = self.told.range(Subject::Channel((0, 0))..Subject::Payment(0));
+        let all = self.told.range(CHANNELS);
         all.filter_map(|(it, _)| if let Subject::Channel(name) = it { Some(*name) } else { None })
     }
 
@@ -162,6 +165,10 @@ impl Writer {
         self.haste == Haste::None && self.unstored.is_empty()
     }
 
+    pub fn has_stored_volume(&self) -> bool {
+        self.groups.values().any(|last| last.volume == self.next.volume)
+    }
+
     pub fn has_stored_channel(&self, name: ChannelName) -> bool {
         let subject = Subject::Channel(name);
         self.told.contains_key(&subject)
@@ -169,11 +176,13 @@ impl Writer {
             && self.unstored.iter().all(|(_, channels)| !channels.contains(&name))
     }
 
-    pub fn is_page_due(&self) -> bool {
+    /// On a slow link one page goes at a time, unless a funding waits for the next.
+    pub fn is_page_due(&self, is_slow: bool) -> bool {
+        let has_channel = self.unwritten.range(CHANNELS).next().is_some();
         match self.haste {
             Haste::None => false,
-            Haste::Soon => self.unstored.is_empty(),
-            Haste::Now => self.unstored.len() < MAX_UNSTORED_PAGES,
+            Haste::Now if has_channel || !is_slow => self.unstored.len() < MAX_UNSTORED_PAGES,
+            Haste::Soon | Haste::Now => self.unstored.is_empty(),
         }
     }
 

@@ -60,9 +60,11 @@ impl Wallet {
             || (status == Status::Reopening && ended.last().is_none_or(Home::is_restored))
     }
 
-    /// One that may have the channel of a restored wallet that has found no money.
+    /// One that has yet to close a restored wallet's channel, or may have the channel of one that has
+    /// found no money.
     pub fn silent_relay(&self) -> Option<RelayId> {
-        self.unanswered_relay().filter(|_| !self.has_found_money())
+        let stuck = self.account.unasked.keys().copied().find(|&relay| self.is_stuck_at(relay));
+        stuck.or(self.unanswered_relay().filter(|_| !self.has_found_money()))
     }
 
     /// Whether a relay or the diary has shown a channel with money in this restore.
