@@ -163,7 +163,11 @@ pub async fn restore(
     let was_leaving = online.phone.wallet().status() == Status::Leaving;
     // A silent relay is no reason to stop, as the wallet goes to another.
     let is_done = |phone: &Phone| phone.is_up_to_date() && !phone.wallet().is_restoring();
-    if let Err(cause) = online.until(Needs::Chain, is_done).await? {
+    // A relay that has been summoned has many hours to answer.
+    let must_wait = |phone: &Phone| phone.is_up_to_date() && phone.wallet().exit_height().is_some();
+    let over = online.until(Needs::Chain, |it| is_done(it) || must_wait(it)).await?;
+    let summoned = online.phone.wallet().exit_height().map(|_| "its relay is summoned".into());
+    if let Some(cause) = over.err().or(summoned) {
         online.finish().await;
         let cause = match online.phone.wallet().balance().stuck {
             0 => online

@@ -318,13 +318,17 @@ fn retire_a_relay_that_is_down(shell: &Shell) -> String {
 fn a_restore_names_a_retired_relay_that_is_down_and_keeps_its_wallet() {
     let shell = Rehearsal::start(QUICK);
     let words = retire_a_relay_that_is_down(&shell);
+    // Words with no diary, as of a phone that was lost before 0.7.0.
+    let unknown = "legal winner thank year wave sausage worth useful legal winner thank yellow";
     let named = "silent since the restore: relay-1";
     for _ in 0..2 {
+        let said = shell.feed("wallet restore -w unknown --wait 90", unknown).unwrap_err();
+        assert!(said.contains(named) && shell.wallet_file("unknown").exists(), "{said}");
         let said = shell.feed("wallet restore -w new --wait 90", &words).unwrap_err();
-        assert!(said.contains(named) && shell.wallet_file("new").exists(), "{said}");
+        assert!(said.contains("has 1,000,000") && said.contains("from block"), "{said}");
     }
-    shell.fails("wallet sync -w new --wait 90", 0, named);
-    shell.fails("wallet leave -w new --wait 90", 0, named);
+    shell.fails("wallet sync -w unknown --wait 90", 0, named);
+    shell.fails("wallet leave -w unknown --wait 90", 0, named);
 
     shell.ok("deploy start relay-1");
     eventually(|| shell.feed("wallet restore -w new --wait 90", &words));
