@@ -18,3 +18,6 @@ Each had an expected failure, which now passes with no mark unless it says other
 **Failed: `a_payee_that_has_forfeited_a_claim`.** Ending an unsettled claim as *elsewhere* once the phone sees its own breach changed nothing. The relay's false verdict
 arrives 2 ms before the phone learns of any close, and towers had the claim record, so *received* is shown first. The phone would have to show no verdict of a
 greeting until towers have answered. That would hold up honest payees whose towers are out, and a relay could tell the same lie just before the breach. It stays open.
+
+**Not fixed: `the_books_of_a_trunk_breach`.** The victim cannot see whose the locks were, and the test compares its count with a thief's that can. Booking the locks' cost to nobody was worked through on paper: a lock's output includes
+its own fee, so its offerer would then receive more than it had won. Deleting the count would cost the simulator its exact check of trunks' money. No user or operator sees that count.

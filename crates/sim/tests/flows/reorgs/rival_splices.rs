@@ -142,25 +142,45 @@ fn a_hold_that_the_winning_splice_lacks_is_not_delivered() {
     }
 }
 
-/// Its splice loses to the phone's own commitment, which is final until a deep reorg.
-#[test]
-#[should_panic(expected = "a cancelled withdrawal has been paid")]
-fn a_withdrawal_whose_splice_wins_after_all_was_not_shown_as_cancelled() {
+/// Its splice loses to the phone's own commitment, which is final. Gives the splice and the fork.
+fn withdrawal_that_a_close_overtakes() -> (World, (Transaction, Height)) {
     let mut world = harsh_world(Shape::default());
     world.withdraw(PAYER, AMOUNT).unwrap();
-    let (splice, fork) = (sign_splice(&mut world, PAYER), world.height());
+    let lost = (sign_splice(&mut world, PAYER), world.height());
     world.reorg_and_drop(0);
     let commitment = Job::new(world.wallet(PAYER).channel().unwrap()).commitment(world.ledger());
     world.close(PAYER).unwrap();
     assert!(world.confirm_instead(commitment));
     world.env.chain.is_mining = true;
     world.wake(PAYER);
-    pass_blocks(&mut world, 10);
+    (world, lost)
+}
+
+fn withdrawal_status(world: &World) -> TransferStatus {
     let mut transfers = world.env.phone_stores[PAYER].transfers.values();
-    let is_cancelled = transfers.any(|it| it.status == TransferStatus::Cancelled);
-    confirm_after_all(&mut world, (splice, fork));
-    let is_paid = !world.ledger().coins(&world.bank_key(PAYER)).is_empty();
-    assert!(!(is_cancelled && is_paid), "a cancelled withdrawal has been paid");
+    transfers.find(|it| it.address().is_some()).unwrap().status
+}
+
+#[test]
+fn a_withdrawal_whose_splice_wins_after_all_was_not_shown_as_cancelled() {
+    for blocks in [10, 80] {
+        let (mut world, lost) = withdrawal_that_a_close_overtakes();
+        pass_blocks(&mut world, blocks);
+        assert_eq!(withdrawal_status(&world), TransferStatus::Withdrawing);
+        confirm_after_all(&mut world, lost);
+        world.finish();
+        assert_eq!(world.ledger().coins(&world.bank_key(PAYER)).len(), 1);
+        assert_eq!(withdrawal_status(&world), TransferStatus::Withdrawn);
+    }
+}
+
+#[test]
+fn a_withdrawal_that_a_close_has_overtaken_is_cancelled_once_that_is_buried() {
+    let (mut world, _) = withdrawal_that_a_close_overtakes();
+    pass_blocks(&mut world, 110);
+    assert_eq!(withdrawal_status(&world), TransferStatus::Cancelled);
+    assert!(world.wallet(PAYER).balance().spendable > BALANCE - AMOUNT, "it has no new channel");
+    world.finish();
 }
 
 /// The relay has settled the hold in the old channel, and forgotten it. The payer then sleeps.

@@ -201,7 +201,8 @@ fn a_phone_that_has_moved_visits_again_once_it_has_closed_a_splice_that_outran_i
     hold(&mut world, 0, 1, LONG);
     [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
     hold(&mut world, 0, 1, LONG);
-    world.withdraw(0, AMOUNT).unwrap();
+    world.deposit(0, AMOUNT).unwrap();
+    pass_blocks(&mut world, 2);
     let (splice, fork) = (sign_splice(&mut world, 0), world.height());
     world.set_status(0, RelayStatus::Draining);
     assert!(world.steal(0, Side::Guest));
