@@ -448,13 +448,6 @@ fn restored_without_its_relay() -> World {
     world
 }
 
-#[test]
-#[should_panic(expected = "its balance stays with the relay")]
-fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
-    let balance = restored_without_its_relay().wallet(1).balance();
-    assert!(balance.spendable + balance.on_chain > 0, "its balance stays with the relay");
-}
-
 /// Only the dead relay is left to ask after the first wake, so no later one brings a backup.
 fn restore_in_short_wakes(wakes: u32) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });

@@ -8,6 +8,7 @@ mod courier;
 mod entry;
 mod keys;
 mod noting;
+mod overtaken;
 mod reader;
 mod reading;
 mod recalling;
@@ -21,6 +22,7 @@ use tallyfern_wire::crypto::Secret;
 
 use self::courier::Courier;
 use self::keys::DiaryKeys;
+use self::overtaken::Overtaking;
 use self::reader::Reader;
 use self::reading::Reading;
 use self::writer::Writer;
@@ -68,6 +70,7 @@ pub(crate) struct DiaryCalls {
     keys: Option<DiaryKeys>,
     courier: Courier,
     reader: Reader,
+    overtaking: Overtaking,
 }
 
 impl DiaryCalls {
@@ -76,7 +79,7 @@ impl DiaryCalls {
     }
 
     pub fn has_link(&self, link: LinkId) -> bool {
-        self.courier.has_link(link) || self.reader.has_link(link)
+        self.courier.has_link(link) || self.reader.has_link(link) || self.overtaking.has_link(link)
     }
 }
 
@@ -112,18 +115,21 @@ impl Wallet {
     pub(crate) fn on_diary_frame(&mut self, link: LinkId, bytes: &[u8]) {
         self.on_courier_frame(link, bytes);
         self.on_reader_frame(link, bytes);
+        self.on_later_pages(link, bytes);
     }
 
     pub(crate) fn on_diary_closed(&mut self, link: LinkId) {
         let (directory, now_ms) = (self.setup.directory.clone(), self.now_ms);
-        let DiaryCalls { courier, reader, .. } = &mut self.covered().diary;
+        let DiaryCalls { courier, reader, overtaking, .. } = &mut self.covered().diary;
         courier.on_closed(link, (&directory, now_ms));
         reader.fail(link, now_ms);
+        overtaking.forget(link);
     }
 
     pub(crate) fn end_diary_calls(&mut self) {
-        let DiaryCalls { courier, reader, .. } = std::mem::take(&mut self.covered().diary);
-        let links = courier.into_links().chain(reader.into_links());
+        let DiaryCalls { courier, reader, overtaking, .. } =
+            std::mem::take(&mut self.covered().diary);
+        let links = courier.into_links().chain(reader.into_links()).chain(overtaking.into_links());
         links.for_each(|link| self.output(Output::Close { link }));
     }
 }

@@ -214,6 +214,17 @@ impl Writer {
         self.unstored.iter().map(|(page, _)| page)
     }
 
+    /// Where pages begin that this file has not seen stored.
+    pub fn first_unstored(&self) -> PageId {
+        self.unstored().next().map_or(self.next, |page| page.id)
+    }
+
+    /// Whether this file cannot have written it, though it is of this file's volume (R7).
+    pub fn is_by_another(&self, page: &DiaryPage) -> bool {
+        page.id.volume == self.volume()
+            && (page.id >= self.next || self.unstored().any(|it| it.id == page.id && it != page))
+    }
+
     /// The group that stored the latest page.
     pub fn last_group(&self) -> Option<GroupId> {
         self.groups.iter().max_by_key(|(_, last)| **last).map(|(group, _)| *group)
