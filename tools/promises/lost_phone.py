@@ -10,8 +10,7 @@ from probes import BLOCK_MS, Probes, brief
 from scripts import MARGIN
 from wallets import Line, User
 
-WINDOW = 20
-EXIT_BLOCKS = 36 * WINDOW  # From a summons to its exit: docs/transactions.md.
+WINDOW = 20  # An exit takes 36 of these, and so comes well within `LIFE`.
 SOLD, PAID, UNCOLLECTED, WITHDRAWN, AWAITED = 3100, 2600, 2700, 10_001, 3200
 LIFE = MARGIN + 200
 
@@ -96,12 +95,12 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
     victims = [Victim(probes, "orphan", relay=2), Victim(probes, "served", relay=0)]
     for victim in victims:
         victim.trade()
+    expiry = cluster.height + LIFE + LIFE // 100
     send(cluster.service("relay-2"), signal.SIGKILL)
     for victim in victims:
         victim.restore()
         victim.repeat_orders()
-    start = cluster.height
-    for height in range(start + WINDOW, start + EXIT_BLOCKS + 8 * WINDOW, 3 * WINDOW):
+    for height in [*range(cluster.height + WINDOW, expiry, 5 * WINDOW), expiry + 2]:
         probes.mine_to(height)
         for victim in victims:
             victim.user.call("sync", "--wait", 2)
