@@ -24,7 +24,7 @@ A restored payer therefore still waits one window from the close, and no longer 
 
 ## Results
 
-On real processes with a window of 1,800, a refund in a closed channel is shown before its expiry. It came 3,600 blocks after the close at the soonest.
+On real processes with a window of 1,800, a refund in a closed channel is shown before its expiry. The earlier scripts allowed it no sooner than 3,600 blocks after the close.
 
 The first 400 seeds had 8 failures, all of one kind. A hold of 1 to 10 does not pay for a spend with a waiver, so the phone left it, as it does any such output.
 The relay took it for money that a lost phone might want, and kept the channel for 60 days. Both now use the same bound.
