@@ -9,6 +9,7 @@ use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::upgrade::Dropped;
 use tallyfern_wire::{Amount, ConnectionId, Tag, codec};
 
 use crate::Relay;
@@ -113,8 +114,10 @@ impl Relay {
                 let ticket =
                     Ticket::new(self.settings.id, &self.identity_key, draft.tag(), uploader);
                 let until_ms = self.now_ms + OFFER_LIFETIME_MS;
-                let (session, party) =
-                    (self.session(connection), Party::Phone { id, ticket, index, unused: [0; 16] });
+                let (session, party) = (
+                    self.session(connection),
+                    Party::Phone { id, ticket, index, salt: Dropped::default() },
+                );
                 session.offered = Some(Box::new(Offered { draft, party, replaces, until_ms }));
                 session.pages.ticket = Some(ticket);
                 session.tell(&ToPhone::Ticket(Box::new(ticket)));

@@ -54,7 +54,7 @@ pub struct StoredChannel {
 
 #[derive(Deserialize)]
 enum OtherSide {
-    Phone { id: PhoneId, ticket: Ticket, _index: u32, _unused: [u8; 16] },
+    Phone { id: PhoneId, ticket: Ticket, _index: u32 },
     Relay(RelayId),
 }
 

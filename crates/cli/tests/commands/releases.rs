@@ -18,7 +18,7 @@ use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::{coin_script, is_commitment};
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, sha256};
-use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, Margins};
 use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{MARKS, Shell, eventually};
@@ -309,6 +309,20 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
             .sync_until("cheat", |_| shell.channel("cheat").terms().kind == ChannelKind::Phone);
         assert_eq!(after["spendable"], balance["spendable"]);
     }
+}
+
+#[test]
+fn a_relay_names_the_height_at_which_it_closes_its_channels_from_before_0_6_0() {
+    let network = release("0.5.0");
+    let _up = network.shell.up("");
+    let height = eventually(|| {
+        let said = network.shell.command("status --json").output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        let values = said.split(r#""old_channels_close_at":"#).skip(1);
+        let mut heights = values.filter_map(|it| it.split(',').next()?.trim().parse::<u32>().ok());
+        heights.next().ok_or(said.clone())
+    });
+    assert!((MAX_EXPIRY_BLOCKS..MAX_EXPIRY_BLOCKS + 10_000).contains(&height), "{height}");
 }
 
 /// Its chain's config has no `faucet_key`, and the request for the relay's coins is signed.

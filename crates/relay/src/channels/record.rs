@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
 use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::upgrade::Dropped;
 use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
 
 use crate::closing::Close;
@@ -26,8 +27,7 @@ pub(crate) enum Party {
         ticket: Ticket,
         /// By which the phone's words give its key.
         index: u32,
-        /// Keeps the stored layout. Before 0.3.0 it salted the phone's revocation seed.
-        unused: [u8; 16],
+        salt: Dropped<[u8; 16]>,
     },
     Relay(RelayId),
 }
