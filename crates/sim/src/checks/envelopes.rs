@@ -7,7 +7,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
 use tallyfern_wire::gate::is_gated;
 use tallyfern_wire::tower::{FromTower, ToTower};
-use tallyfern_wire::{StateNumber, Tag};
+use tallyfern_wire::{ConnectionId, StateNumber, Tag};
 
 use crate::{Env, Frame, Party};
 
@@ -17,8 +17,9 @@ const STALE_MS: u64 = 8000;
 /// Searching a tower's disk is slow, so it is done for one request in this many.
 const SEARCH_EVERY: u32 = 4;
 
-/// The asker, the tower, and the two parts of the request's id.
-type Request = (Party, Party, u64, u32);
+/// The tower's end of the link, and the two parts of the request's id. A phone numbers each of its
+/// links' requests apart.
+type Request = (ConnectionId, u64, u32);
 
 #[derive(Default)]
 pub(crate) struct Envelopes {
@@ -45,6 +46,7 @@ impl Env {
     }
 
     pub(super) fn check_request(&mut self, frame: &Frame, message: ToTower) {
+        let link = self.far_end(frame.connection).expect("a frame is seen once its link is up");
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
@@ -71,9 +73,7 @@ impl Env {
         let is_whole =
             records.iter().filter(|it| is_claim(it)).all(|claim| (0..claim.state).all(is_covered));
         let is_shut = records.iter().filter(|it| is_claim(it)).all(|it| is_gated(&it.bytes));
-        envelopes
-            .unanswered
-            .insert((frame.from, frame.to, request.session, request.number), (tag, records));
+        envelopes.unanswered.insert((link, request.session, request.number), (tag, records));
         // A restored wallet has lost the records that it owed.
         let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
         // A final commitment needs no penalty record.
@@ -110,7 +110,7 @@ impl Env {
 
     pub(super) fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
         let (tower, height) = (frame.from, answer.attestation.height);
-        let key = (frame.to, tower, answer.request.session, answer.request.number);
+        let key = (frame.connection, answer.request.session, answer.request.number);
         let request = self.wiretap.envelopes.unanswered.remove(&key);
         let Some((tag, records)) = request.filter(|_| answer.attestation.finding == Finding::Good)
         else {
