@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use tallyfern_replica::store::MemoryStore;
 use tallyfern_replica::{AWAY_AFTER, Standing};
 
-use crate::cluster::Cluster;
+use crate::cluster::{CALM, Cluster};
 use crate::{all_recovered, assert_no_seed_fails, commits_within, seeds_or, serving};
 
 const AWAY_MS: u64 = AWAY_AFTER.as_millis() as u64;
@@ -106,6 +106,24 @@ fn a_replica_that_the_other_follower_hears_is_not_marked_or_is_taken_back() {
         assert!(!cluster.reaches(2 * AWAY_MS, |it| !has_no_mark(it)));
         cluster.crash(leader);
         assert!(commits_within(&mut cluster, 3000));
+    }
+}
+
+/// A mark that reached the follower would keep the two from serving for as long as the cut lasts.
+#[test]
+fn a_leader_that_goes_deaf_link_by_link_leaves_the_other_two_able_to_serve() {
+    for gap_ms in (0..800).step_by(25) {
+        let (mut cluster, leader) = serving(gap_ms);
+        let [first, second] = [1, 2].map(|place| (leader + place) % 3);
+        // Unanswered entries would hold the mark back.
+        cluster.conditions.load = 0.0;
+        (cluster.cut[leader][first], cluster.cut[first][leader]) = (true, true);
+        cluster.processes[leader].as_mut().unwrap().machine.link_closed(first);
+        cluster.run_for(gap_ms);
+        cluster.cut[second][leader] = true;
+        cluster.run_for(3000);
+        cluster.conditions = CALM;
+        assert!(commits_within(&mut cluster, 3000), "no commits after a gap of {gap_ms} ms");
     }
 }
 

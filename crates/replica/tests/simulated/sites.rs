@@ -175,8 +175,7 @@ fn lost_disks_and_refills_back_to_back_lose_no_batch() {
 #[test]
 fn two_that_hear_each_other_serve_steadily_whatever_else_stays_cut() {
     assert_no_seed_fails(seeds_or("0..10"), |seed| {
-        // The shortest wait that a real leader has, for a link that was closed.
-        let mut site = Site::new(Cluster::marking_after(12, seed));
+        let mut site = Site::new(Cluster::for_faults(seed));
         for _ in 0..6 {
             let (cluster, pair) = (&mut site.cluster, seed as usize % 3);
             cluster.cut = cluster.random.random();
