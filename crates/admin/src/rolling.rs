@@ -39,7 +39,8 @@ impl Network {
     }
 
     /// Calls `restart` for one node at a time, each only while the others of its relay or group are
-    /// sound. A relay's leader goes last, so that its phones see one failover.
+    /// sound. A silent node goes first, unless it must wait for a pair that has stopped. A relay's
+    /// leader goes last, so that its phones see one failover.
     pub async fn restart<N: Copy + Display>(
         &self,
         nodes: &[N],
@@ -52,6 +53,8 @@ impl Network {
             let overview = family.overview().await;
             let rank = |report: &Report| {
                 (
+                    overview.away_from_stopped_pair().is_some_and(|it| it.node == report.node),
+                    report.status.is_some(),
                     report.problems().is_empty(),
                     report.replica().is_some_and(|it| it.leader.is_some()),
                 )
@@ -98,17 +101,20 @@ impl Overview {
     /// A restart keeps the records, so it may pass over two kinds of tower. An added or moved tower
     /// cannot catch up until its mates have restarted, and know it. And a full one is waited for
     /// only if the group has a quorum that this restart would take away.
+    ///
+    /// A silent member of a pair needs only a partner that answers, which cannot be well without it.
     fn why_not_restart(&self, node: &str) -> Vec<String> {
         let serial = |report: &Report| report.status.as_ref()?.directory_serial();
         let oldest = self.family().filter_map(serial).min();
         let acknowledges = |report: &Report| report.tower().is_some_and(|it| it.acknowledges());
         let is_in_quorum = self.report(node).is_some_and(acknowledges)
             && self.family().filter(|it| acknowledges(it)).count() == TOWER_QUORUM;
-        let away = self.away_from_stopped_pair();
+        let is_silent = self.report(node).is_some_and(|it| it.status.is_none());
+        let away = self.away_from_stopped_pair().filter(|it| is_silent && it.node != node);
         self.problems_beside(node, |report| {
             (serial(report) > oldest && acknowledges(report))
                 || (is_full(report) && !is_in_quorum)
-                || away.is_some_and(|it| it.node == report.node)
+                || away.is_some_and(|it| it.node == report.node || report.status.is_some())
         })
     }
 

@@ -3,6 +3,7 @@
 use std::net::{TcpListener, TcpStream};
 use std::{fs, io, thread};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tallyfern_net::own_loopback;
 
 use crate::installing::REMOTE_SHELL;
@@ -259,4 +260,34 @@ fn after_two_of_three_towers_start(while_stopped: impl FnOnce(&Rehearsal)) -> Re
         if status.matches("is_refilled").count() == 2 { Ok(()) } else { Err(status) }
     });
     shell
+}
+
+#[test]
+fn a_restart_brings_back_a_pair_whose_member_is_dead_or_hangs() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    let signal = |node, signal| {
+        kill_process(Pid::from_raw(process_of(&shell, node)).unwrap(), signal).unwrap();
+    };
+    let await_problem = |words: &str| {
+        eventually(|| {
+            let page = String::from_utf8(shell.command("status").output().unwrap().stdout).unwrap();
+            if page.contains(words) { Ok(()) } else { Err(page) }
+        });
+    };
+    signal("relay-0.0", Signal::KILL);
+    await_problem("has marked relay-0.0 as away");
+    // It commits after the mark.
+    shell.ok("wallet new -w alice --wait 90");
+    shell.fails("deploy restart relay-0.1 --wait 1", 1, "cannot be spared");
+
+    signal("relay-0.1", Signal::STOP);
+    await_problem("relay-0.2 knows no leader");
+    shell.fails("deploy restart relay-0.2 --wait 1", 1, "cannot be spared");
+    shell.ok("deploy restart relay-0.1");
+
+    signal("relay-0.2", Signal::KILL);
+    await_problem("relay-0.1 knows no leader");
+    let said = shell.ok("deploy restart relay-0");
+    assert!(said.starts_with("Restarting relay-0.2"), "{said}");
+    eventually(|| shell.feed("status", ""));
 }
