@@ -33,6 +33,9 @@ fn no_command_gives_a_site_two_of_a_family() {
         (nine_hosts() + "d.example east", "line 10"),
         (nine_hosts() + "d.example site=", "not a site's name"),
         (nine_hosts() + "d.example site=a site=b", "nor site=NAME"),
+        (nine_hosts() + "d.example site=chain", "a site cannot be called chain"),
+        (nine_hosts() + "d.example Site=Relay-0", "a site cannot be called relay-0"),
+        (nine_hosts() + "a site=b", "a site cannot be called a,"),
     ] {
         fs::write(shell.path("hosts.txt"), hosts).unwrap();
         shell.fails("deploy init hosts.txt --key signing.key", 1, cause);

@@ -30,9 +30,10 @@ impl FromStr for Machine {
     type Err = anyhow::Error;
 
     fn from_str(line: &str) -> anyhow::Result<Self> {
+        let line = line.to_ascii_lowercase();
         let mut words = Vec::from_iter(line.split_whitespace());
         let site = words.pop_if(|it| it.starts_with("site=")).and_then(|it| it.split_once('='));
-        let site = site.map(|(_, name)| name.to_ascii_lowercase());
+        let site = site.map(|(_, name)| name.to_owned());
         let (name, private) = match words[..] {
             [name] => (name, None),
             [name, private] => {
@@ -115,7 +116,8 @@ impl Hosting {
         self.hosts().check()?;
         for (place, machine) in self.machines.iter().enumerate() {
             machine.check()?;
-            let Machine { name, private, .. } = machine;
+            let Machine { name, private, site } = machine;
+            site.iter().try_for_each(|site| self.check_names_only_a_site(site))?;
             let is_here = machine.loopback().is_some() && private.is_none_or(|it| it.is_loopback());
             ensure!(
                 is_here || !self.is_rehearsal,
@@ -135,6 +137,22 @@ impl Hosting {
         ensure!(
             self.first_port > 0 || self.machines.iter().all(|it| it.loopback().is_some()),
             "free ports are known only on this machine; give --first-port"
+        );
+        Ok(())
+    }
+
+    /// Commands take all kinds of names in one list, so `stop relay-0` would stop such a site too.
+    fn check_names_only_a_site(&self, site: &str) -> anyhow::Result<()> {
+        let is_of_nodes = site == "chain"
+            || site.split_once('-').is_some_and(|(kind, number)| {
+                ["relay", "tower", "group"].contains(&kind)
+                    && number.starts_with(|c: char| c.is_ascii_digit())
+            });
+        let differs = |it: &Machine| (it.name == site) != (it.site.as_deref() == Some(site));
+        let is_of_host = self.machine(site).is_ok() && self.machines.iter().any(differs);
+        ensure!(
+            !is_of_nodes && !is_of_host,
+            "a site cannot be called {site}, which is a name for a host, a node, a relay or a group"
         );
         Ok(())
     }
