@@ -409,7 +409,9 @@ async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() 
         let tip = shell.chain().tip().await.unwrap().height;
         shell.control().mine(2950u32.saturating_sub(tip).max(1)).await.unwrap();
         shell.sync_until("payer", |it| it["sending"] == 0);
-        let delivered = shell.statuses("payer").iter().filter(|it| *it == "delivered").count();
+        // It has also paid the shop 500.
+        let to_payees = shell.payments("payer").into_iter().filter(|it| it["amount"] == 50_000);
+        let delivered = to_payees.filter(|it| it["status"] == "delivered").count();
         assert!(delivered > 0 && delivered == revealed.len(), "{delivered} of {revealed:?}");
     }
 }
