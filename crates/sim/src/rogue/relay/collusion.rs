@@ -18,8 +18,8 @@ const STORM: f64 = 5000.0;
 pub(super) struct Collusion {
     colluder: Colluder,
     tower: u16,
-    /// The payees whose coverage ends with their reveal.
-    cuts: Vec<PhoneId>,
+    /// The payees whose coverage ends with their reveal, and the height until which it stays away.
+    cuts: BTreeMap<PhoneId, Height>,
     /// When it offers each channel's record to a mate, once it has chosen.
     offers: BTreeMap<Tag, Moment>,
 }
@@ -47,7 +47,8 @@ impl Host {
         self.dice.plays(env, Move::FavourColluder).then_some(())?;
         if self.dice.plays(env, Move::CutPayee) {
             let tag = self.sessions[&from].tag;
-            collusion.cuts.extend(tag.map(|tag| self.lines[&tag].phone));
+            let until = env.height() + self.dice.of([0, env.shape.margins.cutoff_blocks()]);
+            collusion.cuts.extend(tag.map(|tag| (self.lines[&tag].phone, until)));
         }
         let other = (collusion.tower + self.dice.of([0, 0, 1, 2])) % GROUP_TOWERS;
         Some([collusion.tower, other].map(TowerId))
@@ -57,11 +58,11 @@ impl Host {
         let Some(mut collusion) = self.collusion.take() else { return };
         for phone in world.honest_phones() {
             let id = world.env.shape.seed_of(Party::Phone(phone)).link_key().public();
-            if collusion.cuts.contains(&id) && world.phone(phone).is_online() {
+            if collusion.cuts.contains_key(&id) && world.phone(phone).is_online() {
                 world.vanish(phone);
             }
         }
-        collusion.cuts.clear();
+        collusion.cuts.retain(|_, until| world.height() < *until);
         for tag in collusion.colluder.shut() {
             if self.lines.contains_key(&tag) && self.is_time_to_offer(world, &mut collusion, tag) {
                 let mate = Party::Tower((collusion.tower + self.dice.of([1, 2])) % GROUP_TOWERS);

@@ -54,6 +54,8 @@ impl Host {
             && line.backed_up.is_none()
             && theirs.terms().kind == ChannelKind::Phone
             && !world.phone(phone).is_online()
+            // Its commitment may be on its way to the chain.
+            && world.wallet(phone).closes().all(|(it, _)| it.terms() != theirs.terms())
             && line.is_unspent(world.ledger())
             && inputs.all(|it| it.previous_output != theirs.terms().funding);
         (is_new && self.dice.plays(&world.env, Move::OlderKind)).then_some(())?;
