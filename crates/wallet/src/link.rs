@@ -112,6 +112,12 @@ impl Wallet {
 
     /// Queues a message for the relay. With no session it is dropped: each session starts afresh.
     pub(crate) fn say(&mut self, message: &ToRelay) {
+        if !self.holds_back_for_diary(message) {
+            self.say_now(message);
+        }
+    }
+
+    pub(crate) fn say_now(&mut self, message: &ToRelay) {
         if let Some(session) = self.session_mut() {
             session.say(message);
         }

@@ -15,6 +15,8 @@ use crate::terminal::warn;
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
+/// For towers to get the diary's page about what a command has just done.
+const LAST_PAGE_WAIT: Duration = Duration::from_secs(4);
 
 /// Whose silence makes it pointless to wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +35,12 @@ pub struct Online<'a> {
 impl Online<'_> {
     /// Goes offline, and prints the balance.
     pub async fn finish(&mut self) {
+        // All is stored on the phone, so a failure here only leaves the page to the next command.
+        if self.phone.wallet().is_writing_diary() {
+            let (printer, is_written) =
+                (self.printer, |it: &Phone| !it.wallet().is_writing_diary());
+            _ = self.phone.run_until(LAST_PAGE_WAIT, |it| printer.event(it), is_written).await;
+        }
         self.phone.go_offline().await;
         self.printer.line(&Line::balance(self.phone.wallet()));
     }

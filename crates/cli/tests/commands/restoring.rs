@@ -107,7 +107,7 @@ async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_publishes_nothing() {
         let words = shell.ok(&format!("wallet words -w {of}"));
         shell.feed(&format!("wallet restore -w {name} --wait 2"), &words).unwrap_err()
     };
-    assert!(restore("bob2", "bob").contains("has not answered. The wallet is kept"));
+    assert!(restore("bob2", "bob").contains("1,000,000 stuck"));
     assert!(restore("alice", "alice").contains("1,000,000 stuck"));
     assert_eq!(shell.balance("alice")["stuck"], 1_000_000);
     shell.fails("wallet close -w alice", 1, "each sync asks the relay to close");
@@ -156,7 +156,6 @@ fn the_repeat_of_a_payment_that_a_restore_has_dropped_from_the_outbox_fails() {
 }
 
 #[test]
-#[should_panic(expected = "it is paid twice")]
 fn an_id_that_was_paid_before_a_restore_is_not_paid_again() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
@@ -187,4 +186,30 @@ fn an_old_or_empty_channel_does_not_stand_for_a_silent_relays_answer() {
         assert!(said.is_err(), "{file} is restored with no money: {said:?}");
         shell.fails(&format!("wallet leave -w {file} {} --wait 90", to.trim()), 1, "relay-1");
     }
+}
+
+#[test]
+fn a_restore_that_has_paid_out_lists_no_close_that_is_under_way() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w lost --wait 90");
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w lost")).unwrap();
+    shell.sync_until("found", |it| it["spendable"] == 1_000_000 && it["closing"] == 0);
+    let lines = shell.json("wallet history -w found");
+    assert!(lines.iter().all(|it| it["status"] != "closing"), "{lines:?}");
+}
+
+#[test]
+fn a_withdrawal_that_was_the_lost_phones_last_command_is_not_made_again() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let bank = shell.ok("wallet deposit -w bob --offline");
+    let withdraw =
+        |file| format!("wallet withdraw -w {file} 5000 {} --id 4 --wait 90", bank.trim());
+    shell.ok(&withdraw("alice"));
+    let spendable = shell.balance("alice")["spendable"].clone();
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    assert!(shell.ok(&withdraw("found")).contains("withdrawn"));
+    assert_eq!(shell.balance("found")["spendable"], spendable);
 }

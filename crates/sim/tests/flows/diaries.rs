@@ -7,6 +7,7 @@ use std::rc::Rc;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus;
 use tallyfern_wallet::{Direction, Event, Expiry, Payment};
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::codec;
 use tallyfern_wire::diary::{DiaryRequest, Excerpt, MIN_PAGE_BYTES, PageId};
@@ -200,8 +201,7 @@ fn a_phone_that_is_lost_as_it_signs_a_splice_finds_the_channel_that_has_the_mone
         world.heal();
         restore(&mut world);
         world.run_for(10_000);
-        let is_funded =
-            world.ledger().output(new.funding) != tallyfern_wire::chain::OutputStatus::Unknown;
+        let is_funded = world.ledger().output(new.funding) != OutputStatus::Unknown;
         assert_eq!(is_funded, confirms);
         let followed = Vec::from_iter(world.wallet(OWNER).closes().map(|it| it.0.terms().clone()));
         assert_eq!(followed, [if confirms { new } else { old }]);
@@ -209,6 +209,54 @@ fn a_phone_that_is_lost_as_it_signs_a_splice_finds_the_channel_that_has_the_mone
         world.start_relay(0);
         world.finish();
     }
+}
+
+#[test]
+fn a_relay_keeps_a_verdict_until_the_diary_has_it() {
+    let mut world = world();
+    hold(&mut world, OTHER, OWNER, LONG);
+    world.wake(OWNER);
+    assert!(world.run_until(5000, |world| shown!(world, OWNER, Pending) == 1));
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
+    assert!(world.run_until(5000, |world| shown!(world, OWNER, Received) == 1));
+    world.run_for(150);
+    world.vanish(OWNER);
+    world.remove_taps();
+    restore(&mut world);
+    assert!(world.run_until(60_000, |world| world.wallet(OWNER).is_settled()));
+    assert_eq!(history(&world), [(None, "Received".into(), AMOUNT.cast_signed())]);
+    world.finish();
+}
+
+#[test]
+fn a_restore_does_not_write_the_history_again() {
+    let mut world = world();
+    for _ in 0..40 {
+        hold(&mut world, OTHER, OWNER, LONG);
+        visit(&mut world, OWNER);
+    }
+    let pages = watch_pages(&mut world);
+    restore(&mut world);
+    world.run_for(500);
+    let bytes: usize = pages.take().iter().map(|(_, bytes)| bytes).sum();
+    assert!(history(&world).len() == 40 && (1..2000).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_channel_that_the_lost_phone_had_left_is_not_shown_as_stuck_at_its_dead_relay() {
+    let mut world = world();
+    let funding = world.wallet(OWNER).channel().unwrap().terms().funding;
+    world.leave(OWNER).unwrap();
+    world.wake(OWNER);
+    let is_spent = |it: &World| matches!(it.ledger().output(funding), OutputStatus::Spent(_));
+    assert!(world.run_until(30_000, is_spent));
+    world.vanish(OWNER);
+    world.kill_relay(0);
+    restore(&mut world);
+    world.run_for(40_000);
+    let wallet = world.wallet(OWNER);
+    assert_eq!((wallet.holdings().total(), wallet.unanswered_relay()), (0, None));
+    assert!(!wallet.is_restoring());
 }
 
 #[test]

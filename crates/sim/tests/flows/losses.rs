@@ -505,12 +505,11 @@ fn pay_with_id(world: &mut World, (from, to): (usize, usize), id: u64, amount: u
 }
 
 #[test]
-#[should_panic(expected = "it says that all is well")]
 fn a_second_restore_that_finds_only_a_stopgap_does_not_look_finished() {
     let mut world = paid_in_a_stopgap();
     world.restore_from_seed(1);
     world.wake(1);
-    assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 1));
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 2));
     world.wallet(1).lasting_obstacle().expect("it says that all is well");
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Subject};
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{GroupId, TowerId};
 
 use crate::LinkId;
@@ -12,6 +13,7 @@ use crate::towers::Route;
 
 /// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
 const QUICK_FAILURES: u32 = 4;
+const MAX_HELD_BACK: usize = 4096;
 const PAUSE_MS: (u64, u64) = (1000, 16_000);
 
 /// For one spell of coverage.
@@ -26,6 +28,8 @@ pub(super) struct Courier {
     errands: BTreeMap<u32, Errand>,
     /// The groups that have had their notice in this coverage.
     noticed: BTreeSet<GroupId>,
+    /// What lets a relay forget an outcome, each with its session, until towers have that outcome.
+    held_back: Vec<(LinkId, ToRelay)>,
     /// Each with whether its first frame has come.
     links: BTreeMap<LinkId, (TowerId, bool)>,
 }
@@ -65,6 +69,19 @@ impl Courier {
 
     pub fn wait_for_session(&mut self, now_ms: u64) -> u64 {
         *self.waiting_since_ms.get_or_insert(now_ms)
+    }
+
+    /// Tells whether it has room.
+    pub fn hold_back(&mut self, session: LinkId, message: &ToRelay) -> bool {
+        let has_room = self.held_back.len() < MAX_HELD_BACK;
+        self.held_back.extend(has_room.then(|| (session, message.clone())));
+        has_room
+    }
+
+    /// A relay tells an outcome again in each session, so those of earlier ones are dropped.
+    pub fn release(&mut self, session: Option<LinkId>) -> Vec<ToRelay> {
+        let own = self.held_back.drain(..).filter(|(link, _)| Some(*link) == session);
+        own.map(|(_, message)| message).collect()
     }
 
     pub fn is_carrying(&self, page: &DiaryPage) -> bool {

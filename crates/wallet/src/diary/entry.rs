@@ -64,12 +64,22 @@ pub(super) struct Head {
     pub room: Amount,
     pub past_relays: Vec<RelayId>,
     pub moves: u32,
+    /// False while its writer, restored with no diary, has yet to hear from a relay.
+    pub names_all: bool,
 }
 
 impl Head {
     pub fn of(account: &Account) -> Self {
         let Account { relay, next_channel, room, moves, .. } = *account;
-        Self { relay, next_channel, room, past_relays: account.past_relays.clone(), moves }
+        let names_all = account.diary.names_all() || account.unasked.is_empty();
+        Self {
+            relay,
+            next_channel,
+            room,
+            past_relays: account.past_relays.clone(),
+            moves,
+            names_all,
+        }
     }
 }
 

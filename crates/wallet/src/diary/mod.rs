@@ -37,9 +37,16 @@ pub(crate) struct Diary {
     reading: Option<Box<Reading>>,
     /// The lost phone's channels that have the money only if the chain has their funding.
     possible_homes: Vec<Home>,
+    /// The last restore has read a diary that names every channel which these words have had.
+    names_all: bool,
 }
 
 impl Diary {
+    /// If so, a silent relay can have no channel that the wallet does not know.
+    pub fn names_all(&self) -> bool {
+        self.names_all
+    }
+
     pub fn possible_homes(&self) -> impl Iterator<Item = &Home> {
         self.possible_homes.iter()
     }

@@ -32,6 +32,10 @@ struct PaymentNews {
 
 impl News<'_> {
     fn add_payment(&mut self, number: u64, progress: Progress, begun: impl FnOnce() -> Begun) {
+        // The history that a restore has just read is in the diary already.
+        if !progress.is_open && self.wallet.turn.recalled_ms.contains_key(&number) {
+            return;
+        }
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));
         let haste = match known {
             Some(known) if known == print => return,

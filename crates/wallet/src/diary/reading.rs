@@ -108,9 +108,12 @@ impl Reading {
 
     /// Whether it has met every quorum that may have stored a page.
     pub fn is_whole(&self, directory: &Directory) -> bool {
-        let unread = self.unread_towers(directory);
-        let of = |group| unread.iter().filter(|it| it.group == group).count();
-        unread.iter().all(|tower| of(tower.group) < directory.quorum(tower.group))
+        self.unread_towers(directory).iter().all(|it| self.has_quorum_of(it.group, directory))
+    }
+
+    pub fn has_quorum_of(&self, group: GroupId, directory: &Directory) -> bool {
+        let unread = directory.group(group).filter(|tower| !self.towers.contains(&tower.id));
+        unread.count() < directory.quorum(group)
     }
 
     pub fn groups(&self) -> &BTreeMap<GroupId, PageId> {

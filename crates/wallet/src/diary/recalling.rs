@@ -8,6 +8,7 @@ use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use super::entry::{Begun, ChannelStage, Progress};
+use super::keys::DiaryKeys;
 use super::reading::{Reading, Recalled, RecalledChannel, RecalledLine};
 use crate::account::{Custody, Home, Line};
 use crate::opening::payout_secret;
@@ -24,10 +25,22 @@ const SHORT: &str = "some towers have not answered, so the history and its ids m
 type Lines = BTreeMap<(u64, Line), (Line, StateNumber)>;
 
 impl Wallet {
+    /// Whether a restore has yet to read a group that is likely to have pages, so that an order's id
+    /// may have been used. A diary goes past its first two groups only while both are down.
+    pub fn may_lack_ids(&self) -> bool {
+        let directory = &self.setup.directory;
+        self.account.diary.reading.as_ref().is_some_and(|reading| {
+            let order = DiaryKeys::new(&self.setup.seed).group_order(directory);
+            !reading.is_recalled()
+                || order.iter().take(2).any(|&it| !reading.has_quorum_of(it, directory))
+        })
+    }
+
     pub(crate) fn begin_reading_diary(&mut self) {
         let account = self.account.edit();
         let known_before = (account.diary.writer.volume(), account.next_number);
         account.diary.reading = Some(Box::new(Reading::new(known_before)));
+        account.diary.names_all = false;
     }
 
     /// Unless it `is_whole`, the reading goes on, and this is called again at its end.
@@ -61,6 +74,8 @@ impl Wallet {
             let relays = head.past_relays.iter().rev().copied();
             self.recall_whereabouts(head.relay, relays, last_index);
         }
+        self.account.edit().diary.names_all =
+            is_whole && reading.heads().last().is_some_and(|it| it.names_all);
         self.count_generations_from(reading.last_volume());
         if !is_whole {
             let places = Vec::from_iter(history.iter().map(|it| it.place));

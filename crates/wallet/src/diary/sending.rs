@@ -21,7 +21,28 @@ const MAX_ROUND_TRIP_MS: u64 = 4000;
 const SLOW_PAGE_BYTES: usize = 990;
 
 impl Wallet {
+    /// Whether it would be worth staying online for a moment, so that towers get the latest page.
+    pub fn is_writing_diary(&self) -> bool {
+        self.has_diary_work() && self.has_reached_relay() && !self.is_link_needed()
+    }
+
+    /// A relay may forget an outcome only once the diary has it. A visit is too short to wait for that.
+    pub(crate) fn holds_back_for_diary(&mut self, message: &ToRelay) -> bool {
+        let is_last_word = matches!(message, ToRelay::OutcomeStored(_) | ToRelay::VerdictStored(_));
+        let session = self.relay_link().filter(|_| is_last_word && !self.is_visiting());
+        session.is_some_and(|session| self.covered().diary.courier.hold_back(session, message))
+    }
+
     pub(crate) fn write_diary(&mut self) {
+        self.send_what_is_due();
+        if !self.has_diary_work() || self.is_link_needed() {
+            let session = self.relay_link();
+            let released = self.covered().diary.courier.release(session);
+            released.iter().for_each(|message| self.say_now(message));
+        }
+    }
+
+    fn send_what_is_due(&mut self) {
         if !self.keeps_diary() {
             return;
         }
@@ -63,7 +84,7 @@ impl Wallet {
         session.filter(|it| !it.application.is_committed()).is_some_and(|session| {
             !session.inbox.is_empty()
                 || session.inbox.has_more()
-                || self.incoming.iter().filter(|got| !got.guarded).nth(1).is_some()
+                || self.incoming.iter().any(|got| !got.guarded && !got.settled)
                 || session.offers.has_more_outcomes()
                 || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
         })

@@ -146,6 +146,11 @@ impl Books {
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
         page.add(None, TransferStatus::ChainFee, 0, fees);
         page.follow_shortfall();
+        // History that comes late explains a part of what was brought forward.
+        let ended = turn.payments.iter().filter(|it| turn.recalled_ms.contains_key(&it.number));
+        let explained = ended.filter(|it| !it.is_open()).map(Payment::change);
+        let explained: i64 = explained.chain(recalled.iter().map(Transfer::change)).sum();
+        page.add(Some(Topic::Restore), TransferStatus::BroughtForward, -explained, 0);
         page.explain_rest(&now, &turn.payments);
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {

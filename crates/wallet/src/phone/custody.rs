@@ -78,10 +78,12 @@ impl Wallet {
         self.account.ended.iter().any(is_found)
     }
 
-    /// One that has not answered since the restore. Whatever was found, it may have more.
+    /// One that has not answered since the restore. It may have more, unless the diary rules that out.
     pub fn unanswered_relay(&self) -> Option<RelayId> {
         let is_up = |relay: &RelayId| !self.directory().status(*relay).has_ended();
-        self.account.unasked.keys().copied().find(is_up)
+        let may_have_more =
+            |relay: &RelayId| !self.account.diary.names_all() || self.is_stuck_at(*relay);
+        self.account.unasked.keys().copied().filter(may_have_more).find(is_up)
     }
 
     /// Those that are retired or abandoned, and have not answered since the restore. Nothing waits
