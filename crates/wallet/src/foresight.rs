@@ -66,8 +66,10 @@ impl Wallet {
         } else if !state.claims.is_empty() {
             expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
         }
+        let is_put_off = |hash| self.session().is_some_and(|it| it.offers.is_put_off(hash));
         for sent in self.outgoing.iter() {
             match (state.lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {
+                (Some(_), _) if is_put_off(&sent.face.hash) => {}
                 (Some(_), Some(Ending::Delivered(preimage))) => expected.settled.push(preimage),
                 (Some(_), Some(_)) => expected.returned.push(sent.face.hash),
                 (None, _) if offered.contains(&sent.face.hash) => expected.added.push(sent.hold()),

@@ -260,6 +260,8 @@ pub enum ToPhone {
     BackupResumed,
     /// Answers `AskWaivers`, by channel. It is empty for a second question in one block.
     Waivers(Vec<HoldWaivers>),
+    /// On a narrow link, ahead of their `Outcome`s: payments that were delivered, and when.
+    Deliveries(Vec<(PreimageStart, Height)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -302,6 +304,9 @@ pub enum Rejection {
     #[error("the channel closed before the payment was saved")]
     ChannelClosed,
 }
+
+/// Enough of a preimage to prove a delivery to the payer, who knows the rest.
+pub type PreimageStart = [u8; 8];
 
 /// How a payment ended, as its payer's relay recorded it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,11 +12,17 @@ use crate::payments::Payment;
 const FIRST_PORTION: usize = 64;
 /// Beside letters, a portion is this many times smaller.
 const BESIDE_LETTERS: usize = 4;
+/// A link that carries fewer letters than this takes long over its portions,
+const NARROW_PORTION: usize = 100;
+/// so each comes with so many later deliveries in brief. They take 3 s at 8 kbit/s.
+const BRIEF_PORTION: usize = 256;
 
 /// The payments whose outcomes a session has yet to tell, refunds first. Their holds stand.
 #[derive(Default)]
 pub(crate) struct Untold {
     line: VecDeque<PaymentHash>,
+    /// So many at the line's start have been told in brief.
+    briefed: usize,
     has_told_of_more: bool,
 }
 
@@ -51,6 +57,7 @@ impl Relay {
         }
         // A withdrawn draft has left its holds there.
         later.iter().for_each(|it| _ = session.agenda.ended.remove(&it.face.hash));
+        session.untold.briefed = 0;
         session.untold.line = later.iter().map(|it| it.face.hash).collect();
         let has_letters = self.mail.of(phone).any(|mail| mail.is_waiting());
         self.tell_portion(connection, self.portion(connection, has_letters));
@@ -66,7 +73,27 @@ impl Relay {
             self.tell_portion(connection, usize::MAX);
         } else if session.agenda.ended.is_empty() {
             let has_letters = !session.letters.shown.is_empty();
-            self.tell_portion(connection, self.portion(connection, has_letters));
+            let portion = self.portion(connection, has_letters);
+            let is_narrow = session.letters.shown.most().is_some_and(|it| it < NARROW_PORTION);
+            self.tell_portion(connection, portion);
+            if is_narrow && !has_letters {
+                self.tell_in_brief(connection);
+            }
+        }
+    }
+
+    fn tell_in_brief(&mut self, connection: ConnectionId) {
+        let session = &mut self.sessions[&connection];
+        let Untold { line, briefed, .. } = &mut session.untold;
+        let next = line.iter().skip(*briefed).take(BRIEF_PORTION);
+        *briefed += next.len();
+        let brief = |hash| {
+            let payment = self.payments.get(hash)?;
+            Some((*payment.preimage()?.0.first_chunk()?, payment.untold_outcome()?.decided))
+        };
+        let deliveries = Vec::from_iter(next.filter_map(brief));
+        if !deliveries.is_empty() {
+            session.tell(&ToPhone::Deliveries(deliveries));
         }
     }
 
@@ -82,6 +109,7 @@ impl Relay {
         while left > 0
             && let Some(hash) = session.untold.line.pop_front()
         {
+            session.untold.briefed = session.untold.briefed.saturating_sub(1);
             if let Some(outcome) = self.payments.get(&hash).and_then(Payment::untold_outcome) {
                 session.tell_outcome(outcome);
                 left -= 1;

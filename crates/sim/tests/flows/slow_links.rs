@@ -201,10 +201,11 @@ fn each_wake_of_26_seconds_on_the_narrowest_link_collects_some_of_a_large_backlo
     assert_each_wake_collects(26_000);
 }
 
-/// The payee has made 400 payments, which `are_delivered` or in its outbox.
+/// The payee has made more payments than three wakes can see to. They `are_delivered`, or in its outbox.
 fn assert_busy_payee_is_paid_first_and_each_wake_counts(are_delivered: bool) {
     let mut world = World::new(Shape { phones: 3, penalty_window: 1800, ..Shape::default() });
-    (0..400).for_each(|_| _ = world.pay(PAYEE, 2, 100, Expiry::After(43_200)).unwrap());
+    let payments = if are_delivered { 1200 } else { 400 };
+    (0..payments).for_each(|_| _ = world.pay(PAYEE, 2, 100, Expiry::After(43_200)).unwrap());
     if are_delivered {
         [PAYEE, 2].into_iter().for_each(|phone| visit(&mut world, phone));
     }

@@ -19,6 +19,8 @@ pub(crate) struct Offers {
     lingering: BTreeSet<PaymentHash>,
     /// The relay has outcomes that it has yet to tell.
     has_more_outcomes: bool,
+    /// The standing holds whose outcome it has told in this session.
+    ended: BTreeSet<PaymentHash>,
     pace: Pace,
 }
 
@@ -29,6 +31,15 @@ impl Offers {
 
     pub fn expect_more_outcomes(&mut self, has_more: bool) {
         self.has_more_outcomes = has_more;
+    }
+
+    pub(super) fn note_ended(&mut self, hash: PaymentHash) {
+        self.ended.insert(hash);
+    }
+
+    /// Whether the relay leaves a hold to a later portion, though the phone may know its outcome.
+    pub fn is_put_off(&self, hash: &PaymentHash) -> bool {
+        self.has_more_outcomes && !self.ended.contains(hash)
     }
 
     /// How many may stand.
@@ -60,7 +71,10 @@ impl Offers {
 
     pub fn on_update(&mut self, changes: &Changes) {
         changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
-        changes.resolved().for_each(|hash| _ = self.lingering.remove(&hash));
+        for hash in changes.resolved() {
+            self.lingering.remove(&hash);
+            self.ended.remove(&hash);
+        }
     }
 
     /// They are made again in the spliced channel.

@@ -1,6 +1,8 @@
 //! How a saved payment ends for its payer: delivered, refunded or elsewhere.
 
-use tallyfern_wire::phone::{Ending, Outcome, Rejection, ToRelay};
+use std::collections::BTreeMap;
+
+use tallyfern_wire::phone::{Ending, Outcome, PreimageStart, Rejection, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
 use crate::account::Home;
@@ -30,6 +32,9 @@ impl Wallet {
         }
         let is_locked = self.is_locked(&hash);
         let Some(stage) = self.outgoing.hear(outcome) else { return };
+        if is_locked {
+            self.talk().offers.note_ended(hash);
+        }
         match (stage, outcome.ending) {
             (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
             (OutgoingStage::Delivered { .. }, _) => {}
@@ -50,6 +55,16 @@ impl Wallet {
             self.talk().offers.note_told(hash);
         } else if is_locked && matches!(outcome.ending, Ending::Delivered(_)) {
             self.talk().offers.let_linger(hash);
+        }
+    }
+
+    pub(crate) fn on_deliveries(&mut self, all: Vec<(PreimageStart, Height)>) {
+        let decided = BTreeMap::from_iter(all);
+        let saved = self.outgoing.iter().filter(|it| it.stage == OutgoingStage::Saved);
+        let preimages = saved.filter_map(|sent| Some(sent.sealing()?.secret.preimage()));
+        let proved = preimages.filter_map(|it| Some((it, *decided.get(it.0.first_chunk()?)?)));
+        for (preimage, decided) in Vec::from_iter(proved) {
+            self.show_delivered(&preimage, decided);
         }
     }
 
