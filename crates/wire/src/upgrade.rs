@@ -11,15 +11,14 @@
 //! struct Coin {
 //!     #[serde(with = "upgrade::added")]
 //!     label: Option<String>,
-//!     #[serde(deserialize_with = "upgrade::changed::<u8, _, _>")]
-//!     amount: u64,
+//!     amount: u8,
 //!     salt: upgrade::Dropped<[u8; 2]>,
 //! }
 //!
 //! let coin: Coin = upgrade::decode(&[200, 9, 9]).unwrap();
 //! assert_eq!((&coin.label, coin.amount), (&None, 200));
-//! assert_eq!(codec::encode(&coin), [0, 200, 1]);
-//! assert_eq!(codec::decode(&[0, 200, 1]), Ok(coin));
+//! assert_eq!(codec::encode(&coin), [0, 200]);
+//! assert_eq!(codec::decode(&[0, 200]), Ok(coin));
 //! ```
 //!
 //! The variants that 0.6.2 stored must keep their places in their enums.
@@ -81,16 +80,6 @@ pub mod added {
     {
         if IS_OLD_LAYOUT.get() { Ok(T::default()) } else { T::deserialize(from) }
     }
-}
-
-/// For a field that 0.6.2 stored as an `Old`.
-pub fn changed<'de, Old, T, D>(from: D) -> Result<T, D::Error>
-where
-    Old: Deserialize<'de> + Into<T>,
-    T: Deserialize<'de>,
-    D: Deserializer<'de>,
-{
-    if IS_OLD_LAYOUT.get() { Old::deserialize(from).map(Into::into) } else { T::deserialize(from) }
 }
 
 /// Stands where 0.6.2 stored an `Old`, which is read and thrown away. It takes no bytes now.
