@@ -137,9 +137,18 @@ impl FromStr for PaymentRequest {
             if is_repeat {
                 return Err(RequestError::Repeated(name));
             }
+            if runs_into_another_link(value) {
+                break;
+            }
         }
         Self::new(invoice, amount, memo.unwrap_or_default())
     }
+}
+
+/// The fields after such a value are that link's.
+fn runs_into_another_link(value: &str) -> bool {
+    let mut later_words = value.split_whitespace().skip(1);
+    later_words.any(|word| word.split_once('?').is_some_and(|(_, query)| !query.is_empty()))
 }
 
 /// Punctuation and words may follow it. Digits after a gap may be the rest of the amount, or other
@@ -238,6 +247,7 @@ mod tests {
                 "Lipa:@, asante sana",
                 "My tally 1 day ago was wrong.\r\nUse @ and tell me when it's done & dusted",
                 "@ thanks",
+                "Pay @ as on https://shop.example/bill?table=1&amount=7&memo=other",
                 "<a href=\"@\">pay</a>",
             ] {
                 let message = message.replace('@', &asked.to_string());
