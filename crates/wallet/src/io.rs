@@ -104,7 +104,7 @@ pub enum Event {
     Opened,
     /// The relay would not open the channel. No money moved, and `open` may be called again.
     OpenRefused(String),
-    /// The relay cannot open or splice the channel just now. The wallet tries again by itself.
+    /// What the wallet waits for, in its own words. A relay's reason stands in quotes among them.
     Delayed(String),
     /// The channel has been replaced by one with more room, a deposit or a withdrawal.
     Spliced {

@@ -2,7 +2,9 @@
 
 use anyhow::{anyhow, bail};
 use tallyfern_wallet::ReadOnly;
-use tallyfern_wallet::phone::{Address, Intent, Obstacle, OwnId, Phone, Status, TransferStatus};
+use tallyfern_wallet::phone::{
+    Address, Error, Intent, Obstacle, OwnId, Phone, Status, TransferStatus,
+};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
@@ -200,10 +202,7 @@ pub async fn close(
 ) -> anyhow::Result<()> {
     let was_stuck = online.phone.wallet().balance().stuck > 0;
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
-        bail!(
-            "nothing was closed: each sync asks the relay to close a channel from before a restore, \
-             and summons it on chain if it does not"
-        );
+        bail!(Error::StuckChannel);
     }
     let (present, earlier) = (online.phone.channel_number(), online.phone.last_closed_number()?);
     // With no number, a close is the first one, or its repeat.

@@ -290,9 +290,7 @@ impl fmt::Display for Line {
             Self::Spliced { fee, withdrawn } => {
                 write!(f, "Withdrew {}, for a fee of {}.", money(*withdrawn), money(*fee))
             }
-            Self::Delayed { reason } => {
-                write!(f, "The relay is not ready ({}). Trying again...", quoted(reason))
-            }
+            Self::Delayed { reason } => write!(f, "Delayed: {}.", harmless(reason)),
             Self::Moved { from, to } => {
                 write!(f, "Moving from {from} to {to}. Invoices that you gave out keep working.")
             }

@@ -85,6 +85,20 @@ async fn the_words_alone_get_the_money_and_the_history_from_a_relay_that_never_r
 }
 
 #[tokio::test]
+async fn a_close_does_not_call_a_summoned_channel_closed() {
+    let (shell, _control) = start("--replicas 1");
+    shell.ok("deploy stop relay-0 --force");
+    summon(&shell, &shell.ok("wallet words -w copy"));
+    eventually(|| {
+        let said = shell.feed("wallet sync -w copy --wait 30", "").unwrap_err();
+        if shell.balance("copy")["status"] == "open" { Ok(()) } else { Err(said) }
+    });
+    shell.fails("wallet close -w copy --channel 0", 1, "each sync asks the relay to close");
+    let events = shell.ok("wallet events -w copy");
+    assert!(events.contains("Delayed: relay-0 has not closed the old channel"), "{events}");
+}
+
+#[tokio::test]
 async fn a_replica_with_no_quorum_raises_the_alarm_and_answers_at_the_last_call() {
     let (shell, control) = start("--replicas 3");
     shell.ok("deploy stop relay-0.0 relay-0.1 --force");

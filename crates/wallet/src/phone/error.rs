@@ -28,6 +28,11 @@ pub enum Error {
     WithdrawalIdTaken(u64),
     #[error("this wallet has had no channel with the number {0}")]
     UnknownChannel(u32),
+    #[error(
+        "nothing was closed: each sync asks the relay to close a channel from before a restore, and \
+         summons it on chain if it does not"
+    )]
+    StuckChannel,
     #[error("no event has had the number {0} yet")]
     UnknownEvent(u64),
     #[error("this device's keystore cannot be used: {0}")]

@@ -153,6 +153,9 @@ impl Phone {
             }
             return self.close_channel();
         }
+        if self.wallet.account.line(number).is_some_and(|it| it.is_restored() && it.is_stuck()) {
+            return Err(Error::StuckChannel);
+        }
         let newest = self.wallet.account.homes().map(|home| home.line).max();
         let is_past = newest.max(self.last_closed_number()?).is_some_and(|it| number <= it);
         if is_past { Ok(()) } else { Err(Error::UnknownChannel(number)) }
