@@ -110,11 +110,11 @@ impl Links {
                     self.switchboard.send(connection, Vec::new());
                 }
             }
-            Event::Frame { connection, bytes } => {
-                if let Some(peer) = self.heard_on(connection).filter(|_| !bytes.is_empty()) {
-                    machine.receive(peer, &bytes)?;
-                }
-            }
+            Event::Frame { connection, bytes } => match self.heard_on(connection) {
+                Some(peer) if bytes.is_empty() => machine.link_opened(peer),
+                Some(peer) => machine.receive(peer, &bytes)?,
+                None => {}
+            },
             Event::Closed { connection, cause } => {
                 let Some(closed) = self.connections.remove(&connection) else { return Ok(()) };
                 let peer = self.peers.get_mut(&closed.peer).expect("connections are to peers");

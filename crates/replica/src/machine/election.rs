@@ -96,6 +96,11 @@ impl Machine {
         }
     }
 
+    /// There is a link to `peer`. A frame tells the same, but two followers exchange none.
+    pub fn link_opened(&mut self, peer: usize) {
+        self.peers[peer].presence.on_link_open();
+    }
+
     /// `peer` has closed its link, as a process does when it ends. This only saves time: silence
     /// has the same effect.
     pub fn link_closed(&mut self, peer: usize) {

@@ -90,6 +90,31 @@ fn a_replica_that_has_ended_is_marked_within_a_second_and_a_silent_one_after_the
     }
 }
 
+/// A follower gets no answers, so none tells it that a replica whose link closed is there again.
+#[test]
+fn a_restart_long_ago_does_not_shorten_the_delay() {
+    let (mut cluster, restarted) = serving(0);
+    kill(&mut cluster, restarted);
+    cluster.run_for(2000);
+    cluster.start(restarted);
+    cluster.run_for(3000);
+    // The longer log decides each election.
+    let interim = cluster.leader().unwrap();
+    let bystander = 3 - restarted - interim;
+    cluster.slowness_ms[bystander] = 40;
+    cluster.run_for(5000);
+    cluster.isolate(interim);
+    assert!(cluster.reaches(3000, |it| it.believes_it_leads(restarted)));
+    (cluster.cut, cluster.slowness_ms) = Default::default();
+    cluster.run_for(3000);
+    cluster.isolate(interim);
+    cluster.run_for(200);
+    cluster.cut = Default::default();
+    cluster.isolate(restarted);
+    assert!(cluster.reaches(3000, |it| it.believes_it_leads(bystander)));
+    assert!(!cluster.reaches(AWAY_MS - 200, |it| !has_no_mark(it)), "it is marked early");
+}
+
 #[test]
 fn a_replica_that_the_other_follower_hears_is_not_marked_or_is_taken_back() {
     for was_marked in [false, true] {
