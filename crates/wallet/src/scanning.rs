@@ -7,7 +7,7 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 
 use crate::Wallet;
-use crate::account::{Home, OwnCoin};
+use crate::account::OwnCoin;
 use crate::opening::payout_secret;
 
 const PAGE_KEYS: u32 = 64;
@@ -52,7 +52,7 @@ impl Wallet {
         let (account, relays) = (&self.account, &self.setup.directory.relays);
         let is_any_unheard =
             !account.unasked.is_empty() || relays.iter().any(|it| it.status.has_ended());
-        let is_lost = account.generation > 0 && !account.ended.iter().any(Home::is_restored);
+        let is_lost = account.generation > 0 && !account.ended.iter().any(|it| it.has_had_backup);
         let first = account.next_channel;
         (account.scans && is_lost && is_any_unheard).then(|| first..first.saturating_add(FAR_KEYS))
     }

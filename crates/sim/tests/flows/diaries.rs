@@ -11,7 +11,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::codec;
 use tallyfern_wire::diary::{DiaryRequest, Excerpt, MIN_PAGE_BYTES, PageId};
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, hold, shown, visit};
@@ -257,6 +257,43 @@ fn a_channel_that_the_lost_phone_had_left_is_not_shown_as_stuck_at_its_dead_rela
     let wallet = world.wallet(OWNER);
     assert_eq!((wallet.holdings().total(), wallet.unanswered_relay()), (0, None));
     assert!(!wallet.is_restoring());
+}
+
+/// The figures of docs/diary.md. Each is for one payment, as it is made, received and heard of.
+#[test]
+fn a_payment_costs_few_bytes_on_the_phones_links_and_at_towers() {
+    for (batch, most_bytes) in [(1, 2700), (5, 860), (100, 410)] {
+        let mut world = world();
+        world.mine(150);
+        (0..2).for_each(|phone| visit(&mut world, phone));
+        let (pages, bytes) = (watch_pages(&mut world), Rc::new(Cell::new([0; 2])));
+        let seen = bytes.clone();
+        world.tap(move |frame, _| {
+            let of_diary: usize = match (frame.from, frame.to) {
+                (Party::Phone(_), _) => (frame.messages::<ToRelay>().iter())
+                    .filter(|it| matches!(it, ToRelay::Page { .. }))
+                    .map(|it| codec::encode(it).len())
+                    .sum(),
+                (_, Party::Phone(_)) => (frame.messages::<ToPhone>().iter())
+                    .filter(|it| matches!(it, ToPhone::PageAttestation { .. }))
+                    .map(|it| codec::encode(it).len())
+                    .sum(),
+                _ => return Action::Pass,
+            };
+            seen.set([seen.get()[0] + of_diary, seen.get()[1] + frame.bytes.len()]);
+            Action::Pass
+        });
+        (0..batch).for_each(|_| _ = world.pay(OWNER, OTHER, AMOUNT, LONG).unwrap());
+        [OWNER, OTHER, OWNER].into_iter().for_each(|phone| visit(&mut world, phone));
+        assert_eq!(shown!(world, OWNER, Delivered), batch);
+        let (pages, [of_diary, all]) = (pages.take(), bytes.get().map(|it| it / batch));
+        let sealed = pages.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        println!(
+            "{batch}: {of_diary} of {all} bytes each; {} pages of {sealed} in all",
+            pages.len()
+        );
+        assert!(of_diary <= most_bytes);
+    }
 }
 
 #[test]

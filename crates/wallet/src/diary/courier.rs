@@ -8,6 +8,7 @@ use tallyfern_wire::envelope::{Finding, Subject};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{GroupId, TowerId};
 
+use super::reader::GAP_MS;
 use crate::LinkId;
 use crate::towers::Route;
 
@@ -22,6 +23,8 @@ pub(super) struct Courier {
     route: Route,
     failures: u32,
     not_before_ms: u64,
+    /// When the pages that have gone directly have had their gaps.
+    paced_until_ms: u64,
     /// Since when a page has been waiting for a session.
     waiting_since_ms: Option<u64>,
     last_request: u32,
@@ -64,7 +67,7 @@ impl Courier {
     }
 
     pub fn not_before_ms(&self) -> u64 {
-        self.not_before_ms
+        self.not_before_ms.max(self.paced_until_ms)
     }
 
     pub fn wait_for_session(&mut self, now_ms: u64) -> u64 {
@@ -93,7 +96,10 @@ impl Courier {
         !self.noticed.contains(&group)
     }
 
-    pub fn add(&mut self, errand: Errand) -> u32 {
+    pub fn add(&mut self, errand: Errand, now_ms: u64) -> u32 {
+        if errand.through.is_none() {
+            self.paced_until_ms = self.paced_until_ms.max(now_ms) + GAP_MS;
+        }
         self.noticed.extend(errand.is_notice.then_some(errand.group));
         self.waiting_since_ms = self.waiting_since_ms.filter(|_| errand.through.is_none());
         // Only the last try that was given up is kept.

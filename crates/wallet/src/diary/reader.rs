@@ -23,7 +23,7 @@ const FIRST_BYTES: u32 = 2048;
 /// A portion that comes within this time is followed by one of twice its size.
 const QUICK_MS: u64 = 2500;
 /// A tower closes the link of a phone that asks 64 times in a second.
-const GAP_MS: u64 = 20;
+pub(super) const GAP_MS: u64 = 20;
 
 /// For one spell of coverage.
 #[derive(Default)]

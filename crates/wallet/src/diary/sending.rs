@@ -79,14 +79,18 @@ impl Wallet {
     }
 
     /// On a slow link, payments that wait for their turn come before any page but a new channel's.
+    /// Outcomes come in portions from the greeting on, before the link's width is known.
     fn is_link_needed(&self) -> bool {
-        let session = self.trading_session().filter(|_| self.slow_round_trip_ms().is_some());
-        session.filter(|it| !it.application.is_committed()).is_some_and(|session| {
-            !session.inbox.is_empty()
-                || session.inbox.has_more()
-                || self.incoming.iter().any(|got| !got.guarded && !got.settled)
-                || session.offers.has_more_outcomes()
-                || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+        let session = self.trading_session().filter(|it| !it.application.is_committed());
+        session.is_some_and(|session| {
+            let has_work = || {
+                !session.inbox.is_empty()
+                    || session.inbox.has_more()
+                    || self.incoming.iter().any(|got| !got.guarded && !got.settled)
+                    || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+            };
+            session.offers.has_more_outcomes()
+                || (self.slow_round_trip_ms().is_some() && has_work())
         })
     }
 
@@ -136,7 +140,8 @@ impl Wallet {
         let findings = BTreeMap::new();
         let errand =
             Errand { page: id, subject, group, route, through, is_notice, until_ms, findings };
-        let number = self.covered().diary.courier.add(errand);
+        let (now_ms, courier) = (self.now_ms, &mut self.covered().diary.courier);
+        let number = courier.add(errand, now_ms);
         let upload = self.diary_keys().upload(page);
         if through.is_some() {
             return self.say(&ToRelay::Page { request: number, group, upload: Box::new(upload) });

@@ -259,3 +259,51 @@ impl Writer {
         *last = page.max(*last);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::RelayId;
+    use tallyfern_wire::crypto::Secret;
+
+    use super::super::entry::Head;
+    use super::*;
+
+    const HOME: GroupId = GroupId(0);
+    const SPILL: GroupId = GroupId(1);
+
+    /// Writes one page, which `group` stores.
+    fn write(writer: &mut Writer, group: GroupId) -> DiaryPage {
+        let (relay, past_relays) = (RelayId(0), Vec::new());
+        let head = Head { relay, next_channel: 0, room: 0, past_relays, moves: 0, names_all: true };
+        writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
+        writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
+        let page = writer.unstored().last().unwrap().clone();
+        writer.on_stored(page.id, group, HOME);
+        page
+    }
+
+    fn pass(writer: &mut Writer, height: Height) -> bool {
+        writer.is_chapter_due(height).then(|| writer.turn_chapter(height));
+        !writer.has_told_all()
+    }
+
+    #[test]
+    fn a_page_is_let_go_only_ninety_days_after_all_that_was_open_has_been_written_again() {
+        let mut writer = Writer::default();
+        write(&mut writer, SPILL);
+        assert!(!pass(&mut writer, 50) && !pass(&mut writer, 49 + KEPT_BLOCKS));
+        assert!(pass(&mut writer, 50 + KEPT_BLOCKS), "all that is open is told again");
+        assert!(!writer.is_chapter_due(10 * KEPT_BLOCKS), "that is not stored yet");
+        let second = write(&mut writer, HOME);
+        assert_eq!((second.keep_from, writer.notices().count()), (PageId::default(), 0));
+
+        assert!(
+            !pass(&mut writer, 49 + 2 * KEPT_BLOCKS) && pass(&mut writer, 50 + 2 * KEPT_BLOCKS)
+        );
+        let third = write(&mut writer, HOME);
+        assert_eq!(third.keep_from, second.id);
+        assert!(writer.notices().eq([(&third, SPILL)]), "a group that it has left is told too");
+        writer.on_stored(third.id, SPILL, HOME);
+        assert_eq!((writer.notices().count(), writer.last_group()), (0, Some(HOME)));
+    }
+}
