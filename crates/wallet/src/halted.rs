@@ -1,6 +1,7 @@
 //! A relay that has lost its latest records (R24), and leaving it once its operator has given it up.
 
 use tallyfern_channel::Channel;
+use tallyfern_channel::closing::Standing;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Ending, Outcome, ToRelay};
@@ -84,12 +85,15 @@ impl Wallet {
         self.setup.directory.status(home.ticket.relay) == RelayStatus::Abandoned
     }
 
-    /// A retired relay is switched off in the end, and the directory does not say when.
+    /// A retired relay is switched off in the end, and the directory does not say when. Nor need it
+    /// list one that has left a summons unanswered.
     fn is_given_up(&self, home: &Home) -> bool {
         let closed = home.report().and_then(|report| report.ending).zip(self.height());
         let is_long_ago = closed
             .is_some_and(|(end, now)| now.low.saturating_sub(end.height) >= RETIRED_WAIT_BLOCKS);
+        let published = home.report().and_then(|report| report.ending?.commitment);
         self.is_abandoned(home)
+            || published.is_some_and(|it| it.standing == Standing::Unanswered)
             || (is_long_ago && self.setup.directory.status(home.ticket.relay).has_ended())
     }
 

@@ -74,13 +74,18 @@ async fn the_words_alone_get_the_money_and_the_history_from_a_relay_that_never_r
     let exit = summon(&shell, &words);
     assert_eq!(shell.balance("copy")["stuck"], 995_694);
 
-    mine_to(&control, exit).await;
-    sync_until_spendable(&shell, 1_000_700);
     let rows = |rows: Vec<Value>| {
         Vec::from_iter(rows.iter().map(|it| ["id", "amount", "status"].map(|key| it[key].clone())))
     };
     assert_eq!(rows(shell.payments("copy")), rows(before));
-    assert_eq!(shell.statuses("copy").len(), 2);
+
+    mine_to(&control, exit).await;
+    sync_until_spendable(&shell, 1_000_700);
+    // Only the relay knew how the held payment ended.
+    shell.sync_until("copy", |_| shell.statuses("copy").iter().all(|it| it != "saved"));
+    let mut statuses = shell.statuses("copy");
+    statuses.sort();
+    assert_eq!(statuses, ["elsewhere", "received"]);
     assert_eq!(shell.force_closes().await, 0, "no state is published");
 }
 

@@ -1,11 +1,10 @@
 //! R28: a restored wallet summons a relay that fails to close, and takes the exit if it never answers.
 
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
-use tallyfern_wallet::Event;
 use tallyfern_wire::chain::{OutputStatus, is_exit, is_summons, summons_blocks};
 use tallyfern_wire::{Amount, Height};
 
-use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
+use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, left_elsewhere, shown, visit};
 
 fn world(replicas: usize) -> World {
     World::new(Shape { phones: 2, replicas, ..Shape::default() })
@@ -77,8 +76,7 @@ fn the_exit_pays_the_whole_channel_in_any_state_and_not_a_block_early() {
         panic!("the bell has not rung")
     };
     assert_eq!(exit - summons.height, Height::from(summons_blocks(terms.penalty_window)));
-    let tells = |it: &Event| matches!(it, Event::Delayed(it) if it.contains(&exit.to_string()));
-    assert_eq!(world.events(0).filter(|it| tells(it)).count(), 1);
+    assert_eq!(world.wallet(0).holdings().exit_height, Some(exit));
 
     world.run_to_height(exit - 5);
     world.wake(0);
@@ -212,6 +210,9 @@ fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
     world.wake(0);
     assert!(world.run_until(60_000, |world| world.wallet(0).balance().spendable > capacity - 2000));
     assert_eq!((exits(&world), world.env.phone_stores[0].payments.len()), (1, 2));
+    world.run_for(30_000);
+    assert_eq!(left_elsewhere(&world, 0), 1, "only its relay knew how the held payment ended");
+    assert!(world.env.phone_stores[0].payments.values().all(|it| !it.is_open()));
 }
 
 /// However far the splice has come, some exit in the diary is for the funding that the chain has.
