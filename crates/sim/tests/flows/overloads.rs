@@ -7,6 +7,7 @@ use tallyfern_relay::{Gate, Input, Output, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::Hello;
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{ConnectionId, Height, codec};
@@ -292,8 +293,9 @@ fn a_relay_whose_replicas_are_far_apart_pays_a_slow_payees_backlog() {
 #[test]
 #[should_panic(expected = "a trunk is closed")]
 fn a_relay_that_takes_seconds_to_answer_keeps_its_trunks() {
-    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
-    let expiry = hold(&mut world, 0, 1, Expiry::After(60));
+    let margins = Margins::LONG;
+    let mut world = World::new(Shape { replicas: 3, margins, ..Shape::default() });
+    let expiry = hold(&mut world, 0, 1, Expiry::After(margins.cutoff_blocks() + 30));
     world.wake(1);
     assert!(world.run_until(5000, |it| it.hosted_channel(1).drafted_state().is_some()));
     world.sleep(1);
