@@ -9,14 +9,13 @@ use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::scene::*;
 use crate::tools::{in_mempool, public_claim};
 use crate::upgrades::solo_claims::aged;
 
-const CLAIM_WINDOW: Height = Margins::LONG.window() as Height;
+const CLAIM_WINDOW: Height = MARGINS.window() as Height;
 
 /// A lock that the payee has revealed for. The relay has dropped the upload, so no tower has the
 /// claim record and nobody else has the preimage.
@@ -28,12 +27,12 @@ struct Stalled {
 }
 
 fn small_blocks() -> World {
-    World::new(Shape { block_txs: 8, margins: Margins::LONG, ..shape(1) })
+    World::new(Shape { block_txs: 8, ..shape(1) })
 }
 
 impl Stalled {
     fn new(mut world: World) -> Self {
-        hold(&mut world, Margins::LONG.cutoff_blocks() + 10);
+        hold(&mut world, life(10));
         let ends = (Party::Phone(PAYEE), RELAY);
         world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
         world.wake(PAYEE);

@@ -2,11 +2,10 @@
 
 use tallyfern_channel::{Channel, ClaimBatch};
 use tallyfern_sim::cheats::{Job, say};
-use tallyfern_sim::{Death, Party, Shape, World};
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
-use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -18,14 +17,9 @@ use crate::tools::*;
 const PHONE: Party = Party::Phone(PAYEE);
 const LARGE_PAYMENT: Amount = ClaimBatch::LARGE_PAYMENT;
 const MAX_RIDERS: usize = ClaimBatch::MAX_RIDERS;
-const CLAIM_WINDOW: u16 = Margins::LONG.window();
+const CLAIM_WINDOW: u16 = MARGINS.window();
 /// Towers take a phone's record with more blocks left than this.
 const TWO_THIRDS: Height = 2 * CLAIM_WINDOW as Height / 3;
-const LIFETIME: Height = Margins::LONG.cutoff_blocks() + 120;
-
-fn long_shape() -> Shape {
-    Shape { margins: Margins::LONG, ..shape(1) }
-}
 
 /// A published lock that pays an honest payment in full, and that the payee has not opened.
 struct Bait {
@@ -44,8 +38,8 @@ impl Bait {
     }
 
     fn with((hashes, each): (usize, Amount), publisher: Side, window: u16) -> Self {
-        let mut world = World::new(Shape { phone_room: 2 * START, ..long_shape() });
-        let expiry = hold(&mut world, LIFETIME);
+        let mut world = World::new(Shape { phone_room: 2 * START, ..shape(1) });
+        let expiry = hold(&mut world, FAR);
         let preimage = payment_secret(&world, PAYER, 0).preimage();
         let told = overhear(&mut world, (RELAY, PHONE));
         let forger = forger(&mut world, PAYEE);
@@ -202,7 +196,7 @@ fn a_payee_is_paid_after_a_close_though_one_tower_is_down() {
 /// Gives the relay's channel once the payee has revealed for `locks` of so many hashes. The first has
 /// the honest payment, and the others are the relay's own.
 fn draw_padded(world: &mut World, locks: &[usize], each: Amount) -> Option<Channel> {
-    let expiry = hold(world, LIFETIME);
+    let expiry = hold(world, FAR);
     let forger = forger(world, PAYEE);
     world.wake(PAYEE);
     let mut changes = intended(world, &forger);
@@ -224,7 +218,7 @@ fn draw_padded(world: &mut World, locks: &[usize], each: Amount) -> Option<Chann
 /// The budget would pay for the honest payment's claim in this flood. The towers stop once they have
 /// the record.
 fn claim_padded_in_a_flood(hashes: usize, each: Amount) {
-    let mut world = World::new(Shape { block_txs: 8, ..long_shape() });
+    let mut world = World::new(Shape { block_txs: 8, ..shape(1) });
     let channel = draw_padded(&mut world, &[hashes], each).expect("it reveals");
     world.run_for(5000);
     TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
@@ -245,7 +239,7 @@ fn control_a_flood_that_the_budget_meets_costs_a_payee_nothing() {
 
 #[test]
 fn a_payee_does_not_pay_for_its_relays_padding_in_a_flood() {
-    assert!(draw_padded(&mut World::new(long_shape()), &[44], LARGE_PAYMENT - 1).is_none());
+    assert!(draw_padded(&mut world(), &[44], LARGE_PAYMENT - 1).is_none());
     claim_padded_in_a_flood(44, LARGE_PAYMENT);
 }
 
@@ -258,8 +252,13 @@ fn a_payee_does_not_pay_for_the_few_small_payments_that_ride_with_a_large_one() 
 /// The relay's quota is full at every tower, and it swallows the upload.
 #[test]
 fn the_largest_batch_is_paid_after_a_close_though_every_quota_is_full() {
-    let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
-    let mut world = World::new(Shape { tower_quotas, ..long_shape() });
+    let mut world = world();
+    world.env.shape.tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
+    for tower in TOWERS {
+        world.kill(tower, Death::Crash);
+        world.start(tower, Disk::Kept);
+    }
+    world.run_for(3000);
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
     let channel = draw_padded(&mut world, &[1, MAX_CLAIM_HASHES, MAX_CLAIM_HASHES], 1).unwrap();
     let preimage = payment_secret(&world, PAYER, 0).preimage();
