@@ -26,6 +26,8 @@ believed a lying relay about what the lost phone had shown. With the relay dead 
 - A payee that was killed just after *received* came back with *elsewhere*: its relay had been told to forget the verdict before the page was stored. That word now waits for the page.
 - `withdraw` exited before its last page, so its repeat after a restore invited a second one. Commands now wait for it, for up to 4 s.
 - A channel that had been left stayed *stuck* at a dead relay, as the wallet waited for a backup to say whether the spend was a splice. A whole diary now answers that.
+- Pages of wallets with no funded channel first had the daily limit of records that no relay vouches for. Every first opening writes such a page, so a run that opens 100,000 channels stopped at 99,832.
+  They may now fill half of a relay's share, and the rest is kept for funded channels.
 
 ## Not done
 

@@ -1,16 +1,16 @@
 //! Wallets' diaries. Their pages have quotas of their own, so none can cost a record its place.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::diary::{DiaryPage, Excerpt, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{RelayId, codec};
 
 use super::{Archive, DiskState, Filed, keys};
 use crate::store::{Result, Store};
 
-/// Diaries may take this part of each quota, on top of what records take.
+/// Diaries may take this part of a relay's quota and of the disk's, on top of what records take.
 const QUOTA_PART: u64 = 4;
 /// What a diary and a page take on disk besides their sealed bytes.
 const DIARY_OVERHEAD_BYTES: u64 = 192;
@@ -56,6 +56,10 @@ impl<S: Store> Archive<S> {
 
     pub fn diary_quota_of_a_relay(&self) -> u64 {
         self.quotas.relay_bytes / QUOTA_PART
+    }
+
+    pub fn diary_bytes_of(&self, relay: RelayId) -> u64 {
+        self.totals.diary_bytes.get(&relay).copied().unwrap_or(0)
     }
 
     fn diary_page(&self, key: &VerifyKey, id: PageId) -> Result<Option<DiaryPage>> {
@@ -132,14 +136,14 @@ impl<S: Store> Archive<S> {
     fn has_room_for_diary(&self, old: Option<&Diary>, new: &Diary) -> bool {
         let (relay, had) = (new.ticket.relay, old.map_or(0, |old| old.bytes));
         let relay_had = old.filter(|old| old.ticket.relay == relay).map_or(0, |old| old.bytes);
-        let of_relay = self.totals.diary_bytes.get(&relay).copied().unwrap_or(0);
+        let of_relay = self.diary_bytes_of(relay);
         let uses = [
             (had, had, self.quotas.ticket_bytes),
-            (of_relay, relay_had, self.quotas.relay_bytes),
-            (self.totals.all_diary_bytes(), had, self.quotas.disk_bytes),
+            (of_relay, relay_had, self.diary_quota_of_a_relay()),
+            (self.totals.all_diary_bytes(), had, self.quotas.disk_bytes / QUOTA_PART),
         ];
         let fits = |(used, had, quota): (u64, u64, u64)| {
-            new.bytes <= had || used - had + new.bytes <= quota / QUOTA_PART
+            new.bytes <= had || used - had + new.bytes <= quota
         };
         self.disk == DiskState::Sound
             && new.contents.pages.run_count() <= MAX_RUNS

@@ -13,7 +13,6 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Subject};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket};
 
-use super::unvouched::Unvouched;
 use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed};
 use crate::store::{Result, Store};
 
@@ -23,7 +22,6 @@ pub(crate) struct DiaryDesk {
     /// Its heirs may have finished copying.
     is_retiring: bool,
     pair_keys: Cache<(VerifyKey, DhPublic), PairKey>,
-    unvouched: Unvouched,
     /// Pages on their way to the disk, each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
     answers: Vec<(ConnectionId, FromTower)>,
@@ -39,9 +37,9 @@ struct Reply {
 
 impl DiaryDesk {
     pub fn new(directory: Arc<Directory>, link_key: DhKey, is_retiring: bool) -> Self {
-        let (unvouched, waiting, answers, excerpts) = Default::default();
+        let (waiting, answers, excerpts) = Default::default();
         let pair_keys = Cache::new(CACHED_CHANNELS);
-        Self { directory, link_key, is_retiring, pair_keys, unvouched, waiting, answers, excerpts }
+        Self { directory, link_key, is_retiring, pair_keys, waiting, answers, excerpts }
     }
 
     /// Tells whether this asker may ask such a thing.
@@ -82,26 +80,21 @@ impl DiaryDesk {
     }
 
     fn file<S: Store>(
-        &mut self,
+        &self,
         archive: &mut Archive<S>,
         (ticket, is_vouched): (&Ticket, bool),
         PageUpload { diary, page, .. }: &PageUpload,
     ) -> Result<Filed> {
-        let (quota, height) = (archive.diary_quota_of_a_relay(), archive.totals.cursor.height);
         if !is_vouched && !ticket.is_valid(&self.directory) {
             return Ok(Filed::Refused);
         }
-        if self.is_retiring || !(is_vouched || self.unvouched.has_room(ticket.relay, quota, height))
-        {
+        // Anybody gets tickets for the asking, so half the room is kept for funded channels.
+        let is_kept_out = !is_vouched
+            && archive.diary_bytes_of(ticket.relay) >= archive.diary_quota_of_a_relay() / 2;
+        if self.is_retiring || is_kept_out {
             return Ok(Filed::Full);
         }
-        let before = archive.totals.all_diary_bytes();
-        let filed = archive.file_page(&self.directory, (diary, ticket), page)?;
-        if !is_vouched {
-            let growth = archive.totals.all_diary_bytes().saturating_sub(before);
-            self.unvouched.add(ticket.relay, growth);
-        }
-        Ok(filed)
+        archive.file_page(&self.directory, (diary, ticket), page)
     }
 
     fn pair_key(&mut self, PageUpload { diary, writer, .. }: &PageUpload) -> Option<PairKey> {

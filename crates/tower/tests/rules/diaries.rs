@@ -201,6 +201,23 @@ fn full_diaries_refuse_no_record_and_can_shrink_or_move_to_another_relay() {
 }
 
 #[test]
+fn wallets_with_no_funded_channel_leave_half_of_the_room_to_the_others() {
+    let mut rig = Rig::with_quotas(1, Quotas { relay_bytes: 4 << 20, ..Quotas::UNLIMITED });
+    let is_refused = |wallet: &usize| {
+        let (diary, writer) = (key(*wallet).public(), seed("diary", *wallet).link_key().public());
+        let upload = PageUpload { diary, writer, page: page(*wallet, 0, 0) };
+        let request = RequestId { session: 0, number: 0 };
+        let write = DiaryRequest::Write { request, ticket: ticket(0), is_funded: false, upload };
+        tell(&mut rig, 0, RELAY, write);
+        rig.settle();
+        rig.nodes[0].answers.pop().unwrap().attestation.finding == Full
+    };
+    let refused = (0..2000).find(is_refused).unwrap();
+    assert_eq!(diary_bytes(&rig, 0) >> 10, 512);
+    assert_eq!(write(&mut rig, 0, refused, page(refused, 0, 0)), Good);
+}
+
+#[test]
 fn the_heir_of_a_retiring_group_has_its_diaries() {
     let mut rig = Rig::new(2);
     let restart = |rig: &mut Rig| {

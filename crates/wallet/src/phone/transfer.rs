@@ -75,10 +75,12 @@ impl Transfer {
         self.to.map(Address)
     }
 
-    /// A correction or a reversal that has come back to nothing is taken out of the history.
+    /// A correction, a reversal or a sum brought forward that has come to nothing is taken out of the history.
     pub fn is_void(&self) -> bool {
-        matches!(self.status, TransferStatus::Corrected | TransferStatus::Reversed)
-            && self.amount == 0
+        matches!(
+            self.status,
+            TransferStatus::Corrected | TransferStatus::Reversed | TransferStatus::BroughtForward
+        ) && self.amount == 0
     }
 
     pub fn encode(&self) -> Vec<u8> {
