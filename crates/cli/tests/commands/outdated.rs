@@ -181,18 +181,25 @@ fn a_host_that_lags_does_not_vouch_for_an_old_setting() {
 
 #[test]
 fn a_plan_that_has_no_settings_is_fetched_with_those_of_its_hosts() {
-    let shell = with_a_later_setting("max_disk_mib = 5");
-    let secret = Deployment::open(&shell.path("theirs")).unwrap().shape().secret;
-    // As 0.6.2 wrote it.
-    for host in shell.read("hosts.txt").lines() {
-        let path = format!("{host}/deployment.sealed");
-        let mut copy = PlanCopy::open(&shell.read(&path), &secret).unwrap();
-        let is_old = |it: &&str| !it.starts_with("[settings") && !it.starts_with("max_disk_mib");
-        let lines = Vec::from_iter(copy.deployment.lines().filter(is_old));
-        copy.deployment = lines.join("\n").replacen("version = 3", "version = 2", 1);
-        fs::write(shell.path(&path), copy.seal(&secret)).unwrap();
+    for (later, applied_to, expected) in
+        [("77", "", Some(77)), ("100", "tower-1", Some(100)), ("\"default\"", "", None)]
+    {
+        let shell = with_a_later_setting("max_disk_mib = 5");
+        set(&shell, "tallyfern-data", &format!("max_disk_mib = {later}"));
+        shell.fails(&format!("{APPLY} {applied_to}"), 1, INSTALLED);
+        let secret = Deployment::open(&shell.path("theirs")).unwrap().shape().secret;
+        // As 0.6.2 wrote it.
+        for host in shell.read("hosts.txt").lines() {
+            let path = format!("{host}/deployment.sealed");
+            let mut copy = PlanCopy::open(&shell.read(&path), &secret).unwrap();
+            let is_old =
+                |it: &&str| !it.starts_with("[settings") && !it.starts_with("max_disk_mib");
+            let lines = Vec::from_iter(copy.deployment.lines().filter(is_old));
+            copy.deployment = lines.join("\n").replacen("version = 3", "version = 2", 1);
+            fs::write(shell.path(&path), copy.seal(&secret)).unwrap();
+        }
+        assert_eq!(quota_after_a_fetch(&shell), expected);
     }
-    assert_eq!(quota_after_a_fetch(&shell), Some(77));
 }
 
 #[test]
@@ -213,4 +220,35 @@ fn a_dead_hosts_successor_gets_the_settings_of_its_mates() {
     fs::remove_dir_all(shell.path(host)).unwrap();
     let said = shell.feed(&apply, "").unwrap_err();
     assert!(!said.contains(INSTALLED), "the new host has no settings");
+}
+
+/// Two copies of the folder have each made a change, and taken it to a host of its own.
+fn assert_hosts_that_have_parted_ways_are_brought_together(change: impl Fn(&Shell, &str, u32)) {
+    let shell = with_a_later_setting("");
+    shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
+    for (number, data) in (0..).zip(["tallyfern-data", "theirs"]) {
+        change(&shell, data, number);
+        shell.fails(&format!("{APPLY} tower-{number} --data {data}"), 1, INSTALLED);
+    }
+    shell.fails(APPLY, 1, "is outdated");
+    let fetched = shell.ok("deploy fetch --ssh 'sh remote.sh'");
+    let said = shell.feed(APPLY, "").unwrap_err();
+    assert!(said.contains(INSTALLED), "no plan can be applied: {said}");
+    assert!(fetched.contains("has changes that this plan lacks"), "{fetched}");
+    shell.fails(&format!("{APPLY} --data theirs"), 1, "is outdated");
+}
+
+#[test]
+fn a_fetch_settles_on_one_of_two_settings_that_hosts_have() {
+    assert_hosts_that_have_parted_ways_are_brought_together(|shell, data, number| {
+        set(shell, data, &format!("max_disk_mib = {}", 80 + number));
+    });
+}
+
+#[test]
+#[should_panic(expected = "no plan can be applied")]
+fn a_fetch_settles_on_one_of_two_directories_that_hosts_have() {
+    assert_hosts_that_have_parted_ways_are_brought_together(|shell, data, number| {
+        shell.ok(&format!("deploy drain {number} --key signing.key --data {data}"));
+    });
 }

@@ -71,15 +71,20 @@ impl Deployment {
         tell: &dyn Fn(String),
     ) -> anyhow::Result<Option<String>> {
         let skip = |error| tell(format!("Skipped: {error:#}"));
-        let newest = |read: &dyn Fn(&str) -> anyhow::Result<Evidence>| {
+        let copies = |read: &dyn Fn(&str) -> anyhow::Result<Evidence>| {
             let find =
                 |host| read(host).and_then(|it| self.copy_in(host, &it)).map_err(skip).ok()?;
-            let newer = self.hosts().filter_map(find).filter(|it| !self.state.includes(&it.state));
-            newer.max_by_key(|it| (it.state.edits.len(), it.state.directory().serial))
+            Vec::from_iter(self.hosts().filter_map(find))
         };
-        let installed = newest(&|host| self.installed_on(host, shell));
+        let take_newest = |copies: &mut Vec<Found>| {
+            let is_any_newer = copies.iter().any(|it| !self.state.includes(&it.state));
+            copies.sort_by_key(|it| (it.state.directory().serial, it.state.edits.len()));
+            copies.pop_if(|_| is_any_newer)
+        };
+        let mut on_hosts = copies(&|host| self.installed_on(host, shell));
+        let installed = take_newest(&mut on_hosts);
         // Changes that have not been applied are kept only if they came after all that were.
-        let written = newest(&|host| self.written_for(host))
+        let written = take_newest(&mut copies(&|host| self.written_for(host)))
             .filter(|it| installed.as_ref().is_none_or(|other| it.state.includes(&other.state)));
         let Some(Found { host, state, signed_directory }) = written.or(installed) else {
             return Ok(None);
@@ -89,6 +94,11 @@ impl Deployment {
         replace_file(&kept, &toml::to_string(&outdated)?, SECRET)?;
         replace_file(&self.signed_path(), &signed_directory, PUBLIC)?;
         self.adopt_settings(shell)?;
+        for Found { host, state, .. } in on_hosts {
+            if self.state.overrule(&state) {
+                tell(format!("{host} has changes that this plan lacks. `apply` will undo them."));
+            }
+        }
         self.write_state().map(|()| Some(host))
     }
 
@@ -173,8 +183,21 @@ impl Deployment {
 }
 
 impl State {
-    /// Whether it is `other`, or was made from it.
+    /// Whether it is `other`, was made from it, or has overruled it.
     fn includes(&self, other: &Self) -> bool {
-        self.edits.starts_with(&other.edits) && self.directory().serial >= other.directory().serial
+        other.edits.iter().all(|it| self.edits.contains(it))
+            && self.directory().serial >= other.directory().serial
+    }
+
+    /// Tells whether `other` had gone another way. If hosts have both plans, one must give way, or
+    /// each host would refuse the other's. A directory never does, as nodes may have acted on it.
+    fn overrule(&mut self, other: &Self) -> bool {
+        let lacking = Vec::from_iter(other.edits.iter().filter(|it| !self.edits.contains(it)));
+        if lacking.is_empty() || other.directory() != self.directory() {
+            return false;
+        }
+        // The choice is itself a change, as a colleague may have made the opposite one.
+        self.edits.extend(lacking.into_iter().copied().chain([rand::random()]));
+        true
     }
 }
