@@ -24,7 +24,7 @@ After that upgrade the relay waits for its third replica, which the guide now sa
 | After two operators had applied settings to different hosts, every command refused both plans, even `stop --force` | `fetch` took each plan in turn, and the other host refused it | `fetch` chooses one and records that it overrules the other |
 | `deploy stop --force relay-0` would also stop a site called `relay-0` | Commands take all names in one list | Such a site is refused |
 
-The first mattered most. [2170](2170-two-replicas-as-a-pair.md) chose 10 s to keep brief cuts out of a pair's one cost, and most groups would not have had that delay.
+The first mattered most. [2170](2170-two-replicas-as-a-pair.md) chose 10 s to keep brief cuts out of a pair's one cost, and a group that had seen a restart or a stall could lose that delay.
 
 **Left.** `fetch` overrules no plan with another directory, as nodes may have acted on it. A replica that hears nobody but is still heard closes its links after 3 s, and so
 should be marked sooner than a silent one. That is from reading, and no run showed a cost.
