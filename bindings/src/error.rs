@@ -80,6 +80,7 @@ impl From<Error> for WalletError {
             | Error::Pay(PayError::Invoice(InvoiceError::UnknownRelay(_)))
             | Error::Funds(FundsError::NoChannel | FundsError::Busy)
             | Error::Open(_)
+            | Error::IdsUnread
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,
             Error::Chain(_) => Self::Chain,

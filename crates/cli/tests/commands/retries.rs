@@ -6,7 +6,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallyfern_wire::channel::SPLICE_FEE;
 
-use crate::rig::{MARKS, Running, SMALL_CLUSTER, Shell, command_line};
+use crate::rig::{MARKS, Rehearsal, Running, SMALL_CLUSTER, Shell, command_line, eventually};
 
 /// Does `work` while Alice's relay stands still.
 fn without_relay(up: &Running, work: impl FnOnce()) {
@@ -123,6 +123,48 @@ fn an_equal_order_is_known_after_a_rename_and_after_a_restore_from_the_file_or_t
         is_equal(&shell, &format!("{pay} {wallet}"));
         assert_eq!(shell.payments(wallet).len(), 1);
     }
+}
+
+#[test]
+fn a_restore_that_has_not_heard_its_towers_takes_no_order_for_a_new_one() {
+    let shell = Rehearsal::start("--block-ms 200 --replicas 1");
+    let (bob, to) = (shell.alice_and_bob(), shell.ok("wallet deposit -w bob --offline"));
+    let orders = [format!("pay {bob} 100"), format!("withdraw 5000 {}", to.trim())]
+        .map(|order| format!("wallet {order} --wait 90 -w"));
+    orders.iter().for_each(|order| drop(shell.ok(&format!("{order} alice"))));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_100);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    // The relay forgets an outcome once a later wake says that it was shown.
+    shell.ok("wallet sync -w alice --wait 90");
+    let words = shell.ok("wallet words -w alice");
+
+    shell.ok("deploy stop tower-0 tower-1 tower-2 --force");
+    eventually(|| {
+        let said = shell.feed("wallet restore -w found --wait 10", &words).unwrap_err();
+        if shell.balance("found")["on_chain"] != 0 { Ok(()) } else { Err(said) }
+    });
+    for order in &orders {
+        let order = order.replace("--wait 90", "--wait 5");
+        shell.fails(&format!("{order} found"), 1, "the lost phone may have made this order");
+    }
+
+    shell.ok("deploy start");
+    shell.sync_until("found", |it| it["status"] == "open");
+    orders.iter().for_each(|order| drop(is_equal(&shell, &format!("{order} found"))));
+    shell.ok(&format!("wallet pay -w found {bob} 200 --wait 90"));
+}
+
+#[test]
+#[should_panic(expected = "the next channel is closed too")]
+fn a_close_that_is_repeated_after_a_restore_from_the_words_leaves_the_next_channel_open() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    shell.ok("wallet new --wait 90");
+    shell.ok("wallet close --wait 90");
+    shell.sync_until("default", |it| it["spendable"] != 0 && it["closing"] == 0);
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words")).unwrap();
+    let said = shell.command("wallet close -w found --wait 90").output().unwrap();
+    assert_eq!(said.status.code(), Some(3), "the next channel is closed too");
 }
 
 #[test]

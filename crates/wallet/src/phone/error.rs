@@ -26,6 +26,11 @@ pub enum Error {
     IdUnchecked(u64),
     #[error("id {0} already names a withdrawal with another amount or address")]
     WithdrawalIdTaken(u64),
+    #[error(
+        "nothing was paid: the lost phone may have made this order, and the restore has yet to hear \
+         from the towers that would know. Sync, and then give the order again"
+    )]
+    IdsUnread,
     #[error("this wallet has had no channel with the number {0}")]
     UnknownChannel(u32),
     #[error(

@@ -233,6 +233,7 @@ impl Phone {
                 _ => Err(Error::IdTaken(id)),
             };
         }
+        self.check_ids()?;
         self.wallet.pay(order)?;
         self.finish_turn()?;
         let lost = || self.store.error(Problem::Damaged("a payment cannot be found".into()));

@@ -118,6 +118,12 @@ impl Phone {
         })
     }
 
+    /// An id that the store lacks is free only once a restore has read the diary.
+    pub(super) fn check_ids(&self) -> Result<(), Error> {
+        let is_in_doubt = self.wallet.read_only().is_none() && self.wallet.may_lack_ids();
+        if is_in_doubt { Err(Error::IdsUnread) } else { Ok(()) }
+    }
+
     /// One that no payment or withdrawal has.
     pub fn unused_id(&self) -> Result<u64, Error> {
         loop {
@@ -169,6 +175,7 @@ impl Phone {
             let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));
             return if same { Ok(known) } else { Err(Error::WithdrawalIdTaken(id)) };
         }
+        self.check_ids()?;
         if self.wallet.awaited_withdrawal() > 0 {
             return Err(crate::FundsError::Busy.into());
         }
