@@ -24,7 +24,7 @@ pub struct Block {
 }
 
 impl Block {
-    pub(crate) fn after(parent: Cursor, hash: BlockHash, txs: Vec<Transaction>) -> Self {
+    pub fn after(parent: Cursor, hash: BlockHash, txs: Vec<Transaction>) -> Self {
         let height = parent.height + 1;
         Self { height, hash, parent: parent.hash, time: time_at(height), txs }
     }
@@ -70,6 +70,6 @@ fn time_at(height: Height) -> u32 {
 }
 
 /// The median time of the eleven blocks that end at `height` (BIP 113).
-pub(crate) fn median_time(height: Height) -> u32 {
+pub fn median_time(height: Height) -> u32 {
     time_at(if height < 10 { height.div_ceil(2) } else { height - 5 })
 }

@@ -1,22 +1,19 @@
-//! The chain interface and the simulated chain.
+//! The chain's interface: blocks, limits, the protocol and its clients.
 //!
-//! Nodes use [`ChainClient`]. [`run`] serves a [`Ledger`] from disk, tests and simulators drive
-//! one directly, and [`ChainControl`] stages faults.
+//! Nodes use [`ChainClient`], and [`ChainControl`] stages faults. `tallyfern-simchain` serves both.
 
 mod block;
 mod client;
-mod lean;
-mod ledger;
-mod protocol;
+pub mod faucet;
+pub mod lean;
+pub mod package;
+pub mod protocol;
 mod rejection;
-mod server;
-mod store;
 
-pub use block::{Block, ChainEvent, Cursor};
+pub use block::{Block, ChainEvent, Cursor, median_time};
 pub use client::{ChainClient, ChainControl, ChainError, Look};
+pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};
 pub use lean::without_padding;
-pub use ledger::*;
+pub use package::{MAX_CHECK_COST, MAX_PACKAGE_TXS, MAX_WEIGHT};
 pub use rejection::{Refusal, Rejection};
-pub use server::{Config, Server, read_blocks, run};
-pub use store::{MemoryStore, Read, Store, Writes};
 pub use tallyfern_wire::chain::Coin;

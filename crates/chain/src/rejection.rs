@@ -56,7 +56,7 @@ pub enum Rejection {
 pub struct Refusal(pub String);
 
 impl Refusal {
-    pub(crate) fn unless_within(what: &str, value: u64, limit: u64) -> Result<(), Self> {
+    pub fn unless_within(what: &str, value: u64, limit: u64) -> Result<(), Self> {
         if (1..=limit).contains(&value) {
             return Ok(());
         }

@@ -35,7 +35,7 @@ fn check_folder(dir: &Path) -> anyhow::Result<ExitCode> {
     };
     let record = Record::read(open("script.jsonl")?, open("history.jsonl")?)?;
     let mut blocks = Blocks::default();
-    for block in tallyfern_chain::read_blocks(&dir.join("chain"))? {
+    for block in tallyfern_simchain::read_blocks(&dir.join("chain"))? {
         let block = block?;
         blocks.add(block.height, block.txs);
     }

@@ -22,8 +22,8 @@ pub struct Options {
 }
 
 pub fn chain(options: &Options) -> anyhow::Result<ExitCode> {
-    let config = tallyfern_chain::Config::read(&options.config)?;
-    serve(options, || block_on(options.threads.into(), tallyfern_chain::run(config)))
+    let config = tallyfern_simchain::Config::read(&options.config)?;
+    serve(options, || block_on(options.threads.into(), tallyfern_simchain::run(config)))
 }
 
 pub fn tower(options: &Options) -> anyhow::Result<ExitCode> {

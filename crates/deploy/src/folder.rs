@@ -174,14 +174,14 @@ pub(crate) fn config(
     }
     let (listen, data_dir) = (listen.to_string(), format!("../{}", data_name(node)));
     Ok(match node {
-        Node::Chain => toml::to_string(&tallyfern_chain::Config {
+        Node::Chain => toml::to_string(&tallyfern_simchain::Config {
             // Whoever reaches it can rewrite the chain, so a deployment has none.
             control: admin.is_default().then(|| plan.private(node).to_string()),
             admin,
             faucet_key: Some(shape.faucet_key().public()),
             block_ms: shape.block_ms,
             block_txs: shape.block_txs,
-            ..tallyfern_chain::Config::new(listen, data_dir)
+            ..tallyfern_simchain::Config::new(listen, data_dir)
         })?,
         Node::Tower(id) => {
             let seed = shape.tower_seed(id);

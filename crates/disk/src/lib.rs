@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
 pub use journal::{JournalWrite, whole_writes};
-pub use opening::{prepare_store, sparing_journals, sync_path};
+pub use opening::{prepare_store, sparing_journals};
 pub use remains::Remains;
 pub use scrub::Scrub;
 pub use store::LoggedStore;

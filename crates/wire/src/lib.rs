@@ -10,6 +10,7 @@ pub mod deadlines;
 pub mod diary;
 pub mod directory;
 pub mod envelope;
+pub mod files;
 pub mod forwarding;
 pub mod frame;
 pub mod gate;

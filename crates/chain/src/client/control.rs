@@ -37,12 +37,12 @@ impl ChainControl {
         self.call(ControlRequest::Force(txs)).await
     }
 
-    /// See [`crate::Ledger::flood`].
+    /// See `Ledger::flood`.
     pub async fn flood(&self, txs: u32, blocks: u32, fee_multiple: f64) -> Result<(), ChainError> {
         self.call(ControlRequest::Flood { txs, blocks, fee_multiple }).await
     }
 
-    /// See [`crate::Ledger::reorg`].
+    /// See `Ledger::reorg`.
     pub async fn reorg(&self, depth: u32) -> Result<Cursor, ChainError> {
         self.call(ControlRequest::Reorg { depth }).await
     }
@@ -57,7 +57,7 @@ impl ChainControl {
         self.call(ControlRequest::SetBlockTxs(block_txs)).await
     }
 
-    /// See [`crate::Ledger::forget_replaced`]. Lasts until a restart.
+    /// See `Ledger::forget_replaced`. Lasts until a restart.
     pub async fn forget_replaced(&self) -> Result<(), ChainError> {
         self.call(ControlRequest::ForgetReplaced).await
     }

@@ -6,7 +6,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height};
 
 use super::{ChainClient, ChainError, Greeting, check_height};
-use crate::ledger::rules::check_package_size;
+use crate::package::check_package_size;
 use crate::protocol::{MAX_REQUEST_ITEMS, Request};
 use crate::{Cursor, Rejection};
 

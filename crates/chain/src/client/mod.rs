@@ -23,8 +23,8 @@ use tokio::time::timeout;
 pub use control::ChainControl;
 pub use look::Look;
 
-use crate::ledger::faucet::{check_grant_count, request_digest};
-use crate::ledger::rules::{check_cost, check_package_cost, check_package_size};
+use crate::faucet::{check_grant_count, request_digest};
+use crate::package::{check_cost, check_package_cost, check_package_size};
 use crate::protocol::{
     BATCH_BYTES, CHAIN, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
 };
@@ -148,7 +148,7 @@ impl ChainClient {
         self.call(&Request::FeeRate).await
     }
 
-    /// As [`crate::Ledger::shown`].
+    /// As `Ledger::shown`.
     pub async fn shown(
         &self,
         outpoints: &[OutPoint],

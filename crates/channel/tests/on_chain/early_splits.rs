@@ -1,9 +1,10 @@
 //! A split with no wait, and the holds that a relay waives in it.
 
 use bitcoin::{Sequence, Transaction, Witness};
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::closing::{Fate, Waiver};
 use tallyfern_channel::tx::waive_holds;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::channel::ChannelKind::{NoBellPhone, Phone};
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, Side};

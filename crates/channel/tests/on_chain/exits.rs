@@ -1,9 +1,10 @@
 //! The bell, the summons and the exit, and the vault that a phone's words can sweep.
 
 use bitcoin::{ScriptBuf, Sequence, Transaction};
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::closing::{Fate, Standing};
 use tallyfern_channel::tx::{BELL_VALUE, Exit};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{OutputStatus, is_commitment, is_exit, is_summons, summons_blocks};
 use tallyfern_wire::channel::ChannelKind::{NoBellPhone, Phone};

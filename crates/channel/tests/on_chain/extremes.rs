@@ -1,10 +1,10 @@
 //! Every corner of the limits, on a ledger that runs Bitcoin Core's interpreter.
 
-use tallyfern_chain::Ledger;
 use tallyfern_channel::State;
 use tallyfern_channel::closing::Fate;
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::BUDGET;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;

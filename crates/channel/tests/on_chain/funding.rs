@@ -1,8 +1,9 @@
 //! Opening a channel, and what its commitments show.
 
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::records::{funding_tag, state_number};
 use tallyfern_channel::tx::{BELL_VALUE, Commitment, Funding, FundingError, host_cost, reserve};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::{Contribution, Side, Sides};

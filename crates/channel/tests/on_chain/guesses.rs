@@ -1,8 +1,8 @@
 //! States that never came: a phone's guesses, and a relay's drafts.
 
-use tallyfern_chain::Ledger;
 use tallyfern_channel::tx::host_cost;
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone, UnsealedPhone};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
 use tallyfern_wire::codec;

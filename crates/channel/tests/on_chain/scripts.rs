@@ -11,8 +11,9 @@ use bitcoin::{
     Amount, EcdsaSighashType, Script, Sequence, TapLeafHash, TapSighashType, Transaction, TxOut,
     Witness,
 };
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::State;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::ChannelKind::{Phone, SoloClaimPhone};
 use tallyfern_wire::channel::Side::{Guest, Host};

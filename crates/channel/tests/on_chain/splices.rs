@@ -1,12 +1,13 @@
 //! Splices, friendly closes and plain coins.
 
 use bitcoin::{ScriptBuf, Transaction};
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::State;
 use tallyfern_channel::records::funding_tag;
 use tallyfern_channel::tx::{
     BELL_VALUE, Farewell, Funding, FundingError, Spliced, recoin, splice_cost,
 };
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::ChannelKind::Phone;

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, ScriptBuf, TxIn, TxOut, Witness};
-use tallyfern_chain::{Ledger, without_padding};
+use tallyfern_chain::without_padding;
 use tallyfern_channel::records::{MAX_CLAIM_RECORD_BYTES, Remedy};
 use tallyfern_channel::tx::BUDGET;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::Side::{Guest, Host};

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_chain::{Ledger, Rejection};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::closing::{Closing, HoldChoice, Resolution, Waiver};
 use tallyfern_channel::records::{Plan, Remedy, claim_record, penalty_record, penalty_record_1};
 use tallyfern_channel::tx::{ChainView, Commitment, FeeCoin, Funding, host_cost, reserve};
 use tallyfern_channel::{LiveState, State, Terms};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::{OutputStatus, Spend};
 use tallyfern_wire::channel::{
     ChannelKind, ClaimLock, Coin, CommitmentSignatures, Contribution, Lock, Side, Sides,

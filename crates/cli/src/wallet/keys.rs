@@ -162,5 +162,5 @@ fn make_key(file: &Path) -> io::Result<()> {
         Err(raced) if raced.error.kind() == io::ErrorKind::AlreadyExists => {}
         Err(failure) => return Err(failure.error),
     }
-    tallyfern_disk::sync_path(&folder)
+    tallyfern_wire::files::sync_path(&folder)
 }

@@ -3,8 +3,9 @@
 
 use serde_json::{Value, json};
 use socket2::{SockFilter, SockRef};
-use tallyfern_chain::{ChainClient, Config, Server};
+use tallyfern_chain::ChainClient;
 use tallyfern_channel::tx::recoin;
+use tallyfern_simchain::{Config, Server};
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::crypto::Secret;
 use tokio::net::{TcpListener, TcpStream};

@@ -6,7 +6,7 @@ use tallyfern_wire::directory::Directory;
 use crate::Node;
 
 pub(super) enum NodeConfig {
-    Chain(tallyfern_chain::Config),
+    Chain(tallyfern_simchain::Config),
     Tower(tallyfern_tower::Config),
     Replica(tallyfern_relay::Config),
 }

@@ -62,7 +62,7 @@ pub fn audit(dir: &Path) -> anyhow::Result<Audit> {
     if !chain_dir.exists() {
         return Ok(audit);
     }
-    tallyfern_chain::read_blocks(&chain_dir)
+    tallyfern_simchain::read_blocks(&chain_dir)
         .and_then(|blocks| audit.with_chain(blocks))
         .with_context(|| format!("cannot read {}", chain_dir.display()))
 }

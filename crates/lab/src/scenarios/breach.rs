@@ -158,7 +158,7 @@ fn slots(evidence: &Evidence, is_uncontested: bool) -> anyhow::Result<Vec<Figure
     let heights = || penalties().map(|penalty| penalty.at.height);
     let span = heights().min().unwrap_or(0)..heights().max().unwrap_or(0);
     let (mut with_claims, mut others, mut empty) = (0, 0, 0);
-    for block in tallyfern_chain::read_blocks(&evidence.dir.join(CHAIN_DIR))? {
+    for block in tallyfern_simchain::read_blocks(&evidence.dir.join(CHAIN_DIR))? {
         let block = block?;
         let height =
             RunHeight::from(block.height) - RunHeight::from(record.base_height.unwrap_or(0));

@@ -4,8 +4,9 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use serde_json::json;
-use tallyfern_chain::{Block, ChainClient, ChainControl, Config, Cursor, Server};
+use tallyfern_chain::{Block, ChainClient, ChainControl, Cursor};
 use tallyfern_lab::audit::{CHAIN_DIR, Kind, audit};
+use tallyfern_simchain::{Config, Server};
 use tallyfern_wire::crypto::VerifyKey;
 
 use crate::closes::breached;

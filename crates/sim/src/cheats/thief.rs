@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_chain::{ChainEvent, Ledger};
+use tallyfern_chain::ChainEvent;
 use tallyfern_channel::closing::{Closing, HoldChoice, Resolution, Waiver};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, LiveState};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::{OutputStatus, Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};

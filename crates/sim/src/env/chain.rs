@@ -4,7 +4,8 @@ use std::any::Any;
 use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
-use tallyfern_chain::{ChainEvent, Cursor, Ledger, Params, Rejection};
+use tallyfern_chain::{ChainEvent, Cursor, Rejection};
+use tallyfern_simchain::{Ledger, Params};
 use tallyfern_wire::chain::is_commitment;
 
 use super::{Env, Input};

@@ -10,9 +10,9 @@ mod reorgs;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_chain::Ledger;
 use tallyfern_replica::StateView;
 use tallyfern_replica::store::MemoryStore;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{Margins, is_final};

@@ -1,7 +1,7 @@
 //! A payee, alone, keeps its relay's timeout out of every block until the payer has been refunded.
 
 #[allow(dead_code, reason = "a part of it is used")]
-#[path = "../../../chain/tests/chain/txs.rs"]
+#[path = "../../../simchain/tests/chain/txs.rs"]
 mod txs;
 
 use bitcoin::hashes::Hash;

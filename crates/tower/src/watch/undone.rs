@@ -149,7 +149,7 @@ mod tests {
     use bitcoin::Witness;
     use bitcoin::absolute::LockTime;
     use bitcoin::transaction::Version;
-    use tallyfern_chain::Ledger;
+    use tallyfern_simchain::Ledger;
 
     use super::*;
     use crate::archive::DiskState;

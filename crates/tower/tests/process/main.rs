@@ -3,7 +3,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 #[allow(dead_code, reason = "a part of it is used")]
-#[path = "../../../chain/tests/chain/txs.rs"]
+#[path = "../../../simchain/tests/chain/txs.rs"]
 mod txs;
 
 mod configs;

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
-use tallyfern_chain::{ChainClient, Coin, MAX_COINS, Rejection};
+use tallyfern_chain::{ChainClient, Coin, Rejection};
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
+use tallyfern_simchain::MAX_COINS;
 use tallyfern_wire::chain::{OutputStatus, Spend, coin_script};
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};

@@ -1,7 +1,8 @@
 //! Promise 4: what a tower does once a commitment is published.
 
 use bitcoin::{Transaction, TxOut, consensus};
-use tallyfern_chain::{ChainEvent, Ledger};
+use tallyfern_chain::ChainEvent;
+use tallyfern_simchain::Ledger;
 use tallyfern_tower::Input;
 use tallyfern_wire::envelope::Finding::{Behind, Good, Spent};
 

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::Transaction;
-use tallyfern_chain::{ChainEvent, Ledger, Rejection};
+use tallyfern_chain::{ChainEvent, Rejection};
 use tallyfern_net::{CloseCause, ConnectionId, Event, LinkId};
+use tallyfern_simchain::Ledger;
 use tallyfern_tower::{
     ChainAnswer, ChainRequest, FromMate, Input, MemoryStore, Output, Quotas, Round, Settings,
     Store, Survey, Tower, Writes,

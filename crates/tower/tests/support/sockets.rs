@@ -61,7 +61,7 @@ pub struct Site {
     pub control: ChainControl,
     pub configs: Vec<Config>,
     pub penalty_window: u16,
-    _server: tallyfern_chain::Server,
+    _server: tallyfern_simchain::Server,
     /// Bound, so that a tower's port stays its own while it is dead.
     _ports: Reservations,
     _folder: TempDir,
@@ -70,9 +70,10 @@ pub struct Site {
 impl Site {
     pub async fn new(parent: &Path, towers: usize, penalty_window: u16) -> Self {
         let folder = tempfile::tempdir_in(parent).unwrap();
-        let mut config = tallyfern_chain::Config::new("127.0.0.1:0", folder.path().join("chain"));
+        let mut config =
+            tallyfern_simchain::Config::new("127.0.0.1:0", folder.path().join("chain"));
         (config.control, config.block_ms) = (Some("127.0.0.1:0".into()), 24 * 60 * 60 * 1000);
-        let server = tallyfern_chain::Server::start(config).await.unwrap();
+        let server = tallyfern_simchain::Server::start(config).await.unwrap();
         let (mut ports, host) = (Reservations::default(), own_loopback());
         let addresses =
             Vec::from_iter((0..towers).map(|_| ports.any_on(host).unwrap().to_string()));

@@ -277,9 +277,9 @@ fn a_leave_that_is_refused_after_a_failed_write_is_not_stored() {
 /// What a restored wallet finds of a payout at that channel's key, while its relay is silent.
 async fn found_of_a_payout(channel: u32) -> Amount {
     let rig = Rig::new();
-    let config = tallyfern_chain::Config::new("127.0.0.1:0", rig.dir.path().join("chain"));
-    let config = tallyfern_chain::Config { block_ms: 50, ..config };
-    let server = tallyfern_chain::Server::start(config).await.unwrap();
+    let config = tallyfern_simchain::Config::new("127.0.0.1:0", rig.dir.path().join("chain"));
+    let config = tallyfern_simchain::Config { block_ms: 50, ..config };
+    let server = tallyfern_simchain::Server::start(config).await.unwrap();
     let chain = server.address().to_string();
     let directory = Directory { chain, ..rig.phone.wallet().directory().clone() };
     let words = "legal winner thank year wave sausage worth useful legal winner thank yellow";

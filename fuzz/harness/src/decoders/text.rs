@@ -122,7 +122,7 @@ pub fn configs(dice: &mut Dice) -> Option<()> {
     let read = [
         tallyfern_relay::Config::read(&file).is_ok(),
         tallyfern_tower::Config::read(&file).is_ok(),
-        tallyfern_chain::Config::read(&file).is_ok(),
+        tallyfern_simchain::Config::read(&file).is_ok(),
     ];
     read.contains(&true).then_some(())
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use tallyfern_chain::Ledger;
 use tallyfern_channel::Channel;
 use tallyfern_relay::Relay;
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_sim::StoredChannel;
+use tallyfern_simchain::Ledger;
 use tallyfern_tower::{Quotas, Tower};
 use tallyfern_wallet::{Payment, Setup, Wallet};
 use tallyfern_wire::crypto::{DhPublic, Secret};

@@ -62,7 +62,7 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     let shape = Shape { relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
     let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
-        tallyfern_disk::sync_path(folder)
+        tallyfern_wire::files::sync_path(folder)
             .with_context(|| format!("cannot sync {}", folder.display()))?;
     }
     say(format_args!(

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
-use tallyfern_chain::Ledger;
 use tallyfern_channel::closing::Waiver;
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, Completed, State, records};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ClaimEnd, Side, Step};
 use tallyfern_wire::deadlines::{Margins, is_final};

@@ -10,8 +10,9 @@ use bitcoin::{
     EcdsaSighashType, OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut,
     Witness, absolute, ecdsa,
 };
-use tallyfern_chain::{Coin, Ledger, Rejection};
+use tallyfern_chain::{Coin, Rejection};
 use tallyfern_channel::tx::recoin;
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::{OutputStatus, coin_script};
 use tallyfern_wire::crypto::{SECP, SignKey, VerifyKey};
 use tallyfern_wire::{Amount, Preimage, channel};

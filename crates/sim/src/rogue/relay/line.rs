@@ -1,8 +1,8 @@
 //! One channel, with every stage that it has been through.
 
-use tallyfern_chain::Ledger;
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, State};
+use tallyfern_simchain::Ledger;
 use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ClaimEnd, Side};

@@ -107,7 +107,7 @@ impl FolderKeystore {
         file.write_all_at(&[first, vec![0; PAGE_BYTES]].concat(), 0)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        tallyfern_disk::sync_path(&self.0)
+        tallyfern_wire::files::sync_path(&self.0)
     }
 }
 

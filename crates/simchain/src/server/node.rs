@@ -1,0 +1,337 @@
+//! What the server's tasks share, and what they do with each request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bitcoin::{OutPoint, Transaction};
+use rayon::prelude::*;
+use serde::Serialize;
+use tallyfern_admin::ChainStatus;
+use tallyfern_chain::lean::findings;
+use tallyfern_chain::protocol::{
+    BATCH_BYTES, ControlRequest, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Position, Request,
+};
+use tallyfern_chain::{Cursor, FaucetId, Refusal, Rejection};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::{Signature, VerifyKey};
+use tallyfern_wire::{Amount, codec};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use super::checks::{Checks, Visit};
+use super::config::{Config, check_block_ms, check_block_txs};
+use super::disk::{DiskStore, DiskView};
+use super::pages::{PageCache, page};
+use crate::Ledger;
+use crate::ledger::admission::{self, Package, Route, Screened};
+use crate::ledger::faucet;
+use crate::ledger::records::History;
+
+const TIP_WAIT: Duration = Duration::from_secs(1);
+/// Waking every core costs more than checking fewer packages than this.
+const MIN_PARALLEL_ITEMS: usize = 128;
+/// Inputs times bytes. A request with more is checked on one thread, and only so many at once, so
+/// that they leave threads for all else.
+const COSTLY: u64 = 10_000_000;
+const MAX_COSTLY_REQUESTS: usize = 32;
+const MAX_MINED_BLOCKS: u64 = 1_000_000;
+
+pub(super) type Answer = Arc<Vec<u8>>;
+
+/// The chain as of its last durable block. Reading it takes no lock.
+#[derive(Clone)]
+struct Published {
+    tip: Cursor,
+    view: DiskView,
+}
+
+/// An error from any of its calls is a failure of the server, not of a request.
+pub(super) struct Node {
+    ledger: Mutex<Ledger<DiskStore>>,
+    published: watch::Sender<Published>,
+    checks: Arc<Checks>,
+    costly: Arc<Semaphore>,
+    block_ms: watch::Sender<Option<u64>>,
+    pages: PageCache,
+    faucet_key: Option<VerifyKey>,
+    /// The last field, so that its channel closes only once the disk is free.
+    pub failures: mpsc::Sender<anyhow::Error>,
+}
+
+impl Node {
+    pub fn open(config: &Config, failures: mpsc::Sender<anyhow::Error>) -> Result<Self> {
+        let ledger = Ledger::open(DiskStore::open(&config.data_dir)?, config.params());
+        let view = ledger.store().view.clone();
+        view.check()?;
+        Ok(Self {
+            published: watch::Sender::new(Published { tip: ledger.tip(), view }),
+            ledger: Mutex::new(ledger),
+            checks: Arc::default(),
+            costly: Arc::new(Semaphore::new(MAX_COSTLY_REQUESTS)),
+            block_ms: watch::Sender::new(Some(config.block_ms)),
+            pages: PageCache::default(),
+            faucet_key: config.faucet_key,
+            failures,
+        })
+    }
+
+    pub fn tip(&self) -> Cursor {
+        self.published.borrow().tip
+    }
+
+    pub async fn status(self: &Arc<Self>) -> Result<ChainStatus> {
+        let block_ms = *self.block_ms.borrow();
+        self.with_ledger(move |ledger| ChainStatus {
+            height: ledger.tip().height,
+            block_ms,
+            mempool_txs: ledger.mempool_len() as u64,
+            fee_rate: ledger.fee_rate(),
+        })
+        .await
+    }
+
+    pub async fn answer(self: Arc<Self>, request: Request) -> Result<Answer> {
+        let items = match &request {
+            Request::Outputs(outpoints)
+            | Request::LeanOutputs(outpoints)
+            | Request::Shown(outpoints) => outpoints.len(),
+            Request::Broadcast(packages) => packages.len(),
+            _ => 1,
+        };
+        let allowed =
+            Refusal::unless_within("a list's length", items as u64, MAX_REQUEST_ITEMS as u64);
+        if allowed.is_err() {
+            return Ok(encode(allowed));
+        }
+        let published = self.published.borrow().clone();
+        Ok(match request {
+            Request::Tip => ok(published.tip),
+            Request::Outputs(outpoints) => {
+                self.read(published.view, move |view| ok(statuses(view, &outpoints))).await?
+            }
+            Request::LeanOutputs(outpoints) => {
+                let find =
+                    move |view: &DiskView| ok(findings(&outpoints, |it| History(view).status(it)));
+                self.read(published.view, find).await?
+            }
+            Request::Coins(key) => {
+                self.read(published.view, move |view| ok(History(view).coins(&key))).await?
+            }
+            Request::Broadcast(packages) => encode(self.broadcast(published.view, packages).await?),
+            Request::FeeRate => ok(self.with_ledger(|ledger| ledger.fee_rate()).await?),
+            Request::Shown(outpoints) => {
+                ok(self.with_ledger(move |ledger| ledger.shown(&outpoints)).await?)
+            }
+            Request::Faucet(id, grants) => self.grant(id, grants, None).await?,
+            Request::SignedFaucet(id, grants, signature) => {
+                self.grant(id, grants, Some(signature)).await?
+            }
+            Request::Blocks(position) => self.next_page(position).await?,
+        })
+    }
+
+    pub async fn obey(self: Arc<Self>, request: ControlRequest) -> Result<Answer> {
+        Ok(match request {
+            ControlRequest::Mine { blocks } => encode(self.mine(blocks).await?),
+            ControlRequest::Force(txs) => {
+                let packages =
+                    in_parallel(txs, |tx| admission::package(vec![tx], Route::Forced)).await?;
+                ok(self.offer(packages, Route::Forced).await?)
+            }
+            ControlRequest::Flood { txs, blocks, fee_multiple } => encode(
+                self.with_ledger(move |ledger| ledger.flood(txs, blocks, fee_multiple)).await?,
+            ),
+            ControlRequest::Reorg { depth } => {
+                encode(self.with_ledger(move |ledger| ledger.reorg(depth)).await?)
+            }
+            ControlRequest::SetBlockMs(block_ms) => {
+                // Under the lock, so that no timed block follows the answer to a pause.
+                let _ledger = self.ledger.lock().await;
+                let valid = block_ms.map_or(Ok(()), check_block_ms);
+                encode(valid.map(|()| self.block_ms.send_modify(|value| *value = block_ms)))
+            }
+            ControlRequest::SetBlockTxs(block_txs) => {
+                let mut ledger = self.ledger.lock().await;
+                encode(check_block_txs(block_txs).map(|()| ledger.set_block_txs(block_txs)))
+            }
+            ControlRequest::MempoolLen => ok(self.ledger.lock().await.mempool_len()),
+            ControlRequest::ForgetReplaced => ok(self.with_ledger(Ledger::forget_replaced).await?),
+        })
+    }
+
+    pub async fn mine_on_time(self: Arc<Self>) -> Result<()> {
+        let mut setting = self.block_ms.subscribe();
+        loop {
+            let block_ms = setting.wait_for(Option::is_some).await?.unwrap_or_default();
+            let period = Duration::from_millis(block_ms);
+            let mut ticks = interval_at(Instant::now() + period, period);
+            // A chain that was stopped for a while must not spend its nodes' deadlines in a burst.
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                tokio::select! {
+                    _ = setting.changed() => break,
+                    _ = ticks.tick() => {}
+                }
+                let setting = setting.clone();
+                let due = move || setting.has_changed().is_ok_and(|changed| !changed);
+                self.with_ledger(move |ledger| due().then(|| ledger.mine(1))).await?;
+            }
+        }
+    }
+
+    async fn grant(
+        self: &Arc<Self>,
+        id: FaucetId,
+        grants: Vec<(VerifyKey, Amount)>,
+        signature: Option<Signature>,
+    ) -> Result<Answer> {
+        let key = self.faucet_key;
+        let check =
+            move || (faucet::outputs(&grants), faucet::Asker::of(key, signature, &id, &grants));
+        let (outputs, asker) = spawn_blocking(check).await?;
+        Ok(encode(self.with_ledger(move |ledger| ledger.grant(id, outputs?, asker?)).await?))
+    }
+
+    async fn mine(self: &Arc<Self>, mut blocks: u32) -> Result<Result<Cursor, Refusal>> {
+        let allowed = Refusal::unless_within("blocks", blocks.max(1).into(), MAX_MINED_BLOCKS);
+        while allowed.is_ok() && blocks > 0 {
+            blocks -= self.with_ledger(move |ledger| ledger.mine_some(blocks)).await?;
+        }
+        Ok(allowed.map(|()| self.tip()))
+    }
+
+    /// Nodes offer a transaction until they see it confirm, so many are in `view` already.
+    async fn broadcast(
+        self: &Arc<Self>,
+        view: DiskView,
+        packages: Vec<Vec<Transaction>>,
+    ) -> Result<Result<Vec<Result<(), Rejection>>, Refusal>> {
+        let unconfirmed = move |view: &DiskView| {
+            let cost: u64 = packages.iter().map(tallyfern_chain::package::check_cost).sum();
+            Refusal::unless_within(
+                "a request's inputs times bytes",
+                cost.max(1),
+                MAX_REQUEST_COST,
+            )?;
+            let new = |txs| {
+                let mut offers = admission::package(txs, Route::Mempool)?;
+                if offers.iter().all(|offer| History(view).height_of(offer.txid).is_some()) {
+                    offers.clear();
+                }
+                Ok(offers)
+            };
+            Ok(packages.into_iter().map(new).collect::<Vec<Package>>())
+        };
+        Ok(match self.read(view, unconfirmed).await? {
+            Ok(packages) if packages.iter().flatten().all(Vec::is_empty) => {
+                Ok(packages.into_iter().map(|package| package.map(drop)).collect())
+            }
+            Ok(packages) => Ok(self.offer(packages, Route::Mempool).await?),
+            Err(refusal) => Err(refusal),
+        })
+    }
+
+    /// Script checks run on every core, with the ledger unlocked.
+    async fn offer(
+        self: &Arc<Self>,
+        packages: Vec<Package>,
+        route: Route,
+    ) -> Result<Vec<Result<(), Rejection>>> {
+        let txs = packages.iter().flatten().flatten().map(|offer| &*offer.tx);
+        let place =
+            match route == Route::Mempool && tallyfern_chain::package::check_cost(txs) > COSTLY {
+                true => Some(self.costly.clone().acquire_owned().await?),
+                false => None,
+            };
+        let screened = self.with_ledger(move |ledger| ledger.screen(packages, route)).await?;
+        let visit = Arc::new(Visit::new(self.checks.clone()));
+        let shared = visit.clone();
+        let verify = move |package: Result<Screened, Rejection>| {
+            package?.verify(|tx, check| shared.check(tx.compute_wtxid(), check))
+        };
+        let verified = match place {
+            None => in_parallel(screened, verify).await?,
+            // The place stays taken though the sender has gone.
+            Some(place) => {
+                spawn_blocking(move || (screened.into_iter().map(verify).collect(), place)).await?.0
+            }
+        };
+        self.with_ledger(move |ledger| ledger.admit(verified, route)).await
+    }
+
+    async fn next_page(self: &Arc<Self>, position: Position) -> Result<Answer> {
+        let mut news = self.published.subscribe();
+        timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
+        let Published { tip, view } = news.borrow().clone();
+        let read = || self.read(view, move |view| ok(page(view, tip, position)));
+        self.pages.slot(position, tip).get_or_try_init(read).await.cloned()
+    }
+
+    /// The lock is fair, so neither mining nor requests can starve the other.
+    async fn with_ledger<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Ledger<DiskStore>) -> T + Send + 'static,
+    ) -> Result<T> {
+        let node = self.clone();
+        spawn_blocking(move || {
+            let mut ledger = node.ledger.blocking_lock();
+            let outcome = work(&mut ledger);
+            let (tip, view) = (ledger.tip(), &ledger.store().view);
+            view.check()?;
+            if tip != node.tip() {
+                node.published.send_replace(Published { tip, view: view.clone() });
+            }
+            Ok(outcome)
+        })
+        .await?
+    }
+
+    async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        view: DiskView,
+        work: impl FnOnce(&DiskView) -> T + Send + 'static,
+    ) -> Result<T> {
+        let node = self.clone();
+        spawn_blocking(move || {
+            let answer = work(&view);
+            let checked = view.check();
+            // The node outlives every view, so that a stopped server has let go of its disk.
+            drop((view, node));
+            checked.map(|()| answer)
+        })
+        .await?
+    }
+}
+
+async fn in_parallel<T: Send + 'static, U: Send + 'static>(
+    items: Vec<T>,
+    work: impl Fn(T) -> U + Send + Sync + 'static,
+) -> Result<Vec<U>> {
+    let all = move || match items.len() {
+        ..MIN_PARALLEL_ITEMS => items.into_iter().map(work).collect(),
+        _ => items.into_par_iter().with_min_len(MIN_PARALLEL_ITEMS / 4).map(work).collect(),
+    };
+    Ok(spawn_blocking(all).await?)
+}
+
+fn statuses(view: &DiskView, outpoints: &[OutPoint]) -> Vec<OutputStatus> {
+    let mut bytes = 0;
+    let next = |&outpoint| {
+        let status = (bytes < BATCH_BYTES).then(|| History(view).status(outpoint))?;
+        if let OutputStatus::Spent(spend) = &status {
+            bytes += spend.tx.total_size();
+        }
+        Some(status)
+    };
+    outpoints.iter().map_while(next).collect()
+}
+
+fn ok(value: impl Serialize) -> Answer {
+    encode(Ok(value))
+}
+
+fn encode(outcome: Result<impl Serialize, Refusal>) -> Answer {
+    Arc::new(codec::encode(&outcome))
+}

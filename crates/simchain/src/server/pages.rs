@@ -1,0 +1,93 @@
+//! Blocks for followers, a bounded page at a time.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde_bytes::ByteBuf;
+use tallyfern_chain::Cursor;
+use tallyfern_chain::protocol::{BATCH_BYTES, Page, Part, Position};
+use tokio::sync::OnceCell;
+
+use crate::Read;
+use crate::ledger::records::History;
+
+/// What a part takes beside its transactions, at most.
+const PART_BYTES: usize = 48;
+/// Enough for followers that are spread over one very large block.
+const CACHED_PAGES: usize = 64;
+
+pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Page {
+    let history = History(store);
+    let to = history.fork_point(position.after);
+    if to != position.after {
+        return Page::Rewind { to };
+    }
+    let (mut parts, mut bytes, mut height) = (Vec::new(), 0, to.height);
+    for header in history.headers_after(to.height) {
+        let resumed = position.partial.filter(|&(hash, _)| hash == header.hash);
+        let first_tx = resumed.map_or(0, |(_, held)| held.min(header.txs));
+        let mut txs = Vec::new();
+        bytes += PART_BYTES;
+        for tx in history.encoded_txs(height + 1, first_tx..header.txs) {
+            bytes += tx.len();
+            txs.push(ByteBuf::from(tx));
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        let ends_block = first_tx + txs.len() as u32 == header.txs;
+        parts.push(Part { hash: header.hash, first_tx, txs, ends_block });
+        height += u32::from(ends_block);
+        if bytes >= BATCH_BYTES {
+            break;
+        }
+    }
+    Page::Parts { parts, at_tip: height == tip.height }
+}
+
+type Slot = Arc<OnceCell<Arc<Vec<u8>>>>;
+
+/// Followers at the tip all ask for the same page, which is read and encoded once.
+#[derive(Default)]
+pub(super) struct PageCache(Mutex<VecDeque<((Position, Cursor), Slot)>>);
+
+impl PageCache {
+    pub fn slot(&self, position: Position, tip: Cursor) -> Slot {
+        let mut slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, slot)) = slots.iter().find(|(key, _)| *key == (position, tip)) {
+            return slot.clone();
+        }
+        let slot = Slot::default();
+        slots.truncate(CACHED_PAGES - 1);
+        slots.push_front(((position, tip), slot.clone()));
+        slot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::ScriptBuf;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[test]
+    fn a_half_read_block_is_resumed_unless_a_reorg_replaced_it() {
+        let mut ledger = Ledger::default();
+        for _ in 0..3 {
+            ledger.fund(ScriptBuf::from_bytes(vec![0; BATCH_BYTES / 2]), 1).unwrap();
+        }
+        let hash = ledger.mine(1).hash;
+        let read = |ledger: &Ledger, partial| {
+            let position = Position { after: Cursor::genesis(), partial };
+            let Page::Parts { parts, at_tip } = page(ledger.store(), ledger.tip(), position) else {
+                panic!("genesis is on every branch");
+            };
+            (parts[0].first_tx, parts[0].txs.len(), at_tip)
+        };
+        assert_eq!(read(&ledger, None), (0, 2, false));
+        assert_eq!(read(&ledger, Some((hash, 2))), (2, 1, true));
+        ledger.reorg(1).unwrap();
+        assert_eq!(read(&ledger, Some((hash, 2))), (0, 0, true));
+    }
+}
