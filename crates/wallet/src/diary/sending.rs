@@ -10,6 +10,7 @@ use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, TowerId, codec, frame};
 
 use super::courier::{Errand, Result};
+use crate::account::Home;
 use crate::towers::Route;
 use crate::{LinkId, OutgoingStage, Output, Wallet};
 
@@ -81,6 +82,9 @@ impl Wallet {
     /// On a slow link, payments that wait for their turn come before any page but a new channel's.
     /// Outcomes come in portions from the greeting on, before the link's width is known.
     fn is_link_needed(&self) -> bool {
+        if self.is_reopening_after_restore() {
+            return true;
+        }
         let session = self.trading_session().filter(|it| !it.application.is_committed());
         session.is_some_and(|session| {
             let has_work = || {
@@ -94,8 +98,20 @@ impl Wallet {
         })
     }
 
+    /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.
+    fn is_reopening_after_restore(&self) -> bool {
+        let account = &self.account;
+        account.home.is_none()
+            && (account.recovery.is_some() || account.stays)
+            && account.ended.iter().any(Home::is_restored)
+            && account.diary.writer.has_stored_volume()
+            && self.session().is_none_or(|session| !session.application.is_committed())
+    }
+
     fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
-        let is_slow = self.slow_round_trip_ms().is_some();
+        // With no session or channel the link's width is not known, and a relay carries little.
+        let is_slow =
+            self.slow_round_trip_ms().is_some() || route.is_direct() || self.account.home.is_none();
         while self.account.diary.writer.is_page_due(is_slow) {
             let (nonce, most_bytes) =
                 (self.draw_bytes(), if is_slow { SLOW_PAGE_BYTES } else { usize::MAX });
