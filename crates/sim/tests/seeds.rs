@@ -5,6 +5,7 @@ use std::ops::Range;
 use tallyfern_sim::rogue::{self, Role};
 use tallyfern_sim::{Action, Party, Shape, World, random};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::deadlines::Margins;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -20,6 +21,13 @@ fn even_seeds_keep_every_promise() {
 #[test]
 fn odd_seeds_keep_every_promise() {
     pass((1..60).step_by(2));
+}
+
+#[test]
+fn seeds_with_long_margins_keep_every_promise() {
+    for seed in 0..20 {
+        assert_eq!(random::run_with(Margins::LONG, seed, false).findings, [], "seed {seed}");
+    }
 }
 
 /// The phone publishes the state from before its claim, just as its reveal is lost.

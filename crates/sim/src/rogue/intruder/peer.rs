@@ -206,7 +206,7 @@ impl Link {
                 false => {
                     let most = env.shape.margins.cutoff_blocks() - 5;
                     let early = loot.dice.between(1..=most);
-                    lock.expiry -= loot.dice.of([1, early]);
+                    lock.expiry = lock.expiry.saturating_sub(loot.dice.of([1, early]));
                 }
             }
         }
