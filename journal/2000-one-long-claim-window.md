@@ -53,12 +53,14 @@ The machine was shared, at loads of 55 to 80, so no time here is a measurement.
 | --- | --- |
 | `scenario storm --scale 0.25` | Audit clean. Of 5,000 payments with one cutoff, 1,838 were delivered and the rest refunded. None was missed, and no channel closed. |
 | `scenario headline --scale 0.02 --seconds 180 --tower-history 0` | Audit clean: 113,570 payments, none missed, no close. Four targets for latency were missed. |
-| The same at `--scale 0.05` | Failed in its set-up: 168 of 100,000 channels found no free coin at their relay. |
+| The same at `--scale 0.05` | Failed in its set-up: 168 of 100,000 channels found no free coin at their relay. The cause was a cap on diaries' first pages, which is gone. It was not run again. |
+| `scenario breach --scale 0.1` | Audit clean: 2,000 breaches penalized in 10 blocks. |
 | `scenario outage-past-expiry --scale 0.1` | Audit clean. Its blocks now take 40 ms, so that an outage of a minute outlasts the margins. |
 | 2,000 seeds with faults | 9 failed. Eight were in diaries and restored histories. In one, a payee that had published a revoked state waited over 30 s. |
 | 1,000 seeds, `--cheat relay` | No phone lost money. In 9, a history listed a payment twice after several restores. |
 | 1,000 seeds, `--cheat phone` | In 4 a relay lost a lock, all on a ledger that forgets. That is a known issue. |
 | 1,000 seeds, `--cheat peer` | One panic, in the cheat's own arithmetic. |
+| After fixes to the diary, on fresh seeds: 1,000 with faults and 600 with `--cheat relay` | None failed. |
 
 ## Tests that went, or changed
 
