@@ -117,7 +117,7 @@ impl Online<'_> {
             is_done(phone)
                 || is_halted(phone, needs)
                 || refusal.get().is_some()
-                || outage(phone, awaited).is_some_and(is_lasting)
+                || (outage(phone, awaited).is_some_and(is_lasting) && !wallet.is_receiving_backup())
         };
         self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await?;
         if let Some(reason) = refusal.get() {

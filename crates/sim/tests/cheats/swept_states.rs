@@ -43,6 +43,7 @@ fn list_a_paid_payment_with_a_swept_state(has_receipt: bool) {
     let (hash, returned) = (letter.face.hash, vec![published.state().locks[0].hash]);
     assert!(put_to_phone(&mut world, &forger, Changes { returned, ..Changes::default() }));
     lose_phone(&mut world, PAYEE);
+    world.erase_diary(PAYEE);
     world.remove_taps();
 
     let channel = forger.state().channel.clone();

@@ -144,8 +144,11 @@ fn a_relay_cannot_use_up_a_channels_places_to_send_its_records_elsewhere() {
 #[test]
 fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
     for (full_groups, acknowledging) in [(1, vec![1]), (2, vec![])] {
-        let tower_quotas = Quotas { relay_bytes: 4100, ..Quotas::UNLIMITED };
-        let mut world = World::new(Shape { towers: 9, tower_quotas, ..shape(1) });
+        let mut world = World::new(Shape { towers: 9, ..shape(1) });
+        // Only now, as no channel would open with so little room for its diary.
+        world.env.shape.tower_quotas = Quotas { relay_bytes: 4100, ..Quotas::UNLIMITED };
+        world.restart_towers();
+        world.run_for(5000);
         let home = world.env.directory.home_group(&ticket(&world).tag).0;
         crowd(&mut world, |group| (group.0 + 3 - home) % 3 < full_groups);
         world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::After(FAR)).unwrap();
