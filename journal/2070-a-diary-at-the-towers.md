@@ -47,6 +47,9 @@ At 8 kbit/s a part of 8,000 bytes takes 9 s, and the wallet allowed 4. Every cal
 So no call needs to be waited out, and the turns for long backups are gone. Their test, `a_strangers_endless_backup_does_not_keep_every_sync_from_finishing`, went with them:
 `a_trickled_backup_holds_up_no_later_sync` and `a_long_backup_comes_through_a_narrow_link_in_one_wake_or_in_many_short_ones` guard its two halves.
 
+On real sockets at 8 kbit/s, with 150 open payments, a restore first gave up after 78 s, as the chain's calls timed out behind its other traffic. It now waits while a backup is coming,
+and writes its open payments again only once its new channel can carry them. The link stays full for about 140 s, with some three times the bytes that the diary and the backup need. That is not traced.
+
 ## Tests that changed
 
 Tests of a restore from a backup alone first erase the diary, as for a phone that was lost before it upgraded. `a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered`

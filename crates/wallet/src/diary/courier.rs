@@ -21,6 +21,8 @@ const PAUSE_MS: (u64, u64) = (1000, 16_000);
 #[derive(Default)]
 pub(super) struct Courier {
     route: Route,
+    /// The index of the channel for which that was chosen.
+    channel: Option<u32>,
     failures: u32,
     not_before_ms: u64,
     /// When the pages that have gone directly have had their gaps.
@@ -60,6 +62,13 @@ pub(super) enum Result {
 impl Courier {
     pub fn route(&self) -> Route {
         self.route
+    }
+
+    /// A relay that carried no pages for want of a funded channel is tried again.
+    pub fn follow_channel(&mut self, channel: Option<u32>) {
+        if std::mem::replace(&mut self.channel, channel) != channel {
+            self.route = Route::default();
+        }
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -55,7 +55,9 @@ impl Wallet {
         self.note_in_diary();
         let session = self.session().filter(|it| it.is_welcomed() && !self.is_visiting());
         let (session, now_ms) = (session.and(self.relay_link()), self.now_ms);
+        let channel = self.account.home.as_ref().map(|home| home.index);
         let courier = &mut self.covered().diary.courier;
+        courier.follow_channel(channel);
         let (until_ms, idle) = (courier.tend(now_ms, session), courier.take_idle_links());
         until_ms.inspect(|&at_ms| _ = self.is_due(at_ms));
         idle.into_iter().for_each(|link| self.output(Output::Close { link }));
@@ -69,10 +71,9 @@ impl Wallet {
         // A restore has no session, and a later one must find its generation.
         let patience_ms = if self.account.recovery.is_some() { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.covered().diary.courier;
-        let (mut route, mut due_ms) = (courier.route(), courier.not_before_ms());
+        let (route, mut due_ms) = (courier.route(), courier.not_before_ms());
         if session.is_none() && !route.is_direct() {
             due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
-            route = route.directly();
         }
         if !self.is_link_needed() && self.is_due(due_ms) {
             self.send_pages(route, session);
@@ -110,8 +111,10 @@ impl Wallet {
 
     fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
         // With no session or channel the link's width is not known, and a relay carries little.
-        let is_slow =
-            self.slow_round_trip_ms().is_some() || route.is_direct() || self.account.home.is_none();
+        let is_slow = self.slow_round_trip_ms().is_some()
+            || route.is_direct()
+            || session.is_none()
+            || self.account.home.is_none();
         while self.account.diary.writer.is_page_due(is_slow) {
             let (nonce, most_bytes) =
                 (self.draw_bytes(), if is_slow { SLOW_PAGE_BYTES } else { usize::MAX });
