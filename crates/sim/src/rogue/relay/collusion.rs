@@ -6,6 +6,7 @@ use tallyfern_channel::records::claim_term;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, TowerId};
 
+use super::line::Line;
 use super::moves::Move;
 use super::{CHAIN_FAULT_GAP_BLOCKS, Host};
 use crate::cheats::{Colluder, Job};
@@ -44,11 +45,19 @@ impl Host {
     /// The only towers that get this reveal's upload, unless all do.
     pub(super) fn favoured(&mut self, env: &Env, from: ConnectionId) -> Option<[TowerId; 2]> {
         let collusion = self.collusion.as_mut()?;
-        self.dice.plays(env, Move::FavourColluder).then_some(())?;
-        if self.dice.plays(env, Move::CutPayee) {
-            let tag = self.sessions[&from].tag;
-            let until = env.height() + self.dice.of([0, env.shape.margins.cutoff_blocks()]);
-            collusion.cuts.extend(tag.map(|tag| (self.lines[&tag].phone, until)));
+        self.dice.keeps_playing(env, Move::FavourColluder).then_some(())?;
+        // Only a phone's payment is worth its preimage.
+        let line = self.sessions[&from].tag.and_then(|tag| self.lines.get_mut(&tag));
+        let is_worth = |line: &&mut Line| {
+            line.channel.state().claimed_hashes().any(|&hash| self.post.is_order(hash))
+        };
+        if let Some(line) = line.filter(is_worth)
+            && self.dice.keeps_playing(env, Move::CutPayee)
+        {
+            let blocks = if self.dice.one_in(4) { 0 } else { env.shape.margins.cutoff_blocks() };
+            collusion.cuts.insert(line.phone, env.height() + blocks);
+            line.is_frozen = true;
+            line.close_by(env.height() + self.dice.between(1..=10));
         }
         let other = (collusion.tower + self.dice.of([0, 0, 1, 2])) % GROUP_TOWERS;
         Some([collusion.tower, other].map(TowerId))

@@ -65,7 +65,12 @@ impl Post {
 
     /// Whether a phone has sent it, and its payee has revealed it.
     pub fn is_paid_order(&self, hash: PaymentHash) -> bool {
-        self.preimages.contains_key(&hash) && self.offers.iter().any(|it| it.1.face.hash == hash)
+        self.preimages.contains_key(&hash) && self.is_order(hash)
+    }
+
+    /// Whether a phone has sent it.
+    pub fn is_order(&self, hash: PaymentHash) -> bool {
+        self.offers.iter().any(|it| it.1.face.hash == hash)
     }
 
     pub fn learn(&mut self, preimages: impl IntoIterator<Item = Preimage>) {
