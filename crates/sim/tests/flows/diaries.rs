@@ -391,3 +391,35 @@ fn a_diary_is_read_in_short_wakes_on_a_narrow_link_and_pages_are_not_fetched_aga
     assert_eq!(history(&world), before);
     assert!(wakes > 2 && read.get() < 2 * written, "{wakes} wakes, {read:?} of {written} pages");
 }
+
+/// The diary lacks the state that closed the channel, so only the backup can prove the refund.
+#[test]
+fn a_refund_that_is_heard_before_the_backup_is_shown_once_that_has_come() {
+    let mut world = world();
+    hold(&mut world, OWNER, OTHER, Expiry::After(60));
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
+    world.partition(&[&[PHONE], &[Party::Tower(0), Party::Tower(1), Party::Tower(2)]]);
+    let expiry = hold(&mut world, OWNER, OTHER, Expiry::After(60));
+    restore(&mut world);
+    world.vanish(OWNER);
+    world.restore_from_seed(OWNER);
+    world.run_to_height(expiry + 60);
+    world.heal();
+    world.remove_taps();
+    world.tap(|frame, _| {
+        let is_backup = |it: &ToPhone| matches!(it, ToPhone::BackupPart(_));
+        let has_backup = frame.to == PHONE && frame.from == RELAY;
+        if has_backup && frame.messages().iter().any(is_backup) {
+            Action::Cut
+        } else {
+            Action::Pass
+        }
+    });
+    world.wake(OWNER);
+    world.run_for(60_000);
+    world.remove_taps();
+    world.finish();
+    let lines = history(&world);
+    assert!(lines[..2].iter().all(|it| it.1.starts_with("Refunded")), "{lines:?}");
+    assert_eq!(lines.iter().filter(|it| it.0 == lines[0].0).count(), 1);
+}

@@ -144,11 +144,16 @@ impl Wallet {
         let is_unsaved =
             sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));
         let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
+        let restored = self.account.line(sent.line).filter(|home| home.is_restored());
+        let unproved_at = restored.filter(|_| sent.back_from.is_none()).map(|it| it.ticket.relay);
+        // A backup that is still to come may prove that the money came back.
+        if unproved_at.is_some_and(|relay| self.account.unasked.contains_key(&relay)) {
+            return;
+        }
         if !is_in_doubt && self.is_here(sent.line) {
             self.say(&ToRelay::OutcomeStored(*hash));
         }
-        let sent = self.outgoing.get(hash).filter(|sent| sent.back_from.is_none());
-        if sent.and_then(|it| self.account.line(it.line)).is_some_and(Home::is_restored) {
+        if unproved_at.is_some() {
             return self.outgoing.leave_to_other_copy(hash);
         }
         if is_unsaved {
