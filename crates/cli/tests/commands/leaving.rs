@@ -14,7 +14,7 @@ fn address(shell: &Shell, wallet: &str) -> Address {
     shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
 }
 
-async fn worth(shell: &Shell, at: Address) -> u64 {
+pub async fn worth(shell: &Shell, at: Address) -> u64 {
     shell.chain().coins(&at.key()).await.unwrap().iter().map(|coin| coin.amount).sum()
 }
 

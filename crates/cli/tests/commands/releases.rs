@@ -245,6 +245,19 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
+    let network = release("0.6.2");
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let victim = shell.read("invoices/victim");
+    let pay = format!("wallet pay {} 30000 --id 2 --wait 90 -w", victim.trim());
+    assert!(shell.ok(&format!("{pay} payer")).contains("is not paid twice"));
+    shell.ok("wallet sync -w payer --wait 90");
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w payer")).unwrap();
+    assert!(shell.ok(&format!("{pay} found")).contains("is not paid twice"), "it is paid again");
+}
+
 /// Its label does not mark the payee.
 #[test]
 fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {

@@ -6,6 +6,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallyfern_wire::channel::SPLICE_FEE;
 
+use crate::leaving::worth;
 use crate::rig::{MARKS, Rehearsal, Running, SMALL_CLUSTER, Shell, command_line, eventually};
 
 /// Does `work` while Alice's relay stands still.
@@ -165,6 +166,30 @@ fn a_close_that_is_repeated_after_a_restore_from_the_words_leaves_the_next_chann
     shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words")).unwrap();
     let said = shell.command("wallet close -w found --wait 90").output().unwrap();
     assert_eq!(said.status.code(), Some(3), "the next channel is closed too");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has no outcome")]
+async fn a_withdrawal_that_confirms_after_its_phone_is_lost_is_restored_as_withdrawn() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let to = shell.ok("wallet deposit -w bob --offline");
+    shell.control().set_block_ms(None).await.unwrap();
+    let withdraw = format!("wallet withdraw -w alice 5000 {} --id 4 --wait 2", to.trim());
+    let address = to.trim().parse().unwrap();
+    for tries in 0.. {
+        assert!(tries < 30, "the splice is never sent");
+        shell.fails(&withdraw, 1, "the withdrawal is not finished");
+        shell.control().mine(1).await.unwrap();
+        if worth(&shell, address).await == 5000 {
+            break;
+        }
+    }
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    let lines = shell.transfers("found");
+    assert!(lines.contains(&("withdrawn".into(), -5700)), "it has no outcome: {lines:?}");
 }
 
 #[test]
