@@ -5,10 +5,11 @@ command, or just after it, and restored from its words. Restores were killed too
 back in mid-summons. One tower was dead, empty or on an old disk. Some networks were made by 0.6.2. Each restored history was compared with
 the lost one and with the peer's, and every order was given again.
 
-No wallet lost money or published a state. These answers were wrong:
+No restored wallet published a state. One case stranded money, and the others were wrong answers:
 
 | fault | fix | test |
 | --- | --- | --- |
+| The lost phone turned up in mid-summons and closed with a hold. The restored wallet had read the diary before that commitment's keys were in it. So the hold, or the whole vault, was stranded, and the exit was void. | A commitment of the phone's that the wallet does not know makes it read the diary again. Reading at every wake would cost every restore for a rare case. | `closes_after_the_restore` |
 | With the towers down during a restore, a repeated withdrawal was paid again. | A wallet refuses an order that it does not know until it has read the diary. | `has_not_heard_its_towers` |
 | `close --channel` exited with 0 for a channel that was summoned and still open. | It exits with 1. | `does_not_call_a_summoned_channel_closed` |
 | A summons, a reorg and silent towers were printed as a relay's reason. | Each delay is the wallet's own sentence, and only a relay's reason is in quotes. | The same |

@@ -164,6 +164,13 @@ pub struct Ending {
     pub commitment: Option<Published>,
 }
 
+impl Ending {
+    /// The guest has published a state that this side does not know.
+    pub fn is_unknown_of_guest(&self) -> bool {
+        self.commitment.is_some_and(|it| it.by == Side::Guest && it.standing == Standing::Unknown)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     pub by: Side,

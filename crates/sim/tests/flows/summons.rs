@@ -1,5 +1,7 @@
 //! R28: a restored wallet summons a relay that fails to close, and takes the exit if it never answers.
 
+use std::ops::Range;
+
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wire::chain::{OutputStatus, is_exit, is_summons, summons_blocks};
 use tallyfern_wire::{Amount, Height};
@@ -237,4 +239,50 @@ fn the_words_get_the_money_of_a_phone_and_a_relay_that_are_lost_at_any_frame_of_
         assert!(world.run_until(60_000, is_paid), "cut after {frames}");
     }
     assert!((1..12).contains(&spliced), "{spliced} were spliced");
+}
+
+/// The lost phone turns up in mid-summons, closes with a hold, and is put away for good.
+fn lost_phone_closes(stays_for_its_split: bool, towers_down: Range<u16>) -> World {
+    let mut world = world(1);
+    let expiry = hold(&mut world, 0, 1, LONG);
+    let lost = world.image(0);
+    world.kill_relay(0);
+    world.restore_from_seed(0);
+    ring(&mut world);
+    let restored = world.image(0);
+
+    towers_down.clone().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.run_image(0, lost);
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| !closers(world).is_empty()));
+    let window = Height::from(world.env.shape.penalty_window);
+    world.run_to_height(world.height() + if stays_for_its_split { window + 10 } else { 3 });
+
+    world.run_image(0, restored);
+    towers_down.for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    world.wake(0);
+    world.run_to_height(expiry.max(world.height()) + 2 * window + 20);
+    world
+}
+
+fn has_all_back(world: &World) -> bool {
+    let balance = world.wallet(0).balance();
+    balance.spendable + balance.on_chain > BALANCE - AMOUNT / 2
+}
+
+#[test]
+fn a_lost_phone_that_closes_after_the_restore_strands_no_balance() {
+    assert!(has_all_back(&lost_phone_closes(false, 0..0)), "the vault is stranded");
+}
+
+#[test]
+fn a_lost_phone_that_closes_after_the_restore_strands_no_hold() {
+    assert!(has_all_back(&lost_phone_closes(true, 0..0)), "the hold is stranded");
+}
+
+#[test]
+#[should_panic(expected = "the vault is stranded")]
+fn a_lost_phone_that_closes_while_its_towers_are_down_strands_no_balance() {
+    assert!(has_all_back(&lost_phone_closes(false, 0..3)), "the vault is stranded");
 }

@@ -7,7 +7,6 @@ use std::ops::Deref;
 
 use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, State, Unheard, records};
 use tallyfern_wire::chain::Coin;
@@ -301,10 +300,9 @@ impl Home {
 
     /// The lost phone has published a state that no backup has shown, so its vault cannot be swept.
     pub fn is_stranded(&self) -> bool {
-        let is_unknown = |it: Published| it.by == Side::Guest && it.standing == Standing::Unknown;
         self.is_restored()
             && self.report().is_some_and(|report| {
-                report.ending.and_then(|it| it.commitment).is_some_and(is_unknown)
+                report.ending.is_some_and(|it| it.is_unknown_of_guest())
                     && report.coins.is_empty()
                     && report.penalty_suffered == 0
             })

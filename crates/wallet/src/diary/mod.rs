@@ -63,7 +63,7 @@ impl Diary {
 
     /// Whether two towers have a page that this restore has written.
     pub fn has_stored_volume(&self) -> bool {
-        self.reading.is_none() && self.writer.has_stored_volume()
+        self.reading.as_ref().is_none_or(|it| it.is_for_close()) && self.writer.has_stored_volume()
     }
 
     pub fn begin_volume(&mut self, generation: u64) {
@@ -96,8 +96,12 @@ impl Wallet {
         self.read_only().is_none() && !self.awaits_generation()
     }
 
-    /// Whether pages wait that this coverage may yet get stored.
+    /// Whether this coverage may yet get pages stored, or bring those that a close needs.
     pub(crate) fn has_diary_work(&self) -> bool {
+        self.has_pages_to_store() || self.expects_pages_for_close()
+    }
+
+    fn has_pages_to_store(&self) -> bool {
         let writer = &self.account.diary.writer;
         self.keeps_diary()
             && writer.ticket().is_some()

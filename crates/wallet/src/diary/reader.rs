@@ -137,6 +137,16 @@ impl Wallet {
         self.give_turn(&directory);
     }
 
+    /// A tower that has failed once in this coverage is not waited for.
+    pub(super) fn expects_pages_for_close(&self) -> bool {
+        let reading = self.account.diary.reading.as_ref().filter(|it| it.is_for_close());
+        let Some((reading, coverage)) = reading.zip(self.coverage.as_ref()) else { return false };
+        let (reader, unread) = (&coverage.diary.reader, reading.unread_towers(self.directory()));
+        let is_awaited = |tower: &&TowerEntry| !reader.pauses.contains_key(&tower.id);
+        self.read_only().is_none()
+            && (reading.is_whole(self.directory()) || unread.iter().any(is_awaited))
+    }
+
     /// The history is compared with what a turn brings only before the turn, so this takes another.
     fn recall_soon(&mut self, is_whole: bool) {
         self.covered().diary.reader.recall = Some(is_whole);

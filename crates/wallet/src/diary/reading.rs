@@ -37,6 +37,8 @@ pub(super) struct Reading {
     known_before: Place,
     /// What the wallet has taken in. `None` until it has taken in anything.
     recalled: Option<BTreeSet<Place>>,
+    /// The restore has all the rest, and looks only for a state that the lost phone has published since.
+    is_for_close: bool,
 }
 
 pub(super) struct RecalledChannel<'a> {
@@ -66,6 +68,14 @@ pub(super) struct RecalledLine<'a> {
 impl Reading {
     pub fn new(known_before: Place) -> Self {
         Self { known_before, ..Self::default() }
+    }
+
+    pub fn for_close() -> Self {
+        Self { recalled: Some(BTreeSet::new()), is_for_close: true, ..Self::default() }
+    }
+
+    pub fn is_for_close(&self) -> bool {
+        self.is_for_close
     }
 
     pub fn is_recalled(&self) -> bool {

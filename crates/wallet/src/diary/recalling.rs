@@ -29,7 +29,7 @@ impl Wallet {
     /// may have been used. A diary goes past its first two groups only while both are down.
     pub fn may_lack_ids(&self) -> bool {
         let directory = &self.setup.directory;
-        self.account.diary.reading.as_ref().is_some_and(|reading| {
+        self.account.diary.reading.as_ref().filter(|it| !it.is_for_close()).is_some_and(|reading| {
             let order = DiaryKeys::new(&self.setup.seed).group_order(directory);
             !reading.is_recalled()
                 || order.iter().take(2).any(|&it| !reading.has_quorum_of(it, directory))
@@ -43,10 +43,43 @@ impl Wallet {
         account.diary.names_all = false;
     }
 
+    /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.
+    pub(crate) fn read_diary_for_close(&mut self) {
+        self.account.edit().diary.reading.get_or_insert_with(|| Box::new(Reading::for_close()));
+        self.turn.wake_at_ms = Some(self.now_ms);
+    }
+
+    fn recall_published_states(&mut self, channels: &[RecalledChannel]) {
+        let homes = Vec::from_iter(channels.iter().filter_map(|it| self.home_of(it)));
+        for later in homes {
+            let lacks_it = |home: &&Home| {
+                let ending = home.report().and_then(|report| report.ending);
+                home.ticket.tag == later.ticket.tag
+                    && home.is_restored()
+                    && home.channel.is_recalled()
+                    && ending.is_some_and(|it| {
+                        it.is_unknown_of_guest()
+                            && later.is_commitment_of(later.channel.state(), it.txid)
+                    })
+            };
+            let Some(line) = self.account.homes().find(lacks_it).map(|it| it.line) else {
+                continue;
+            };
+            let home = self.account.edit_line(line);
+            home.channel = later.channel;
+            home.phase.follow_again();
+            self.covered().chain.up_to_date = false;
+        }
+    }
+
     /// Unless it `is_whole`, the reading goes on, and this is called again at its end.
     pub(super) fn recall_diary(&mut self, is_whole: bool) {
         let Some(mut reading) = self.account.edit().diary.reading.take() else { return };
         let channels = reading.channels();
+        self.recall_published_states(&channels);
+        if reading.is_for_close() {
+            return;
+        }
         let ticket = channels.last().map(|it| it.channel.ticket);
         self.account.edit().diary.writer.resume(ticket, reading.groups());
         let lines = self.recall_channels(&channels);

@@ -24,7 +24,7 @@ const SLOW_PAGE_BYTES: usize = 990;
 impl Wallet {
     /// Whether it would be worth staying online for a moment, so that towers get the latest page.
     pub fn is_writing_diary(&self) -> bool {
-        self.has_diary_work() && self.has_reached_relay() && !self.is_link_needed()
+        self.has_pages_to_store() && self.has_reached_relay() && !self.is_link_needed()
     }
 
     /// A relay may forget an outcome only once the diary has it. A visit is too short to wait for that.
@@ -36,7 +36,7 @@ impl Wallet {
 
     pub(crate) fn write_diary(&mut self) {
         self.send_what_is_due();
-        if !self.has_diary_work() || self.is_link_needed() {
+        if !self.has_pages_to_store() || self.is_link_needed() {
             let session = self.relay_link();
             let released = self.covered().diary.courier.release(session);
             released.iter().for_each(|message| self.say_now(message));
