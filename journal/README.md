@@ -1,11 +1,30 @@
 # The journal
 
-Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, from 700 on of 0.6.0, from 1000 on of 0.6.1, and from 1400 on of 0.6.2. All those are indexed here. An id such as
+Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, from 700 on of 0.6.0, from 1000 on of 0.6.1, and from 1400 on of 0.6.2. Those before 2000 are indexed here. An id such as
 *relay-1 3* is a review of 0.4.0 and a number in it. *Kn* is one of that release's known faults, and *Pn* a promise of `tools/promises`.
 
-## Still open
+## Key decisions of 0.7.0
 
-The [known issues](../docs/known-issues.md) describe each. A test is a filter for `cargo test --workspace`.
+The entries from 2000 on are of 0.7.0.
+
+| entry | decision |
+| --- | --- |
+| [2000](2000-one-long-claim-window.md) | Every claim has one window of 900 blocks, and the cutoff is 1,200 before the expiry. Overturns [216](216-places-for-short-claims.md) and [924](924-limits-that-no-format-ends.md) |
+| [2020](2020-a-claim-record-takes-two-towers.md) | A claim record takes two towers to open. Overturns [920](920-a-colluding-tower-again.md) |
+| [2021](2021-claiming-alone-is-deleted.md) | A payee never claims alone, so silence is safe |
+| [2040](2040-old-layouts-field-by-field.md) | Older layouts are read field by field, with no frozen copies |
+| [2070](2070-a-diary-at-the-towers.md) | A wallet keeps a sealed diary at the towers, with nothing publishable in it. Overturns part of [005](005-backup-from-the-relays-records.md) |
+| [2090](2090-a-bell-a-summons-and-an-exit.md) | A restored wallet summons a silent relay, and takes an exit that was signed at the funding |
+| [2091](2091-refunds-after-a-close.md) | A relay waives refunded holds after a close |
+| [2111](2111-a-file-that-proves-itself.md) | A wallet's file keeps a tally of its rows |
+| [2112](2112-never-guess-a-repeat.md) | A wallet never guesses whether an order is a repeat. Overturns [287](287-the-last-microseconds-of-a-command.md) |
+| [2140](2140-hosts-are-checked-before-any-is-changed.md) | Every host is checked before any is changed |
+| [2141](2141-sites.md) | No site gets two nodes of a relay or a group |
+| [2170](2170-two-replicas-as-a-pair.md) | Two replicas carry on as a pair. Overturns part of [015](015-recovery-by-vote-floor.md) |
+
+## Open in 0.6.2
+
+Many of these have since been fixed: the [known issues](../docs/known-issues.md) are the current list. A test is a filter for `cargo test --workspace`.
 
 | id | state | journal | tests |
 | --- | --- | --- | --- |
