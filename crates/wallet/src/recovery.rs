@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, Generation, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::phone::Rejection;
@@ -275,7 +276,9 @@ impl Wallet {
     fn read_channel(&self, relay: RelayId, backup: &ChannelBackup) -> Result<Home, Violation> {
         let &ChannelBackup { index, ticket, .. } = backup;
         let channel = Channel::from_mirror(&backup.mirror, payout_secret(&self.setup.seed, index))?;
-        let fits = (ticket.relay, ticket.tag) == (relay, channel.terms().tag());
+        let uploader = DhKey::new(channel.keys().uploader_secret()).public();
+        let fits =
+            (ticket.relay, ticket.tag, ticket.uploader) == (relay, channel.terms().tag(), uploader);
         require(fits && ticket.is_valid(&self.setup.directory), "the ticket is not valid")?;
         let mut home = Home::restored(channel, ticket, index);
         home.uncovered.extend(home.channel.other_state_in(&backup.mirror));

@@ -33,6 +33,7 @@ mod phones;
 mod published_locks;
 mod relay_closes;
 mod repeats;
+mod restored_claims;
 mod restored_splices;
 mod restored_twice;
 mod restores;

@@ -168,16 +168,19 @@ pub(crate) fn take_offer<S: Store>(
     archive: &mut Archive<S>,
     (directory, link_key): (&Directory, &DhKey),
     is_following: bool,
-    Offer { name, ticket, run, share }: Offer,
+    Offer { name, ticket: given, run, share }: Offer,
 ) -> Result<Reply> {
-    let Some(ticket) = archive.ticket_for(directory, &name, &ticket)? else {
+    let Some(ticket) = archive.ticket_for(directory, &name, &given)? else {
         // This tower's directory may be the older.
         return Ok(Reply::NotNow);
     };
     let opened = own_share(link_key, &name, &ticket, &run)
         .and_then(|(claim, own)| Some((claim.term(), claim.key(own, share)?)));
     let slot = run.claim.record().and_then(|record| name.slot(record.state));
-    let is_stamped = slot.is_some_and(|slot| run.is_stamped_by(&slot.stamp_key, &ticket));
+    // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
+    let is_stamped = slot.is_some_and(|slot| {
+        [ticket, given].iter().any(|ticket| run.is_stamped_by(&slot.stamp_key, ticket))
+    });
     let Some(((term, key), slot)) = opened.zip(slot).filter(|_| is_stamped) else {
         return Ok(Reply::Never);
     };

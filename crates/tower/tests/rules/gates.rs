@@ -147,6 +147,23 @@ fn a_record_on_a_shelf_of_the_relays_own_gets_no_key() {
     assert!(gives_key(&mut rig, 1, &offer_by(&channel.uploader(0), &channel)));
 }
 
+/// A restored wallet stamps for the ticket in its backup, which any relay may have given.
+#[test]
+fn a_record_for_another_relays_ticket_is_claimed_by_a_mate_that_has_the_first() {
+    let (mut rig, channel) = with_colluder(Quotas::UNLIMITED);
+    rig.kill(1);
+    assert_eq!(rig.upload(2, &channel, &[channel.penalty(0)]), Finding::Good);
+    let ticket = Uploader::new(channel.uploader(0).ticket.tag, channel.number, 1, 0).ticket;
+    let upload = |tower| Uploader { ticket, ..channel.uploader(tower) }.upload(&[gated(&channel)]);
+    assert_eq!(rig.ask(2, &upload(2)), Finding::Denied);
+    rig.kill(2);
+    rig.start(1);
+    assert_eq!(rig.ask(1, &upload(1)), Finding::Good);
+    rig.start(2);
+    rig.publish(channel.commitment(1));
+    assert!(is_paid(&mut rig, &channel));
+}
+
 /// The relay would take the preimage, and publish the state from before the lock.
 #[test]
 fn a_colluder_gets_no_key_without_the_penalty_records_that_came_with_the_claim() {
