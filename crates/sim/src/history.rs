@@ -124,7 +124,11 @@ pub struct History {
 
 impl History {
     pub(crate) fn had_outage(&self, relay: u16, heights: RangeInclusive<Height>) -> bool {
-        self.outages.range((relay, *heights.start())..=(relay, *heights.end())).next().is_some()
+        self.missed_blocks(relay, heights) > 0
+    }
+
+    pub(crate) fn missed_blocks(&self, relay: u16, heights: RangeInclusive<Height>) -> usize {
+        self.outages.range((relay, *heights.start())..=(relay, *heights.end())).count()
     }
 
     pub(crate) fn note_locks(&mut self, channel: &Channel) {

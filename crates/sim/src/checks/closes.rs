@@ -144,7 +144,9 @@ impl World {
             };
             let last_blocks = self.margins().cutoff(sent.face.expiry)
                 ..=self.margins().trunk_close(sent.face.expiry);
-            let had_cause = relays.iter().any(|&it| history.had_outage(it, last_blocks.clone()))
+            // The margins are there to absorb a shorter outage.
+            let missed = relays.iter().map(|&it| history.missed_blocks(it, last_blocks.clone()));
+            let had_cause = missed.sum::<usize>() + 1 >= self.margins().margin() as usize
                 || history.chain_is_harsh;
             relays.iter().all(|relay| ends.contains(relay))
                 && self.env.history.was_released_in_time(sent.face)

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_channel::records::state_number;
 use tallyfern_tower::Store;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
-use tallyfern_wire::gate::is_gated;
+use tallyfern_wire::gate::{GatedClaim, is_gated};
 use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{ConnectionId, StateNumber, Tag};
 
@@ -73,13 +74,17 @@ impl Env {
         let is_whole =
             records.iter().filter(|it| is_claim(it)).all(|claim| (0..claim.state).all(is_covered));
         let is_shut = records.iter().filter(|it| is_claim(it)).all(|it| is_gated(&it.bytes));
+        let gated = records.iter().filter(|it| is_claim(it));
+        let window = gated.filter_map(|it| Some(GatedClaim::read(&it.bytes)?.term().window)).min();
         envelopes.unanswered.insert((link, request.session, request.number), (tag, records));
         // A restored wallet has lost the records that it owed.
         let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
-        // A final commitment needs no penalty record.
+        // The claimed state's own commitment needs no penalty record.
         let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
-        let is_spent = |it| matches!(self.chain.ledger.output(it), OutputStatus::Spent(_));
-        let is_closed = funding.is_some_and(is_spent);
+        let is_closed = funding.is_some_and(|funding| match self.chain.ledger.output(funding) {
+            OutputStatus::Spent(spend) => claimed.is_some() && state_number(&spend.tx) == claimed,
+            _ => false,
+        });
         let is_fair = is_whole
             || is_closed
             || owner.is_some_and(|it| self.history.lost_payments.contains_key(it))
@@ -91,6 +96,8 @@ impl Env {
             "a claim record travels without a penalty record that is owed",
         );
         self.require(frame.from, is_shut, "R4", "one tower could read a claim record");
+        let is_long = window.is_none_or(|window| window >= self.shape.margins.window());
+        self.require(frame.from, is_long, "R20", "it sends a claim record for a short window");
         // An upload can wait for its dial while its claim, judged at its gated reveal, is settled.
         if let (Party::Phone(phone), Some(state)) = (frame.from, claimed)
             && !is_closed

@@ -172,6 +172,7 @@ fn a_claim_record_goes_once_its_own_uploader_has_stored_the_penalty() {
 fn only_the_holder_of_a_relays_ticket_stores_anything() {
     let (mut rig, phone) = (Rig::new(1), stranger());
     let Ticket { tag, uploader, .. } = phone.ticket;
+    let stored = rig.nodes[0].store.contents();
     for relay in [0, 9] {
         let ticket = Ticket::new(RelayId(relay), &seed("nobody", 0).identity_key(), tag, uploader);
         assert_eq!(rig.ask(0, &Uploader { ticket, ..phone.clone() }.upload(&[junk(0)])), Denied);
@@ -190,7 +191,7 @@ fn only_the_holder_of_a_relays_ticket_stores_anything() {
         let answer = rig.nodes[0].answers.pop().unwrap();
         assert_eq!((answer.attestation.finding, answer.share), (Denied, None));
     }
-    assert!(rig.nodes[0].store.contents().is_empty());
+    assert_eq!(rig.nodes[0].store.contents(), stored);
 }
 
 #[test]
