@@ -17,7 +17,7 @@ fn apply(world: &mut World) {
     world.run_for(4000);
 }
 
-fn grow(world: &mut World) -> GroupId {
+pub fn grow(world: &mut World) -> GroupId {
     let group = world.add_group();
     apply(world);
     world.open_group(group).unwrap();
@@ -25,7 +25,7 @@ fn grow(world: &mut World) -> GroupId {
     group
 }
 
-fn retire(world: &mut World, group: GroupId) {
+pub fn retire(world: &mut World, group: GroupId) {
     world.retire_group(group).unwrap();
     apply(world);
 }

@@ -6,8 +6,9 @@ use tallyfern_sim::{Action, Death, Party, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
 use tallyfern_wire::phone::{ToPhone, Verdict};
-use tallyfern_wire::{Height, PaymentHash, RefundToken};
+use tallyfern_wire::{GroupId, Height, PaymentHash, RefundToken};
 
+use crate::groups::{grow, retire};
 use crate::scene::*;
 
 const PHONE: Party = Party::Phone(PAYEE);
@@ -55,8 +56,8 @@ fn a_payee_reveals_nothing_under_a_shaved_claim_lock() {
     type Shave = fn(&mut ClaimLock);
     let shaves: [(&str, Shave); 5] = [
         ("amount", |claim| claim.amount -= 1),
-        ("window", |claim| claim.window = claim.window / 2 - 1),
-        ("timeout past the expiry", |claim| claim.timeout += 20),
+        ("window", |claim| claim.window -= 1),
+        ("a later timeout", |claim| claim.timeout += 1),
         ("no time to reveal", |claim| claim.timeout = u32::from(claim.window) + 3),
         ("a hash that nobody can open", |claim| claim.hashes.push(PaymentHash([9; 32]))),
     ];
@@ -252,6 +253,32 @@ fn a_colluding_tower_gets_the_key_only_from_a_mate_that_then_claims() {
         plot.offer_to(TOWERS[1]);
         plot.assert_outcome(true);
     }
+}
+
+/// The colluder keeps the record until the heirs have finished, and asks a mate for the key just
+/// before their group is switched off.
+#[test]
+#[should_panic(expected = "a colluder\n  left: (1000000, 799799)")]
+fn a_colluding_tower_cannot_rob_a_payee_as_its_group_is_removed() {
+    offer_to_a_retiring_mate(0);
+}
+
+#[test]
+fn control_heirs_that_have_time_copy_what_a_retiring_tower_has_given_the_key_for() {
+    offer_to_a_retiring_mate(3000);
+}
+
+fn offer_to_a_retiring_mate(until_removal_ms: u64) {
+    let mut plot = Plot::new(1);
+    plot.world.vanish(PAYEE);
+    grow(&mut plot.world);
+    retire(&mut plot.world, GroupId(0));
+    let tag = plot.forger.state().channel.terms().tag();
+    plot.colluder.offer(&mut plot.world.env, tag, TOWERS[1], false);
+    wait(&mut plot.world, |_| plot.colluder.has_opened(tag));
+    plot.world.run_for(until_removal_ms);
+    plot.world.remove_group(GroupId(0), false).unwrap();
+    plot.assert_outcome(true);
 }
 
 /// The assumption: at most one of a group's three towers colludes or is down for a third of the window.
