@@ -76,7 +76,7 @@ impl Loss {
 
     /// The restored phone loses its coverage as its record leaves. Tells whether it is paid.
     #[track_caller]
-    fn is_paid_and_else_unread(self) -> bool {
+    fn ends_paid_or_else_unread(self) -> bool {
         let Self { mut world, channel, commitment, colluder, expiry } = self;
         let tag = channel.terms().tag();
         world.wake(PAYEE);
@@ -101,7 +101,7 @@ impl Loss {
 #[test]
 fn control_a_restored_payee_is_paid_by_its_towers() {
     for publisher in [Side::Host, Side::Guest] {
-        assert!(Loss::new(world(), publisher).is_paid_and_else_unread(), "{publisher:?}");
+        assert!(Loss::new(world(), publisher).ends_paid_or_else_unread(), "{publisher:?}");
     }
 }
 
@@ -130,7 +130,7 @@ fn a_record_that_is_stamped_for_another_relays_ticket_robs_nobody() {
     world.partition(&[&[PHONE], &[host]]);
     world.distrust(RELAY);
     edit_backups(world, PAYEE, move |given| given.clone_from(&backup));
-    loss.is_paid_and_else_unread();
+    loss.ends_paid_or_else_unread();
 }
 
 /// A diary lacks the relay's signatures, and the relay gives no backup.
@@ -138,5 +138,5 @@ fn a_record_that_is_stamped_for_another_relays_ticket_robs_nobody() {
 fn a_record_that_cannot_spend_the_phones_own_commitment_is_not_sent() {
     let mut loss = Loss::new(world(), Side::Guest);
     loss.world.partition(&[&[PHONE], &[RELAY]]);
-    assert!(!loss.is_paid_and_else_unread());
+    assert!(!loss.ends_paid_or_else_unread());
 }
