@@ -89,6 +89,7 @@ class WalletsJudge:
     def judge(self) -> None:
         self.due = {name: user["initial"] for name, user in self.users.items()}
         self.hashes: set[str] = set()
+        self.old_hashes: set[str] = set()  # Of the orders that an earlier release took.
         for order in self.orders.values():
             self.check_order(order)
         for unknown in self.got.keys() - self.hashes:
@@ -119,6 +120,7 @@ class WalletsJudge:
                 f"{sorted(kinds)}; received: {bool(got)}; expiry {saved.get('expiry')}"
             )
             self.hashes |= hashes
+            self.old_hashes |= hashes if order["is_old"] else set()
             if order["forbidden"]:
                 v.check(
                     "P19",
@@ -521,7 +523,7 @@ class WalletsJudge:
         is_done = v.check("P20", not move["code"], "a restore failed", f"{story}: {move['errors']}")
         if is_done and move.get("before"):
             lost = set(move["before"]) - set(move["after"])
-            excuse = "no diary has the history from before 0.7.0" * bool(self.record["upgrades"])
+            excuse = "no diary has the history from before 0.7.0" * (lost <= self.old_hashes)
             story += f": {len(lost)} of {len(move['before'])}, such as {sorted(lost)[:1]}"
             excuse = excuse or self.outage(move["start"], move["end"])
             v.check("P20", not lost, "a restore lost history", story, excuse)
