@@ -39,3 +39,8 @@ The part `busy` on real sockets, one run each. The table has the outcomes heard 
 | 1 s | 150 | 30 | 48, 82 s | 48, 83 s |
 
 So deliveries in brief do not help beside an outbox, and the known issue stays.
+
+## A later, shorter run
+
+After deliveries in brief and the fix for the lost phone's payment, the parts `day`, `cutoff`, `wallets` and `lost-phone` ran on seed 448817. No case lacked an excuse.
+The docs alone excuse 6 refunds of restored payers, and the one *elsewhere*. All 38 planted lies were found.
