@@ -423,3 +423,43 @@ fn a_refund_that_is_heard_before_the_backup_is_shown_once_that_has_come() {
     assert!(lines[..2].iter().all(|it| it.1.starts_with("Refunded")), "{lines:?}");
     assert_eq!(lines.iter().filter(|it| it.0 == lines[0].0).count(), 1);
 }
+
+#[test]
+fn an_old_image_that_is_restored_in_mid_close_neither_publishes_nor_turns_read_only() {
+    let mut world = world();
+    let image = world.image(OWNER);
+    (0..2).for_each(|_| _ = hold(&mut world, OWNER, OTHER, LONG));
+    world.kill_relay(0);
+    world.run_image(OWNER, image);
+    world.close(OWNER).unwrap();
+    world.take_over(OWNER);
+    world.wake(OWNER);
+    world.run_for(30_000);
+    assert_eq!((world.wallet(OWNER).read_only(), history(&world).len()), (None, 2));
+    world.start_relay(0);
+    world.finish();
+}
+
+/// The diary's last page has the hold in the channel before the splice, which has ended by then.
+#[test]
+fn a_diary_that_comes_late_strands_no_hold_in_a_channel_that_was_spliced() {
+    let mut world = world();
+    let expiry = hold(&mut world, OWNER, OTHER, Expiry::After(150));
+    let file = world.env.phone_stores[OWNER].clone();
+    world.deposit(OWNER, 50_000).unwrap();
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |world| world.wallet(OWNER).next_channel().is_some()));
+    world.vanish(OWNER);
+    world.run_for(10_000);
+    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.run_copy(OWNER, file);
+    world.take_over(OWNER);
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |world| shown!(world, OWNER, Restored) > 0));
+    (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    world.sleep(OWNER);
+    world.wake(OWNER);
+    world.run_to_height(expiry);
+    world.finish();
+    assert!(history(&world)[0].1.starts_with("Refunded"), "{:?}", history(&world));
+}

@@ -62,8 +62,17 @@ impl Wallet {
             let Excerpt { pages, .. } = codec::decode(bytes).unwrap_or_default();
             let (name, writer) = (self.diary_keys().name(), &self.account.diary.writer);
             if pages.iter().any(|page| writer.is_by_another(page) && page.is_of(&name)) {
-                self.on_later_copy("its towers have pages that a later copy wrote");
+                self.on_overtaken();
             }
+        }
+    }
+
+    /// A file that is being restored has taken over from the later copy, and only must not publish.
+    fn on_overtaken(&mut self) {
+        if self.account.recovery.is_some() {
+            self.account.edit().ended.iter_mut().for_each(|home| home.is_old = true);
+        } else {
+            self.on_later_copy("its towers have pages that a later copy wrote");
         }
     }
 }

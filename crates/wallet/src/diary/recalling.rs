@@ -98,6 +98,12 @@ impl Wallet {
                 Recalled::Transfer(_) => {}
             }
         }
+        // The wallet may have followed a close to its end without these payments.
+        for &(line, _) in lines.values() {
+            if self.has_payments(line) {
+                self.account.edit_line(line).phase.follow_again();
+            }
+        }
         let last_index = channels.last().map(|it| it.index);
         for head in reading.heads() {
             let account = self.account.edit();
@@ -189,7 +195,7 @@ impl Wallet {
             sent.stage = OutgoingStage::Elsewhere;
         }
         if let Some(own) = self.outgoing.get(&face.hash) {
-            if is_open && self.is_restored_line(own.line) {
+            if is_open && self.is_restored_line(own.line) && !self.is_before(line, own.line) {
                 self.outgoing.rejoin(&face.hash, line, back_from);
             } else if !is_open && own.is_undecided() && sent.stage != OutgoingStage::Elsewhere {
                 self.turn.events.extend(self.outgoing.end_as(sent));
@@ -229,10 +235,10 @@ impl Wallet {
             let is_proved = got.stage == IncomingStage::Received
                 || (got.stage == IncomingStage::Lapsed && got.settled);
             if own.face.amount != face.amount || !self.is_restored_line(own.line) {
-            } else if is_open {
+            } else if is_open && !self.is_before(line, own.line) {
                 self.incoming.rejoin(&face.hash, line, paid_from);
                 paid_until.inspect(|&state| self.incoming.note_kept(&face.hash, state));
-            } else if is_proved {
+            } else if !is_open && is_proved {
                 self.turn.events.extend(self.incoming.end_as(got));
             }
             return None;
@@ -260,6 +266,12 @@ impl Wallet {
 
     fn is_restored_line(&self, line: Line) -> bool {
         self.account.line(line).is_some_and(Home::is_restored)
+    }
+
+    /// Pages that are read late can be from before a splice that a backup has told of.
+    fn is_before(&self, line: Line, other: Line) -> bool {
+        let index = |line| self.account.line(line).map(|home| home.index);
+        index(line) < index(other)
     }
 
     /// The lost phone may have made a withdrawal that it had only begun, so its id stays used.
