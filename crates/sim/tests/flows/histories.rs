@@ -3,12 +3,12 @@
 use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::cheats::Job;
-use tallyfern_sim::{Noted, Party, Shape, World};
+use tallyfern_sim::{Death, Disk, Noted, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{
     self, Cancelled, ChainFee, Deposited, Elsewhere, Left, Reversed, Withdrawing, Withdrawn,
 };
 use tallyfern_wallet::{Event, Expiry, Opening};
-use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -442,4 +442,58 @@ fn a_payment_that_lapses_in_its_payees_close_is_not_in_the_balance() {
     assert!(world.run_until(30_000, |it| shown!(it, PHONE, Lapsed) == 1));
     let holdings = world.wallet(PHONE).holdings();
     assert!(holdings.total() + holdings.sending <= BALANCE, "a lapsed payment is counted");
+}
+
+/// The phone has seen the close to its end, and has a new channel. Its relay still lists the old one.
+fn after_a_close(is_breach: bool) -> World {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, PHONE, LONG);
+    visit(&mut world, PHONE);
+    hold(&mut world, PHONE, 0, LONG);
+    [0, PHONE].into_iter().for_each(|phone| visit(&mut world, phone));
+    match is_breach {
+        true => assert!(world.steal(PHONE, Side::Host)),
+        false => world.close(PHONE).unwrap(),
+    }
+    world.wake(PHONE);
+    world.run_to_height(world.height() + if is_breach { 6 } else { 40 });
+    world
+}
+
+/// A restore closes the phone's channel, and should add no other line.
+fn assert_one_more_close(world: &mut World, before: &[(TransferStatus, i64)]) {
+    world.wake(PHONE);
+    world.run_to_height(world.height() + 40);
+    let mut added = lines(world);
+    before
+        .iter()
+        .for_each(|line| _ = added.remove(added.iter().position(|it| it == line).unwrap()));
+    assert!(added == [(TransferStatus::Closed, 0)], "a close is listed again: {added:?}");
+}
+
+#[test]
+fn a_close_and_its_penalty_are_listed_once_however_often_the_phone_is_restored() {
+    for is_breach in [true, false] {
+        let mut world = after_a_close(is_breach);
+        for _ in 0..2 {
+            let before = lines(&world);
+            world.restore_from_seed(PHONE);
+            assert_one_more_close(&mut world, &before);
+        }
+        world.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a close is listed again")]
+fn a_penalty_is_listed_once_though_the_diary_comes_after_the_backup() {
+    let mut world = after_a_close(true);
+    let before = lines(&world);
+    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.restore_from_seed(PHONE);
+    world.wake(PHONE);
+    world.run_for(20_000);
+    world.sleep(PHONE);
+    (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    assert_one_more_close(&mut world, &before);
 }

@@ -16,8 +16,11 @@ mod sending;
 mod states;
 mod writer;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::GroupId;
+use tallyfern_wire::Tag;
 use tallyfern_wire::crypto::Secret;
 
 use self::courier::Courier;
@@ -39,12 +42,19 @@ pub(crate) struct Diary {
     possible_homes: Vec<Home>,
     /// The last restore has read a diary that names every channel which these words have had.
     names_all: bool,
+    /// The channels that the last restore has read the end of. A backup may list them again.
+    ended: BTreeSet<Tag>,
 }
 
 impl Diary {
     /// If so, a silent relay can have no channel that the wallet does not know.
     pub fn names_all(&self) -> bool {
         self.names_all
+    }
+
+    /// Whether the history that was read has this channel's close already.
+    pub fn has_end_of(&self, home: &Home) -> bool {
+        home.is_restored() && self.ended.contains(&home.ticket.tag)
     }
 
     pub fn possible_homes(&self) -> impl Iterator<Item = &Home> {

@@ -82,6 +82,8 @@ impl Wallet {
         }
         let ticket = channels.last().map(|it| it.channel.ticket);
         self.account.edit().diary.writer.resume(ticket, reading.groups());
+        let ended = channels.iter().filter(|it| it.stage == ChannelStage::Over);
+        self.account.edit().diary.ended = ended.map(|it| it.channel.ticket.tag).collect();
         let lines = self.recall_channels(&channels);
         let (history, mut ids) = (reading.lines(), BTreeSet::new());
         for line in &history {

@@ -137,6 +137,15 @@ impl Wallet {
         self.show_refunded(hash);
     }
 
+    /// Those that have waited for a backup, which has not had them.
+    pub(crate) fn end_unproved_refunds(&mut self) {
+        let is_restored = |line| self.account.line(line).is_some_and(Home::is_restored);
+        let unproved = self.outgoing.select(|it| {
+            it.safe && it.is_undecided() && it.back_from.is_none() && is_restored(it.line)
+        });
+        unproved.iter().for_each(|hash| self.show_refunded(hash));
+    }
+
     /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
     fn show_refunded(&mut self, hash: &PaymentHash) {
         let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };

@@ -43,6 +43,8 @@ enum Topic {
     Reorg,
     /// Pending money that the balance still shows, though it has gone.
     Shortfall,
+    /// A close whose line came from the diary. This transfer only counts its fees, and is in no history.
+    Recalled(Line),
 }
 
 /// What the books compare from one turn to the next.
@@ -155,7 +157,7 @@ impl Books {
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
             Topic::Withdrawal => true,
-            Topic::Close(line) => now.closes.contains_key(line),
+            Topic::Close(line) | Topic::Recalled(line) => now.closes.contains_key(line),
             Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
             Topic::Reorg => now.is_in_reorg,
@@ -293,6 +295,12 @@ impl Page<'_> {
         let closes: Vec<_> = homes.filter_map(|it| Some((it.line, close_of(it)?))).collect();
         let (exit, mut grown) = (books.exit, 0);
         for (line, (status, fee)) in closes {
+            if self.is_recalled(line) {
+                let transfer = Transfer { number: 0, id: None, status, amount: 0, fee, to: None };
+                let old = self.books.open.insert(Topic::Recalled(line), transfer);
+                grown += fee.saturating_sub(old.map_or(0, |it| it.fee));
+                continue;
+            }
             self.write(Some(Topic::Close(line)), |it| {
                 grown += fee.saturating_sub(it.fee);
                 (it.status, it.fee) = (status, fee);
@@ -300,6 +308,12 @@ impl Page<'_> {
             });
         }
         grown
+    }
+
+    fn is_recalled(&self, line: Line) -> bool {
+        let account = &self.wallet.account;
+        !self.books.open.contains_key(&Topic::Close(line))
+            && account.line(line).is_some_and(|home| account.diary.has_end_of(home))
     }
 
     fn follow_shortfall(&mut self) {
@@ -319,7 +333,7 @@ impl Page<'_> {
     fn add_to_close(&mut self, line: Line, amount: i64) {
         let is_inherited =
             |home: &Home| home.is_restored() && !home.report().is_some_and(is_breach);
-        if self.wallet.account.line(line).is_some_and(is_inherited) {
+        if self.wallet.account.line(line).is_some_and(is_inherited) || self.is_recalled(line) {
             self.add(Some(Topic::Restore), TransferStatus::BroughtForward, amount, 0);
         } else if self.books.open.contains_key(&Topic::Close(line)) {
             self.write(Some(Topic::Close(line)), |it| it.amount += amount);
