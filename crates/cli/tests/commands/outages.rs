@@ -153,6 +153,34 @@ fn a_restored_payers_close_ends_once_its_tiny_holds_are_delivered() {
     assert_eq!(report["drain_gave_up"], Value::Null, "the wallet stays closing");
 }
 
+/// At 8 kbit/s the link carries 120 kB by the end, which is over twice a diary and a backup of 100 payments.
+fn assert_restored_before_the_drain(open_payments: u64, kbit_s: u32) {
+    let orders = (0..open_payments).map(|id| with(pay(-1, id, 0, 1), "amount", 1000));
+    let restore = json!({"t": 1000, "op": "restart", "phone": 0, "disk": "empty"});
+    let events = orders.chain([restore, with(wake(2000, 0), "kbit_s", kbit_s)]).collect();
+    let (world, end_ms) = (with(two_relays(2), "links", "packets"), 122_000);
+    let opened = play(&world, events, end_ms).lines("opened");
+    let is_restored = opened.iter().any(|it| it["phone"] == 0 && it["t"].as_i64() < Some(end_ms));
+    assert!(is_restored, "the restored wallet gets no channel on the narrow link");
+}
+
+#[test]
+#[should_panic(expected = "the restored wallet gets no channel")]
+fn a_restore_finishes_at_8_kbit_s_with_100_open_payments() {
+    assert_restored_before_the_drain(100, 8);
+}
+
+#[test]
+#[should_panic(expected = "the restored wallet gets no channel")]
+fn a_restore_finishes_at_8_kbit_s_with_one_open_payment() {
+    assert_restored_before_the_drain(1, 8);
+}
+
+#[test]
+fn control_a_restore_finishes_at_64_kbit_s_with_100_open_payments() {
+    assert_restored_before_the_drain(100, 64);
+}
+
 #[test]
 fn control_a_payee_is_paid_though_leaders_lose_what_they_can_spare() {
     assert_paid_though_leaders_lose(&["tower-0"]);

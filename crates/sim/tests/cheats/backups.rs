@@ -18,14 +18,23 @@ use crate::scene::*;
 
 type Heard = Rc<RefCell<Vec<ToRelay>>>;
 
-/// The phone is lost with no diary, and the new one gets a backup that `twist` has been at. It is awake.
+/// The phone is lost with no diary, so the new one has only the backup to go by.
 fn restore(
+    world: &mut World,
+    phone: usize,
+    twist: impl FnMut(&mut ChannelBackup) + 'static,
+) -> Heard {
+    lose_phone(world, phone);
+    world.erase_diary(phone);
+    wake_to_backup(world, phone, twist)
+}
+
+/// The new phone gets a backup that `twist` has been at. It is awake.
+fn wake_to_backup(
     world: &mut World,
     phone: usize,
     mut twist: impl FnMut(&mut ChannelBackup) + 'static,
 ) -> Heard {
-    lose_phone(world, phone);
-    world.erase_diary(phone);
     world.distrust(RELAY);
     edit_backups(world, phone, move |backup| backup.channels.iter_mut().for_each(&mut twist));
     let heard = overhear(world, (Party::Phone(phone), RELAY));
@@ -257,17 +266,22 @@ fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
     codec::decode(&codec::encode(&(face, parts(letter).1, parts(&sealed).2))).unwrap()
 }
 
+fn claimed_with_no_verdict() -> (World, PaymentSecret) {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let secret = payment_secret(&world, PAYER, 0);
+    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
+    });
+    visit(&mut world, PAYEE);
+    world.remove_taps();
+    (world, secret)
+}
+
 #[test]
 fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
     for (amount, is_shown) in [(AMOUNT, true), (3 * AMOUNT, false)] {
-        let mut world = world();
-        hold(&mut world, FAR);
-        let secret = payment_secret(&world, PAYER, 0);
-        world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
-            all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
-        });
-        visit(&mut world, PAYEE);
-        world.remove_taps();
+        let (mut world, secret) = claimed_with_no_verdict();
         restore(&mut world, PAYEE, move |backup| {
             backup.claimed.iter_mut().for_each(|it| *it = rewritten(it, &secret, amount));
         });
@@ -275,6 +289,20 @@ fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
         world.run_for(3000);
         assert_eq!(shows(&world, PAYEE, is_received), is_shown, "{amount}");
     }
+}
+
+#[test]
+fn the_diarys_amount_stands_against_a_larger_letter_in_a_backup() {
+    let (mut world, secret) = claimed_with_no_verdict();
+    lose_phone(&mut world, PAYEE);
+    wake_to_backup(&mut world, PAYEE, move |backup| {
+        backup.claimed.iter_mut().for_each(|it| *it = rewritten(it, &secret, 3 * AMOUNT));
+    });
+    wait(&mut world, |world| has_reopened(world, PAYEE));
+    world.run_for(3000);
+    let received = Vec::from_iter(world.events(PAYEE).filter(|it| is_received(it)));
+    assert!(matches!(received[..], [Event::Received { amount: AMOUNT, .. }]), "{received:?}");
+    assert_eq!(world.wallet(PAYEE).balance().spendable, START + AMOUNT);
 }
 
 /// A splice counts its states from 0 again.
@@ -299,14 +327,7 @@ fn a_payment_that_is_pending_over_a_splice_and_an_update_is_received_after_a_res
 
 #[test]
 fn a_receipt_that_names_no_amount_restores_its_money_and_no_larger_letter() {
-    let mut world = world();
-    hold(&mut world, FAR);
-    let secret = payment_secret(&world, PAYER, 0);
-    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
-        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
-    });
-    visit(&mut world, PAYEE);
-    world.remove_taps();
+    let (mut world, secret) = claimed_with_no_verdict();
     let seed = world.env.shape.seed_of(Party::Phone(PAYEE));
     restore(&mut world, PAYEE, move |backup| {
         for (hash, receipt) in &mut backup.receipts {

@@ -11,6 +11,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::diary::{DiaryPage, MIN_PAGE_BYTES, PageId, PageUpload};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
@@ -580,6 +581,40 @@ fn a_relay_carries_little_more_for_a_channel_than_its_states_need() {
 #[should_panic(expected = "the quota is full")]
 fn many_funded_channels_cannot_fill_a_relays_quota() {
     assert_guarded_after_junk(6, true);
+}
+
+/// Each stranger opens an empty channel and writes 100 kB of pages. The relay's diaries may take 250 kB.
+fn assert_topped_up_after_junk_pages(strangers: usize) {
+    let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
+    let mut world = World::new(Shape { tower_quotas, phone_room: 0, ..shape(1) });
+    for number in 0..strangers {
+        let mut stranger = Handset::new(&mut world, number, 0);
+        stranger.open(&mut world, 0, 0).unwrap();
+        let (key, writer) = (stranger.seed.identity_key(), stranger.seed.link_key().public());
+        for request in 0..300 {
+            let id = PageId { volume: 0, number: request };
+            let page = DiaryPage::new(&key, id, PageId::default(), vec![1; MIN_PAGE_BYTES]);
+            let upload = PageUpload { diary: key.public(), writer, page }.into();
+            stranger.say(&mut world, ToRelay::Page { request, group: GroupId(0), upload });
+            world.run_for(50);
+        }
+    }
+    hold(&mut world, FAR);
+    world.wake(PAYEE);
+    let is_paid = world.run_until(120_000, |world| shows(world, PAYEE, is_received));
+    assert!(is_paid, "the payee gets no top-up");
+    assert!(shows(&world, PAYEE, is_spliced));
+}
+
+#[test]
+fn control_one_strangers_pages_stop_no_top_up() {
+    assert_topped_up_after_junk_pages(1);
+}
+
+#[test]
+#[should_panic(expected = "the payee gets no top-up")]
+fn many_strangers_pages_stop_no_top_up() {
+    assert_topped_up_after_junk_pages(4);
 }
 
 /// The phone reaches only its relay, and sends its record at each of many wakes while the towers store nothing.

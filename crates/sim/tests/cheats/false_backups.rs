@@ -303,7 +303,7 @@ fn a_restored_file_does_not_reopen_a_payment_that_it_has_finished() {
 
 /// The lost phone had published, and had yet to sweep its vault. The backup has an earlier state.
 /// With a hold, only the relay has the signature that opens the vault.
-fn restore_with_vault_left_out(has_hold: bool) -> World {
+fn restore_with_vault_left_out(has_hold: bool, has_diary: bool) -> World {
     let mut world = world();
     let mirror = world.hosted_channel(PAYEE).mirror();
     hold(&mut world, FAR);
@@ -314,7 +314,9 @@ fn restore_with_vault_left_out(has_hold: bool) -> World {
     let channel = own_channel(&world, PAYEE);
     world.close(PAYEE).unwrap();
     world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
-    world.erase_diary(PAYEE);
+    if !has_diary {
+        world.erase_diary(PAYEE);
+    }
     restore(&mut world, PAYEE, move |it| it.mirror = mirror.clone());
     world.kill_relay(0);
     pass_blocks(&mut world, 3 * u32::from(WINDOW));
@@ -323,7 +325,7 @@ fn restore_with_vault_left_out(has_hold: bool) -> World {
 
 #[test]
 fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it() {
-    let mut world = restore_with_vault_left_out(true);
+    let mut world = restore_with_vault_left_out(true, false);
     assert_eq!(world.wallet(PAYEE).balance().stuck, START, "by the backup's state");
     world.remove_taps();
     world.sleep(PAYEE);
@@ -336,8 +338,17 @@ fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it
 }
 
 #[test]
+#[should_panic(expected = "the hold is in no part of the balance")]
+fn a_hold_in_a_vault_that_a_backup_leaves_out_stays_in_the_balance() {
+    let balance = restore_with_vault_left_out(true, true).wallet(PAYEE).balance();
+    assert!(balance.stuck > START, "by the diary's state");
+    let shown = balance.stuck + balance.sending;
+    assert_eq!(shown, START + AMOUNT, "the hold is in no part of the balance");
+}
+
+#[test]
 fn a_restored_wallet_sweeps_the_vault_that_a_backup_leaves_out() {
-    let world = restore_with_vault_left_out(false);
+    let world = restore_with_vault_left_out(false, false);
     assert_eq!(worth(&world, PAYEE), START + AMOUNT, "the vault is stranded");
 }
 

@@ -262,10 +262,11 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
-    use tallyfern_wire::RelayId;
     use tallyfern_wire::crypto::Secret;
+    use tallyfern_wire::payment::Face;
+    use tallyfern_wire::{PaymentHash, RelayId};
 
-    use super::super::entry::Head;
+    use super::super::entry::{Begun, Head};
     use super::*;
 
     const HOME: GroupId = GroupId(0);
@@ -305,5 +306,29 @@ mod tests {
         assert!(writer.notices().eq([(&third, SPILL)]), "a group that it has left is told too");
         writer.on_stored(third.id, SPILL, HOME);
         assert_eq!((writer.notices().count(), writer.last_group()), (0, Some(HOME)));
+    }
+
+    /// Whether a page that towers must keep has the id of a payment that ended so many chapters ago.
+    fn is_id_kept(chapters: Height) -> bool {
+        let mut writer = Writer::default();
+        let face = Face { hash: PaymentHash([7; 32]), amount: 1000, expiry: 100 };
+        let sent = Begun::Sent { id: 7, face, fee: 1, memo: String::new(), payee: None };
+        writer.tell(Entry::Payment(0, 0, sent), None, Haste::Soon);
+        writer.end(0);
+        let mut pages = vec![write(&mut writer, HOME)];
+        for chapter in 0..=chapters {
+            pass(&mut writer, chapter * KEPT_BLOCKS);
+            pages.push(write(&mut writer, HOME));
+        }
+        let kept = pages.iter().filter(|page| page.id >= writer.keep_from);
+        kept.flat_map(|page| DiaryKeys::new(&Secret([1; 32])).open(page).unwrap())
+            .any(|entry| matches!(entry, Entry::Payment(_, _, Begun::Sent { id: 7, .. })))
+    }
+
+    #[test]
+    #[should_panic(expected = "a restore would pay the id again")]
+    fn an_id_stays_in_the_diary_after_half_a_year() {
+        assert!(is_id_kept(1), "it is not even kept for ninety days");
+        assert!(is_id_kept(2), "a restore would pay the id again");
     }
 }
