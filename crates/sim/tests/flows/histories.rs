@@ -497,3 +497,34 @@ fn a_penalty_is_listed_once_though_the_diary_comes_after_the_backup() {
     (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
     assert_one_more_close(&mut world, &before);
 }
+
+/// The file has heard of the refund, and a later copy has let the relay forget it.
+#[test]
+fn a_refund_that_waits_for_a_backup_ends_though_the_backup_lacks_it() {
+    let mut world = World::new(Shape::default());
+    let expiry = hold(&mut world, PHONE, 0, Expiry::After(40));
+    world.run_to_height(expiry);
+    let link = (Party::Replica(1, 0), Party::Phone(PHONE));
+    world.rewrite(link, |all| all.retain(|it| !matches!(it, ToPhone::Step(_) | ToPhone::Draft(_))));
+    world.wake(PHONE);
+    world.run_for(1000);
+    world.sleep(PHONE);
+    let file = world.env.phone_stores[PHONE].clone();
+    world.remove_taps();
+    visit(&mut world, PHONE);
+    assert_eq!(shown!(world, PHONE, Refunded), 1);
+
+    let latest = world.hosted_channel(PHONE);
+    world.kill_relay(1);
+    world.partition(&[&[link.1], &[0, 1, 2].map(Party::Tower)]);
+    world.run_copy(PHONE, file);
+    world.take_over(PHONE);
+    world.wake(PHONE);
+    world.run_for(10_000);
+    assert!(world.confirm_instead(Job::new(&latest).commitment(world.ledger())));
+    assert!(world.run_until(400_000, |world| shown!(world, PHONE, Closed) > 0));
+    let is_open = |it: &World| it.env.phone_stores[PHONE].payments.values().any(|it| it.is_open());
+    assert!(is_open(&world));
+    world.start_relay(1);
+    assert!(world.run_until(120_000, |world| !is_open(world)));
+}
