@@ -463,3 +463,21 @@ fn a_diary_that_comes_late_strands_no_hold_in_a_channel_that_was_spliced() {
     world.finish();
     assert!(history(&world)[0].1.starts_with("Refunded"), "{:?}", history(&world));
 }
+
+/// Each short wake leaves the relay an attempt that the phone could not sign without its page.
+#[test]
+#[should_panic(expected = "the deposit still waits")]
+fn a_top_up_that_waited_for_dead_towers_is_made_soon_after_they_are_back() {
+    let mut world = world();
+    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.deposit(OWNER, 50_000).unwrap();
+    for _ in 0..40 {
+        world.wake(OWNER);
+        world.run_for(1500);
+        world.sleep(OWNER);
+    }
+    (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    world.wake(OWNER);
+    let is_made = world.run_until(30_000, |world| shown!(world, OWNER, Spliced) > 0);
+    assert!(is_made, "the deposit still waits");
+}

@@ -10,6 +10,7 @@ use tallyfern_wire::crypto::SignKey;
 use super::Host;
 use super::moves::Move;
 use crate::World;
+use crate::cheats::Job;
 
 const OLDER: ChannelKind = ChannelKind::SoloClaimPhone;
 
@@ -57,6 +58,7 @@ impl Host {
             // Its commitment may be on its way to the chain.
             && world.wallet(phone).closes().all(|(it, _)| it.terms() != theirs.terms())
             && line.is_unspent(world.ledger())
+            && !world.ledger().in_mempool(Job::new(&line.channel).commitment(world.ledger()).compute_txid())
             && inputs.all(|it| it.previous_output != theirs.terms().funding);
         (is_new && self.dice.plays(&world.env, Move::OlderKind)).then_some(())?;
 
