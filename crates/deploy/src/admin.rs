@@ -52,7 +52,7 @@ impl NodeList {
             .map(|id| Family { id, nodes: plan.shape.towers_of(id).map(listed).collect() });
         Self {
             version: LIST_VERSION,
-            chain: access(Node::Chain),
+            chain: access(plan.shape.first_node()),
             relays: relays.collect(),
             groups: groups.collect(),
             sites,
@@ -64,7 +64,7 @@ impl NodeList {
             (id, nodes.into_iter().map(|it| (it.name, Endpoint::At(it.access))).collect())
         }
         Network {
-            chain: (Node::Chain.to_string(), Endpoint::At(self.chain)),
+            chain: (Node::Chain(None).to_string(), Endpoint::At(self.chain)),
             relays: self.relays.into_iter().map(named).collect(),
             groups: self.groups.into_iter().map(named).collect(),
         }
@@ -77,7 +77,7 @@ impl Plan {
         let (shape, named) =
             (&self.shape, |node: Node| (node.to_string(), Endpoint::Local(folder.data(node))));
         Network {
-            chain: named(Node::Chain),
+            chain: named(shape.first_node()),
             relays: self
                 .running_relays()
                 .map(|id| (id, shape.replicas_of(id).map(named).collect()))

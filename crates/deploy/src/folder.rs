@@ -12,7 +12,7 @@ use tallyfern_wire::directory::Directory;
 use crate::Node;
 use crate::plan::Plan;
 
-/// The chain's data in a cluster's folder.
+/// The data of the chain, or of its first replica, in a cluster's folder.
 pub const CHAIN_DIR: &str = "chain";
 /// Made before all other files, and turned into the plan after them.
 const UNFINISHED: &str = "cluster.unfinished";
@@ -149,14 +149,18 @@ impl Folder {
 }
 
 fn data_name(node: Node) -> String {
-    if node == Node::Chain { CHAIN_DIR.into() } else { format!("data/{node}") }
+    match node {
+        Node::Chain(None | Some(0)) => CHAIN_DIR.into(),
+        _ => format!("data/{node}"),
+    }
 }
 
 fn rerouted(directory: &Directory, route: impl Fn(&str) -> String) -> Directory {
     let mut seen = directory.clone();
     let relays = seen.relays.iter_mut().flat_map(|relay| &mut relay.addresses);
     let towers = seen.towers.iter_mut().map(|tower| &mut tower.address);
-    relays.chain(towers).chain([&mut seen.chain]).for_each(|address| *address = route(address));
+    relays.chain(towers).for_each(|address| *address = route(address));
+    seen.chain = Vec::from_iter(directory.chain.split(',').map(route)).join(",");
     seen
 }
 
@@ -174,7 +178,7 @@ pub(crate) fn config(
     }
     let (listen, data_dir) = (listen.to_string(), format!("../{}", data_name(node)));
     Ok(match node {
-        Node::Chain => toml::to_string(&tallyfern_simchain::Config {
+        Node::Chain(_) => toml::to_string(&tallyfern_simchain::Config {
             // Whoever reaches it can rewrite the chain, so a deployment has none.
             control: admin.is_default().then(|| plan.private(node).to_string()),
             admin,

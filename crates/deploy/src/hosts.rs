@@ -149,7 +149,7 @@ mod tests {
             let mut taken = BTreeSet::new();
             for (node, at) in shape.nodes().into_iter().zip(hosts(count).place(&shape).unwrap()) {
                 let family = match node {
-                    Node::Chain => ("chain", 0),
+                    Node::Chain(_) => ("chain", 0),
                     Node::Tower(tower) => ("group", shape.group_of(tower).0),
                     Node::Replica(relay, _) => ("relay", relay.0),
                 };

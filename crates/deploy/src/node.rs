@@ -7,15 +7,27 @@ use tallyfern_wire::{RelayId, TowerId};
 /// One process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Node {
-    Chain,
+    /// With its index, if the chain has several replicas.
+    Chain(Option<u8>),
     Tower(TowerId),
     Replica(RelayId, u8),
+}
+
+impl Node {
+    pub fn of_chain(replicas: u8) -> impl Iterator<Item = Self> {
+        (0..replicas).map(move |replica| Self::Chain((replicas > 1).then_some(replica)))
+    }
+
+    pub fn is_chain(self) -> bool {
+        matches!(self, Self::Chain(_))
+    }
 }
 
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Chain => f.write_str("chain"),
+            Self::Chain(None) => f.write_str("chain"),
+            Self::Chain(Some(replica)) => write!(f, "chain.{replica}"),
             Self::Tower(tower) => tower.fmt(f),
             Self::Replica(relay, replica) => write!(f, "{relay}.{replica}"),
         }

@@ -66,7 +66,9 @@ impl Plan {
     pub fn check(&self) -> anyhow::Result<()> {
         ensure!(self.version == PLAN_VERSION, "version {} is not supported", self.version);
         let Shape { relays, replicas, towers, tower_groups: groups, .. } = &self.shape;
-        let count = 1 + usize::from(*towers) + usize::from(*relays) * usize::from(*replicas);
+        let chain = usize::from(self.shape.chain_replicas);
+        ensure!([1, 3].contains(&chain), "`chain_replicas` must be 1 or 3");
+        let count = chain + usize::from(*towers) + usize::from(*relays) * usize::from(*replicas);
         let fits = |(node, at): (&Node, &Addresses)| {
             at.private.is_some() != matches!(node, Node::Tower(_))
         };
@@ -114,6 +116,10 @@ impl Plan {
         self.addresses_of(node).host.as_deref()
     }
 
+    pub fn is_on_one_machine(&self) -> bool {
+        self.host(self.shape.first_node()).is_none()
+    }
+
     /// What others dial.
     pub fn reach_public(&self, node: Node) -> String {
         let at = self.public(node);
@@ -143,11 +149,12 @@ impl Plan {
 
     pub fn place_of(&self, node: Node) -> usize {
         let (towers, replicas) = (usize::from(self.shape.towers), usize::from(self.shape.replicas));
+        let chain = usize::from(self.shape.chain_replicas);
         match node {
-            Node::Chain => 0,
-            Node::Tower(tower) => 1 + usize::from(tower.0),
+            Node::Chain(replica) => replica.unwrap_or(0).into(),
+            Node::Tower(tower) => chain + usize::from(tower.0),
             Node::Replica(relay, replica) => {
-                1 + towers + usize::from(relay.0) * replicas + usize::from(replica)
+                chain + towers + usize::from(relay.0) * replicas + usize::from(replica)
             }
         }
     }
@@ -171,7 +178,8 @@ impl Plan {
         Directory {
             authority: shape.authority().public(),
             serial: self.changes.iter().filter(|it| it.is_listed()).count() as u32,
-            chain: self.reach_public(Node::Chain),
+            chain: Vec::from_iter(shape.chain_nodes().map(|node| self.reach_public(node)))
+                .join(","),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
             group_changes: self.group_changes(),

@@ -13,7 +13,7 @@ const LOG_TAIL_BYTES: u64 = 2048;
 
 pub(crate) fn role(node: Node) -> &'static str {
     match node {
-        Node::Chain => "chain",
+        Node::Chain(_) => "chain",
         Node::Tower(_) => "tower",
         Node::Replica(..) => "relay",
     }

@@ -82,7 +82,7 @@ impl Plan {
 
     pub fn is_removed(&self, node: Node) -> bool {
         match node {
-            Node::Chain => false,
+            Node::Chain(_) => false,
             Node::Tower(tower) => self.is_retired(tower),
             Node::Replica(relay, _) => self.stage(relay) == Stage::Stopped,
         }
@@ -166,9 +166,11 @@ impl Roster {
         let relays = relay.0.saturating_add(1);
         check_count("relays", relays, MAX_RELAYS)?;
         let mut ports = Reservations::default();
-        if self.plan.host(Node::Chain).is_none() {
+        if self.plan.is_on_one_machine() {
             ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out");
-            let host = Hosts::loopback_of(&self.plan.public(Node::Chain).ip().to_string());
+            let host = Hosts::loopback_of(
+                &self.plan.public(self.plan.shape.first_node()).ip().to_string(),
+            );
             for _ in 0..replicas {
                 let mut any =
                     || anyhow::Ok((host, self.plan.free_port_on(host, &mut ports)?).into());
@@ -205,14 +207,15 @@ impl Roster {
 
     /// In a cluster on several machines, `places` has each tower's host and port.
     pub fn add_group(&mut self, places: &[(String, u16)]) -> anyhow::Result<GroupId> {
-        match self.plan.host(Node::Chain) {
+        match self.plan.host(self.plan.shape.first_node()) {
             None => ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out"),
             Some(_) => ensure!(
                 places.len() == usize::from(GROUP_TOWERS),
                 "give --at HOST:PORT for each of the group's {GROUP_TOWERS} towers"
             ),
         }
-        let own_host = Hosts::loopback_of(&self.plan.public(Node::Chain).ip().to_string());
+        let own_host =
+            Hosts::loopback_of(&self.plan.public(self.plan.shape.first_node()).ip().to_string());
         let ((group, towers), mut ports) = (self.plan.add_group()?, Reservations::default());
         let nodes = Vec::from_iter(towers.into_iter().map(Node::Tower));
         for (place, &node) in nodes.iter().enumerate() {
@@ -264,7 +267,7 @@ impl Roster {
     /// Stores the plan's last change, which has added these nodes.
     fn record(&self, added: &[Node]) -> anyhow::Result<()> {
         ensure!(
-            self.plan.host(Node::Chain).is_some() || self.folder.applied_changes().is_some(),
+            !self.plan.is_on_one_machine() || self.folder.applied_changes().is_some(),
             "the cluster has not been ready yet; run `tallyfern up`, and wait for it"
         );
         self.folder.write_configs_of(&self.plan, added)?;

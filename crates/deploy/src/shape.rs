@@ -22,6 +22,9 @@ pub struct Shape {
     pub relays: u16,
     pub replicas: u8,
     pub towers: u16,
+    /// 1 or 3.
+    #[serde(default = "one", skip_serializing_if = "is_one")]
+    pub chain_replicas: u8,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -45,11 +48,28 @@ fn is_default(margins: &Margins) -> bool {
     *margins == Margins::default()
 }
 
+fn one() -> u8 {
+    1
+}
+
+fn is_one(count: &u8) -> bool {
+    *count == 1
+}
+
 impl Shape {
     /// The chain, the towers and then the relays' replicas.
     pub fn nodes(&self) -> Vec<Node> {
         let replicas = self.relay_ids().flat_map(|relay| self.replicas_of(relay));
-        [Node::Chain].into_iter().chain(self.tower_ids().map(Node::Tower)).chain(replicas).collect()
+        self.chain_nodes().chain(self.tower_ids().map(Node::Tower)).chain(replicas).collect()
+    }
+
+    pub fn chain_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        Node::of_chain(self.chain_replicas)
+    }
+
+    /// The chain's first replica, or its only one.
+    pub fn first_node(&self) -> Node {
+        Node::Chain((self.chain_replicas > 1).then_some(0))
     }
 
     pub fn relay_ids(&self) -> impl Iterator<Item = RelayId> + use<> {
@@ -84,7 +104,7 @@ impl Shape {
     /// The node, and those that stand in for it.
     pub fn family_of(&self, node: Node) -> Vec<Node> {
         match node {
-            Node::Chain => vec![node],
+            Node::Chain(_) => self.chain_nodes().collect(),
             Node::Tower(tower) => self.towers_of(self.group_of(tower)).collect(),
             Node::Replica(relay, _) => self.replicas_of(relay).collect(),
         }
@@ -93,7 +113,7 @@ impl Shape {
     /// The node's own money is what is paid to this key.
     pub fn coin_key(&self, node: Node) -> Option<VerifyKey> {
         let seed = match node {
-            Node::Chain => return None,
+            Node::Chain(_) => return None,
             Node::Tower(tower) => self.tower_seed(tower),
             Node::Replica(relay, _) => self.relay_seed(relay),
         };
@@ -124,7 +144,8 @@ impl Shape {
     /// Whether `from` ever dials `to`.
     pub fn dials(&self, from: Node, to: Node) -> bool {
         match (from, to) {
-            (Node::Chain, _) | (Node::Tower(_), Node::Replica(..)) => false,
+            (Node::Chain(a), Node::Chain(b)) => a != b,
+            (Node::Chain(_), _) | (Node::Tower(_), Node::Replica(..)) => false,
             (Node::Tower(a), Node::Tower(b)) => a != b && self.group_of(a) == self.group_of(b),
             _ => from != to,
         }
@@ -160,6 +181,7 @@ impl Shape {
             relays: 4,
             replicas: 3,
             towers: 6,
+            chain_replicas: 1,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,

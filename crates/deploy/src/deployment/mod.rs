@@ -245,7 +245,7 @@ impl Deployment {
     pub fn select(&self, names: &[String]) -> anyhow::Result<Vec<Node>> {
         let means = |name: &str, node: Node| {
             let family = match node {
-                Node::Chain => node.to_string(),
+                Node::Chain(_) => Node::Chain(None).to_string(),
                 Node::Tower(tower) => self.shape().group_of(tower).to_string(),
                 Node::Replica(relay, _) => relay.to_string(),
             };

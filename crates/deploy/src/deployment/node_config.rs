@@ -31,7 +31,7 @@ impl NodeConfig {
 
     pub fn node(&self) -> Node {
         match self {
-            Self::Chain(_) => Node::Chain,
+            Self::Chain(_) => Node::Chain(None),
             Self::Tower(config) => Node::Tower(config.id),
             Self::Replica(config) => Node::Replica(config.id, config.replica as u8),
         }

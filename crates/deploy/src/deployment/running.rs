@@ -227,10 +227,11 @@ impl Operation<'_> {
 
     /// The chain has nobody to copy from. Started empty, it would undo every channel.
     async fn check_chains_disk(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        if !nodes.contains(&Node::Chain) {
+        if !nodes.contains(&Node::Chain(None)) {
             return Ok(());
         }
-        let (hosting, host) = (&self.deployment.state.hosting, self.deployment.host(Node::Chain));
+        let (hosting, host) =
+            (&self.deployment.state.hosting, self.deployment.host(Node::Chain(None)));
         let overview = self.deployment.network().overview().await;
         let height = overview.reports().filter_map(|it| Some(it.status.as_ref()?.height())).max();
         let Some(height @ 1..) = height.filter(|_| overview.chain.status.is_none()) else {
@@ -268,7 +269,7 @@ impl Operation<'_> {
 
     /// Gives a node its first coins, once in the chain's life. The chain itself is waited for.
     async fn equip(&self, node: Node) -> anyhow::Result<()> {
-        if node == Node::Chain {
+        if node == Node::Chain(None) {
             return self.wait_until_sound(&[node]).await.map(drop);
         }
         let coins = self.deployment.state.plan.first_coins(node);

@@ -32,7 +32,7 @@ pub(super) struct Settings {
 impl Settings {
     fn of(&mut self, node: Node) -> &mut Table {
         match node {
-            Node::Chain => &mut self.chain,
+            Node::Chain(_) => &mut self.chain,
             Node::Tower(_) => &mut self.tower,
             Node::Replica(..) => &mut self.relay,
         }

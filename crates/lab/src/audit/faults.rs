@@ -45,7 +45,7 @@ struct Absence {
 
 /// The other two replicas of a group of three.
 fn mates(node: Node, world: &World) -> Option<[Node; 2]> {
-    let mut group = Target::Relay(relay_of(node)?).nodes(world.replicas);
+    let mut group = family_of(node)?.nodes(world);
     group.retain(|&other| other != node);
     group.try_into().ok()
 }
@@ -54,15 +54,20 @@ fn relay_of(node: Node) -> Option<RelayId> {
     if let Node::Replica(relay, _) = node { Some(relay) } else { None }
 }
 
+/// All the replicas of the node's relay, or of the chain.
+fn family_of(node: Node) -> Option<Target> {
+    if node.is_chain() { Some(Target::Chain) } else { relay_of(node).map(Target::Relay) }
+}
+
 fn expand(targets: &[Target], world: &World) -> Vec<Node> {
-    targets.iter().flat_map(|target| target.nodes(world.replicas)).collect()
+    targets.iter().flat_map(|target| target.nodes(world)).collect()
 }
 
 impl Cluster {
     /// Nothing changes for this long.
     fn last_for(&mut self, length_ms: Millis, world: &World) {
         let relays = (0..world.relays).map(|relay| Target::Relay(RelayId(relay)));
-        for node in expand(&Vec::from_iter(relays), world) {
+        for node in expand(&Vec::from_iter(relays.chain([Target::Chain])), world) {
             let mut absence = self.absences.remove(&node).unwrap_or_default();
             if self.is_heard_by_pair(node, world) == Some(false) {
                 // Over a slow link it may still be heard.
@@ -98,7 +103,7 @@ impl Cluster {
             FaultOp::Resume => self.paused.retain(|node| !nodes.contains(node)),
             FaultOp::Start => {
                 let restarted = nodes.into_iter().filter(|node| self.killed.remove(node));
-                self.recovering.extend(restarted.filter(|&node| relay_of(node).is_some()));
+                self.recovering.extend(restarted.filter(|&node| family_of(node).is_some()));
             }
             // Without `sides`, any two of the nodes may have been apart.
             FaultOp::Partition if fault.sides.is_empty() => {
@@ -119,7 +124,7 @@ impl Cluster {
         }
         let mut recovering = std::mem::take(&mut self.recovering);
         recovering.retain(|&node| {
-            let group = relay_of(node).map(|relay| Target::Relay(relay).nodes(world.replicas));
+            let group = family_of(node).map(|family| family.nodes(world));
             let is_away = |other| self.absences.get(&other).is_some_and(|it| it.is_marked);
             let is_heard =
                 |&other: &Node| self.can_talk(node, other) || other != node && is_away(other);
@@ -140,29 +145,42 @@ impl Cluster {
     fn can_talk(&self, a: Node, b: Node) -> bool {
         let apart = self.sides.get(&a).zip(self.sides.get(&b)).is_some_and(|(a, b)| a != b);
         // A delay between a relay and something else leaves the relay's own links alone.
-        let own_link = relay_of(a).is_some() && relay_of(a) == relay_of(b);
+        let own_link = family_of(a).is_some() && family_of(a) == family_of(b);
         let slows = |nodes: &Vec<Node>| {
             nodes.contains(&a)
                 && nodes.contains(&b)
-                && (!own_link || nodes.iter().all(|&node| relay_of(node) == relay_of(a)))
+                && (!own_link || nodes.iter().all(|&node| family_of(node) == family_of(a)))
         };
         self.runs(a) && self.runs(b) && (a == b || !apart && !self.long_delays.iter().any(slows))
     }
 
-    /// The replicas that could lead: each reaches the chain and a majority.
-    fn leaders(&self, relay: RelayId, world: &World) -> Vec<Node> {
-        let mut voters = Target::Relay(relay).nodes(world.replicas);
+    /// The replicas that reach a majority.
+    fn electable(&self, family: Target, world: &World) -> Vec<Node> {
+        let mut voters = family.nodes(world);
+        let size = voters.len();
         voters.retain(|node| !self.recovering.contains(node));
         voters.retain(|node| !self.absences.get(node).is_some_and(|it| it.may_be_marked));
         let can_lead = |&node: &Node| {
             let votes = voters.iter().filter(|&&voter| self.can_talk(node, voter)).count();
-            2 * votes > usize::from(world.replicas) && self.can_talk(node, Node::Chain)
+            2 * votes > size
         };
         voters.iter().copied().filter(can_lead).collect()
     }
 
-    fn watches(&self, tower: TowerId) -> bool {
-        self.can_talk(Node::Tower(tower), Node::Chain)
+    fn reaches_chain(&self, node: Node, world: &World) -> bool {
+        let miners = self.electable(Target::Chain, world);
+        !miners.is_empty() && miners.iter().all(|&miner| self.can_talk(node, miner))
+    }
+
+    /// The replicas that could lead: each reaches the chain and a majority.
+    fn leaders(&self, relay: RelayId, world: &World) -> Vec<Node> {
+        let mut leaders = self.electable(Target::Relay(relay), world);
+        leaders.retain(|&node| self.reaches_chain(node, world));
+        leaders
+    }
+
+    fn watches(&self, tower: TowerId, world: &World) -> bool {
+        self.reaches_chain(Node::Tower(tower), world)
     }
 
     fn can_deliver(&self, relays: [RelayId; 2], world: &World) -> bool {
@@ -171,7 +189,8 @@ impl Cluster {
             || payers.iter().all(|&a| payees.iter().all(|&b| self.can_talk(a, b)));
         // With more towers up than there are groups, some group has two, whatever the grouping.
         let needed = (world.towers.div_ceil(TOWERS_PER_GROUP) + 1).min(world.towers);
-        let watching = (0..world.towers).filter(|&tower| self.watches(TowerId(tower))).count();
+        let watching =
+            (0..world.towers).filter(|&tower| self.watches(TowerId(tower), world)).count();
         !payers.is_empty() && !payees.is_empty() && linked && watching >= needed.into()
     }
 }
@@ -203,7 +222,12 @@ impl Faults {
             let mut shaken = Vec::new();
             if matches!(fault.op, FaultOp::Kill | FaultOp::Pause | FaultOp::Partition) {
                 let named = [fault.nodes, fault.sides.concat()].concat();
-                shaken.extend(expand(&named, world).into_iter().filter_map(relay_of));
+                let nodes = expand(&named, world);
+                // No relay has the tip while the chain elects.
+                if nodes.iter().any(|node| matches!(node, Node::Chain(Some(_)))) {
+                    shaken.extend((0..world.relays).map(RelayId));
+                }
+                shaken.extend(nodes.into_iter().filter_map(relay_of));
             }
             periods.push(Period { until: at, ..now });
             now = Period { from: at, until: NEVER, cluster, shaken };
@@ -256,7 +280,7 @@ impl Faults {
     }
 
     pub fn tower_could_punish(&self, tower: TowerId, published: RunHeight) -> bool {
-        self.worked_in_window(published, |cluster| cluster.watches(tower))
+        self.worked_in_window(published, |cluster| cluster.watches(tower, &self.world))
     }
 
     pub fn relay_could_punish(&self, relay: RelayId, published: RunHeight) -> bool {

@@ -333,7 +333,7 @@ impl Record {
             }
             Event::Fault(fault) => {
                 let killed = fault.nodes.iter().filter(|_| fault.op == FaultOp::Kill);
-                let nodes = killed.flat_map(|target| target.nodes(self.world.replicas));
+                let nodes = killed.flat_map(|target| target.nodes(&self.world));
                 self.kills.extend(nodes.map(|node| (at.t, node)));
                 unsorted.faults.push((at, fault));
             }

@@ -82,7 +82,7 @@ impl Cluster {
     /// The cluster that was written to `dir` before, at the same addresses. It starts nothing.
     pub fn open(dir: &Path, program: &Path) -> anyhow::Result<Self> {
         let plan = Plan::read(&Folder(dir.into()).plan())?;
-        ensure!(plan.host(Node::Chain).is_none(), "{} is for several machines", dir.display());
+        ensure!(plan.is_on_one_machine(), "{} is for several machines", dir.display());
         let mut ports = Reservations::default();
         for address in
             plan.addresses.iter().flat_map(|at| at.private.into_iter().chain([at.public]))
@@ -162,18 +162,22 @@ impl Cluster {
     }
 
     pub fn control(&self) -> ChainControl {
-        ChainControl::new(self.plan.reach_private(Node::Chain))
+        ChainControl::new(self.plan.reach_private(self.shape().first_node()))
     }
 
     /// Starts every node that is not running, and waits until the chain, each tower and each
     /// relay answers.
     pub async fn start_all(&self) -> anyhow::Result<()> {
-        self.start(Node::Chain, Disk::Kept)?;
+        self.start_chain()?;
         self.unless_a_node_exits(self.wait_for_chain()).await?;
         for node in self.shape().nodes() {
             self.start(node, Disk::Kept)?;
         }
         self.unless_a_node_exits(self.wait_until_serving()).await
+    }
+
+    fn start_chain(&self) -> anyhow::Result<()> {
+        self.shape().chain_nodes().try_for_each(|node| self.start(node, Disk::Kept).map(drop))
     }
 
     pub async fn wait_for_chain(&self) -> anyhow::Result<()> {

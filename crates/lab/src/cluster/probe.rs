@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyfern_chain::ChainClient;
 use tallyfern_net::{Dial, Event, Limits, Switchboard};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::phone::Hello;
+use tokio::task::JoinSet;
 
 use super::Cluster;
 use crate::script::Node;
@@ -20,6 +22,20 @@ pub(crate) fn strangers_hello() -> Vec<u8> {
 }
 
 impl Cluster {
+    /// The replica that mines now, if one does.
+    pub async fn chain_leader(&self) -> Option<Node> {
+        let mut reads = JoinSet::new();
+        for node in self.shape().chain_nodes().filter(|&node| self.is_serving(node)) {
+            let replica = ChainClient::new(self.plan.reach_public(node));
+            reads.spawn(async move { replica.tip_within(PROBE_TIMEOUT).await.map(|_| node) });
+        }
+        loop {
+            if let Ok(Some(leader)) = reads.join_next().await? {
+                return Some(leader);
+            }
+        }
+    }
+
     /// The first of these towers or replicas to complete a handshake. Only a leader does.
     pub(super) async fn first_to_answer(&self, nodes: &[Node]) -> Option<Node> {
         let (switchboard, mut events) = Switchboard::new();
@@ -32,7 +48,7 @@ impl Cluster {
                 Node::Replica(relay, _) => {
                     (self.directory.relay(relay)?.link_key, strangers_hello())
                 }
-                Node::Chain => continue,
+                Node::Chain(_) => continue,
             };
             let addresses = vec![self.plan.reach_public(node)];
             let dial = Dial { addresses, own_key: own_key.clone(), peer_key, hello, limits };

@@ -52,6 +52,7 @@ impl Proxies {
         for (from, to) in dials {
             let target = match (from, to) {
                 (Node::Replica(a, _), Node::Replica(b, _)) if a == b => plan.private(to),
+                (Node::Chain(_), Node::Chain(_)) => plan.private(to),
                 _ => plan.public(to),
             };
             proxies.add(from, to, target).await?;
@@ -159,7 +160,7 @@ mod tests {
     use super::*;
 
     const A: Node = Node::Tower(TowerId(0));
-    const B: Node = Node::Chain;
+    const B: Node = Node::Chain(None);
     const A_WHILE: Duration = Duration::from_millis(100);
 
     async fn linked() -> (Proxies, TcpStream, TcpStream) {

@@ -57,10 +57,10 @@ impl Cluster {
     /// As [`Self::start_all`], without the nodes that have been stopped for good.
     pub async fn resume(&self) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
-        self.start(Node::Chain, Disk::Kept)?;
+        self.start_chain()?;
         self.wait_for_chain().await?;
         let mut nodes = self.shape().nodes();
-        nodes.retain(|&node| node != Node::Chain && !self.is_removed(node));
+        nodes.retain(|&node| !node.is_chain() && !self.is_removed(node));
         nodes.iter().try_for_each(|&node| self.start(node, Disk::Kept).map(drop))?;
         for node in nodes {
             self.wait_for_service(node).await?;

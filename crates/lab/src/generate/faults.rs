@@ -46,7 +46,8 @@ pub fn plan(options: &Options, world: &World) -> Agenda<Event> {
         let until_t = from_t + rng.random_range(down_ms / 10..=down_ms);
         let node = draw_victim(world, rng);
         let is_copied = match node {
-            Target::Node(Node::Chain) => false,
+            Target::Chain => false,
+            Target::ChainLeader => true,
             Target::Node(Node::Tower(_)) => world.towers.is_multiple_of(3),
             _ => world.replicas > 1,
         };
@@ -79,12 +80,16 @@ fn towers(world: &World) -> impl Iterator<Item = Target> + use<> {
 
 fn servers(world: &World) -> Vec<Target> {
     let relays = (0..world.relays).map(|relay| Target::Relay(RelayId(relay)));
-    relays.chain(towers(world)).chain([Node::Chain.into()]).collect()
+    relays.chain(towers(world)).chain([Target::Chain]).collect()
 }
 
 /// A former leader has no name, but starting or resuming its whole relay touches only it.
 fn whole(node: Target) -> Target {
-    if let Target::Leader(relay) = node { Target::Relay(relay) } else { node }
+    match node {
+        Target::Leader(relay) => Target::Relay(relay),
+        Target::ChainLeader => Target::Chain,
+        _ => node,
+    }
 }
 
 fn draw_victim(world: &World, rng: &mut impl Rng) -> Target {
@@ -93,14 +98,15 @@ fn draw_victim(world: &World, rng: &mut impl Rng) -> Target {
         0..4 => Target::Leader(relay),
         4..6 => Node::Replica(relay, rng.random_range(0..world.replicas)).into(),
         6..9 => Node::Tower(TowerId(rng.random_range(0..world.towers))).into(),
-        _ => Node::Chain.into(),
+        _ if world.chain_replicas > 1 => Target::ChainLeader,
+        _ => Target::Chain,
     }
 }
 
 /// The leader's fellows have no names either, so the draw falls on replica 0.
 fn cut_off(victim: Target, world: &World) -> Event {
-    let victim = victim.nodes(world.replicas)[0];
-    let nodes = servers(world).into_iter().flat_map(|server| server.nodes(world.replicas));
+    let victim = victim.nodes(world)[0];
+    let nodes = servers(world).into_iter().flat_map(|server| server.nodes(world));
     let others = nodes.filter(|&node| node != victim).map(Target::from).collect();
     Event::Partition { sides: vec![vec![victim.into()], others] }
 }

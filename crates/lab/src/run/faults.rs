@@ -58,13 +58,13 @@ impl<'a> Faults<'a> {
     }
 
     async fn apply(&mut self, event: Event) -> anyhow::Result<()> {
-        let (replicas, control) = (self.run.world.replicas, self.run.cluster.control());
+        let (world, control) = (&self.run.world, self.run.cluster.control());
         match event {
             Event::Kill { node } => self.kill(self.resolve(node).await).await?,
             Event::Pause { node } => self.set_paused(self.resolve(node).await, true).await?,
             // A leader that is dead or paused serves no more, so these mean whichever replica is.
-            Event::Resume { node } => self.set_paused(node.nodes(replicas), false).await?,
-            Event::Start { node, disk } => start(self.run, node.nodes(replicas), disk).await?,
+            Event::Resume { node } => self.set_paused(node.nodes(world), false).await?,
+            Event::Start { node, disk } => start(self.run, node.nodes(world), disk).await?,
             Event::Snapshot { node } => {
                 let snapshot = |cluster: &Cluster, node| cluster.snapshot(node).map(|()| true);
                 let nodes = each(self.run, self.resolve(node).await, snapshot).await?;
@@ -96,25 +96,30 @@ impl<'a> Faults<'a> {
         self.set_paused(nodes.clone(), false).await?;
         if self.flood_until > self.run.recorder.tip() {
             // A flood ends early only with the chain's process.
-            self.kill(vec![Node::Chain]).await?;
+            self.kill(Target::Chain.nodes(&self.run.world)).await?;
         }
         start(self.run, nodes, Disk::Kept).await
     }
 
     async fn resolve(&self, target: Target) -> Vec<Node> {
-        let (Target::Leader(relay), 2..) = (target, self.run.world.replicas) else {
-            return target.nodes(self.run.world.replicas);
-        };
+        let (cluster, candidates) = (&self.run.cluster, target.nodes(&self.run.world));
+        if candidates.len() == 1 || !matches!(target, Target::Leader(_) | Target::ChainLeader) {
+            return candidates;
+        }
         let elected = async {
             loop {
-                match self.run.cluster.leader(relay).await {
+                let leader = match target {
+                    Target::Leader(relay) => cluster.leader(relay).await,
+                    _ => cluster.chain_leader().await,
+                };
+                match leader {
                     Some(leader) => return vec![leader],
                     None => sleep(LEADER_RETRY).await,
                 }
             }
         };
         timeout(LEADER_TIMEOUT, elected).await.unwrap_or_else(|_| {
-            say(format_args!("warning: {relay} has no leader, so {target} means no node"));
+            say(format_args!("warning: there is no leader, so {target} means no node"));
             Vec::new()
         })
     }
@@ -168,7 +173,7 @@ impl<'a> Faults<'a> {
             return self.set_delay(from, to, ms);
         }
         // The leader may have changed since the delay began.
-        let (from, to) = (from.nodes(self.run.world.replicas), to.nodes(self.run.world.replicas));
+        let (from, to) = (from.nodes(&self.run.world), to.nodes(&self.run.world));
         let within = |some: &[Node], all: &[Node]| some.iter().all(|node| all.contains(node));
         let ended = self.delays.extract_if(.., |(a, b)| within(a, &from) && within(b, &to));
         let mut ended: BTreeSet<_> = ended.collect();
@@ -184,11 +189,12 @@ impl<'a> Faults<'a> {
     }
 
     async fn on_chain<T>(&self, op: FaultOp, call: impl Future<Output = Result<T, ChainError>>) {
-        if !self.run.cluster.is_serving(Node::Chain) {
+        let leader = self.resolve(Target::ChainLeader).await;
+        if !leader.iter().any(|&node| self.run.cluster.is_serving(node)) {
             return say(format_args!("warning: no {op:?} while the chain is dead or paused"));
         }
         match call.await {
-            Ok(_) => record(self.run, Fault::new(op, [Node::Chain])),
+            Ok(_) => record(self.run, Fault::new(op, [Target::Chain])),
             Err(error) => say(format_args!("warning: no {op:?}: {error}")),
         }
     }
@@ -212,7 +218,7 @@ pub(super) async fn mind_crashes(run: &Run) -> anyhow::Result<Infallible> {
 
 async fn start(run: &Run, nodes: Vec<Node>, disk: Disk) -> anyhow::Result<()> {
     let started = each(run, nodes, move |cluster, node| cluster.start(node, disk)).await?;
-    if started.contains(&Node::Chain) {
+    if started.contains(&Node::Chain(None)) {
         // The next event may be meant for it. If it does not come up, that event says so.
         run.cluster.wait_for_chain().await.ok();
     }

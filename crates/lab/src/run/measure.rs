@@ -74,7 +74,7 @@ impl Written {
             return Self::default();
         }
         let cluster = &run.cluster;
-        let servers = cluster.shape().nodes().into_iter().filter(|node| *node != Node::Chain);
+        let servers = cluster.shape().nodes().into_iter().filter(|node| !node.is_chain());
         Self {
             device_bytes: device_bytes(&cluster.folder().0),
             file_bytes: Some(servers.map(|node| cluster.usage(node).written_bytes).sum()),
@@ -116,7 +116,7 @@ fn by_role(cluster: &Cluster, fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRo
     let mut sums = ByRole { phones: fleet.iter().copied().map(figure).sum(), ..ByRole::default() };
     for node in cluster.shape().nodes() {
         *match node {
-            Node::Chain => &mut sums.chain,
+            Node::Chain(_) => &mut sums.chain,
             Node::Tower(_) => &mut sums.tower,
             Node::Replica(..) => &mut sums.relay,
         } += figure(cluster.usage(node));

@@ -39,7 +39,7 @@ use crate::cluster::Cluster;
 use crate::fleet::{Crew, Recorder, packets};
 use crate::history::{self, Event, Writer};
 use crate::report::{Measured, Report};
-use crate::script::{self, Checked, Node, Reader, World};
+use crate::script::{self, Checked, Reader, World};
 
 const MAX_WAITING_EVENTS: usize = 16 * 1024;
 /// For every fleet process to hear of the start, and read its first events.
@@ -60,7 +60,7 @@ struct Run {
 impl Run {
     /// Whether the nodes were started elsewhere.
     fn is_remote(&self) -> bool {
-        !self.cluster.is_here(Node::Chain)
+        !self.cluster.is_here(self.cluster.shape().first_node())
     }
 }
 

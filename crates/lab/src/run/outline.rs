@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use crate::fleet::Needs;
-use crate::script::{Disk, Event, LineError, Link, Links, Node, Reader, Target};
+use crate::script::{Disk, Event, LineError, Link, Links, Node, Reader, Target, World};
 
 #[derive(Default)]
 pub(super) struct Outline {
@@ -21,7 +21,7 @@ impl Outline {
     /// With `is_remote`, the nodes are out of the run's reach.
     pub fn read(script: &Path, is_remote: bool) -> Result<Self, LineError> {
         let (mut reader, mut outline) = (Reader::open(script)?, Self::default());
-        let replicas = reader.world().replicas;
+        let world = &reader.world().clone();
         let mut awake = HashSet::new();
         let chosen = reader.world().links;
         if chosen == Some(Links::Real) && !is_remote {
@@ -58,10 +58,10 @@ impl Outline {
                 Event::Cheat { phone } => _ = outline.needs.cheaters.insert(phone),
                 Event::Replay { phone } => _ = outline.needs.replayers.insert(phone),
                 Event::Reorg { depth } => outline.deepest_reorg = outline.deepest_reorg.max(depth),
-                Event::Delay { from, to, .. } => outline.separate(&[from], &[to], replicas),
+                Event::Delay { from, to, .. } => outline.separate(&[from], &[to], world),
                 Event::Partition { sides } => {
                     for (place, side) in sides.iter().enumerate() {
-                        outline.separate(side, &sides[place + 1..].concat(), replicas);
+                        outline.separate(side, &sides[place + 1..].concat(), world);
                     }
                 }
                 _ => {}
@@ -88,9 +88,9 @@ impl Outline {
         Ok(())
     }
 
-    fn separate(&mut self, these: &[Target], those: &[Target], replicas: u8) {
-        let those: Vec<_> = those.iter().flat_map(|target| target.nodes(replicas)).collect();
-        for this in these.iter().flat_map(|target| target.nodes(replicas)) {
+    fn separate(&mut self, these: &[Target], those: &[Target], world: &World) {
+        let those: Vec<_> = those.iter().flat_map(|target| target.nodes(world)).collect();
+        for this in these.iter().flat_map(|target| target.nodes(world)) {
             self.proxied.extend(those.iter().map(|&that| (this.min(that), this.max(that))));
         }
     }

@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use crate::audit::{self, Audit};
 use crate::cluster::Cluster;
 use crate::report::{self, Measured, Report};
-use crate::script::Node;
 use crate::{history, script};
 
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,7 +24,7 @@ pub(super) async fn report(
 ) -> anyhow::Result<(Report, Audit)> {
     let finish = move || {
         let dir = &cluster.folder().0;
-        let audit = if cluster.is_here(Node::Chain) {
+        let audit = if cluster.is_here(cluster.shape().first_node()) {
             cluster.kill_all()?;
             audit::audit(dir)?
         } else {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_deploy::Node;
 use tallyfern_wire::{RelayId, TowerId};
 
+use super::World;
 use super::json::quote;
 
 /// What an event can name.
@@ -18,15 +19,20 @@ pub enum Target {
     Relay(RelayId),
     /// The replica that serves at that moment.
     Leader(RelayId),
+    /// All of the chain's replicas.
+    Chain,
+    /// The one that mines at that moment.
+    ChainLeader,
 }
 
 impl Target {
-    /// The processes that this can mean: for `Leader`, all the candidates.
-    pub fn nodes(self, replicas: u8) -> Vec<Node> {
+    /// The processes that this can mean: for a leader, all the candidates.
+    pub fn nodes(self, world: &World) -> Vec<Node> {
         match self {
             Self::Node(node) => vec![node],
+            Self::Chain | Self::ChainLeader => Node::of_chain(world.chain_replicas).collect(),
             Self::Relay(relay) | Self::Leader(relay) => {
-                (0..replicas).map(|replica| Node::Replica(relay, replica)).collect()
+                (0..world.replicas).map(|replica| Node::Replica(relay, replica)).collect()
             }
         }
     }
@@ -34,7 +40,7 @@ impl Target {
 
 impl From<Node> for Target {
     fn from(node: Node) -> Self {
-        Self::Node(node)
+        if node == Node::Chain(None) { Self::Chain } else { Self::Node(node) }
     }
 }
 
@@ -44,6 +50,8 @@ impl fmt::Display for Target {
             Self::Node(node) => node.fmt(f),
             Self::Relay(relay) => relay.fmt(f),
             Self::Leader(relay) => write!(f, "{relay}.leader"),
+            Self::Chain => f.write_str("chain"),
+            Self::ChainLeader => f.write_str("chain.leader"),
         }
     }
 }
@@ -61,7 +69,12 @@ impl FromStr for Target {
 
 fn parse_target(name: &str) -> Option<Target> {
     if name == "chain" {
-        return Some(Node::Chain.into());
+        return Some(Target::Chain);
+    }
+    match name.strip_prefix("chain.") {
+        Some("leader") => return Some(Target::ChainLeader),
+        Some(replica) => return Some(Node::Chain(Some(replica.parse().ok()?)).into()),
+        None => {}
     }
     if let Some(number) = name.strip_prefix("tower-") {
         return Some(Node::Tower(TowerId(number.parse().ok()?)).into());

@@ -65,9 +65,9 @@ impl<R: BufRead> Reader<R> {
                 Event::Pay(pay) if !ids.insert(pay.id) => {
                     return Err(self.error(format!("payment id {} is used twice", pay.id)));
                 }
-                Event::Snapshot { node } => snapshots.extend(node.nodes(self.world.replicas)),
+                Event::Snapshot { node } => snapshots.extend(node.nodes(&self.world)),
                 Event::Start { node, disk: Disk::Old } => {
-                    let nodes = node.nodes(self.world.replicas);
+                    let nodes = node.nodes(&self.world);
                     let copied = nodes.iter().filter(|&node| snapshots.contains(node)).count();
                     // A whole relay is often started to bring back the one replica that died.
                     if copied == 0 {

@@ -33,6 +33,9 @@ pub struct World {
     /// Processes for each relay: 1 or 3.
     pub replicas: u8,
     pub towers: u16,
+    /// Processes for the chain: 1 or 3.
+    #[serde(default = "one")]
+    pub chain_replicas: u8,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -53,6 +56,10 @@ pub struct World {
     pub seed: u64,
 }
 
+fn one() -> u8 {
+    1
+}
+
 impl World {
     /// A script's defaults for all but the number of phones, with a real network's margins.
     pub fn new(phones: u32) -> Self {
@@ -61,6 +68,7 @@ impl World {
             relays: 4,
             replicas: 3,
             towers: 6,
+            chain_replicas: 1,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,
@@ -109,6 +117,7 @@ impl World {
             relays: keys.optional("relays")?.unwrap_or(usual.relays),
             replicas: keys.optional("replicas")?.unwrap_or(usual.replicas),
             towers: keys.optional("towers")?.unwrap_or(usual.towers),
+            chain_replicas: keys.optional("chain_replicas")?.unwrap_or(usual.chain_replicas),
             block_ms: keys.optional("block_ms")?.unwrap_or(usual.block_ms),
             block_txs: keys.optional("block_txs")?.unwrap_or(usual.block_txs),
             penalty_window: keys.optional("penalty_window")?.unwrap_or(usual.penalty_window),
@@ -130,8 +139,10 @@ impl World {
     pub fn check(&self) -> Result<(), String> {
         within("phones", self.phones, 1..=MAX_PHONES)?;
         within("relays", self.relays, 1..=MAX_RELAYS)?;
-        if ![1, 3].contains(&self.replicas) {
-            return Err(format!("`replicas` is {}, but must be 1 or 3", self.replicas));
+        for (key, count) in [("replicas", self.replicas), ("chain_replicas", self.chain_replicas)] {
+            if ![1, 3].contains(&count) {
+                return Err(format!("`{key}` is {count}, but must be 1 or 3"));
+            }
         }
         within("towers", self.towers, 1..=MAX_TOWERS)?;
         within("block_ms", self.block_ms, 1..=MAX_DELAY_MS.into())?;
@@ -172,6 +183,12 @@ impl World {
             Target::Node(Node::Replica(_, replica)) if replica >= self.replicas => {
                 ("replicas", self.replicas.into())
             }
+            Target::Node(Node::Chain(Some(_))) if self.chain_replicas == 1 => {
+                return Err(format!("unknown node {target}; the world's `chain_replicas` is 1"));
+            }
+            Target::Node(Node::Chain(Some(replica))) if replica >= self.chain_replicas => {
+                ("chain replicas", self.chain_replicas.into())
+            }
             _ => return Ok(()),
         };
         Err(format!("unknown node {target}; the world has {kind} 0 to {}", count - 1))
@@ -185,6 +202,7 @@ impl From<&World> for Shape {
             relays: world.relays,
             replicas: world.replicas,
             towers: world.towers,
+            chain_replicas: world.chain_replicas,
             block_ms: world.block_ms,
             block_txs: world.block_txs,
             penalty_window: world.penalty_window,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tallyfern_lab::generate::{self, FaultKind, LinkOptions, Options};
-use tallyfern_lab::script::{Disk, Event, Line, Link, Node, Pay, Reader, Target, World};
+use tallyfern_lab::script::{Disk, Event, Line, Link, Pay, Reader, Target, World};
 
 fn bytes(options: &Options) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -130,7 +130,7 @@ fn faults_take_every_form_and_lose_one_disk_at_a_time() {
             Event::Start { node, disk } => {
                 down -= 1;
                 if disk != Disk::Kept {
-                    assert!(down == 0 && node != Target::Node(Node::Chain));
+                    assert!(down == 0 && node != Target::Chain);
                     refilled_t = line.t + 10_000;
                 }
             }

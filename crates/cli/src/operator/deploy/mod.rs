@@ -89,7 +89,7 @@ fn list(deployment: &Deployment) -> String {
     let row = |node: Node| {
         let (public, raft, admin) = deployment.addresses(node);
         let part = match node {
-            Node::Chain => "simulated".into(),
+            Node::Chain(_) => "simulated".into(),
             Node::Tower(tower) => {
                 let group = deployment.shape().group_of(tower);
                 match directory.group_status(group) {
