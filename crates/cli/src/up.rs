@@ -13,6 +13,7 @@ use tallyfern_deploy::deployment::Deployment;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::currency::Currency;
 
 use crate::operator::dashboard;
 use crate::terminal::{count, say, shell_word, warn};
@@ -56,6 +57,9 @@ pub struct Wishes {
     /// Blocks for which whoever closes a channel waits for their money [default: 1800]
     #[arg(long, value_name = "BLOCKS")]
     penalty_window: Option<u16>,
+    /// The currency and its decimals, such as KES:2 [default: none, so amounts are bare numbers]
+    #[arg(long, value_name = "CODE:DECIMALS")]
+    currency: Option<Currency>,
 }
 
 impl Wishes {
@@ -70,7 +74,8 @@ impl Wishes {
             ..usual
         };
         world.check().map_err(anyhow::Error::msg)?;
-        Ok(Shape { secret: Secret::random(), assured_room: None, ..Shape::from(&world) })
+        let (secret, currency) = (Secret::random(), self.currency.clone());
+        Ok(Shape { secret, currency, assured_room: None, ..Shape::from(&world) })
     }
 
     fn check_against(&self, cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
@@ -86,6 +91,11 @@ impl Wishes {
             );
             Ok(())
         };
+        ensure!(
+            self.currency.is_none() || self.currency == shape.currency,
+            "the cluster in {} was made with another --currency or none, which cannot change",
+            dir.display()
+        );
         check("relays", self.relays.map(u64::from), first_relays.into())?;
         check("replicas", self.replicas.map(u64::from), shape.replicas.into())?;
         check("towers", self.towers.map(u64::from), first_towers.into())?;

@@ -184,6 +184,7 @@ impl Plan {
             penalty_window: shape.penalty_window,
             group_changes: self.group_changes(),
             margins: shape.margins,
+            currency: shape.currency.clone(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

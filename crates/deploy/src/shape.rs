@@ -4,6 +4,7 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
@@ -31,6 +32,7 @@ pub struct Shape {
     /// Only a script's world can have other margins than the default.
     #[serde(default, skip_serializing_if = "is_default")]
     pub margins: Margins,
+    pub currency: Option<Currency>,
     /// All that a relay owns outside its phones' channels. `None` means plenty.
     pub relay_funds: Option<Amount>,
     /// The most that a relay puts into one phone's channel. `None` means its default.
@@ -186,6 +188,7 @@ impl Shape {
             block_txs: 2000,
             penalty_window: 1800,
             margins: Margins::LONG,
+            currency: None,
             relay_funds: None,
             max_room: None,
             assured_room: None,

@@ -178,6 +178,7 @@ impl Shape {
             penalty_window: self.penalty_window,
             group_changes: Vec::new(),
             margins: self.margins,
+            currency: None,
             relays: (0..self.relays).map(relay).collect(),
             towers: (0..self.towers).map(tower).collect(),
         }

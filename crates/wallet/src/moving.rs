@@ -92,6 +92,8 @@ impl Wallet {
         let is_later = newer.serial > known.serial && newer.relays.len() >= known.relays.len();
         if is_later {
             require(newer.margins == known.margins, "a directory has other margins")?;
+            let keeps_currency = known.currency.is_none() || newer.currency == known.currency;
+            require(keeps_currency, "a directory has another currency")?;
             // Nothing would have handed the records of the missing groups on.
             require(newer.has_groups_of(known), "a directory has other tower groups")?;
         }

@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
+use crate::currency::Currency;
 use crate::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
 use crate::groups::GroupChange;
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
 /// A directory has the lowest version that can express it, and so an older one keeps its signature.
-/// Version 2 added the groups' changes, and version 3 the margins.
+/// Version 2 added the groups' changes, and version 3 the margins and the currency.
 const DIRECTORY_VERSION: u8 = 3;
 pub const MAX_GROUP_TOWERS: usize = 5;
 
@@ -40,6 +41,9 @@ pub struct Directory {
     /// A later directory keeps them, as payments in flight count on them.
     #[serde(default)]
     pub margins: Margins,
+    /// With none, amounts are shown as bare numbers. A later directory never changes one.
+    #[serde(default)]
+    pub currency: Option<Currency>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,7 +227,7 @@ impl Directory {
     }
 
     fn version(&self) -> u8 {
-        match self.margins == Margins::default() {
+        match self.margins == Margins::default() && self.currency.is_none() {
             true if self.group_changes.is_empty() => 1,
             true => 2,
             false => DIRECTORY_VERSION,
@@ -254,6 +258,7 @@ impl Directory {
             return Err(format!("penalty_window is below {MIN_CLAIM_WINDOW_BLOCKS} blocks"));
         }
         self.margins.check()?;
+        self.currency.iter().try_for_each(Currency::check)?;
         self.check_groups()
     }
 }
@@ -261,8 +266,8 @@ impl Directory {
 /// The fields that a directory of this version lacks, with the values that it stands for.
 fn added_since(version: u8) -> Vec<u8> {
     match version {
-        1 => codec::encode(&(Vec::<GroupChange>::new(), Margins::default())),
-        2 => codec::encode(&Margins::default()),
+        1 => codec::encode(&(Vec::<GroupChange>::new(), Margins::default(), None::<Currency>)),
+        2 => codec::encode(&(Margins::default(), None::<Currency>)),
         _ => Vec::new(),
     }
 }

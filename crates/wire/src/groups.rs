@@ -173,6 +173,7 @@ mod tests {
             block_ms: 2000,
             penalty_window: 1800,
             margins: Default::default(),
+            currency: None,
             relays: Vec::new(),
             towers: (0..3 * groups).map(tower).collect(),
             group_changes: changes.iter().map(change).collect(),

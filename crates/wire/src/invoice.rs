@@ -147,6 +147,7 @@ pub(crate) mod tests {
             penalty_window: 1800,
             group_changes: Vec::new(),
             margins: Default::default(),
+            currency: None,
             relays: Vec::new(),
             towers: Vec::new(),
         }

@@ -6,6 +6,7 @@ pub mod channel;
 pub mod codec;
 pub mod config;
 pub mod crypto;
+pub mod currency;
 pub mod deadlines;
 pub mod diary;
 pub mod directory;

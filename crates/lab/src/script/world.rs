@@ -207,6 +207,7 @@ impl From<&World> for Shape {
             block_txs: world.block_txs,
             penalty_window: world.penalty_window,
             margins: world.margins(),
+            currency: None,
             relay_funds: world.relay_funds,
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             assured_room: Some(world.phone_inbound),

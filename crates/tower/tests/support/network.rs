@@ -31,6 +31,7 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
         penalty_window,
         group_changes: Vec::new(),
         margins: Default::default(),
+        currency: None,
         relays: vec![relay(0), relay(1)],
         towers: towers.iter().enumerate().map(tower).collect(),
     }

@@ -50,6 +50,7 @@ impl Rig {
             penalty_window: 1800,
             group_changes: Vec::new(),
             margins: Default::default(),
+            currency: None,
             relays: vec![RelayEntry {
                 status: RelayStatus::Serving,
                 id: RelayId(0),

@@ -60,6 +60,7 @@ fn directory() -> Directory {
         penalty_window: PENALTY_WINDOW,
         group_changes: Vec::new(),
         margins: Default::default(),
+        currency: None,
         relays: vec![relay],
         towers: (0..3).map(tower).collect(),
     }

@@ -54,6 +54,7 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         group_changes: Vec::new(),
         // So that a few dozen blocks reach every deadline.
         margins: tallyfern_wire::deadlines::Margins::SHORT,
+        currency: None,
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
     })
