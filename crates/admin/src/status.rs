@@ -131,6 +131,12 @@ pub struct RelayStatus {
 pub struct LeaderStatus {
     /// The replicas that take its log as it grows, itself included.
     pub replicas_in_step: usize,
+    /// Which replica handed it the lead, and why. In words that follow the leader's name.
+    #[serde(default)]
+    pub took_over: Option<String>,
+    /// Each path that is cut or slow, and that a follower stands in for. In such words too.
+    #[serde(default)]
+    pub detours: Vec<String>,
     /// It had the chain's tip a moment ago. If not, it forwards nothing.
     pub is_fresh: bool,
     pub phones_online: u64,

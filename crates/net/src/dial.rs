@@ -1,5 +1,6 @@
 //! Outbound connections, and links that redial.
 
+use std::future::pending;
 use std::io::ErrorKind;
 use std::iter::zip;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Session};
+use crate::detour::{Trials, Way};
 use crate::framing::{Opening, put_payload, put_record};
 use crate::names::Route;
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
@@ -25,6 +27,8 @@ const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
 /// An election is over by then. After it the pauses double: the leader is more likely busy than
 /// hung, and thousands of waiting dials would swamp its followers.
 const ASK_OFTEN_FOR: Duration = Duration::from_millis(1250);
+/// A dial that has waited this much longer than an answer should take asks the followers to carry it.
+pub const DETOUR_AFTER: Duration = Duration::from_secs(1);
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(300);
 
@@ -45,12 +49,12 @@ pub async fn dial_once(connection: Connection, dial: Box<Dial>) {
         tokio::select! {
             biased;
             cause = called_off(&connection) => Err(cause),
-            session = shake_hands(&dial, connection.switchboard.meter()) => session,
+            session = shake_hands(&dial, &connection.switchboard, None, Some(DETOUR_AFTER)) => session,
         }
     })
     .await;
     match handshake {
-        Ok((place, session)) => {
+        Ok(Answered { place, session, .. }) => {
             with_tokens_left(&connection, dial, place, connection.run(Ok(session))).await;
         }
         Err(cause) => connection.finish(Some(cause)).await,
@@ -80,24 +84,55 @@ pub async fn called_off(connection: &Connection) -> CloseCause {
     match connection.outbox.ending().await {
         Ending::Fail(cause) => cause,
         Ending::Close if connection.outbox.is_empty() => CloseCause::PeerClosed,
-        Ending::Close | Ending::Abandon => std::future::pending().await,
+        Ending::Close | Ending::Abandon => pending().await,
     }
 }
 
 pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
-    let mut pause = MIN_REDIAL_PAUSE;
-    let mut last_cause = None;
-    while switchboard.has_link(link) {
-        match shake_hands(&dial, switchboard.meter()).await {
-            Ok((place, session)) => {
-                let Some(connection) = switchboard.register_on_link(link, dial.limits) else {
-                    return;
-                };
-                switchboard.report(Event::Dialled { link, connection: connection.id }).await;
-                let carried = connection.run(Ok(session));
-                with_tokens_left(&connection, Box::new(dial.clone()), place, carried).await;
-                (pause, last_cause) = (MIN_REDIAL_PAUSE, None);
+    let (trials, mut better) = (Trials { switchboard: &switchboard, dial: &dial }, None);
+    let mut last_way = Way::default();
+    loop {
+        let answered = match better.take() {
+            Some(better) => Some(better),
+            None => tokio::select! {
+                biased;
+                answered = dial_directly(&switchboard, link, &dial) => answered,
+                answered = trials.any_way() => Some(answered),
+            },
+        };
+        let Some(Answered { place, way, mut session }) = answered else { return };
+        let Some(connection) = switchboard.register_on_link(link, dial.limits, way) else { return };
+        if std::mem::replace(&mut last_way, way) != way {
+            tracing::warn!(addresses = ?dial.addresses, "this server is now reached {way}");
+        }
+        switchboard.report(Event::Dialled { link, connection: connection.id }).await;
+        let stopwatch = switchboard.ferry().map(|_| session.time_with_pings());
+        let reroute = async {
+            if let Some(stopwatch) = stopwatch {
+                better = Some(trials.better_way(way, &stopwatch).await);
+                connection.outbox.end(Ending::Fail(CloseCause::Rerouted));
             }
+            pending().await
+        };
+        let carried = connection.run(Ok(session));
+        tokio::select! {
+            biased;
+            () = with_tokens_left(&connection, Box::new(dial.clone()), place, carried) => {}
+            () = reroute => {}
+        }
+        drop(connection);
+        if better.is_none() {
+            sleep(MIN_REDIAL_PAUSE).await;
+        }
+    }
+}
+
+/// `None` once the link has been ended.
+async fn dial_directly(switchboard: &Switchboard, link: LinkId, dial: &Dial) -> Option<Answered> {
+    let (mut pause, mut last_cause) = (MIN_REDIAL_PAUSE, None);
+    while switchboard.has_link(link) {
+        match shake_hands(dial, switchboard, None, None).await {
+            Ok(answered) => return Some(answered),
             Err(cause) if last_cause.as_ref() == Some(&cause) => {}
             Err(cause) => {
                 if cause == CloseCause::HandshakeTimeout {
@@ -117,6 +152,7 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
         sleep(pause).await;
         pause = MAX_REDIAL_PAUSE.min(pause * 3 / 2);
     }
+    None
 }
 
 /// Whether the server is merely down or not leading, which says the least about why a dial failed.
@@ -133,9 +169,20 @@ fn is_outage(cause: &CloseCause) -> bool {
     )
 }
 
+pub struct Answered {
+    /// Of the address that has answered.
+    pub place: usize,
+    pub way: Way,
+    pub session: Box<Session>,
+}
+
 /// Sends one message 1 to every address, and keeps the first socket whose answer is authentic.
-/// Gives the place of that address too.
-async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Session>), CloseCause> {
+pub async fn shake_hands(
+    dial: &Dial,
+    switchboard: &Switchboard,
+    through: Option<usize>,
+    detour_after: Option<Duration>,
+) -> Result<Answered, CloseCause> {
     if dial.hello.len() > MAX_HELLO_BYTES {
         return Err(CloseCause::HelloTooLarge { bytes: dial.hello.len() });
     }
@@ -150,9 +197,11 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Sess
     let open = |message: &[u8]| {
         put_payload(&mut stream, message, |sealed, out| handshake.read_message(sealed, out))
     };
-    let question = Question { opening, answer: Opening::Message2, route: Route::Wired };
-    let (place, socket, ()) = ask_all(dial, &question, meter, open).await?;
-    Ok((place, Session::new(socket, handshake, stream, Vec::new())))
+    let question =
+        Question { opening, answer: Opening::Message2, route: Route::Wired, through, detour_after };
+    let (place, socket, ()) = ask_all(dial, &question, switchboard, open).await?;
+    let way = Way { through, is_carried: socket.reader.is_carried() };
+    Ok(Answered { place, way, session: Session::new(socket, handshake, stream, Vec::new()) })
 }
 
 /// What each address is asked, by TCP.
@@ -160,25 +209,33 @@ pub struct Question {
     pub opening: Vec<u8>,
     pub answer: Opening,
     pub route: Route,
+    /// See [`Way::through`].
+    pub through: Option<usize>,
+    /// From then on, or once all have refused, it asks followers to carry it to their leader.
+    pub detour_after: Option<Duration>,
 }
 
 /// Gives the place and the socket of the first address whose first record will `open`.
 pub async fn ask_all<T>(
     dial: &Dial,
     question: &Question,
-    meter: &Arc<Meter>,
+    switchboard: &Switchboard,
     mut open: impl FnMut(&[u8]) -> Result<T, CloseCause>,
 ) -> Result<(usize, Socket, T), CloseCause> {
     let began = Instant::now();
-    let attempt = |index: usize, again: bool| async move {
-        if again {
+    let detour_after = question.detour_after.filter(|_| dial.addresses.len() > 1);
+    let attempt = |index: usize, turn: Turn| async move {
+        if turn == Turn::Again {
             sleep(ASK_AGAIN_PAUSE.max(began.elapsed().saturating_sub(ASK_OFTEN_FOR))).await;
         }
-        (index, ask(&dial.addresses[index], question, meter).await)
+        let wants_detour =
+            turn == Turn::Last || detour_after.is_some_and(|it| began.elapsed() >= it);
+        (index, ask(dial, index, question, wants_detour, switchboard).await)
     };
     let mut attempts: FuturesUnordered<_> =
-        (0..dial.addresses.len()).map(|index| attempt(index, false)).collect();
+        (0..dial.addresses.len()).map(|index| attempt(index, Turn::First)).collect();
     let mut failures = vec![None; dial.addresses.len()];
+    let mut has_last_turn = detour_after.is_some_and(|it| !it.is_zero());
     let race = async {
         while failures.contains(&None) {
             let (index, answer) = attempts.next().await?;
@@ -186,9 +243,17 @@ pub async fn ask_all<T>(
                 Ok(authentic) => return Some(authentic),
                 Err(cause) => {
                     if is_outage(&cause) {
-                        attempts.push(attempt(index, true));
+                        attempts.push(attempt(index, Turn::Again));
                     }
                     failures[index] = Some(cause);
+                }
+            }
+            if !failures.contains(&None) && std::mem::take(&mut has_last_turn) {
+                attempts.clear();
+                for (index, failure) in failures.iter_mut().enumerate() {
+                    if failure.take_if(|it| *it == CloseCause::NotAccepting).is_some() {
+                        attempts.push(attempt(index, Turn::Last));
+                    }
                 }
             }
         }
@@ -198,14 +263,33 @@ pub async fn ask_all<T>(
     winner.ok_or_else(|| most_telling(&dial.addresses, failures))
 }
 
+#[derive(PartialEq)]
+enum Turn {
+    First,
+    Again,
+    /// All have refused, but a follower may know a leader that the dialler cannot reach.
+    Last,
+}
+
 async fn ask(
-    address: &str,
+    dial: &Dial,
+    place: usize,
     question: &Question,
-    meter: &Arc<Meter>,
+    wants_detour: bool,
+    switchboard: &Switchboard,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
-        let mut socket = connect(address, question.route, meter).await?;
-        socket.writer.write(&question.opening).await?;
+        let meter = switchboard.meter();
+        let mut socket = match question.through.zip(switchboard.ferry()) {
+            Some((other, ferry)) => {
+                let tunnel = Box::pin(ferry.connect_through(other, dial.peer_key, place));
+                Socket::new(tunnel.await?, meter)?
+            }
+            None => connect(&dial.addresses[place], question.route, meter).await?,
+        };
+        let mut opening = if wants_detour { Opening::Detour.start() } else { Vec::new() };
+        opening.extend(&question.opening);
+        socket.writer.write(&opening).await?;
         let message = socket.reader.read_opening(question.answer).await?;
         Ok((socket, message))
     };

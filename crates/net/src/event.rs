@@ -55,6 +55,8 @@ pub enum CloseCause {
     IdleTimeout,
     #[error("another server of the group has taken over")]
     TakenOver,
+    #[error("the link has found a better way")]
+    Rerouted,
     #[error("the peer sent bytes that are not this protocol's, or were changed on the way")]
     Corrupt,
     #[error("a frame of {bytes} bytes is over the limit of {limit_bytes}")]

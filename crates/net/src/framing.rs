@@ -10,6 +10,11 @@ use crate::noise::PREAMBLE;
 const RECORD_HEADER_BYTES: usize = size_of::<u16>();
 const FRAME_HEADER_BYTES: usize = size_of::<u32>();
 
+/// Records that are too short to be Noise messages, on links with keep-alives. They tell only a time,
+/// which anybody on the path could change anyway.
+pub const PING: &[u8] = &[0];
+pub const PONG: &[u8] = &[1];
+
 /// What the first record in either direction is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Opening {
@@ -22,6 +27,11 @@ pub enum Opening {
     OtherVersion = 6,
     /// Each record holds what a datagram would.
     Pipe = 11,
+    /// It has no record, and another opening follows. A dialler asks with it to be carried to the
+    /// leader, and a follower says that it does so.
+    Detour = 12,
+    /// Between the ferries of one group.
+    Tunnel = 13,
 }
 
 impl Opening {
@@ -29,10 +39,10 @@ impl Opening {
         [&PREAMBLE[..], &[self as u8]].concat()
     }
 
-    /// Which of its two openings a dialler seems to be sending.
+    /// Which of its openings a dialler seems to be sending.
     pub fn of_dialler(received: &[u8]) -> Self {
-        let is_pipe = received.get(PREAMBLE.len()) == Some(&(Self::Pipe as u8));
-        if is_pipe { Self::Pipe } else { Self::Message1 }
+        let is_sent = |&it: &Self| received.get(PREAMBLE.len()) == Some(&(it as u8));
+        [Self::Pipe, Self::Tunnel].into_iter().find(is_sent).unwrap_or(Self::Message1)
     }
 
     /// Takes this opening's Noise message, once all of it has arrived.

@@ -5,6 +5,7 @@ mod connecting;
 mod connection;
 pub mod datagram;
 mod delivery;
+mod detour;
 mod dial;
 mod event;
 pub mod event_loop;
@@ -23,6 +24,7 @@ mod standby;
 mod switchboard;
 mod timers;
 
+pub use detour::{Ferry, Group, Leader, Way};
 pub use dial::Dial;
 pub use event::{CloseCause, ConnectionId, Event, LinkId};
 pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};

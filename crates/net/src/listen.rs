@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -147,15 +147,34 @@ impl Listener {
     }
 
     pub async fn accept_all(self: Arc<Self>, socket: TcpListener, port: Option<Arc<Port>>) {
+        if let Some(ferry) = self.switchboard.ferry() {
+            let (listener, port) = (Arc::downgrade(&self), port.as_ref().map(Arc::downgrade));
+            ferry.set_entrance(Box::new(move |tunnel, caller| {
+                let Some(listener) = listener.upgrade() else { return };
+                let port = port.as_ref().and_then(Weak::upgrade);
+                listener.switchboard.spawn(listener.clone().take_carried(
+                    tunnel,
+                    caller.into(),
+                    port,
+                ));
+            }));
+        }
         let mut failing = false;
         loop {
             match socket.accept().await {
                 Ok((stream, _)) if self.switchboard.accepts_soon().await => {
                     failing = false;
                     let place = self.pending_place().await;
-                    tokio::spawn(self.clone().serve(stream, place, port.clone()));
+                    if let Ok(socket) = Socket::new(stream, self.switchboard.meter()) {
+                        tokio::spawn(self.clone().serve(socket, place, port.clone()));
+                    }
                 }
-                Ok((stream, _)) => drop(stream.set_zero_linger()),
+                Ok((stream, _)) => {
+                    stream.set_zero_linger().ok();
+                    if let Some(ferry) = self.switchboard.ferry() {
+                        ferry.take_caller(stream);
+                    }
+                }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     if !std::mem::replace(&mut failing, true) {
@@ -166,6 +185,21 @@ impl Listener {
                     sleep(RETRY_PAUSE).await;
                 }
             }
+        }
+    }
+
+    async fn take_carried(
+        self: Arc<Self>,
+        tunnel: std::net::TcpStream,
+        caller: Source,
+        port: Option<Arc<Port>>,
+    ) {
+        // A caller that finds no place dials again.
+        if let Ok(place) = self.pending.clone().try_acquire_owned()
+            && let Ok(tunnel) = TcpStream::from_std(tunnel)
+            && let Ok(socket) = Socket::new(tunnel, self.switchboard.meter())
+        {
+            self.serve(socket.carrying(caller), place, port).await;
         }
     }
 
@@ -184,13 +218,13 @@ impl Listener {
 
     async fn serve(
         self: Arc<Self>,
-        stream: TcpStream,
+        socket: Socket,
         place: OwnedSemaphorePermit,
         port: Option<Arc<Port>>,
     ) {
         // Boxed, so that an idle connection does not keep the room that its handshake needed.
         let Some((connection, session, _seat)) =
-            Box::pin(self.shake_hands(stream, place, port)).await
+            Box::pin(self.shake_hands(socket, place, port)).await
         else {
             return;
         };
@@ -199,14 +233,19 @@ impl Listener {
 
     async fn shake_hands(
         self: &Arc<Self>,
-        stream: TcpStream,
+        mut socket: Socket,
         place: OwnedSemaphorePermit,
         port: Option<Arc<Port>>,
     ) -> Option<(Connection, Result<Box<Session>, CloseCause>, Seat)> {
-        let mut socket = Socket::new(stream, self.switchboard.meter()).ok()?;
         let admitted = match self.read_opening(&mut socket).await? {
             Ok((Opening::Pipe, first)) => {
                 port?.take_pipe(socket, &first, place);
+                return None;
+            }
+            Ok((Opening::Tunnel, errand)) => {
+                self.switchboard
+                    .ferry_for_tunnels()?
+                    .take_tunnel(socket.into_std()?, errand.into());
                 return None;
             }
             Ok((_, message)) if self.switchboard.is_accepting() => {

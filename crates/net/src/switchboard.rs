@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use tallyfern_wire::crypto::{DhKey, DhPublic};
@@ -17,7 +17,7 @@ use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
-use crate::{ConnectionId, Dial, Event, Limits, LinkId, ListenError, Traffic, dial};
+use crate::{ConnectionId, Dial, Event, Ferry, Limits, LinkId, ListenError, Traffic, Way, dial};
 
 const MAX_QUEUED_EVENTS: usize = 1024;
 /// Abandoned sockets still hold a file descriptor and a port.
@@ -34,6 +34,8 @@ struct Shared {
     accepting: watch::Sender<bool>,
     holds_until: Mutex<Instant>,
     post: Post,
+    ferry: OnceLock<Ferry>,
+    tunnels: OnceLock<Ferry>,
     meter: Arc<Meter>,
     epoch: Instant,
     table: Mutex<Table>,
@@ -48,7 +50,7 @@ struct Table {
     /// Those, and the ones that are still flushing.
     running: usize,
     /// Each link's latest connection.
-    links: HashMap<LinkId, Option<ConnectionId>>,
+    links: HashMap<LinkId, Option<(ConnectionId, Way)>>,
     abandoned: VecDeque<AbortHandle>,
 }
 
@@ -70,6 +72,8 @@ impl Switchboard {
             accepting: watch::Sender::new(true),
             holds_until: Mutex::new(Instant::now()),
             post: Post::default(),
+            ferry: OnceLock::new(),
+            tunnels: OnceLock::new(),
             meter: Arc::default(),
             epoch: Instant::now(),
             table: Mutex::default(),
@@ -110,6 +114,24 @@ impl Switchboard {
         let port = Port::open(listener.clone(), bound).await;
         self.spawn(listener.accept_all(socket, Some(port)));
         Ok(bound)
+    }
+
+    /// Call it before `listen`. While this server leads, its kept links take detours where they must.
+    /// While it follows, it carries the callers that ask for that.
+    pub fn use_ferry(&self, ferry: Ferry) {
+        self.0.ferry.set(ferry).ok();
+    }
+
+    /// For the switchboard that listens at this server's address in [`Group::others`](crate::Group).
+    pub fn pass_tunnels_to(&self, ferry: Ferry) {
+        self.0.tunnels.set(ferry).ok();
+    }
+
+    /// The kept links that are up, and not direct.
+    pub fn detours(&self) -> Vec<(LinkId, Way)> {
+        let Table { links, open, .. } = &*self.table();
+        let is_detour = |(id, way): &(ConnectionId, Way)| open.contains_key(id) && !way.is_direct();
+        links.iter().filter_map(|(&link, it)| Some((link, it.filter(is_detour)?.1))).collect()
     }
 
     /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
@@ -162,7 +184,7 @@ impl Switchboard {
     /// Ends a link, and closes its connection.
     pub fn stop_dialling(&self, link: LinkId) {
         let latest = self.table().links.remove(&link).flatten();
-        if let Some(connection) = latest {
+        if let Some((connection, _)) = latest {
             self.close(connection);
         }
     }
@@ -228,11 +250,16 @@ impl Switchboard {
     }
 
     /// `None` if the link has been ended.
-    pub(crate) fn register_on_link(&self, link: LinkId, limits: Limits) -> Option<Connection> {
+    pub(crate) fn register_on_link(
+        &self,
+        link: LinkId,
+        limits: Limits,
+        way: Way,
+    ) -> Option<Connection> {
         let mut table = self.table();
         table.links.get(&link)?;
         let connection = self.register_in(&mut table, Outbox::new(limits, None));
-        table.links.insert(link, Some(connection.id));
+        table.links.insert(link, Some((connection.id, way)));
         Some(connection)
     }
 
@@ -316,6 +343,18 @@ impl Switchboard {
                 () = events.closed() => {}
             }
         });
+    }
+
+    pub(crate) fn ferry(&self) -> Option<&Ferry> {
+        self.0.ferry.get()
+    }
+
+    pub(crate) fn ferry_for_tunnels(&self) -> Option<&Ferry> {
+        self.0.tunnels.get()
+    }
+
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.0.events.capacity() < MAX_QUEUED_EVENTS / 2
     }
 
     pub(crate) fn post(&self) -> &Post {

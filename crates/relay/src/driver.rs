@@ -1,8 +1,10 @@
 //! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
 
+mod cpu;
+mod detours;
 mod hangs;
-mod lookout;
 mod refill;
+mod vitals;
 
 use std::collections::HashMap;
 use std::iter;
@@ -10,23 +12,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tallyfern_admin::Remains;
+use tallyfern_admin::{LeaderStatus, Remains};
 use tallyfern_chain::{ChainClient, ChainEvent};
 use tallyfern_net::event_loop::{self, Beat};
-use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
+use tallyfern_net::{self as net, Dial, Ferry, Limits, LinkId, Switchboard};
 use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
+use tallyfern_wire::crypto::{DhKey, Secret};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use crate::admin::Desk;
+use self::cpu::CpuMeter;
+use self::detours::Detours;
+use self::vitals::Leading;
+use crate::admin::{Desk, Question};
 use crate::tip::READ_MS;
 use crate::{
-    Config, Gate, Input, LOOK_MS, Lookout, Needs, Node, Outbid, Output, Proposal, Relay, Sentry,
-    Settings, remains,
+    Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings, remains,
 };
 
 /// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
@@ -69,6 +73,8 @@ async fn serve(config: Config) -> Result<()> {
     tokio::spawn(net::names::keep_ready(dialled_addresses(&config, &settings)));
     let (switchboard, net_events) = Switchboard::new();
     switchboard.set_accepting(false);
+    let ferry = detours::start_ferry(&config, &settings)?;
+    switchboard.use_ferry(ferry.clone());
     let (link_key, directory) = (Arc::new(settings.seed.link_key()), settings.directory.clone());
     let limits_for = move |key: &_| {
         Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))
@@ -85,13 +91,20 @@ async fn serve(config: Config) -> Result<()> {
     let (refusal_sender, refusals) = mpsc::channel(MAX_QUEUED_REFUSALS);
     tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender, refusal_sender));
     let (leading, seen) = watch::channel(None);
-    let watcher = Lookout::new(&settings, config.replica, config.raft_addresses.len());
+    replica.liaison().pass_tunnels_to(ferry.clone());
     let chain_address = settings.directory.chain.clone();
-    tokio::spawn(lookout::run(watcher, replica.liaison(), seen, link_key.clone(), chain_address));
+    tokio::spawn(vitals::keep_reporting(
+        replica.liaison(),
+        ferry.clone(),
+        CpuMeter::new(),
+        seen,
+        chain_address,
+    ));
     let mut driver = Driver {
         settings,
         link_key,
         switchboard,
+        ferry,
         net_events,
         replica,
         replica_events,
@@ -121,20 +134,6 @@ fn dialled_addresses(config: &Config, Settings { directory, .. }: &Settings) -> 
     let relays = directory.relays.iter().flat_map(|relay| &relay.addresses);
     let towers = directory.towers.iter().map(|tower| &tower.address);
     relays.chain(towers).chain([&directory.chain]).chain(&config.raft_addresses).cloned().collect()
-}
-
-fn dial_to(
-    node: Node,
-    addresses: Vec<String>,
-    own_key: Arc<DhKey>,
-    peer_key: DhPublic,
-    hello: Vec<u8>,
-) -> Dial {
-    let limits = match node {
-        Node::Relay(_) => Limits::servers(),
-        Node::Tower(_) => Limits::towers(),
-    };
-    Dial { addresses, own_key, peer_key, hello, limits }
 }
 
 /// Broadcasts, and reads the fee rate after each batch. An empty batch only reads.
@@ -192,6 +191,7 @@ struct Driver {
     settings: Settings,
     link_key: Arc<DhKey>,
     switchboard: Switchboard,
+    ferry: Ferry,
     net_events: mpsc::Receiver<net::Event>,
     replica: Replica,
     replica_events: mpsc::Receiver<replica::Event>,
@@ -200,8 +200,7 @@ struct Driver {
     fee_rate: watch::Receiver<Amount>,
     refusals: mpsc::Receiver<Input>,
     desk: Desk,
-    /// The term and what the relay lacks, for the lookout.
-    leading: watch::Sender<Option<(u64, Needs)>>,
+    leading: watch::Sender<Option<Leading>>,
     started: Instant,
 }
 
@@ -215,6 +214,7 @@ struct Term {
     /// More blocks are on their way. They come a few at a time, so they must not wait for beats.
     is_catching_up: bool,
     remains: watch::Receiver<Option<Remains>>,
+    detours: Detours,
 }
 
 impl Term {
@@ -320,13 +320,14 @@ impl Driver {
             paged_out: Instant::now(),
             is_catching_up: false,
             remains,
+            detours: Detours::new(self.ferry.clone()),
         };
         self.desk.begin_term();
         let _guard =
             hangs::hang_up_after(number, self.replica.observer(), self.switchboard.clone());
         let (mut wake_at_ms, mut behind_since, mut slow_since) = (None, None, None::<Instant>);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
-        let mut looks = tokio::time::interval(Duration::from_millis(LOOK_MS));
+        let mut looks = tokio::time::interval(vitals::LOOK_EVERY);
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             self.replica.pulse();
@@ -344,13 +345,11 @@ impl Driver {
                     continue;
                 }
                 Some(question) = self.desk.questions.recv() => {
-                    self.desk.answer(question, &term.relay, *term.remains.borrow(), term.gate.last_proposal());
+                    self.answer(question, &term);
                     continue;
                 }
                 _ = looks.tick() => {
-                    // While it reads no input, it cannot tell what it lacks.
-                    let reads = term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;
-                    self.leading.send_replace(reads.then(|| (number, term.relay.lacks(self.now_ms()))));
+                    self.look(&mut term);
                     continue;
                 }
                 () = beat.due_asleep(), if !is_due => continue,
@@ -404,6 +403,33 @@ impl Driver {
         }
     }
 
+    fn look(&self, term: &mut Term) {
+        let (at, now_ms) = (Instant::now(), self.now_ms());
+        // While it reads no input, it cannot tell whether blocks come.
+        let reads = term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;
+        let since = self.leading.borrow().and_then(|it| it.lacks_blocks_since).unwrap_or(at);
+        let lacks_blocks_since = (reads && !term.relay.hears_chain(now_ms)).then_some(since);
+        let has_time = reads && term.relay.has_time(now_ms);
+        self.leading.send_replace(Some(Leading { at, has_time, lacks_blocks_since }));
+        term.detours.look();
+    }
+
+    fn answer(&mut self, question: Question, term: &Term) {
+        let complete = |status| {
+            let took_over = self
+                .replica
+                .observer()
+                .standing()
+                .inherited
+                .map(|it| format!("took over from replica {}: {}", it.from, it.cause));
+            let detours =
+                term.links.as_ref().map(|it| term.detours.in_words(&self.switchboard, it));
+            let (detours, remains) = (detours.unwrap_or_default(), *term.remains.borrow());
+            LeaderStatus { took_over, detours, remains, ..status }
+        };
+        self.desk.answer(question, &term.relay, complete, term.gate.last_proposal());
+    }
+
     fn page_out_if_due(&self, term: &mut Term) {
         if term.paged_out.elapsed() >= PAGE_OUT_EVERY {
             term.paged_out = Instant::now();
@@ -422,7 +448,17 @@ impl Driver {
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {
             let dial = |(node, addresses, peer_key)| {
-                let dial = dial_to(node, addresses, self.link_key.clone(), peer_key, Vec::new());
+                let limits = match node {
+                    Node::Relay(_) => Limits::servers(),
+                    Node::Tower(_) => Limits::towers(),
+                };
+                let dial = Dial {
+                    addresses,
+                    own_key: self.link_key.clone(),
+                    peer_key,
+                    hello: Vec::new(),
+                    limits,
+                };
                 (self.switchboard.keep_dialling(dial), node)
             };
             term.links = Some(term.relay.nodes_to_dial().into_iter().map(dial).collect());

@@ -9,7 +9,6 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{ConnectionId, RelayId};
 
-use crate::lookout::PROBE_HELLO;
 use crate::opening::Offered;
 use crate::outbox::{Errand, Outbox};
 use crate::silence::Silence;
@@ -96,20 +95,7 @@ impl Relay {
     }
 
     /// The handshake could be a replay, so the link counts only from the dialler's first frame.
-    pub(crate) fn on_peer_accepted(
-        &mut self,
-        connection: ConnectionId,
-        relay: RelayId,
-        hello: &[u8],
-    ) {
-        if hello == PROBE_HELLO && self.rollback.is_old() {
-            // It takes no notices from any leader, so it must not draw a hand-over.
-            return self.turn.at_once.push(Output::Close { connection });
-        } else if hello == PROBE_HELLO {
-            // As late as a link would be answered.
-            let answer = Output::Send { connection, bytes: Vec::new() };
-            return self.turn.after_commit.extend([answer, Output::Close { connection }]);
-        }
+    pub(crate) fn on_peer_accepted(&mut self, connection: ConnectionId, relay: RelayId) {
         if relay >= self.settings.id {
             return self.turn.at_once.push(Output::Close { connection });
         }

@@ -159,7 +159,7 @@ impl Relay {
         match input {
             Input::Accepted { connection, peer, hello } => {
                 match self.settings.directory.relay_with_key(&peer) {
-                    Some(relay) => self.on_peer_accepted(connection, relay, &hello),
+                    Some(relay) => self.on_peer_accepted(connection, relay),
                     None => self.on_caller(connection, peer, hello),
                 }
             }

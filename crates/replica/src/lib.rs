@@ -18,7 +18,9 @@ pub use batch::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use driver::{LINK_LIMITS, Liaison, Observer, Replica};
 pub use error::Error;
 pub use layout::Identity;
-pub use machine::{AWAY_AFTER, Machine, Output, Standing, TICK, Tuning, Write};
+pub use machine::{
+    AWAY_AFTER, Cause, Machine, Move, Output, Standing, TICK, Tuning, Vitals, Write,
+};
 pub use state::StateView;
 pub use store::Bytes;
 pub use tallyfern_disk::{Batch, Change};

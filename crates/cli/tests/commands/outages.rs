@@ -66,12 +66,12 @@ fn a_leader_that_alone_loses_the_chain_hands_over() {
 }
 
 #[test]
-fn a_leader_that_alone_loses_a_peer_hands_over() {
+fn a_leader_that_alone_loses_a_peer_takes_a_detour() {
     assert_paid_though_leaders_lose(&["relay-3"]);
 }
 
 #[test]
-fn a_leader_that_alone_loses_the_towers_hands_over() {
+fn a_leader_that_alone_loses_the_towers_takes_a_detour() {
     assert_paid_though_leaders_lose(&["tower-0", "tower-1", "tower-2"]);
 }
 

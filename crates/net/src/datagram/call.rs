@@ -18,7 +18,7 @@ use super::{
     Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Outlook, Sealed, first_hello_bytes,
 };
 use crate::connection::Connection;
-use crate::dial::{Question, ask_all, called_off, connect, with_tokens_left};
+use crate::dial::{DETOUR_AFTER, Question, ask_all, called_off, connect, with_tokens_left};
 use crate::framing::{Opening, put_datagram};
 use crate::names::{self, Route};
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
@@ -81,6 +81,9 @@ async fn shake_hands(
     };
     let (Answer { place, server, way }, route) = (answer, call.route());
     let socket = switchboard.post().socket_for(switchboard, server).await.ok();
+    // A follower carries no datagrams, and would answer that the connection is gone.
+    let is_carried = matches!(&way, AnswerWay::Pipe(pipe, _) if pipe.reader.is_carried());
+    let socket = socket.filter(|_| !is_carried);
     let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
     let courier = Courier::dialler(server, outlook);
     let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);
@@ -218,13 +221,19 @@ impl<'a> Call<'a> {
         sleep(TCP_AFTER.max(self.round_trip.smoothed() / 4)).await;
         let mut opening = Opening::Pipe.start();
         put_datagram(&mut opening, &Datagram::Hello(self.hello(0, 0)).to_bytes());
-        let question = Question { opening, answer: Opening::Pipe, route: self.route() };
+        let detour_after = Some(DETOUR_AFTER + self.round_trip.patience(0, self.upload_bytes()));
+        let question = Question {
+            opening,
+            answer: Opening::Pipe,
+            route: self.route(),
+            through: None,
+            detour_after,
+        };
         let open = |record: &[u8]| match Datagram::read(record) {
             Some(Datagram::Sealed(sealed)) if self.is_authentic(&sealed) => Ok(record.to_vec()),
             _ => Err(CloseCause::Corrupt),
         };
-        let (place, socket, record) =
-            ask_all(self.dial, &question, self.switchboard.meter(), open).await?;
+        let (place, socket, record) = ask_all(self.dial, &question, self.switchboard, open).await?;
         let server = socket.reader.peer_address()?;
         Ok(Answer { place, server, way: AnswerWay::Pipe(socket, record) })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Remains, Role, Source, Trace};
+use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Role, Source, Trace};
 use tallyfern_replica::{Observer, Replica};
 use tallyfern_wire::{Height, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -76,12 +76,12 @@ impl Desk {
         (self.held, self.committed, self.has_seen_halt) = Default::default();
     }
 
-    /// `proposal` is the relay's latest.
+    /// `proposal` is the relay's latest. `complete` adds what only the driver knows.
     pub fn answer(
         &mut self,
         question: Question,
         relay: &Relay,
-        remains: Option<Remains>,
+        complete: impl FnOnce(LeaderStatus) -> LeaderStatus,
         proposal: u64,
     ) {
         match question {
@@ -89,7 +89,7 @@ impl Desk {
             Question::Status(asker) => {
                 let blocks_left = relay.gauges.summons_blocks_left(relay.height());
                 self.summons_blocks_left.send_replace(blocks_left);
-                let status = LeaderStatus { remains, ..relay.status() };
+                let status = complete(relay.status());
                 match status.old_disks {
                     Some(_) => self.hold(proposal, News::Status(Box::new(status), asker)),
                     None => _ = asker.send(status),

@@ -6,6 +6,6 @@ mod gauges;
 mod receipts;
 mod report;
 
-pub(crate) use desk::Desk;
+pub(crate) use desk::{Desk, Question};
 pub(crate) use gauges::Gauges;
 pub use receipts::Receipt;

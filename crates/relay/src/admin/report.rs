@@ -1,8 +1,10 @@
 //! The leader's answers. Their cost grows with the directory, and not with channels or payments.
 
+use std::collections::BTreeSet;
+
 use tallyfern_admin::{Incoming, LeaderStatus, Liquidity, Outgoing, Peer, Sighting, Trace};
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{Reference, RelayId};
+use tallyfern_wire::{GroupId, Reference, RelayId};
 
 use super::gauges::ended;
 use crate::mail::Mail;
@@ -60,6 +62,26 @@ impl Relay {
             is_unconfirmed: self.rollback.is_unconfirmed(),
             ..LeaderStatus::default()
         }
+    }
+
+    fn groups_unreached(&self) -> Vec<GroupId> {
+        let directory = &self.settings.directory;
+        let is_unreached = |&group: &GroupId| {
+            let reached =
+                directory.group(group).filter(|it| self.towers.reaches(it.id, self.now_ms));
+            reached.count() < directory.quorum(group)
+        };
+        let groups = BTreeSet::from_iter(directory.running_towers().map(|it| it.group));
+        groups.into_iter().filter(is_unreached).collect()
+    }
+
+    /// It serves, and has not lately been overloaded.
+    pub fn has_time(&self, now_ms: u64) -> bool {
+        self.is_ready() && !self.pace.was_strained(now_ms)
+    }
+
+    pub(crate) fn hears_chain(&self, now_ms: u64) -> bool {
+        self.chain.tip.hears_chain(now_ms)
     }
 
     fn peer_status(&self, relay: RelayId) -> Peer {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Ferry, Limits, Switchboard};
 use tallyfern_wire::crypto::DhKey;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::Instant;
@@ -81,6 +81,10 @@ impl Links {
             listening.await?;
         }
         Ok((Self { index: config.index, switchboard, peers, connections: BTreeMap::new() }, events))
+    }
+
+    pub fn pass_tunnels_to(&self, ferry: Ferry) {
+        self.switchboard.pass_tunnels_to(ferry);
     }
 
     pub fn dial_missing(&mut self) {

@@ -13,9 +13,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tallyfern_disk::sparing_journals;
+use tallyfern_net::Ferry;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
-use tokio::sync::{broadcast, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tracing::Instrument;
 
@@ -23,10 +24,9 @@ use crate::layout::Header;
 use crate::store::{DiskStore, Store};
 use crate::{
     Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
-    Write, folder,
+    Vitals, Write, folder,
 };
 pub use liaison::Liaison;
-use liaison::Note;
 pub use links::LINK_LIMITS;
 use links::Links;
 
@@ -44,16 +44,14 @@ const SYNC_WITHIN: Duration = Duration::from_secs(1);
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
     GiveWay(String),
-    Tell { peer: usize, note: Vec<u8> },
-    HandOver { term: u64, heir: usize },
-    NameHeirs(Vec<usize>),
+    Report(Vitals),
+    PassTunnelsTo(Ferry),
     Stop,
 }
 
 /// One replica of a group. Dropping it stops it, and waits for the write under way.
 pub struct Replica {
     commands: UnboundedSender<Command>,
-    notes: broadcast::Sender<Note>,
     has_pulsed: Arc<AtomicBool>,
     observer: Observer,
     thread: Option<JoinHandle<Result<(), Error>>>,
@@ -96,9 +94,8 @@ impl Replica {
     ) -> Result<(Self, Receiver<Event>), Error> {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let notes = broadcast::Sender::new(MAX_QUEUED_EVENTS);
         let has_pulsed = Arc::<AtomicBool>::default();
-        let to_owner = (events, notes.clone(), has_pulsed.clone());
+        let to_owner = (events, has_pulsed.clone());
         let (started, has_started) = oneshot::channel();
         let (stands, standing) = watch::channel(Standing::default());
         let (own_store, span) = (store.clone(), tracing::Span::current());
@@ -126,7 +123,6 @@ impl Replica {
         })?;
         let replica = Self {
             commands,
-            notes,
             has_pulsed,
             observer: Observer { store, standing },
             thread: Some(thread),
@@ -160,7 +156,7 @@ impl Replica {
     }
 
     pub fn liaison(&self) -> Liaison {
-        Liaison::new(self.commands.clone(), self.notes.subscribe(), self.observer.standing.clone())
+        Liaison::new(self.commands.clone(), self.observer.standing.clone())
     }
 
     pub fn observer(&self) -> Observer {
@@ -210,7 +206,7 @@ async fn run(
     (store, mut disk): (Arc<dyn Store>, Disk),
     started: oneshot::Sender<()>,
     mut commands: UnboundedReceiver<Command>,
-    (events, notes, has_pulsed): (Sender<Event>, broadcast::Sender<Note>, Arc<AtomicBool>),
+    (events, has_pulsed): (Sender<Event>, Arc<AtomicBool>),
     standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
@@ -266,7 +262,6 @@ async fn run(
         for arrival in new_arrivals.drain(..) {
             links.handle(arrival, &mut machine)?;
         }
-        std::iter::from_fn(|| machine.next_note()).for_each(|note| drop(notes.send(note)));
         if let Some(cause) = damage.take_if(|_| machine.may_give_up_store()) {
             return Err(Error::Damaged(cause));
         }
@@ -279,9 +274,8 @@ async fn run(
                     note_damage(&mut machine, &mut damage, cause);
                     machine.give_way();
                 }
-                Command::Tell { peer, note } => machine.tell(peer, note),
-                Command::HandOver { term, heir } => machine.hand_over(term, heir),
-                Command::NameHeirs(heirs) => machine.name_heirs(heirs),
+                Command::Report(vitals) => machine.report(vitals),
+                Command::PassTunnelsTo(ferry) => links.pass_tunnels_to(ferry),
                 Command::Stop => return Ok(()),
             }
         }

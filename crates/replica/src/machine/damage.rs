@@ -7,14 +7,12 @@ use raft::StateRole;
 
 use super::distance::Stamp;
 use super::message::{Body, Health, Status};
-use super::{ELECTION_TICKS, Machine, raft_id};
+use super::{ELECTION_TICKS, Machine};
 use crate::layout::Position;
 
 const QUERY_EVERY_TICKS: u64 = 4;
 /// A peer has caught up if it holds what was applied here up to twice this long ago.
 const LAG_TICKS: u64 = 5 * QUERY_EVERY_TICKS;
-/// Proposals wait during each attempt.
-const HAND_OVER_EVERY_TICKS: u64 = 100;
 /// It stands for election only if no sound replica has won by then.
 const STANDS_AFTER_TICKS: usize = 5 * ELECTION_TICKS;
 
@@ -23,7 +21,6 @@ pub(super) struct Damage {
     answers: [Option<Status>; 3],
     /// What had been applied at the last two multiples of `LAG_TICKS`.
     applied: [Position; 2],
-    hands_over_at: u64,
     noted_tick: u64,
 }
 
@@ -34,7 +31,6 @@ impl Machine {
         self.damage.get_or_insert(Damage {
             answers: Default::default(),
             applied,
-            hands_over_at: 0,
             noted_tick: self.ticks,
         });
     }
@@ -62,14 +58,7 @@ impl Machine {
         if self.damage.is_none() || !self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
             return;
         }
-        let heir = self.others().find(|&it| self.health_if_caught_up(it) == Some(Health::Sound));
         let damage = self.damage.as_mut().expect("it has just been seen");
-        let is_due =
-            self.node.raft.state == StateRole::Leader && self.ticks >= damage.hands_over_at;
-        if let Some(heir) = heir.filter(|_| is_due) {
-            damage.hands_over_at = self.ticks + HAND_OVER_EVERY_TICKS;
-            self.node.transfer_leader(raft_id(heir));
-        }
         damage.answers = Default::default();
         if self.ticks.is_multiple_of(LAG_TICKS) {
             damage.applied = [damage.applied[1], self.node.store().applied()];

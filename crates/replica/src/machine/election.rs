@@ -26,7 +26,7 @@ pub(super) fn timeout_ticks(index: usize) -> usize {
 impl Machine {
     pub(super) fn tick_raft(&mut self) {
         let is_syncing = self.last_sync().is_some();
-        let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
+        let write_ticks = self.write_ticks();
         let defers = self.defers_to_sound_replicas();
         let stretch = self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max);
         let counts = self.ticks.is_multiple_of(stretch);
@@ -113,6 +113,7 @@ impl Machine {
         self.abort_transfer(peer);
         self.peers[peer].distance = Distance::default();
         self.peers[peer].unlinked_tick = self.ticks;
+        self.peers[peer].fitness = None;
         self.hear_of_health(peer, None);
         self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));

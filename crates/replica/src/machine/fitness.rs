@@ -1,162 +1,111 @@
-//! A leader that holds up its group makes way, though Raft finds nothing wrong with it.
+//! Who should lead. Each replica tells the others how it fares, and the leader compares.
+//!
+//! Only what a replica measures of itself counts, so no stranger can move the lead. Every gain must be
+//! large, so a trouble that all three share moves nothing, and no move is undone by the next.
 
-use raft::StateRole;
+use std::fmt;
 
-use super::Machine;
-use super::election::MAX_WRITE_TICKS;
+use serde::{Deserialize, Serialize};
 
-/// For how long an owner may give no sign of life.
-const OWNER_TICKS: u64 = 300;
-/// Between one replica's hand-overs for its disk.
-const DISK_PAUSE_TICKS: u64 = 600;
-/// A shorter wait for its own disk is not worth a change of leader.
-pub(super) const SLOW_TICKS: u64 = 10;
-/// An entry can wait for the write under way, so disks that are alike differ by less.
-const MAX_RATIO: u64 = 3;
-/// Lost time is forgiven at one tick in this many.
-const FORGIVEN_EVERY: u64 = 4;
-const MAX_DOUBLINGS: u32 = 6;
-const REMEMBERED_TICKS: u64 = 2 * 60 * 60 * 20;
+/// A shorter wait is not worth a change of leader.
+const SLOW_MS: u32 = 300;
+/// Waits that are alike can differ by less than this factor.
+const WAIT_RATIO: u32 = 3;
+/// An heir that is chosen for another cause may be this much slower.
+const ALIKE_MS: u32 = 100;
+/// A leader that the chain does not answer gives way to one that it answers within this.
+const USABLE_CHAIN_MS: u32 = 1400;
+const LEAST_GAIN_MILLICORES: u32 = 200;
 
-/// Doubles a wait at each use. The cause may lie in the work, and so go with the lead.
-#[derive(Default)]
-struct Backoff {
-    uses: u32,
-    used_tick: u64,
+/// What an owner measures, in either role. See [`Machine::report`](crate::Machine::report).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// How long the chain takes to answer, up to [`Self::NO_ANSWER_MS`].
+    pub chain_ms: u32,
+    /// What the process uses now, and what is idle beside it, up to what a leader can use.
+    pub millicores: u32,
+    /// It spends much of its time waiting for a core.
+    pub is_starved: bool,
+    /// It serves as the leader, and keeps up with its work.
+    pub has_time: bool,
 }
 
-impl Backoff {
-    fn factor(&self) -> u64 {
-        1 << self.uses.min(MAX_DOUBLINGS)
-    }
+impl Vitals {
+    pub const NO_ANSWER_MS: u32 = 2000;
+}
 
-    fn note_use(&mut self, now: u64) {
-        *self = Self { uses: self.uses.saturating_add(1), used_tick: now };
-    }
+/// Why a leader hands over, the most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    Damage,
+    NoChain,
+    SlowChain,
+    SlowDisk,
+    BusyMachine,
+    /// Of replicas that are alike, the lowest index leads. Placement spreads leaders by that order.
+    Order,
+}
 
-    fn tick(&mut self, now: u64) {
-        if now - self.used_tick > REMEMBERED_TICKS {
-            self.uses = 0;
-        }
+impl Cause {
+    /// It cannot go with the lead, so no rest holds it up.
+    pub(super) fn is_urgent(self) -> bool {
+        self <= Self::NoChain
     }
 }
 
-#[derive(Default)]
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Damage => "its store was damaged",
+            Self::NoChain => "the chain did not answer it",
+            Self::SlowChain => "the chain was slow to answer it",
+            Self::SlowDisk => "its disk was slow",
+            Self::BusyMachine => "its machine was short of CPU",
+            Self::Order => "it was only standing in",
+        })
+    }
+}
+
+/// Rides on each of Raft's messages.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Fitness {
-    /// `None` for an owner that has never given one, which is not watched.
-    pulse_tick: Option<u64>,
-    has_resigned_for_owner: bool,
-    owner_backoff: Backoff,
-    race: Option<Race>,
-    /// The end of the log at the last poll.
-    last_index: u64,
-    /// For how long commits have waited for this leader's disk alone.
-    lost_ticks: u64,
-    /// The term of its last hand-over, which may be tried again, and the end of the pause.
-    disk_pause: (u64, u64),
-    disk_backoff: Backoff,
-    attempts: usize,
-    /// `None` for an owner that has never named any, to which all are alike.
-    heirs: Option<Vec<usize>>,
+    /// It has recovered, its store is sound, and its owner responds.
+    pub is_sound: bool,
+    /// It has lately handed over for a trouble of its own.
+    pub is_resting: bool,
+    pub disk_ms: u32,
+    pub vitals: Vitals,
+    /// On a leader that is handing over.
+    pub leaves_for: Option<Cause>,
 }
 
-/// Of one entry, to the leader's disk and to those of both followers.
-struct Race {
-    index: u64,
-    started_tick: u64,
-    committed_tick: Option<u64>,
-}
-
-impl Machine {
-    /// The owner is alive. Once it has said so, it must keep saying so, or this replica stops leading.
-    pub fn pulse(&mut self) {
-        self.fitness.pulse_tick = Some(self.ticks);
-        if std::mem::take(&mut self.fitness.has_resigned_for_owner) {
-            self.fitness.owner_backoff.note_use(self.ticks);
-        }
+impl Fitness {
+    /// What work would wait for under this leader. A commit needs its disk and one other.
+    pub fn wait_ms(&self, other_disks_ms: [u32; 2]) -> u32 {
+        let [one, other] = other_disks_ms;
+        self.disk_ms.max(one.min(other)).saturating_add(self.vitals.chain_ms)
     }
 
-    /// From now on a slow disk makes it hand over only to these. See [`crate::Standing::seeks_heir`].
-    pub fn name_heirs(&mut self, heirs: Vec<usize>) {
-        self.fitness.heirs = Some(heirs);
-    }
-
-    /// Early, so that the owner has its answer in time.
-    pub(super) fn seeks_heir(&self) -> bool {
-        self.fitness.lost_ticks > MAX_WRITE_TICKS / 4
-    }
-
-    /// Counted in ticks, so a stall of the whole process is none of the owner's.
-    pub(super) fn is_owner_hung(&self) -> bool {
-        let Fitness { pulse_tick, owner_backoff, .. } = &self.fitness;
-        let is_overdue = |at| self.ticks - at > OWNER_TICKS * owner_backoff.factor();
-        self.peers.len() > 1 && pulse_tick.is_some_and(is_overdue)
-    }
-
-    pub(super) fn tick_fitness(&mut self) {
-        self.fitness.owner_backoff.tick(self.ticks);
-        self.fitness.disk_backoff.tick(self.ticks);
-        if self.ticks.is_multiple_of(FORGIVEN_EVERY) {
-            self.fitness.lost_ticks = self.fitness.lost_ticks.saturating_sub(1);
-        }
-        // It may have to take over, to pass on its log.
-        if self.node.raft.state != StateRole::Leader || self.is_taking_over() {
-            return;
-        }
-        if self.is_owner_hung() {
-            self.fitness.has_resigned_for_owner = true;
-            self.resign("its owner does not respond");
-        } else if self.fitness.lost_ticks > MAX_WRITE_TICKS {
-            self.hand_over_for_disk();
-        }
-    }
-
-    /// An entry that commits before the leader has stored it is on both other disks.
-    pub(super) fn time_own_disk(&mut self) {
-        let (log, now, fitness) = (&self.node.raft.raft_log, self.ticks, &mut self.fitness);
-        if self.node.raft.state != StateRole::Leader {
-            return (fitness.race, fitness.lost_ticks) = (None, 0);
-        }
-        if let Some(race) = fitness.race.as_mut().filter(|it| it.index <= log.committed) {
-            race.committed_tick.get_or_insert(now);
-        }
-        if let Some(race) = fitness.race.take_if(|it| it.index <= log.persisted) {
-            let own = now - race.started_tick;
-            let theirs = race.committed_tick.unwrap_or(now) - race.started_tick;
-            if own >= SLOW_TICKS {
-                fitness.lost_ticks = (fitness.lost_ticks + own).saturating_sub(MAX_RATIO * theirs);
-            }
-        }
-        let index = log.last_index();
-        // Only a new entry, so that neither side has a start.
-        if fitness.race.is_none() && index > fitness.last_index {
-            fitness.race = Some(Race { index, started_tick: now, committed_tick: None });
-        }
-        fitness.last_index = index;
-    }
-
-    fn hand_over_for_disk(&mut self) {
-        let heirs = self.fitness.heirs.clone().unwrap_or_else(|| self.others().collect());
-        let (term, fitness) = (self.node.raft.term, &mut self.fitness);
-        let (last_term, until_tick) = fitness.disk_pause;
-        if heirs.is_empty() || last_term != term && self.ticks < until_tick {
-            fitness.lost_ticks = MAX_WRITE_TICKS;
-            return;
-        }
-        // If one fails to take over, the other is next.
-        let heir = heirs[fitness.attempts % heirs.len()];
-        (fitness.attempts, fitness.lost_ticks) = (fitness.attempts + 1, 0);
-        // An heir that the owner has chosen may have a link that this one lacks.
-        if self.node.raft.lead_transferee.is_some() || !self.may_inherit(heir) {
-            return;
-        }
-        if last_term != term {
-            let fitness = &mut self.fitness;
-            let pause = DISK_PAUSE_TICKS * fitness.disk_backoff.factor();
-            fitness.disk_pause = (term, self.ticks + pause);
-            fitness.disk_backoff.note_use(self.ticks);
-        }
-        tracing::warn!("this leader's disk is the slowest by far");
-        self.hand_over(term, heir);
+    /// Why `heir` should lead in this one's place, if it should.
+    pub fn yields_to(&self, heir: &Self, is_earlier: bool, third_disk_ms: u32) -> Option<Cause> {
+        let (own, theirs) = (self.vitals, heir.vitals);
+        let own_ms = self.wait_ms([heir.disk_ms, third_disk_ms]);
+        let their_ms = heir.wait_ms([self.disk_ms, third_disk_ms]);
+        let is_slower = own_ms >= SLOW_MS && own_ms / WAIT_RATIO > their_ms;
+        let lacks_chain = |it: Vitals| it.chain_ms >= Vitals::NO_ANSWER_MS;
+        let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
+        let has_more_cores = theirs.millicores >= own.millicores / 3 * 4 + LEAST_GAIN_MILLICORES;
+        let has_as_many_cores = theirs.millicores >= own.millicores / 8 * 7;
+        let is_calm = own.has_time && !own.is_starved && !heir.is_resting;
+        let causes = [
+            (Cause::Damage, !self.is_sound),
+            (Cause::NoChain, lacks_chain(own) && theirs.chain_ms < USABLE_CHAIN_MS),
+            (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
+            (Cause::SlowDisk, is_slower),
+            (Cause::BusyMachine, is_as_quick && own.is_starved && has_more_cores),
+            (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
+        ];
+        let can_serve = heir.is_sound && (!lacks_chain(theirs) || !self.is_sound);
+        causes.into_iter().find(|&(_, holds)| holds && can_serve).map(|(cause, _)| cause)
     }
 }

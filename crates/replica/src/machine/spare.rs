@@ -97,6 +97,7 @@ impl Machine {
         let is_due = std::mem::take(is_due)
             || spared.is_none()
             || contest.is_some()
+            || self.node.raft.lead_transferee.is_some()
             || self.ticks < *wary_until_tick
             || bytes >= self.tuning.message_bytes;
         let mut frames = if is_due { std::mem::take(held) } else { Vec::new() };

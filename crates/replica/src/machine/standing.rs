@@ -4,7 +4,7 @@ use raft::{ProgressState, StateRole};
 
 use super::election::MAX_WRITE_TICKS;
 use super::message::Health;
-use super::{Machine, raft_id};
+use super::{Machine, Move, raft_id};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
@@ -24,8 +24,14 @@ pub struct Standing {
     pub ended_term: u64,
     /// On a leader: the replicas that take its log as it grows, itself included.
     pub in_step: usize,
-    /// It leads, and its disk alone is slow. See [`Machine::name_heirs`].
-    pub seeks_heir: bool,
+    /// The replica that leads, which may be this one.
+    pub leader: Option<usize>,
+    /// That one's [`Vitals::has_time`](crate::Vitals::has_time).
+    pub leader_has_time: bool,
+    /// On a leader that is handing over.
+    pub heir: Option<usize>,
+    /// How it came to lead, if not by an ordinary election.
+    pub inherited: Option<Move>,
     /// The replica that this one's log marks as away. The other two then need each other.
     pub away: Option<usize>,
 }
@@ -33,11 +39,14 @@ pub struct Standing {
 impl Machine {
     pub fn standing(&self) -> Standing {
         let raft = &self.node.raft;
-        let is_stuck = self.write_started_tick.is_some_and(|at| self.ticks - at > MAX_WRITE_TICKS);
+        let is_stuck = self.write_ticks() > MAX_WRITE_TICKS;
         let is_in_step = |&peer: &usize| {
             raft.prs().get(raft_id(peer)).is_some_and(|it| it.state == ProgressState::Replicate)
         };
         let leads = raft.state == StateRole::Leader;
+        let leader = (raft.leader_id as usize).checked_sub(1);
+        let leaders_fitness =
+            if leads { Some(self.fitness) } else { leader.and_then(|it| self.fitness_of(it)) };
         Standing {
             term: raft.term,
             first_term: self.first_term,
@@ -50,7 +59,10 @@ impl Machine {
                 && !self.is_owner_hung(),
             ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
-            seeks_heir: self.seeks_heir(),
+            leader,
+            leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
+            heir: raft.lead_transferee.map(|id| id as usize - 1),
+            inherited: self.inherited().filter(|_| leads),
             away: self.node.store().marks().uncounted(),
         }
     }

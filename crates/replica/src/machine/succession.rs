@@ -1,75 +1,219 @@
-//! For an owner that would rather another replica led: notes between owners, and the hand-over.
+//! When a leader makes way, though Raft finds nothing wrong with it, and how.
 
 use raft::{ProgressState, StateRole};
 
-use super::election::MAX_WRITE_TICKS;
-use super::fitness::SLOW_TICKS;
-use super::message::Body;
+use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
+use super::fitness::{Cause, Fitness, Vitals};
 use super::{Machine, raft_id};
 
-/// A hand-over under way.
+/// For how long an owner may give no sign of life.
+const OWNER_TICKS: u64 = 300;
+/// For how long a cause must hold. A link that has come back for all is seen by each within this.
+const PATIENCE_TICKS: u64 = 30;
+/// The leaders of a busy machine leave it within this much more, one by one, until it has time.
+const SPREAD_TICKS: u64 = 50;
+/// A machine that has come back may go again.
+const ORDER_TICKS: u64 = 1200;
+/// After a replica has handed over for a trouble of its own.
+const REST_TICKS: u64 = 600;
+/// An heir has what had been committed up to twice this long ago.
+const LAG_TICKS: u64 = 40;
+const MAX_DOUBLINGS: u32 = 6;
+const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
+
+#[derive(Default)]
 pub(super) struct Succession {
+    vitals: Vitals,
+    /// `None` for an owner that has never given one, which is not watched.
+    pulse_tick: Option<u64>,
+    has_resigned_for_owner: bool,
+    hangs: Backoff,
+    rests: Backoff,
+    /// The term that it left, in which it may try again, and the end of its rest.
+    rest: (u64, u64),
+    /// For how long a follower has been the better leader, less the time for which none has.
+    trouble_ticks: u64,
+    /// The same for [`Cause::Order`].
+    order_ticks: u64,
+    /// What had been committed at the last two multiples of `LAG_TICKS`.
+    committed: [u64; 2],
+    under_way: Option<HandOver>,
+    inherited: Option<Move>,
+}
+
+struct HandOver {
     term: u64,
     heir: u64,
+    cause: Cause,
     /// Raft has told it to stand. It is silent then, until it has stored its own vote.
     has_caught_up: bool,
     until_tick: u64,
 }
 
+/// A hand-over, as its heir saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub from: usize,
+    pub cause: Cause,
+    /// The heir's.
+    pub term: u64,
+}
+
+/// Doubles a time at each use. The cause may lie in the work, and so go with the lead.
+#[derive(Default)]
+struct Backoff {
+    uses: u32,
+    used_tick: u64,
+}
+
+impl Backoff {
+    fn doublings(&self, now: u64) -> u32 {
+        if now - self.used_tick > FORGIVEN_AFTER_TICKS { 0 } else { self.uses.min(MAX_DOUBLINGS) }
+    }
+
+    fn note_use(&mut self, now: u64) {
+        *self = Self { uses: self.doublings(now) + 1, used_tick: now };
+    }
+}
+
+fn in_ms(ticks: u64) -> u32 {
+    (ticks * TICK.as_millis() as u64).try_into().unwrap_or(u32::MAX)
+}
+
 impl Machine {
-    /// Sends a short note to the owner of `peer`. It may be lost, and is if that replica is not fit
-    /// to lead.
-    pub fn tell(&mut self, peer: usize, note: Vec<u8>) {
-        if self.others().any(|other| other == peer) {
-            self.send(peer, Body::Note(note));
+    /// The owner is alive. Once it has said so, it must keep saying so, or this replica stops leading.
+    pub fn pulse(&mut self) {
+        self.succession.pulse_tick = Some(self.ticks);
+        if std::mem::take(&mut self.succession.has_resigned_for_owner) {
+            self.succession.hangs.note_use(self.ticks);
         }
     }
 
-    /// With its sender. Only the latest of each is kept.
-    pub fn next_note(&mut self) -> Option<(usize, Vec<u8>)> {
-        self.peers.iter_mut().enumerate().find_map(|(index, it)| Some((index, it.note.take()?)))
+    /// They hold until the next report. With none, only a slow or damaged disk moves the lead.
+    pub fn report(&mut self, vitals: Vitals) {
+        self.succession.vitals = vitals;
     }
 
-    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand. It takes the place
-    /// of an earlier heir only if it has caught up, and no election then waits for a slower disk here.
-    pub fn hand_over(&mut self, term: u64, heir: usize) {
-        let raft = &self.node.raft;
-        let leads = raft.state == StateRole::Leader && raft.term == term;
-        if leads && self.may_inherit(heir) {
-            tracing::warn!(term, "this leader hands over to replica {heir}");
-            let (heir, until_tick) = (raft_id(heir), self.ticks + MAX_WRITE_TICKS);
-            self.node.transfer_leader(heir);
-            self.succession = Some(Succession { term, heir, has_caught_up: false, until_tick });
-        }
+    /// Counted in ticks, so a stall of the whole process is none of the owner's.
+    pub(super) fn is_owner_hung(&self) -> bool {
+        let Succession { pulse_tick, hangs, .. } = &self.succession;
+        let is_overdue = |at| self.ticks - at > OWNER_TICKS << hangs.doublings(self.ticks);
+        self.peers.len() > 1 && pulse_tick.is_some_and(is_overdue)
     }
 
-    pub(super) fn may_inherit(&self, heir: usize) -> bool {
-        let (raft, heir) = (&self.node.raft, raft_id(heir));
-        let has_caught_up =
-            |id| raft.prs().get(id).is_some_and(|it| it.matched == raft.raft_log.last_index());
-        let may_displace = |earlier| {
-            earlier != heir
-                && has_caught_up(heir)
-                && (!has_caught_up(earlier) || self.can_break_a_tie())
+    pub(super) fn write_ticks(&self) -> u64 {
+        self.write_started_tick.map_or(0, |started| self.ticks - started)
+    }
+
+    pub(super) fn inherited(&self) -> Option<Move> {
+        self.succession.inherited.filter(|it| it.term == self.node.raft.term)
+    }
+
+    pub(super) fn on_told_to_stand(&mut self, from: usize, cause: Option<Cause>) {
+        let term = self.node.raft.term;
+        self.succession.inherited = cause.map(|cause| Move { from, cause, term });
+    }
+
+    /// What `peer` has just said of itself.
+    pub(super) fn fitness_of(&self, peer: usize) -> Option<Fitness> {
+        let (fitness, heard_tick) = self.peers[peer].fitness?;
+        (self.ticks - heard_tick <= ELECTION_TICKS as u64).then_some(fitness)
+    }
+
+    pub(super) fn tick_succession(&mut self) {
+        let (raft, succession) = (&self.node.raft, &self.succession);
+        let under_way = succession.under_way.as_ref().filter(|it| it.term == raft.term);
+        self.fitness = Fitness {
+            is_sound: !self.is_recovering() && self.damage.is_none() && !self.is_owner_hung(),
+            is_resting: self.ticks < succession.rest.1,
+            disk_ms: in_ms(self.syncs.at_worst(self.write_ticks())),
+            vitals: succession.vitals,
+            leaves_for: under_way.map(|it| it.cause),
         };
-        raft.prs().get(heir).is_some_and(|it| it.state == ProgressState::Replicate)
-            && raft.lead_transferee.is_none_or(may_displace)
+        if self.ticks.is_multiple_of(LAG_TICKS) {
+            self.succession.committed = [succession.committed[1], raft.raft_log.committed];
+        }
+        // It may have to take over, to pass on its log.
+        if raft.state != StateRole::Leader || self.is_taking_over() {
+            (self.succession.trouble_ticks, self.succession.order_ticks) = (0, 0);
+        } else if self.is_owner_hung() {
+            self.succession.has_resigned_for_owner = true;
+            self.resign("its owner does not respond");
+        } else if raft.lead_transferee.is_none() {
+            self.weigh_heirs();
+        }
     }
 
-    /// Two heirs that are told to stand vote for themselves, so the election waits for this leader's
-    /// disk. That must be quick, or quicker than the first heir's has been in storing its vote.
-    fn can_break_a_tie(&self) -> bool {
-        let standing = self.succession.as_ref().filter(|it| it.has_caught_up);
-        let heirs_ticks = standing.map_or(0, |it| self.ticks + MAX_WRITE_TICKS - it.until_tick);
-        let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
-        self.sync_ticks.max(write_ticks) < SLOW_TICKS.max(heirs_ticks)
+    fn weigh_heirs(&mut self) {
+        let (best, term, now) = (self.best_heir(), self.node.raft.term, self.ticks);
+        let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
+        let is_for_order = best.map(|(cause, _)| cause == Cause::Order);
+        for (ticks, counts) in [(&mut *trouble_ticks, false), (&mut *order_ticks, true)] {
+            *ticks = ticks.saturating_add_signed(if is_for_order == Some(counts) { 1 } else { -1 });
+        }
+        let Some((cause, heir)) = best else { return };
+        let is_due = match cause {
+            Cause::Order => *order_ticks >= ORDER_TICKS,
+            Cause::BusyMachine => *trouble_ticks >= PATIENCE_TICKS + self.run % SPREAD_TICKS,
+            Cause::Damage => true,
+            _ => *trouble_ticks >= PATIENCE_TICKS,
+        };
+        if !is_due {
+            return;
+        }
+        (*trouble_ticks, *order_ticks) = (0, 0);
+        if cause != Cause::Order && rest.0 != term {
+            *rest = (term, now + (REST_TICKS << rests.doublings(now)));
+            rests.note_use(now);
+        }
+        self.hand_over(heir, cause);
+    }
+
+    fn best_heir(&self) -> Option<(Cause, usize)> {
+        let raft = &self.node.raft;
+        let disk_ms = in_ms(self.syncs.at_best(self.write_ticks()));
+        let own = Fitness { disk_ms, ..self.fitness };
+        let may_leave = !own.is_resting || self.succession.rest.0 == raft.term;
+        let weigh = |peer: usize| {
+            let progress = raft.prs().get(raft_id(peer))?;
+            let takes_part = progress.state == ProgressState::Replicate && !self.is_uncounted(peer);
+            let heir = self.fitness_of(peer).filter(|_| takes_part)?;
+            let third_ms = self.fitness_of(self.third(peer)).map_or(u32::MAX, |it| it.disk_ms);
+            let cause = own.yields_to(&heir, peer < self.index, third_ms)?;
+            // Commits wait while an heir catches up, which costs nothing if nobody is served.
+            (cause == Cause::NoChain || progress.matched >= self.succession.committed[0])
+                .then_some(())?;
+            let drawback = match cause {
+                Cause::Order => 0,
+                Cause::BusyMachine => u32::MAX - heir.vitals.millicores,
+                _ => heir.wait_ms([own.disk_ms, third_ms]),
+            };
+            (may_leave || cause.is_urgent()).then_some((cause, drawback, peer))
+        };
+        self.others().filter_map(weigh).min().map(|(cause, _, peer)| (cause, peer))
+    }
+
+    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand.
+    fn hand_over(&mut self, heir: usize, cause: Cause) {
+        let term = self.node.raft.term;
+        if cause == Cause::Order {
+            tracing::info!(term, "this leader hands over to replica {heir}: {cause}");
+        } else {
+            tracing::warn!(term, "this leader hands over to replica {heir}: {cause}");
+        }
+        let (heir, until_tick) = (raft_id(heir), self.ticks + MAX_WRITE_TICKS);
+        self.node.transfer_leader(heir);
+        self.fitness.leaves_for = Some(cause);
+        self.succession.under_way =
+            Some(HandOver { term, heir, cause, has_caught_up: false, until_tick });
     }
 
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
     /// an entry proposed after that would cost the heir its election.
     pub(super) fn tick_leader(&mut self) {
-        let (raft, now) = (&mut self.node.raft, self.ticks);
-        self.succession = self.succession.take().and_then(|mut it| {
+        let (raft, under_way) = (&mut self.node.raft, &mut self.succession.under_way);
+        let now = self.ticks;
+        *under_way = under_way.take().and_then(|mut it| {
             let progress = raft.prs().get(it.heir)?;
             if !it.has_caught_up && progress.matched == raft.raft_log.last_index() {
                 (it.has_caught_up, it.until_tick) = (true, now + MAX_WRITE_TICKS);
@@ -78,18 +222,12 @@ impl Machine {
             let is_linked = progress.state == ProgressState::Replicate;
             (is_on && is_linked && now < it.until_tick).then_some(it)
         });
-        let awaited = self.succession.as_ref().filter(|it| {
+        let awaited = under_way.as_ref().filter(|it| {
             it.has_caught_up || raft.prs().get(it.heir).is_some_and(|it| it.recent_active)
         });
         raft.tick();
-        if let Some(Succession { heir, .. }) = awaited.filter(|_| raft.state == StateRole::Leader) {
+        if let Some(HandOver { heir, .. }) = awaited.filter(|_| raft.state == StateRole::Leader) {
             raft.lead_transferee = Some(*heir);
-        }
-    }
-
-    pub(super) fn receive_note(&mut self, peer: usize, note: Vec<u8>) {
-        if self.standing().is_ready && self.damage.is_none() {
-            self.peers[peer].note = Some(note);
         }
     }
 }

@@ -40,7 +40,6 @@ fn a_damaged_replica_hands_over_the_lead_and_keeps_its_store_while_another_is_do
 }
 
 #[test]
-#[should_panic(expected = "it keeps the lead")]
 fn a_damaged_leader_hands_over_though_all_disks_are_slow() {
     for seed in 0..3 {
         let (mut cluster, damaged) = serving(seed);

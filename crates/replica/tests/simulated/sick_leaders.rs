@@ -1,6 +1,6 @@
-//! A leader with a slow disk or a hung owner makes way, and only if that is of use.
+//! A leader that holds up its group makes way, and only if that is of use.
 
-use tallyfern_replica::{Machine, Standing};
+use tallyfern_replica::{Cause, Machine, Standing, Vitals};
 
 use crate::cluster::Cluster;
 use crate::{commits_within, serving};
@@ -30,7 +30,6 @@ fn a_leader_whose_disk_alone_is_slow_hands_over_once() {
 }
 
 #[test]
-#[should_panic(expected = "it stays")]
 fn a_leader_far_slower_than_two_slow_followers_hands_over_as_soon() {
     for seed in 0..5 {
         let (mut cluster, leader, term) = lightly_loaded(seed);
@@ -82,17 +81,95 @@ fn slowness_that_goes_with_the_lead_moves_it_ever_more_rarely() {
     assert!(first <= 12 && second <= 3, "{first} and {second}");
 }
 
+const SOUND: Vitals = Vitals { chain_ms: 1, millicores: 4000, is_starved: false, has_time: false };
+const NO_CHAIN: Vitals = Vitals { chain_ms: Vitals::NO_ANSWER_MS, ..SOUND };
+const CALM: Vitals = Vitals { has_time: true, ..SOUND };
+
+const fn starved(millicores: u32) -> Vitals {
+    Vitals { millicores, is_starved: true, ..SOUND }
+}
+
+/// The first is the leader's.
+fn report(cluster: &mut Cluster, leader: usize, all: [Vitals; 3]) {
+    (0..3).for_each(|step| machine(cluster, (leader + step) % 3).report(all[step]));
+}
+
 #[test]
-fn a_slow_disk_hands_over_only_to_an_heir_that_the_owner_names() {
+fn the_lead_moves_once_to_the_best_heir_and_only_for_a_large_gain() {
+    let (far, with) =
+        (|chain_ms| Vitals { chain_ms, ..SOUND }, |millicores| Vitals { millicores, ..SOUND });
+    let cases = [
+        ([NO_CHAIN, NO_CHAIN, SOUND], Some((2, Cause::NoChain))),
+        ([NO_CHAIN, far(1200), NO_CHAIN], Some((1, Cause::NoChain))),
+        ([far(900), far(200), SOUND], Some((2, Cause::SlowChain))),
+        ([starved(200), with(1000), with(3000)], Some((2, Cause::BusyMachine))),
+        ([starved(200), with(1000), far(900)], Some((1, Cause::BusyMachine))),
+        ([NO_CHAIN; 3], None),
+        ([far(900), far(400), far(400)], None),
+        ([starved(900), starved(1100), starved(1300)], None),
+        ([with(1000), SOUND, SOUND], None),
+    ];
+    for (seed, (vitals, expected)) in (0..).zip(cases) {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        report(&mut cluster, leader, vitals);
+        assert_eq!(
+            cluster.reaches(4500, |it| it.newest_term() > term),
+            expected.is_some(),
+            "{vitals:?}"
+        );
+        cluster.run_for(40_000);
+        let heir = cluster.leader().unwrap();
+        let moved =
+            standing(&cluster, heir).inherited.map(|it| ((heir + 3 - it.from) % 3, it.cause));
+        assert_eq!(
+            (moved, cluster.newest_term()),
+            (expected, term + u64::from(expected.is_some()))
+        );
+    }
+}
+
+#[test]
+fn a_replica_that_is_elected_again_in_a_lasting_cut_hands_over_again() {
+    let (mut cluster, first, term) = lightly_loaded(0);
+    report(&mut cluster, first, [NO_CHAIN, SOUND, SOUND]);
+    cluster.conditions.load = 0.0;
+    cluster.run_for(3000);
+    let heir = cluster.leader().unwrap();
+    cluster.crash(heir);
+    assert!(cluster.reaches(2000, |it| it.leader() == Some(first)));
+    cluster.run_for(3000);
+    assert_eq!((cluster.leader(), cluster.newest_term()), (Some(3 - first - heir), term + 3));
+}
+
+#[test]
+fn the_lead_returns_to_the_lowest_index_once_that_is_steady_and_the_leader_has_time() {
+    let (mut cluster, first, _) = lightly_loaded(0);
+    assert_eq!(first, 0);
+    cluster.crash(0);
+    cluster.run_for(3000);
+    cluster.start(0);
+    let term = cluster.newest_term();
+    for vitals in [[SOUND; 3], [Vitals { millicores: 500, ..CALM }, CALM, CALM]] {
+        report(&mut cluster, 0, vitals);
+        cluster.run_for(70_000);
+    }
+    report(&mut cluster, 0, [CALM; 3]);
+    cluster.run_for(55_000);
+    assert_eq!(cluster.newest_term(), term);
+    cluster.run_for(80_000);
+    assert_eq!((cluster.leader(), cluster.newest_term()), (Some(0), term + 1));
+}
+
+#[test]
+fn a_slow_disk_hands_over_only_to_an_heir_that_has_the_chain() {
     for step in [1, 2] {
         let (mut cluster, leader, term) = lightly_loaded(0);
         let heir = (leader + step) % 3;
-        machine(&mut cluster, leader).name_heirs(Vec::new());
-        assert!(!standing(&cluster, leader).seeks_heir);
+        report(&mut cluster, leader, [SOUND, NO_CHAIN, NO_CHAIN]);
         cluster.slowness_ms[leader] = 2400;
         cluster.run_for(30_000);
-        assert!(cluster.newest_term() == term && standing(&cluster, leader).seeks_heir);
-        machine(&mut cluster, leader).name_heirs(vec![heir]);
+        assert_eq!(cluster.newest_term(), term);
+        machine(&mut cluster, heir).report(SOUND);
         assert!(cluster.reaches(10_000, |it| it.newest_term() > term));
         assert_eq!(cluster.leader(), Some(heir));
     }
@@ -102,83 +179,48 @@ fn a_slow_disk_hands_over_only_to_an_heir_that_the_owner_names() {
 fn a_busy_heir_with_a_slow_disk_takes_over_at_the_first_try() {
     let cases = [[400; 3], [600; 3], [800; 3], [2000; 3], [3500, 700, 700], [0, 800, 0]];
     for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {
-        let (mut cluster, leader, term) = lightly_loaded(seed);
-        let heir = (leader + 1) % 3;
-        machine(&mut cluster, leader).name_heirs(Vec::new());
-        cluster.conditions.load = 5.0 * LIGHT_LOAD;
-        cluster.slowness_ms = slowness_ms;
-        cluster.slowness_ms.rotate_right(leader);
-        cluster.run_for(3000 + 70 * seed);
-        machine(&mut cluster, leader).hand_over(term, heir);
-        assert!(cluster.reaches(30_000, |it| it.newest_term() > term), "{seed}: it stays");
-        assert_eq!((cluster.leader(), cluster.newest_term()), (Some(heir), term + 1), "{seed}");
+        assert_eq!(
+            heir_of_a_leader_with_no_chain(seed, slowness_ms, NO_CHAIN, 30_000),
+            1,
+            "{seed}"
+        );
     }
 }
 
-/// Names one follower, and the other 2 s later, as a relay's lookout does. Gives the place of the next
-/// leader in `slowness_ms`, which has the old one first.
-fn leader_after_two_hand_overs(seed: u64, load: f64, slowness_ms: [u64; 3]) -> usize {
+/// Gives the place of the next leader in `slowness_ms`, which has the old one first.
+fn heir_of_a_leader_with_no_chain(
+    seed: u64,
+    slowness_ms: [u64; 3],
+    third: Vitals,
+    within_ms: u64,
+) -> usize {
     let (mut cluster, leader, term) = lightly_loaded(seed);
-    machine(&mut cluster, leader).name_heirs(Vec::new());
-    cluster.conditions.load = load;
+    report(&mut cluster, leader, [NO_CHAIN; 3]);
+    cluster.conditions.load = 5.0 * LIGHT_LOAD;
     cluster.slowness_ms = slowness_ms;
     cluster.slowness_ms.rotate_right(leader);
-    cluster.run_for(3000 + 370 * seed);
-    machine(&mut cluster, leader).hand_over(term, (leader + 1) % 3);
-    if !cluster.reaches(2000, |it| it.newest_term() > term) {
-        machine(&mut cluster, leader).hand_over(term, (leader + 2) % 3);
-        assert!(cluster.reaches(30_000, |it| it.newest_term() > term), "{seed}: it stays");
-    }
+    cluster.run_for(3000 + 130 * seed);
+    report(&mut cluster, leader, [NO_CHAIN, SOUND, third]);
+    assert!(cluster.reaches(within_ms, |it| it.newest_term() > term), "{seed}: it stays");
     assert_eq!(cluster.newest_term(), term + 1, "{seed}: {slowness_ms:?}");
     (cluster.leader().unwrap() + 3 - leader) % 3
 }
 
 #[test]
-fn a_sound_follower_takes_the_place_of_an_heir_with_a_slow_disk() {
-    for (seed, slow_ms) in (0..8).zip([2400, 3200, 4500, 60_000].into_iter().cycle()) {
-        for load in [0.0, 5.0 * LIGHT_LOAD] {
-            assert_eq!(leader_after_two_hand_overs(seed, load, [0, slow_ms, 0]), 2, "{seed}");
-        }
+fn a_follower_with_a_slow_disk_is_passed_over() {
+    let cases = [[0, 2400, 0], [0, 4500, 0], [0, 60_000, 0], [700, 4500, 0], [1200, 60_000, 0]];
+    for (seed, slowness_ms) in (0..12).zip(cases.into_iter().chain([[0, 60_000, 2000]]).cycle()) {
+        assert_eq!(heir_of_a_leader_with_no_chain(seed, slowness_ms, SOUND, 30_000), 2, "{seed}");
     }
 }
 
 #[test]
-fn a_second_heir_spoils_no_hand_over_between_slow_disks() {
-    let cases = [[800; 3], [1200; 3], [2000; 3], [3500, 700, 700], [3500, 1200, 1200]];
-    for (seed, slowness_ms) in (0..20).zip(cases.into_iter().cycle()) {
-        assert_ne!(leader_after_two_hand_overs(seed, 5.0 * LIGHT_LOAD, slowness_ms), 0, "{seed}");
-    }
-    for seed in 0..4 {
-        assert_eq!(leader_after_two_hand_overs(seed, 5.0 * LIGHT_LOAD, [0, 2000, 60_000]), 1);
-    }
-}
-
-#[test]
-fn a_second_heir_leaves_no_election_to_the_old_leaders_slow_disk() {
+fn no_election_waits_for_the_old_leaders_slow_disk() {
     let cases = [[4800, 1000, 1000], [3000, 1000, 1000], [4500, 1500, 1500]];
     for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {
-        let (mut cluster, leader, term) = lightly_loaded(seed);
-        machine(&mut cluster, leader).name_heirs(Vec::new());
-        cluster.conditions.load = 5.0 * LIGHT_LOAD;
-        cluster.slowness_ms = slowness_ms;
-        cluster.slowness_ms.rotate_right(leader);
-        cluster.run_for(5000 + 130 * seed);
-        machine(&mut cluster, leader).hand_over(term, (leader + 1) % 3);
-        cluster.run_for(2000);
-        machine(&mut cluster, leader).hand_over(term, (leader + 2) % 3);
-        // A write under way, catching up, two votes and a first entry: all on the followers' disks.
-        let left_ms = 5 * (slowness_ms[1] + 100) - 2000;
-        assert!(
-            cluster.reaches(left_ms, |it| it.newest_term() > term),
-            "{seed}: the vote is split"
-        );
-    }
-}
-
-#[test]
-fn a_leader_quicker_than_its_heir_names_a_second_though_the_first_stands() {
-    for (seed, slowness_ms) in (0..).zip([[700, 4500, 0], [1200, 60_000, 0]]) {
-        assert_eq!(leader_after_two_hand_overs(seed, 0.0, slowness_ms), 2, "{seed}");
+        // It decides in 1.7 s. Then come a write under way, catching up, two votes and a first entry.
+        let within_ms = 1700 + 5 * (slowness_ms[1] + 100);
+        assert_ne!(heir_of_a_leader_with_no_chain(seed, slowness_ms, SOUND, within_ms), 0);
     }
 }
 
@@ -197,12 +239,14 @@ fn a_leader_goes_on_if_its_heir_is_silent_or_its_disk_hangs() {
         let (mut cluster, leader, term) = lightly_loaded(0);
         let heir = (leader + 1) % 3;
         cluster.conditions.load = load;
-        cluster.slowness_ms[heir] = if is_silent { 0 } else { 60_000 };
-        cluster.run_for(500);
+        report(&mut cluster, leader, [NO_CHAIN, SOUND, NO_CHAIN]);
+        assert!(cluster.reaches(3000, |it| standing(it, leader).heir == Some(heir)));
+        machine(&mut cluster, leader).report(SOUND);
         if is_silent {
             cluster.isolate(heir);
+        } else {
+            cluster.slowness_ms[heir] = 60_000;
         }
-        machine(&mut cluster, leader).hand_over(term, heir);
         cluster.run_for(6000);
         cluster.conditions.load = 0.05;
         assert!(commits_within(&mut cluster, 500) && cluster.newest_term() == term);

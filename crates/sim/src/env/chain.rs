@@ -136,6 +136,13 @@ impl Env {
         self.chain.is_up && !self.is_cut(party, Party::Chain)
     }
 
+    /// `None` if it would get no answer.
+    pub(crate) fn chain_round_trip_ms(&self, me: Party) -> Option<u64> {
+        let ways = [(me, Party::Chain), (Party::Chain, me)];
+        let delay_ms: u64 = ways.iter().filter_map(|way| self.delays_ms.get(way)).sum();
+        self.reaches_chain(me).then_some(self.shape.server_rtt_ms + delay_ms)
+    }
+
     /// Runs `call` at the chain. The `Input::Reply` holds `(token, Option<T>)`, with `None` if the
     /// chain could not be reached.
     pub fn call_chain<K: Any, T: Any>(

@@ -6,15 +6,12 @@ use std::sync::Arc;
 use rand::Rng;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{Event as LinkEvent, LinkId};
-use tallyfern_relay::{
-    self as relay, Errand, Gate, LOOK_MS, Lookout, Node, Output, Proposal, Relay, Sentry, Settings,
-    Target,
-};
+use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
-use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
+use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Vitals, Write};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::{Secret, digest};
-use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, codec};
+use tallyfern_wire::{Amount, Height, RelayId, codec};
 
 use crate::{Actor, Dial, Env, Input, Party};
 
@@ -22,7 +19,8 @@ const TICK_TIMER: u64 = 0;
 const WRITE_TIMER: u64 = 1;
 const TURN_TIMER: u64 = 2;
 const LOOK_TIMER: u64 = 3;
-const LOOKOUT_TIMER: u64 = 4;
+const VITALS_TIMER: u64 = 4;
+const VITALS_EVERY_MS: u64 = 500;
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u64 = 5;
 /// The relay's invariants are checked after one proposal in this many.
@@ -38,9 +36,8 @@ pub(crate) struct ReplicaNode {
     write: Option<Write>,
     term: Option<Term>,
     sentry: Option<Sentry>,
-    lookout: Lookout,
-    /// The lookout's dials.
-    probes: BTreeMap<ConnectionId, Node>,
+    /// When the chain was last within reach.
+    chain_heard_ms: u64,
     /// What was committed at the last look.
     last_cursor: Option<Cursor>,
     fee_rate: Amount,
@@ -50,7 +47,6 @@ pub(crate) struct ReplicaNode {
 /// What a replica has asked of the chain.
 enum Call {
     Broadcast,
-    Probe,
     Tip { asked_ms: u64 },
 }
 
@@ -104,8 +100,7 @@ impl ReplicaNode {
             write: None,
             term: None,
             sentry: None,
-            lookout: Lookout::new(&relay_settings(env, relay), index, env.shape.replicas),
-            probes: BTreeMap::new(),
+            chain_heard_ms: env.now_ms(),
             last_cursor: None,
             fee_rate: USUAL_FEE_RATE,
             started_ms: env.now_ms(),
@@ -113,10 +108,6 @@ impl ReplicaNode {
     }
 
     fn run_machine(&mut self, env: &mut Env) {
-        while let Some((from, note)) = self.machine.next_note() {
-            let errands = self.lookout.hear(env.now_ms() - self.started_ms, from, &note);
-            self.run_errands(env, errands);
-        }
         let output = self.machine.poll().expect(SOUND);
         for (peer, frame) in output.frames {
             env.send_raft(self.me, peer, Some(frame));
@@ -135,9 +126,6 @@ impl ReplicaNode {
                     env.stop_following(self.me);
                     env.set_accepting(self.me, false);
                     env.drop_connections(self.me, false);
-                    for node in std::mem::take(&mut self.probes).into_values() {
-                        self.on_probed(env, Target::Server(node), false);
-                    }
                 }
             }
         }
@@ -195,35 +183,19 @@ impl ReplicaNode {
         }
     }
 
-    fn look_out(&mut self, env: &mut Env) {
-        env.set_timer(self.me, env.now_ms() + LOOK_MS, LOOKOUT_TIMER);
-        let now_ms = env.now_ms() - self.started_ms;
-        let leading = self.term.as_ref().map(|term| (term.number, term.relay.lacks(now_ms)));
+    /// Simulated machines are never short of CPU.
+    fn report_vitals(&mut self, env: &mut Env) {
+        env.set_timer(self.me, env.now_ms() + VITALS_EVERY_MS, VITALS_TIMER);
         env.leader_statuses.extend(self.term.as_ref().map(|it| (self.me, it.relay.status())));
-        let errands = self.lookout.look(now_ms, leading, self.machine.standing().seeks_heir);
-        self.run_errands(env, errands);
-    }
-
-    fn on_probed(&mut self, env: &mut Env, target: Target, is_reached: bool) {
-        let errands = self.lookout.on_probed(target, is_reached);
-        self.run_errands(env, errands);
-    }
-
-    /// What they give the machine leaves with its next tick.
-    fn run_errands(&mut self, env: &mut Env, errands: Vec<Errand>) {
-        for errand in errands {
-            match errand {
-                Errand::Tell { replica, note } => self.machine.tell(replica, note),
-                Errand::HandOver { term, heir } => self.machine.hand_over(term, heir),
-                Errand::NameHeirs(heirs) => self.machine.name_heirs(heirs),
-                Errand::Read => env.call_chain(self.me, Call::Probe, tip_and_fee_rate),
-                Errand::Dial { node, addresses, hello, .. } => {
-                    let own_key = env.directory.relays[usize::from(self.relay)].link_key;
-                    let connection = env.dial(self.me, Dial::new(&addresses, own_key, hello));
-                    self.probes.insert(connection, node);
-                }
-            }
+        let round_trip_ms = env.chain_round_trip_ms(self.me);
+        if round_trip_ms.is_some() {
+            self.chain_heard_ms = env.now_ms();
         }
+        let chain_ms = round_trip_ms.unwrap_or(env.now_ms() - self.chain_heard_ms);
+        let chain_ms = chain_ms.min(Vitals::NO_ANSWER_MS.into()) as u32;
+        let now_ms = env.now_ms() - self.started_ms;
+        let has_time = self.term.as_ref().is_some_and(|it| it.relay.has_time(now_ms));
+        self.machine.report(Vitals { chain_ms, has_time, ..Vitals::default() });
     }
 
     fn on_chain_event(&mut self, env: &mut Env, event: ChainEvent) {
@@ -270,18 +242,10 @@ impl ReplicaNode {
                 self.tell_relay(env, relay::Input::Tip { asked_ms, height })
             }
             Call::Tip { .. } => {}
-            Call::Probe => self.on_probed(env, Target::Chain, height.is_some()),
         }
     }
 
     fn on_link_event(&mut self, env: &mut Env, event: LinkEvent) {
-        if let LinkEvent::Frame { connection, .. } | LinkEvent::Closed { connection, .. } = event
-            && let Some(node) = self.probes.remove(&connection)
-        {
-            env.close(connection);
-            let is_reached = matches!(event, LinkEvent::Frame { .. });
-            return self.on_probed(env, Target::Server(node), is_reached);
-        }
         let Some(links) = self.term.as_ref().and_then(|term| term.links.as_ref()) else { return };
         let input = match event {
             LinkEvent::Accepted { connection, peer, hello } => {
@@ -382,11 +346,11 @@ impl Actor for ReplicaNode {
         match input {
             Input::Start => {
                 self.look_for_stall(env);
-                self.look_out(env);
+                self.report_vitals(env);
                 return self.handle(env, me, Input::Timer(TICK_TIMER));
             }
             Input::Timer(LOOK_TIMER) => return self.look_for_stall(env),
-            Input::Timer(LOOKOUT_TIMER) => return self.look_out(env),
+            Input::Timer(VITALS_TIMER) => return self.report_vitals(env),
             Input::Timer(TICK_TIMER) => {
                 env.set_timer(me, env.now_ms() + TICK.as_millis() as u64, TICK_TIMER);
                 self.machine.tick();

@@ -1,14 +1,11 @@
-//! A leader that lacks a link hands over if, and only if, that is of use.
+//! A leader that lacks the chain hands over if that is of use. No peer or tower can move it.
+//! The simulator takes no detours: those are tested on sockets.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tallyfern_relay::{Errand, LOOK_MS, Lookout, Need, Node, Settings, Target};
-use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::RelayId;
-use tallyfern_wire::peer::ToPeer;
 
 use crate::{AMOUNT, closers, shown};
 
@@ -24,12 +21,7 @@ fn replicas(relay: u16) -> Vec<Party> {
 
 /// The leaders that `relay` has in that time, after its present one.
 fn new_leaders(world: &mut World, relay: u16, ms: u64) -> Vec<Party> {
-    let present = world.leader(relay).unwrap();
-    new_leaders_after(world, relay, present, ms)
-}
-
-fn new_leaders_after(world: &mut World, relay: u16, last: Party, ms: u64) -> Vec<Party> {
-    let mut leaders = vec![last];
+    let mut leaders = vec![world.leader(relay).unwrap()];
     for _ in 0..ms / 100 {
         world.run_for(100);
         leaders.extend(world.leader(relay));
@@ -53,14 +45,10 @@ fn assert_paid_while_cut(mut world: World, cut: &[Party], lost: &[Party]) {
 }
 
 #[test]
-fn a_leader_hands_over_once_for_each_kind_of_link() {
-    for (relay, lost) in
-        [(0, vec![Party::Chain]), (0, TOWERS[1..].to_vec()), (0, replicas(1)), (1, replicas(0))]
-    {
-        let world = world();
-        let leader = world.leader(relay).unwrap();
-        assert_paid_while_cut(world, &[leader], &lost);
-    }
+fn a_leader_that_alone_lacks_the_chain_hands_over_once() {
+    let world = world();
+    let leader = world.leader(0).unwrap();
+    assert_paid_while_cut(world, &[leader], &[Party::Chain]);
 }
 
 #[test]
@@ -98,26 +86,9 @@ fn a_dead_peer_and_dead_towers_move_no_leader_and_do_not_stop_a_hand_over() {
     assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1);
 }
 
-#[test]
-fn a_leader_does_not_give_up_the_chain_for_a_peer() {
-    let mut world = world();
-    let leader = world.leader(0).unwrap();
-    let mut followers = replicas(0);
-    followers.retain(|&it| it != leader);
-    world.partition(&[&followers, &[Party::Chain]]);
-    world.tap(move |frame, _| match (frame.from, frame.to) {
-        (from, Party::Replica(1, _)) if from == leader => Action::Cut,
-        _ => Action::Pass,
-    });
-    world.env.close(world.env.connection(world.leader(1).unwrap(), leader).unwrap());
-    assert_eq!(new_leaders(&mut world, 0, 60_000), []);
-    world.heal();
-    assert_eq!(new_leaders(&mut world, 0, 20_000).len(), 1);
-}
-
 /// They turn away whoever leads, and answer the followers.
 #[test]
-fn liars_move_each_replica_once_and_then_ever_more_rarely() {
+fn liars_move_no_leader() {
     for liars in [replicas(1), TOWERS.to_vec()] {
         let mut world = world();
         let leader = world.leader(0).unwrap();
@@ -129,9 +100,7 @@ fn liars_move_each_replica_once_and_then_ever_more_rarely() {
                 && ends.iter().any(|&it| env.leader(0) == Some(it));
             if shuns { Action::Cut } else { Action::Pass }
         });
-        let first = new_leaders(&mut world, 0, 9 * 60_000).len();
-        let second = new_leaders(&mut world, 0, 20 * 60_000).len();
-        assert!((2..=3).contains(&first) && (2..=3).contains(&second), "{first} and {second}");
+        assert_eq!(new_leaders(&mut world, 0, 120_000), []);
     }
 }
 
@@ -150,13 +119,11 @@ fn replicas_that_are_far_apart_elect_a_leader_and_keep_it() {
     }
 }
 
-/// Each cut is real, but a liar could stage the same.
 #[test]
-#[should_panic(expected = "the leader stays")]
-fn a_second_loss_within_the_pause_is_handed_over_too() {
+fn each_loss_of_the_chain_is_handed_over() {
     let mut world = world();
     for _ in 0..4 {
-        world.partition(&[&[world.leader(0).unwrap()], &replicas(1)]);
+        world.partition(&[&[world.leader(0).unwrap()], &[Party::Chain]]);
         assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1, "the leader stays");
         world.heal();
         world.run_for(10_000);
@@ -164,87 +131,7 @@ fn a_second_loss_within_the_pause_is_handed_over_too() {
 }
 
 #[test]
-fn a_replica_that_is_elected_again_in_a_lasting_cut_hands_over_again() {
-    let mut world = world();
-    let first = world.leader(0).unwrap();
-    world.partition(&[&[first], &replicas(1)]);
-    let heir = new_leaders(&mut world, 0, 20_000)[0];
-    world.kill(heir, Death::Crash);
-    let leaders = new_leaders_after(&mut world, 0, heir, 20_000);
-    assert!(leaders.len() == 2 && leaders[0] == first, "{leaders:?}");
-}
-
-/// Each of a follower's two rounds of dials then has one that times out.
-#[test]
-fn silent_servers_do_not_make_a_hand_over_late() {
-    let mut world = World::new(Shape { replicas: 3, relays: 3, ..Shape::default() });
-    let silent = [replicas(2), vec![TOWERS[0]]].concat();
-    silent.into_iter().for_each(|it| world.set_paused(it, true));
-    world.run_for(20_000);
-    world.partition(&[&[world.leader(0).unwrap()], &replicas(1)]);
-    assert_eq!(new_leaders(&mut world, 0, 18_000).len(), 1);
-}
-
-/// Every replica then lacks one peer, and none can tell which of the two is honest.
-#[test]
-#[should_panic(expected = "the leader stays")]
-fn a_peer_that_shuns_the_followers_does_not_stop_a_hand_over() {
-    let mut world = World::new(Shape { replicas: 3, relays: 3, ..Shape::default() });
-    let leader = world.leader(0).unwrap();
-    world.partition(&[&[leader], &replicas(1)]);
-    world.tap(move |frame, _| match (frame.from, frame.to) {
-        (from @ Party::Replica(0, _), Party::Replica(2, _)) if from != leader => Action::Cut,
-        _ => Action::Pass,
-    });
-    assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1, "the leader stays");
-}
-
-/// Its link stays up, as keep-alives do not pass through its logic. It would answer a follower.
-#[test]
-fn a_peer_that_is_linked_but_silent_to_the_leader_is_handed_over() {
-    let mut world = world();
-    let leader = world.leader(0).unwrap();
-    world.tap(move |frame, _| match (frame.from, frame.to) {
-        (Party::Replica(1, _), to) if to == leader && !frame.is_hello => Action::Drop,
-        _ => Action::Pass,
-    });
-    (0..2).for_each(|phone| world.wake(phone));
-    world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
-    let leaders = new_leaders(&mut world, 0, 60_000);
-    assert!(shown!(world, 1, Received) == 1 || !leaders.is_empty(), "the leader stays");
-}
-
-#[test]
-#[should_panic(expected = "the leader stays")]
-fn a_peer_that_says_only_something_else_now_and_then_is_handed_over() {
-    let mut world = world();
-    let [leader, peer] = [0, 1].map(|relay| world.leader(relay).unwrap());
-    world.rewrite((peer, leader), |all| all.retain(|it| matches!(it, ToPeer::WantForwardings(_))));
-    (0..2).for_each(|phone| world.wake(phone));
-    world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
-    for _ in 0..6 {
-        say(&mut world.env, peer, leader, &ToPeer::WantForwardings(0));
-        world.run_for(10_000);
-    }
-    let has_moved = world.leader(0) != Some(leader);
-    assert!(shown!(world, 1, Received) == 1 || has_moved, "the leader stays");
-}
-
-#[test]
-#[should_panic(expected = "the leader stays")]
-fn a_peer_that_is_silent_only_about_claims_is_handed_over() {
-    let mut world = world();
-    let [leader, peer] = [0, 1].map(|relay| world.leader(relay).unwrap());
-    world.rewrite((peer, leader), |all| all.retain(|it| !matches!(it, ToPeer::Verdict(..))));
-    (0..2).for_each(|phone| world.wake(phone));
-    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
-    let leaders = new_leaders(&mut world, 0, 60_000);
-    assert_eq!(shown!(world, 1, Delivered), 1);
-    assert!(shown!(world, 0, Received) == 1 || !leaders.is_empty(), "the leader stays");
-}
-
-#[test]
-fn a_peer_that_is_silent_to_all_is_shown_and_moves_each_leader_once() {
+fn a_peer_that_is_silent_to_all_is_shown_and_moves_no_leader() {
     let mut world = world();
     world.tap(|frame, _| match (frame.from, frame.to) {
         (Party::Replica(1, _), Party::Replica(0, _)) if !frame.is_hello => Action::Drop,
@@ -254,7 +141,7 @@ fn a_peer_that_is_silent_to_all_is_shown_and_moves_each_leader_once() {
     assert!(world.leader_status(0).peers[0].is_linked);
     world.wake(0);
     world.pay(0, 1, AMOUNT, Expiry::After(1000)).unwrap();
-    assert!(new_leaders(&mut world, 0, 240_000).len() <= 3);
+    assert_eq!(new_leaders(&mut world, 0, 60_000), []);
     assert!(!world.leader_status(0).peers[0].is_linked, "it counts as reached");
 }
 
@@ -328,7 +215,6 @@ fn far_leader(world: &mut World, ms: u64) -> Party {
 
 /// The simulator's calls need no dial, so a cut stands for a reset and the dials after it.
 #[test]
-#[should_panic(expected = "the leader stays")]
 fn a_far_leader_whose_chain_link_is_reset_every_8_s_hands_over() {
     let mut world = world();
     let leader = far_leader(&mut world, 600);
@@ -342,9 +228,8 @@ fn a_far_leader_whose_chain_link_is_reset_every_8_s_hands_over() {
     assert!(!leaders.is_empty(), "the leader stays");
 }
 
-/// Each answer is 3 s old, as when real reads queue behind a dial, and still counts as the chain.
+/// Each answer is 3 s old, as when real reads queue behind a dial.
 #[test]
-#[should_panic(expected = "the leader stays")]
 fn a_leader_whose_reads_of_the_tip_are_all_late_does_not_stop_its_payments() {
     let mut world = world();
     far_leader(&mut world, 1500);
@@ -368,17 +253,6 @@ fn towers_that_are_silent_only_to_the_leader_do_not_stop_its_payments() {
     assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
 }
 
-/// It cannot tell that from a night in which no phone wakes.
-#[test]
-#[should_panic(expected = "the leader stays")]
-fn a_leader_that_only_phones_cannot_reach_hands_over() {
-    let mut world = world();
-    world.partition(&[&[world.leader(0).unwrap()], &[Party::Phone(0)]]);
-    (0..2).for_each(|phone| world.wake(phone));
-    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
-    assert!(world.run_until(60_000, |it| shown!(it, 0, Received) == 1), "the leader stays");
-}
-
 /// R5: until then nobody would punish a state that still has the hold.
 #[test]
 fn a_refund_is_shown_only_once_the_towers_are_back() {
@@ -393,44 +267,4 @@ fn a_refund_is_shown_only_once_the_towers_are_back() {
     TOWERS.into_iter().for_each(|tower| world.start(tower, Disk::Kept));
     assert!(world.run_until(60_000, |it| shown!(it, 1, Refunded) == 1));
     world.finish();
-}
-
-/// What a leader with a slow disk names, if only its followers are cut off, each from these targets.
-fn heirs_named(world: &World, own_lacks: &[Need], cuts: [&[Target]; 2]) -> Vec<usize> {
-    let seed = world.env.shape.seed_of(Party::Replica(0, 0));
-    let settings = Settings::new(RelayId(0), seed, world.env.directory.clone());
-    let mut lookouts = [0, 1, 2].map(|index| Lookout::new(&settings, index, 3));
-    let mut named = None;
-    for now_ms in (0..5000).step_by(LOOK_MS as usize) {
-        let leading = Some((1, own_lacks.iter().copied().collect()));
-        let errands = lookouts[0].look(now_ms, leading, true);
-        let mut errands: Vec<_> = errands.into_iter().map(|errand| (0, errand)).collect();
-        while let Some((own, errand)) = errands.pop() {
-            let mut probe = |it| (own, lookouts[own].on_probed(it, !cuts[own - 1].contains(&it)));
-            let (next, more) = match errand {
-                Errand::Read => probe(Target::Chain),
-                Errand::Dial { node, .. } => probe(Target::Server(node)),
-                Errand::Tell { replica, note } => {
-                    (replica, lookouts[replica].hear(now_ms, own, &note))
-                }
-                Errand::NameHeirs(heirs) => {
-                    named = Some(heirs);
-                    continue;
-                }
-                Errand::HandOver { .. } => panic!("no follower lacks less"),
-            };
-            errands.extend(more.into_iter().map(|errand| (next, errand)));
-        }
-    }
-    named.expect("the replica would take any heir")
-}
-
-#[test]
-fn a_leader_with_a_slow_disk_names_no_heir_that_lacks_more() {
-    let (world, peer) = (world(), Target::Server(Node::Relay(RelayId(1))));
-    assert_eq!(heirs_named(&world, &[], [&[], &[]]), [1, 2]);
-    assert_eq!(heirs_named(&world, &[], [&[Target::Chain], &[]]), [2]);
-    assert!(heirs_named(&world, &[], [&[peer], &[peer]]).is_empty());
-    let dead = [Need::Relay(RelayId(1))];
-    assert_eq!(heirs_named(&world, &dead, [&[peer], &[peer, Target::Chain]]), [1]);
 }

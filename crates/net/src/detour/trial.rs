@@ -1,0 +1,97 @@
+//! Choosing the way of a link that is down or slow, by a handshake down each way at once.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Stopwatch, Way};
+use crate::dial::{Answered, shake_hands};
+use crate::timers::next_beat;
+use crate::{Dial, Switchboard};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Between trials that find nothing better. It doubles, as the server may be busy or dead.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const LONGEST_PAUSE_WITH_NO_LINK: Duration = Duration::from_secs(2);
+/// A detour that works is compared with the direct way this often.
+const RETURN_AFTER: Duration = Duration::from_secs(10);
+/// Ways whose answers are this close are alike.
+const ALIKE: Duration = Duration::from_millis(100);
+/// The server that has answered waits only so long for the dialler's first record.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
+
+/// For one kept link. With no ferry there is only one way, and no method returns.
+pub struct Trials<'a> {
+    pub switchboard: &'a Switchboard,
+    pub dial: &'a Dial,
+}
+
+impl Trials<'_> {
+    /// For a link that is down.
+    pub async fn any_way(&self) -> Answered {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            sleep(pause).await;
+            if let Some(answered) = self.run(Way::default()).await {
+                return answered;
+            }
+            pause = LONGEST_PAUSE_WITH_NO_LINK.min(2 * pause);
+        }
+    }
+
+    pub async fn better_way(&self, present: Way, stopwatch: &Stopwatch) -> Answered {
+        let (mut pause, mut tried) = (FIRST_PAUSE, Instant::now());
+        loop {
+            next_beat(self.switchboard.epoch(), LOOK_EVERY).await;
+            // An answer may be waiting behind the owner's own backlog.
+            let is_slow = stopwatch.is_slow() && !self.switchboard.is_backed_up();
+            if !is_slow {
+                pause = FIRST_PAUSE.max(pause.saturating_sub(LOOK_EVERY));
+            }
+            let may_return = !present.is_direct() && tried.elapsed() >= RETURN_AFTER;
+            if may_return || is_slow && tried.elapsed() >= pause {
+                if let Some(better) = self.run(present).await.filter(|it| it.way != present) {
+                    return better;
+                }
+                (pause, tried) = (LONGEST_PAUSE.min(2 * pause), Instant::now());
+            }
+        }
+    }
+
+    /// A detour must be twice as quick as the `present` way. The direct way need only be alike.
+    async fn run(&self, present: Way) -> Option<Answered> {
+        let Some(ferry) = self.switchboard.ferry() else { return pending().await };
+        let (began, has_followers) = (Instant::now(), self.dial.addresses.len() > 1);
+        let attempt = |(through, may_be_carried): (Option<usize>, bool)| {
+            shake_hands(
+                self.dial,
+                self.switchboard,
+                through,
+                may_be_carried.then_some(Duration::ZERO),
+            )
+        };
+        let own_ways = [(None, false)].into_iter().chain(has_followers.then_some((None, true)));
+        let ways = own_ways.chain(ferry.others().map(|other| (Some(other), has_followers)));
+        let mut attempts: FuturesUnordered<_> = ways.map(attempt).collect();
+        let mut best = loop {
+            if let Ok(answered) = attempts.next().await? {
+                break answered;
+            }
+        };
+        let (took, answered_at) = (began.elapsed(), Instant::now());
+        // The server may have begun to accept just after it refused.
+        attempts.push(attempt((None, false)));
+        while !best.way.is_direct() {
+            let grace = if best.way == present { ALIKE } else { LONGEST_GRACE.min(took + ALIKE) };
+            match timeout(grace.saturating_sub(answered_at.elapsed()), attempts.next()).await {
+                Ok(Some(Ok(next))) if next.way.is_direct() || next.way == present => best = next,
+                Ok(Some(_)) => {}
+                Ok(None) | Err(_) => break,
+            }
+        }
+        Some(best)
+    }
+}

@@ -1,0 +1,64 @@
+//! The relay's ferry, and what a leader tells its operator of the detours that it takes.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+
+use tallyfern_net::{Ferry, Group, LinkId, Switchboard};
+
+use super::vitals::LOOK_EVERY;
+use crate::{Config, Node, Settings};
+
+const LOOKS_A_MINUTE: usize = (60_000 / LOOK_EVERY.as_millis()) as usize;
+
+pub(super) fn start_ferry(
+    config: &Config,
+    Settings { directory, seed, .. }: &Settings,
+) -> io::Result<Ferry> {
+    let replicas = config.raft_addresses.iter().cloned().enumerate();
+    let relays = directory.relays.iter().map(|it| (it.link_key, it.addresses.clone()));
+    let towers = directory.towers.iter().map(|it| (it.link_key, vec![it.address.clone()]));
+    Ferry::start(Group {
+        key: seed.derive("ferry key", &[]),
+        others: replicas.filter(|(index, _)| *index != config.replica).collect(),
+        servers: relays.chain(towers).collect(),
+    })
+}
+
+/// One for each term.
+pub(super) struct Detours {
+    ferry: Ferry,
+    /// The ferry's count at each look of the last minute.
+    carried_in: VecDeque<u64>,
+}
+
+impl Detours {
+    pub fn new(ferry: Ferry) -> Self {
+        Self { carried_in: [ferry.carried_in()].into(), ferry }
+    }
+
+    pub fn look(&mut self) {
+        if self.carried_in.len() >= LOOKS_A_MINUTE {
+            self.carried_in.pop_front();
+        }
+        self.carried_in.push_back(self.ferry.carried_in());
+    }
+
+    pub fn in_words(
+        &self,
+        switchboard: &Switchboard,
+        links: &HashMap<LinkId, Node>,
+    ) -> Vec<String> {
+        let describe = |(link, way)| match links.get(&link)? {
+            Node::Relay(relay) => Some(format!("reaches {relay} {way}")),
+            Node::Tower(tower) => Some(format!("reaches {tower} {way}")),
+        };
+        let mut words: Vec<_> = switchboard.detours().into_iter().filter_map(describe).collect();
+        words.sort();
+        if let dials @ 1.. = self.ferry.carried_in() - self.carried_in[0] {
+            words.push(format!(
+                "has been dialled through its followers in the last minute ({dials} in all)"
+            ));
+        }
+        words
+    }
+}

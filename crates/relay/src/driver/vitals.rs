@@ -1,0 +1,99 @@
+//! What a replica measures of itself in either role, so that the fittest of the three can lead.
+
+use std::time::Duration;
+
+use tallyfern_chain::ChainClient;
+use tallyfern_net::{Ferry, Leader};
+use tallyfern_replica::{Liaison, Vitals};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+use super::cpu::{Cpu, CpuMeter};
+
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
+const READ_EVERY: Duration = Duration::from_millis(500);
+/// A new link takes three round trips.
+const READ_TIMEOUT: Duration = Duration::from_millis(3 * Vitals::NO_ANSWER_MS as u64);
+/// A leader whose blocks have not come for this long counts as slow, however quick its reads are.
+const BLOCKS_OVERDUE: Duration = Duration::from_secs(5);
+/// A leader that has not said how it fares for this long has no time.
+const SILENT_FOR: Duration = Duration::from_secs(1);
+
+/// What only the leader's logic knows.
+#[derive(Clone, Copy)]
+pub(super) struct Leading {
+    pub at: Instant,
+    pub has_time: bool,
+    pub lacks_blocks_since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct ChainTimes {
+    last: Duration,
+    awaited_since: Option<Instant>,
+}
+
+pub(super) async fn keep_reporting(
+    replica: Liaison,
+    ferry: Ferry,
+    mut cpu: CpuMeter,
+    leading: watch::Receiver<Option<Leading>>,
+    chain_address: String,
+) {
+    let (timer, chain) = watch::channel(ChainTimes::default());
+    tokio::spawn(time_chain(chain_address, timer));
+    loop {
+        sleep(LOOK_EVERY).await;
+        let (Cpu { millicores, is_starved }, leading) = (cpu.read(), *leading.borrow());
+        let lacks_blocks =
+            leading.and_then(|it| Some(it.at - it.lacks_blocks_since?)) >= Some(BLOCKS_OVERDUE);
+        let least_ms = if lacks_blocks { Vitals::NO_ANSWER_MS / 2 } else { 0 };
+        let chain_ms = chain.borrow().ms().clamp(least_ms, Vitals::NO_ANSWER_MS);
+        let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
+        replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
+        let standing = replica.standing();
+        ferry.set_leader(
+            standing.leader.map(|index| Leader { index, has_time: standing.leader_has_time }),
+        );
+    }
+}
+
+impl ChainTimes {
+    fn ms(&self) -> u32 {
+        let waited = self.awaited_since.map_or(Duration::ZERO, |since| since.elapsed());
+        self.last.max(waited).as_millis().try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// While an answer is late it asks on new links too, so that one dead link does not count.
+async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
+    let mut kept = None;
+    loop {
+        times.send_modify(|it| it.awaited_since = Some(Instant::now()));
+        let mut tries = interval(READ_EVERY.max(times.borrow().last * 3 / 2));
+        tries.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut reads = JoinSet::new();
+        let (chain, last) = loop {
+            tokio::select! {
+                biased;
+                Some(read) = reads.join_next() => if let Ok(Some(answered)) = read {
+                    break answered;
+                },
+                _ = tries.tick() => {
+                    reads.spawn(time_read(kept.take().unwrap_or_else(|| ChainClient::new(&address))));
+                }
+            }
+        };
+        drop(reads);
+        kept = Some(chain);
+        times.send_replace(ChainTimes { last, awaited_since: None });
+        sleep(READ_EVERY).await;
+    }
+}
+
+async fn time_read(chain: ChainClient) -> Option<(ChainClient, Duration)> {
+    let asked = Instant::now();
+    timeout(READ_TIMEOUT, chain.tip()).await.ok()?.ok()?;
+    Some((chain, asked.elapsed()))
+}

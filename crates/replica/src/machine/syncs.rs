@@ -1,0 +1,43 @@
+//! How long this replica's fsyncs have lately taken.
+
+use std::collections::VecDeque;
+
+const REMEMBERED_TICKS: u64 = 200;
+/// A leader's disk counts as slow only once it has cost this much, beside its longest stall.
+const LASTING_TICKS: u64 = 40;
+
+/// When each ended, and its length. Those within one tick are left out.
+#[derive(Default)]
+pub(super) struct Syncs(VecDeque<(u64, u64)>);
+
+impl Syncs {
+    pub fn note(&mut self, ticks: u64, now: u64) {
+        self.0.extend((ticks > 0).then_some((now, ticks)));
+        while self.0.pop_front_if(|(ended, _)| now - *ended > REMEMBERED_TICKS).is_some() {}
+    }
+
+    /// With the write that has been `under_way` for so many ticks. It may be hung.
+    pub fn at_worst(&self, under_way: u64) -> u64 {
+        let (sum, squares) = self.sums(under_way);
+        (squares / sum.max(1)).max(under_way)
+    }
+
+    /// One stall says nothing of what is to come.
+    pub fn at_best(&self, under_way: u64) -> u64 {
+        let longest = self.lengths(under_way).max().unwrap_or(0);
+        let (sum, squares) = self.sums(under_way);
+        match sum - longest {
+            rest @ LASTING_TICKS.. => (squares - longest * longest) / rest,
+            _ => 0,
+        }
+    }
+
+    /// Their quotient weighs each fsync by its length, as more work waits for a longer one.
+    fn sums(&self, under_way: u64) -> (u64, u64) {
+        self.lengths(under_way).fold((0, 0), |(sum, squares), it| (sum + it, squares + it * it))
+    }
+
+    fn lengths(&self, under_way: u64) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|&(_, ticks)| ticks).chain([under_way])
+    }
+}
