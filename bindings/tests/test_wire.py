@@ -77,7 +77,7 @@ def test_the_pages_types_read_and_write_every_sample() -> None:
 
 def test_the_directory_the_invoice_and_a_forwarding_record() -> None:
     assert SEED.hex() == PHONE["seed"]
-    unsigned = 2 + len(enc("Margins", DIRECTORY["margins"]))
+    unsigned = 7 + len(enc("Margins", DIRECTORY["margins"]))
     message = digest("directory", b"\1", enc("Directory", DIRECTORY)[:-unsigned])
     assert verifies(DIRECTORY["authority"], message, SIGNED["signature"])
     identity = derive(SEED, "identity key")
@@ -125,7 +125,7 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
     body = seal(key, bytes.fromhex(TOWERS["parcel"]))
     subject, towers = sha(body), DIRECTORY["towers"]
     pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", ticket["tag"]) for it in towers]
-    keys = [seal(derive(pair, "wrapping key", subject, b"\7"), key) for pair in pairs]
+    keys = [seal(derive(pair, "envelope key", subject), key) for pair in pairs]
     assert dec("Envelope", TOWERS["envelope"]) == {"body": body, "keys": keys}
     mac = derive(pairs[0], "attestation", subject, le(7000, 4), b"\0")[:16]
     assert dec("Attestation", TOWERS["attestation of tower 0"])["mac"] == mac
@@ -199,10 +199,11 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
             return found
 
         hello = dict.fromkeys(TYPES["Hello"][1]) | {"has_signed_next": False, "restore": False}
-        hello = enc("Hello", hello | {"attempt": 1, "directory": 0, "lookups": [], "offers": []})
+        hello |= {"attempt": 1, "directory": 0, "lookups": [], "offers": [], "features": 1 << 30}
+        hello = enc("Hello", hello) + b"a later field"
         link.sendall(b"TF\7\1" + prefixed(noise.write_message(hello), 2))
         assert got.read(4) == b"TF\7\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
-        ping = prefixed(enc("ToRelay", ("Ping", None)), 4)
+        ping = prefixed(b"\x80\0\2\x7f\0" + enc("ToRelay", ("Ping", None)), 4)
         link.sendall(prefixed(noise.encrypt(ping), 2))
         assert messages(b"") == [("Pong", None)]

@@ -185,6 +185,9 @@ impl Plan {
             group_changes: self.group_changes(),
             margins: shape.margins,
             currency: shape.currency.clone(),
+            features: Default::default(),
+            rotations: Default::default(),
+            later: Default::default(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

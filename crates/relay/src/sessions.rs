@@ -241,6 +241,8 @@ impl Relay {
             ToRelay::ShowAtMost(letters) => session.letters.shown.show_at_most(letters),
             // Only a phone that is given no session is asked for it.
             ToRelay::Revoked(_) => {}
+            // No greeting has offered that feature.
+            ToRelay::WakeToken(_) => {}
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;

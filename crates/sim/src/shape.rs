@@ -179,6 +179,9 @@ impl Shape {
             group_changes: Vec::new(),
             margins: self.margins,
             currency: None,
+            features: Default::default(),
+            rotations: Default::default(),
+            later: Default::default(),
             relays: (0..self.relays).map(relay).collect(),
             towers: (0..self.towers).map(tower).collect(),
         }

@@ -89,7 +89,12 @@ impl Wallet {
     pub(crate) fn check_directory(&self, newer: &Directory) -> Result<bool, Violation> {
         let known = &self.setup.directory;
         require(newer.authority == known.authority, "a directory belongs to another network")?;
-        let is_later = newer.serial > known.serial && newer.relays.len() >= known.relays.len();
+        let is_later = newer.is_later_than(known) && newer.relays.len() >= known.relays.len();
+        // Whoever has stolen a replaced key can still sign with it, and name successors of their own.
+        require(
+            newer.follows_signer_of(known) || !(is_later || newer.serial > known.serial),
+            "a directory is signed by a key that has been replaced",
+        )?;
         if is_later {
             require(newer.margins == known.margins, "a directory has other margins")?;
             let keeps_currency = known.currency.is_none() || newer.currency == known.currency;

@@ -193,7 +193,8 @@ impl Wallet {
     }
 
     pub(crate) fn take_backup(&mut self, relay: RelayId, bytes: &[u8]) -> Result<(), Violation> {
-        let backup: Backup = codec::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
+        let backup: Backup =
+            codec::decode_padded(bytes).or(Err(Violation("a backup cannot be read")))?;
         require(backup.channels.len() <= MAX_BACKUP_CHANNELS, "a backup has too many channels")?;
         let homes = backup.channels.iter().map(|it| self.read_channel(relay, it));
         let homes: Vec<_> = homes.collect::<Result<_, _>>()?;

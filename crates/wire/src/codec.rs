@@ -26,13 +26,17 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
+    whole(postcard::take_from_bytes(bytes)?)
+}
+
+fn whole<T>(taken: (T, &[u8])) -> Result<T, DecodeError> {
+    match taken {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
     }
 }
 
-/// Whatever follows the value is padding.
+/// Whatever follows the value is skipped: padding, or the fields of a later release.
 pub fn decode_padded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::take_from_bytes(bytes)?.0)
 }
@@ -47,8 +51,16 @@ pub fn decode_versioned<T: DeserializeOwned>(
     supported: u8,
     bytes: &[u8],
 ) -> Result<T, DecodeError> {
+    whole(take_versioned(supported, bytes)?)
+}
+
+/// The value, and the bytes that follow it.
+pub fn take_versioned<T: DeserializeOwned>(
+    supported: u8,
+    bytes: &[u8],
+) -> Result<(T, &[u8]), DecodeError> {
     match bytes.split_first() {
-        Some((&found, rest)) if found == supported => decode(rest),
+        Some((&found, rest)) if found == supported => Ok(postcard::take_from_bytes(rest)?),
         Some((&found, _)) => Err(DecodeError::Version { found, supported }),
         None => Err(postcard::Error::DeserializeUnexpectedEnd.into()),
     }

@@ -11,20 +11,23 @@ use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
 use crate::currency::Currency;
 use crate::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
+use crate::features::FeatureRules;
 use crate::groups::GroupChange;
+use crate::rotation::{Rotations, Server};
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
 /// A directory has the lowest version that can express it, and so an older one keeps its signature.
-/// Version 2 added the groups' changes, and version 3 the margins and the currency.
+/// Version 2 added the groups' changes, and version 3 all that follows them. There will be no
+/// version 4, which wallets in the field could not read: see [`LaterFields`].
 const DIRECTORY_VERSION: u8 = 3;
 pub const MAX_GROUP_TOWERS: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Directory {
-    /// The key that signs this directory. It also names the network.
+    /// Names the network. It signs the directory until it has a successor.
     pub authority: VerifyKey,
-    /// Grows with every change. A later directory keeps every relay's number and keys.
+    /// Grows with every change. A later directory keeps every relay's number and identity key.
     pub serial: u32,
     /// `host:port` of the chain.
     pub chain: String,
@@ -44,6 +47,35 @@ pub struct Directory {
     /// With none, amounts are shown as bare numbers. A later directory never changes one.
     #[serde(default)]
     pub currency: Option<Currency>,
+    #[serde(default)]
+    pub features: FeatureRules,
+    #[serde(default)]
+    pub rotations: Rotations,
+    #[serde(default)]
+    pub later: LaterFields,
+}
+
+/// The encoded fields that later releases add to a directory. This release keeps them as they are,
+/// so it can verify, store and pass on such a directory. They are hex in its file.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LaterFields(pub Vec<u8>);
+
+impl Serialize for LaterFields {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        match out.is_human_readable() {
+            true => hex::serde::serialize(&self.0, out),
+            false => serde_bytes::serialize(&self.0, out),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for LaterFields {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        match input.is_human_readable() {
+            true => hex::serde::deserialize(input).map(Self),
+            false => serde_bytes::deserialize(input).map(Self),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,16 +146,17 @@ impl SignedDirectory {
         read_toml(path)
     }
 
-    /// With `authority`, only that signer will do.
+    /// With `authority`, only that signer or a successor of it will do.
     pub fn verified(&self, authority: Option<&VerifyKey>) -> Result<&Directory, String> {
         let Self { version, signature, directory } = self;
         if !(1..=DIRECTORY_VERSION).contains(version) {
             return Err(format!("directory version {version} is not supported"));
         }
-        if authority.is_some_and(|expected| *expected != directory.authority) {
-            return Err("the directory belongs to another network".into());
+        if authority.is_some_and(|expected| directory.signers().all(|it| it != *expected)) {
+            return Err("the directory belongs to another network, or its key was replaced".into());
         }
-        let is_signed = directory.authority.verifies(directory.digest(), signature);
+        let is_signed = directory.signer().verifies(directory.digest(), signature)
+            && directory.has_sound_succession();
         if !is_signed || *version != directory.version() {
             return Err("the directory was changed after it was signed".into());
         }
@@ -156,7 +189,7 @@ impl OwnDirectory {
 }
 
 impl Directory {
-    /// Reads a directory file and checks its signature. With `authority`, only that signer will do.
+    /// Reads a directory file and checks its signature. See [`SignedDirectory::verified`].
     pub fn read(path: &Path, authority: Option<&VerifyKey>) -> Result<Self, FileError> {
         SignedDirectory::read(path)?
             .verified(authority)
@@ -199,7 +232,7 @@ impl Directory {
     }
 
     pub fn relay_with_key(&self, link_key: &DhPublic) -> Option<RelayId> {
-        self.relays.iter().find(|relay| relay.link_key == *link_key).map(|relay| relay.id)
+        self.relays.iter().map(|it| it.id).find(|&id| self.is_key_of(Server::Relay(id), link_key))
     }
 
     pub fn tower(&self, id: TowerId) -> Option<&TowerEntry> {
@@ -227,11 +260,16 @@ impl Directory {
     }
 
     fn version(&self) -> u8 {
-        match self.margins == Margins::default() && self.currency.is_none() {
+        match self.third_fields() == added_since(2) {
             true if self.group_changes.is_empty() => 1,
             true => 2,
             false => DIRECTORY_VERSION,
         }
+    }
+
+    /// Those that version 3 added.
+    fn third_fields(&self) -> Vec<u8> {
+        codec::encode(&(self.margins, &self.currency, &self.features, &self.rotations, &self.later))
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -265,9 +303,10 @@ impl Directory {
 
 /// The fields that a directory of this version lacks, with the values that it stands for.
 fn added_since(version: u8) -> Vec<u8> {
+    type ThirdFields = (Margins, Option<Currency>, FeatureRules, Rotations, LaterFields);
     match version {
-        1 => codec::encode(&(Vec::<GroupChange>::new(), Margins::default(), None::<Currency>)),
-        2 => codec::encode(&(Margins::default(), None::<Currency>)),
+        1 => codec::encode(&(Vec::<GroupChange>::new(), ThirdFields::default())),
+        2 => codec::encode(&ThirdFields::default()),
         _ => Vec::new(),
     }
 }

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{DhKey, DhPublic, Nonce, Secret, sha256};
 use crate::gate::Binding;
 use crate::ids::byte_string;
-use crate::limits::PROTOCOL_VERSION;
 use crate::stamp::Parcel;
 use crate::{Height, Preimage, StateNumber, Tag, codec};
 
@@ -127,7 +126,8 @@ impl PairKey {
         Share(self.0.derive("claim share", &context).0)
     }
 
-    /// What is in an envelope whose body is `subject`, if the uploader sealed it.
+    /// What is in an envelope whose body is `subject`, if the uploader sealed it. Nothing in it is
+    /// skipped, as a tower must not vouch for what it has not read.
     pub fn open(&self, subject: &Subject, key: &WrappedKey, body: &[u8]) -> Option<Parcel> {
         if body.len() > MAX_ENVELOPE_BYTES {
             return None;
@@ -137,9 +137,8 @@ impl PairKey {
     }
 
     /// Bound to the body, so that a tower that learns the body's key cannot write for the phone.
-    /// And to the version, so that no older tower vouches for a record that it could not read.
     fn wrapping_key(&self, subject: &Subject) -> Secret {
-        self.0.derive("wrapping key", &[&subject.0, &[PROTOCOL_VERSION]])
+        self.0.derive("envelope key", &[&subject.0])
     }
 }
 
@@ -250,13 +249,15 @@ mod tests {
 
     /// It would vouch for records that it cannot read, if a relay spoke to it in its own version.
     #[test]
-    fn a_tower_from_before_0_6_0_opens_no_envelope() {
+    fn a_tower_from_before_0_7_0_opens_no_envelope() {
         let (towers, key) = (pair_keys(), Secret([4; 32]).identity_key());
         let ticket = Ticket::new(RelayId(0), &key, Tag([1; 16]), DhPublic([2; 32]));
         let parcel = Parcel::stamp(&key, &ticket, RecordHash::START, Vec::new(), None);
         let (envelope, subject) = Envelope::seal(Secret([5; 32]), &parcel, &towers);
-        let older_key = towers[0].0.derive("wrapping key", &[&subject.0]);
-        assert!(unwrap(older_key, &envelope.keys[0]).is_none());
+        for version in [&[][..], &[6]] {
+            let older_key = towers[0].0.derive("wrapping key", &[&subject.0, version]);
+            assert!(unwrap(older_key, &envelope.keys[0]).is_none());
+        }
     }
 
     #[test]

@@ -1,4 +1,7 @@
 //! A frame is a run of encoded messages, so that all that one turn says travels together.
+//!
+//! The messages of release 0.7.0 never change, and so need no length. Any later one is *wrapped*:
+//! it stands behind a mark and its length, so that a reader can skip it, or its further fields.
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -7,6 +10,9 @@ use crate::limits::{MAX_FRAME_MESSAGES, SMALL_FRAME_BYTES};
 
 /// A frame takes no further message once it is this long, so that a slow link still shows progress.
 const FULL_FRAME_BYTES: usize = 8192;
+
+/// Every bare message starts with an integer in its shortest form, and this is a longer form of 0.
+const WRAPPED: [u8; 2] = [0x80, 0];
 
 /// Packs messages into as few frames as the limits allow.
 #[derive(Debug, Default)]
@@ -32,6 +38,11 @@ impl Frames {
         }
     }
 
+    /// For a message of an optional feature.
+    pub fn push_wrapped<T: Serialize>(&mut self, message: &T) {
+        self.push(&(WRAPPED, serde_bytes::Bytes::new(&codec::encode(message))));
+    }
+
     /// A frame is read only once it is whole, so what has been pushed then waits for nothing later.
     pub fn end_frame(&mut self) {
         if std::mem::take(&mut self.open_messages) > 0 {
@@ -46,22 +57,53 @@ impl Frames {
     }
 }
 
+/// All but the wrapped messages that this release cannot read.
 pub fn messages<T: DeserializeOwned>(mut frame: &[u8]) -> Result<Vec<T>, DecodeError> {
-    let mut messages = Vec::new();
+    let (mut messages, mut count) = (Vec::new(), 0);
     while !frame.is_empty() {
-        if messages.len() == MAX_FRAME_MESSAGES {
+        if count == MAX_FRAME_MESSAGES {
             return Err(DecodeError::TooMany(MAX_FRAME_MESSAGES));
         }
-        let (message, rest) = postcard::take_from_bytes(frame)?;
-        messages.push(message);
-        frame = rest;
+        let (message, rest) = take_message(frame)?;
+        messages.extend(message);
+        (frame, count) = (rest, count + 1);
     }
     Ok(messages)
+}
+
+/// For links with one message to a frame. Whatever follows it is a later release's.
+pub fn only_message<T: DeserializeOwned>(frame: &[u8]) -> Result<Option<T>, DecodeError> {
+    Ok(take_message(frame)?.0)
+}
+
+fn take_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<(Option<T>, &[u8]), DecodeError> {
+    let Some(wrapped) = bytes.strip_prefix(&WRAPPED) else {
+        let (message, rest) = postcard::take_from_bytes(bytes)?;
+        return Ok((Some(message), rest));
+    };
+    let (body, rest) = postcard::take_from_bytes::<&[u8]>(wrapped)?;
+    Ok((codec::decode_padded(body).ok(), rest))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::phone::ToRelay;
+
+    #[test]
+    fn later_messages_and_fields_are_skipped_and_count_towards_the_limit() {
+        let (mut frames, unknown) = (Frames::default(), (999_u32, "of a later release"));
+        frames.push_wrapped(&unknown);
+        frames.push_wrapped(&(ToRelay::Refuse(7), "a further field"));
+        frames.push(&ToRelay::Ready);
+        let frame = frames.take().next().unwrap();
+        assert_eq!(messages(&frame), Ok(vec![ToRelay::Refuse(7), ToRelay::Ready]));
+        assert_eq!(only_message::<ToRelay>(&frame), Ok(None));
+        assert!(messages::<ToRelay>(&frame[..9]).is_err(), "it is cut short");
+        assert!(messages::<ToRelay>(&codec::encode(&unknown)).is_err(), "it is bare");
+        let crowded = [0x80, 0, 0].repeat(MAX_FRAME_MESSAGES + 1);
+        assert_eq!(messages::<ToRelay>(&crowded), Err(DecodeError::TooMany(MAX_FRAME_MESSAGES)));
+    }
 
     #[test]
     fn any_number_of_messages_comes_back_in_order_from_frames_within_the_limit() {

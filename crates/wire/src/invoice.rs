@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Secret, Signature, VerifyKey, digest};
 use crate::directory::Directory;
+use crate::features::Features;
 use crate::text::{NoCode, Pasted, find_code};
 use crate::{PhoneId, RelayId, codec};
 
@@ -21,6 +22,10 @@ pub(crate) const MAX_TEXT_BYTES: usize = 4096;
 pub struct Invoice {
     pub payee: Payee,
     signature: Signature,
+    /// All that follows the signature, which covers it: nothing, or the features that the payee can
+    /// read and then a later release's fields.
+    #[serde(skip)]
+    trailer: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +67,8 @@ impl Secret {
 }
 
 impl Payee {
-    fn digest(&self) -> [u8; 32] {
-        digest("invoice", &[&codec::encode_versioned(VERSION, self)])
+    fn digest(&self, trailer: &[u8]) -> [u8; 32] {
+        digest("invoice", &[&codec::encode_versioned(VERSION, self), trailer])
     }
 
     pub fn check_network(&self, directory: &Directory) -> Result<(), InvoiceError> {
@@ -80,6 +85,21 @@ fn network(directory: &Directory) -> [u8; 4] {
 
 impl Invoice {
     pub fn new(directory: &Directory, relay: RelayId, seed: &Secret) -> Self {
+        Self::with_trailer(directory, relay, seed, Vec::new())
+    }
+
+    /// The features that a payer may use in what it seals to this payee. This release has no such
+    /// feature, so its own invoices name none.
+    pub fn features(&self) -> Features {
+        codec::decode_padded(&self.trailer).unwrap_or_default()
+    }
+
+    fn with_trailer(
+        directory: &Directory,
+        relay: RelayId,
+        seed: &Secret,
+        trailer: Vec<u8>,
+    ) -> Self {
         let identity = seed.identity_key();
         let payee = Payee {
             network: network(directory),
@@ -88,13 +108,13 @@ impl Invoice {
             payment_key: seed.payment_key().public(),
             identity_key: identity.public(),
         };
-        Self { payee, signature: identity.sign(payee.digest()) }
+        Self { payee, signature: identity.sign(payee.digest(&trailer)), trailer }
     }
 }
 
 impl fmt::Display for Invoice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = codec::encode_versioned(VERSION, self);
+        let bytes = [&codec::encode_versioned(VERSION, self)[..], &self.trailer].concat();
         bech32::encode_to_fmt::<Bech32m, _>(f, Hrp::parse_unchecked(PREFIX), &bytes)
             .map_err(|_| fmt::Error)
     }
@@ -126,10 +146,10 @@ impl Invoice {
         let checked =
             CheckedHrpstring::new::<Bech32m>(&pasted.code).or(Err(InvoiceError::Checksum))?;
         let bytes: Vec<u8> = checked.byte_iter().collect();
-        let invoice: Invoice = codec::decode_versioned(VERSION, &bytes)
+        let (Self { payee, signature, .. }, trailer) = codec::take_versioned(VERSION, &bytes)
             .map_err(|error| InvoiceError::Unreadable(error.to_string()))?;
-        let signed =
-            invoice.payee.identity_key.verifies(invoice.payee.digest(), &invoice.signature);
+        let signed = payee.identity_key.verifies(payee.digest(trailer), &signature);
+        let invoice = Self { payee, signature, trailer: trailer.to_vec() };
         if signed { Ok((invoice, pasted)) } else { Err(InvoiceError::Signature) }
     }
 }
@@ -148,6 +168,9 @@ pub(crate) mod tests {
             group_changes: Vec::new(),
             margins: Default::default(),
             currency: None,
+            features: Default::default(),
+            rotations: Default::default(),
+            later: Default::default(),
             relays: Vec::new(),
             towers: Vec::new(),
         }
@@ -162,6 +185,18 @@ pub(crate) mod tests {
         let text = invoice().to_string();
         let wrapped = format!("\u{feff} {}\r\n{} ", text[..50].to_uppercase(), &text[50..]);
         assert_eq!(wrapped.parse(), Ok(invoice()));
+    }
+
+    #[test]
+    fn a_later_invoice_is_read_and_passed_on_whole_and_cannot_be_stripped() {
+        let trailer = codec::encode(&(Features::bit(9), "a further field"));
+        let later = Invoice::with_trailer(&directory(1), RelayId(3), &Secret([7; 32]), trailer);
+        let read: Invoice = later.to_string().parse().unwrap();
+        assert_eq!((read.payee, read.features()), (invoice().payee, Features::bit(9)));
+        assert_eq!(read.to_string(), later.to_string());
+        assert_eq!(invoice().features(), Features::NONE);
+        let stripped = Invoice { trailer: Vec::new(), ..later };
+        assert_eq!(stripped.to_string().parse::<Invoice>(), Err(InvoiceError::Signature));
     }
 
     #[test]

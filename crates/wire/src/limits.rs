@@ -2,7 +2,8 @@
 
 use crate::Amount;
 
-/// Sent in every handshake. Nodes with different versions refuse each other.
+/// Sent in every handshake. Nodes with different versions refuse each other, so it stays as it is,
+/// and the protocol grows by [optional features](crate::features).
 pub const PROTOCOL_VERSION: u8 = 7;
 
 /// The largest frame between a phone and a server.

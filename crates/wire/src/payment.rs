@@ -145,7 +145,8 @@ impl Letter {
     /// `None` unless the payer wrote this very face for this payee.
     pub fn open(&self, payment_key: &DhKey) -> Option<(PaymentSecret, Note)> {
         let secret = PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral);
-        let note: Note = codec::decode(&self.face.open(secret.note_key(), &self.note)?).ok()?;
+        let note: Note =
+            codec::decode_padded(&self.face.open(secret.note_key(), &self.note)?).ok()?;
         let sound = secret.preimage().hash() == self.face.hash && note.memo.len() <= MAX_MEMO_BYTES;
         sound.then_some((secret, note))
     }

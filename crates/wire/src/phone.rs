@@ -8,6 +8,7 @@ use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
 use crate::directory::SignedDirectory;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
+use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
@@ -25,8 +26,10 @@ pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
 pub const MAX_EARLY_OFFERS: usize = 4;
 /// Their answer takes 6 s on the narrowest link.
 pub const MAX_WAIVERS: usize = 64;
+/// Room for a push service's token that is sealed to the gateway.
+pub const MAX_WAKE_TOKEN_BYTES: usize = 512;
 
-/// Rides in the handshake's first message.
+/// Rides in the handshake's first message. Later releases may add fields at its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// Grows with every dial, and is saved first. A relay takes each number once, in order (R26).
@@ -47,6 +50,8 @@ pub struct Hello {
     pub backup_start: Option<BackupStart>,
     pub offers: Vec<EarlyOffer>,
     pub presigned: Option<Box<Presigned>>,
+    /// All that the phone has.
+    pub features: Features,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +174,8 @@ pub enum ToRelay {
     },
     /// For up to `MAX_WAIVERS` refunded payments whose holds stand in published commitments.
     AskWaivers(Vec<PaymentHash>),
+    /// Wrapped, with [`Features::WAKE`]. For the push gateway. An empty one takes the last back.
+    WakeToken(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -262,6 +269,10 @@ pub enum ToPhone {
     Waivers(Vec<HoldWaivers>),
     /// On a narrow link, ahead of their `Outcome`s: payments that were delivered, and when.
     Deliveries(Vec<(PreimageStart, Height)>),
+    /// In a greeting, unless there are none: those of the hello's features that this session uses.
+    Features(Features),
+    /// Wrapped, with [`Features::WAKE`]. Answers `WakeToken`.
+    WakeTokenStored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -303,6 +314,8 @@ pub enum Rejection {
     Lapsed,
     #[error("the channel closed before the payment was saved")]
     ChannelClosed,
+    #[error("the network requires a feature that this wallet lacks; update it")]
+    UpdateNeeded,
 }
 
 /// Enough of a preimage to prove a delivery to the payer, who knows the rest.

@@ -14,7 +14,7 @@ impl Relay {
         phone: PhoneId,
         hello: &[u8],
     ) -> bool {
-        let Some(hello) = codec::decode::<Hello>(hello).ok() else { return false };
+        let Some(hello) = codec::decode_padded::<Hello>(hello).ok() else { return false };
         let own = hello.channel.filter(|(tag, _)| self.phone_of(tag) == Some(phone));
         let is_ahead = own.is_some_and(|(tag, state)| {
             self.channels.get(&tag).is_some_and(|it| state > it.channel.publishable().state.number)

@@ -168,7 +168,7 @@ impl Relay {
 
     pub(super) fn on_towers_greeting(&mut self, connection: ConnectionId, bytes: &[u8]) {
         let Some(&Node::Tower(tower)) = self.servers.get(&connection) else { return };
-        let Greeting { edition, records_since } = codec::decode(bytes).unwrap_or_default();
+        let Greeting { edition, records_since } = codec::decode_padded(bytes).unwrap_or_default();
         self.on_answer(Node::Tower(tower), connection, edition);
         let emptied = &mut self.rollback.witnesses.emptied;
         for mate in emptied.on_greeting(&self.settings.directory, tower, records_since) {

@@ -80,7 +80,7 @@ impl Relay {
         phone: PhoneId,
         bytes: &[u8],
     ) -> Option<(Hello, LastHello)> {
-        let hello = codec::decode::<Hello>(bytes)
+        let hello = codec::decode_padded::<Hello>(bytes)
             .ok()
             .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
         let Some(hello) = hello else {

@@ -32,6 +32,9 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
         group_changes: Vec::new(),
         margins: Default::default(),
         currency: None,
+        features: Default::default(),
+        rotations: Default::default(),
+        later: Default::default(),
         relays: vec![relay(0), relay(1)],
         towers: towers.iter().enumerate().map(tower).collect(),
     }

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyfern_wire::codec;
-use tallyfern_wire::crypto::{DhKey, Nonce, SEAL_OVERHEAD_BYTES, Secret, SignKey, Signature};
+use tallyfern_wire::crypto::{
+    DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, SignKey, Signature,
+};
 use tallyfern_wire::diary::{self, DiaryPage, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId, PageUpload};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::PairKey;
-use tallyfern_wire::{GroupId, TowerId, crypto::VerifyKey};
+use tallyfern_wire::{GroupId, crypto::VerifyKey};
 
 use super::entry::Entry;
 
@@ -21,7 +23,8 @@ pub(super) struct DiaryKeys {
     sealing: Secret,
     signer: SignKey,
     link: Arc<DhKey>,
-    pairs: BTreeMap<TowerId, PairKey>,
+    /// By the tower's link key, which a later directory may replace.
+    pairs: BTreeMap<DhPublic, PairKey>,
 }
 
 impl DiaryKeys {
@@ -45,11 +48,13 @@ impl DiaryKeys {
 
     /// `None` for a tower whose key is of low order.
     pub fn pair(&mut self, tower: &TowerEntry) -> Option<PairKey> {
-        if !self.pairs.contains_key(&tower.id) {
-            self.pairs
-                .insert(tower.id, diary::pair_key(&self.link, &tower.link_key, &self.name())?);
+        if !self.pairs.contains_key(&tower.link_key) {
+            self.pairs.insert(
+                tower.link_key,
+                diary::pair_key(&self.link, &tower.link_key, &self.name())?,
+            );
         }
-        self.pairs.get(&tower.id).copied()
+        self.pairs.get(&tower.link_key).copied()
     }
 
     pub fn reading_proof(&self, tower: &TowerEntry) -> Signature {

@@ -140,7 +140,8 @@ impl Phone {
             return Err(Error::OtherNetwork);
         }
         let mut wallet = self.store.wallet_on(&*self.keystore)?;
-        if theirs.serial > wallet.directory().serial {
+        if theirs.is_later_than(wallet.directory()) && theirs.follows_signer_of(wallet.directory())
+        {
             wallet.setup.directory = Arc::new(theirs);
             wallet.turn.directory = Some(wallet.setup.directory.clone());
         }

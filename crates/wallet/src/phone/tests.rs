@@ -51,6 +51,9 @@ impl Rig {
             group_changes: Vec::new(),
             margins: Default::default(),
             currency: None,
+            features: Default::default(),
+            rotations: Default::default(),
+            later: Default::default(),
             relays: vec![RelayEntry {
                 status: RelayStatus::Serving,
                 id: RelayId(0),

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyfern_channel::records::stamp_signer;
-use tallyfern_wire::TowerId;
-use tallyfern_wire::crypto::{DhKey, SignKey};
+use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
 use tallyfern_wire::directory::TowerEntry;
 use tallyfern_wire::envelope::PairKey;
 
@@ -16,7 +15,8 @@ use crate::invariants::{Broken, holds};
 pub(super) struct Keys {
     uploader: Option<Arc<DhKey>>,
     stamp: Option<SignKey>,
-    pairs: BTreeMap<TowerId, PairKey>,
+    /// By the tower's link key, which a later directory may replace.
+    pairs: BTreeMap<DhPublic, PairKey>,
 }
 
 impl Keys {
@@ -32,11 +32,11 @@ impl Keys {
 
     /// `None` for a tower whose key is of low order.
     pub fn pair(&mut self, home: &Home, tower: &TowerEntry) -> Option<PairKey> {
-        if let Some(key) = self.pairs.get(&tower.id) {
+        if let Some(key) = self.pairs.get(&tower.link_key) {
             return Some(*key);
         }
         let key = PairKey::new(&self.uploader(home), &tower.link_key, &home.ticket.tag)?;
-        self.pairs.insert(tower.id, key);
+        self.pairs.insert(tower.link_key, key);
         Some(key)
     }
 

@@ -15,6 +15,7 @@ use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::Note;
 use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, Rejection, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::rotation::Server;
 use tallyfern_wire::stamp::Claim;
 use tallyfern_wire::tower::{FromTower, ToTower};
 
@@ -90,7 +91,7 @@ fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
     let (types, lines) = sample! {
         Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, Open,
         ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Claim, Finding,
-        RelayStatus, GroupStatus, DiaryRequest, Excerpt
+        RelayStatus, GroupStatus, DiaryRequest, Excerpt, Server
     };
     assert_published("wire-messages.jsonl", &lines);
 

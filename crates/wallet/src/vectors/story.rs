@@ -61,6 +61,9 @@ fn directory() -> Directory {
         group_changes: Vec::new(),
         margins: Default::default(),
         currency: None,
+        features: Default::default(),
+        rotations: Default::default(),
+        later: Default::default(),
         relays: vec![relay],
         towers: (0..3).map(tower).collect(),
     }

@@ -71,6 +71,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     custody::estate,
     custody::inheritance,
     custody::mark,
+    wrapped,
 ];
 
 pub fn decode(input: &[u8]) {
@@ -95,6 +96,16 @@ fn messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(dice: &mut Dice
         assert_eq!(codec::decode(&codec::encode(&message)), Ok(message));
     }
     Some(())
+}
+
+/// Whatever a wrapped message holds, the message after it is read.
+fn wrapped(dice: &mut Dice) -> Option<()> {
+    let body = spoiled(FORGE.invent(Language::of::<ToRelay>(), dice)?, dice);
+    let valid = codec::encode(&([0x80_u8, 0], body, ToRelay::Ready));
+    assert_eq!(frame::messages(&valid).unwrap().last(), Some(&ToRelay::Ready));
+    let damaged = spoiled(valid, dice);
+    frame::only_message::<ToRelay>(&damaged).ok()?;
+    frame::messages::<ToRelay>(&damaged).ok().map(drop)
 }
 
 fn sealed(dice: &mut Dice) -> Option<()> {

@@ -55,6 +55,9 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         // So that a few dozen blocks reach every deadline.
         margins: tallyfern_wire::deadlines::Margins::SHORT,
         currency: None,
+        features: Default::default(),
+        rotations: Default::default(),
+        later: Default::default(),
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
     })
