@@ -10,6 +10,8 @@ mod pace;
 mod record;
 mod restoring;
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::crypto::DhKey;
@@ -27,7 +29,7 @@ use self::open::Terms;
 use self::record::Sealing;
 pub use self::record::{Expiry, Outgoing, OutgoingStage};
 pub(crate) use self::record::{Origin, PayeeMark};
-use crate::account::{Custody, Home, Wish};
+use crate::account::{Custody, Home, Line, Wish};
 use crate::invariants::{Broken, holds};
 use crate::{ReadOnly, Wallet};
 
@@ -70,6 +72,10 @@ pub enum PayError {
     NoChannel,
 }
 
+fn first_failure<const N: usize>(checks: [(bool, PayError); N]) -> Result<(), PayError> {
+    checks.into_iter().try_for_each(|(passed, error)| passed.then_some(()).ok_or(error))
+}
+
 impl Wallet {
     /// The relay's fee for a delivered payment. A refund returns it.
     pub fn fee(&self, amount: Amount) -> Amount {
@@ -78,47 +84,73 @@ impl Wallet {
 
     /// Puts a payment into the outbox. It needs no coverage.
     pub fn pay(&mut self, order: Order) -> Result<(), PayError> {
-        let Order { id, invoice: Invoice { payee, .. }, amount, memo, expiry } = order;
-        if self.outgoing.iter().any(|sent| sent.id == id) {
+        self.pay_all(vec![order])
+    }
+
+    /// Puts all of them into the outbox, or none.
+    pub fn pay_all(&mut self, mut orders: Vec<Order>) -> Result<(), PayError> {
+        let mut new_ids: BTreeSet<_> = orders.iter().map(|order| order.id).collect();
+        self.outgoing.iter().for_each(|sent| _ = new_ids.remove(&sent.id));
+        orders.retain(|order| new_ids.remove(&order.id));
+        if orders.is_empty() {
             return Ok(());
         }
-        self.check_writer()?;
-        payee.check_network(&self.setup.directory)?;
-        let (fee, spendable) = (self.fee(amount), self.balance().spendable);
-        let lifetimes = self.margins().cutoff_blocks()..=MAX_EXPIRY_BLOCKS;
-        let needed = amount.saturating_add(fee);
-        let is_leaving = matches!(self.account.wish, Some(Wish::Leave { .. } | Wish::Close));
-        let line = self.account.usable_home().filter(|_| !is_leaving).map(|home| home.line);
-        let checks = [
-            ((1..=MAX_AMOUNT).contains(&amount), PayError::Amount),
-            (memo.len() <= MAX_MEMO_BYTES, PayError::Memo),
-            (
-                !matches!(expiry, Expiry::After(n) if !lifetimes.contains(&n)),
-                PayError::Expiry { least: *lifetimes.start() },
-            ),
-            (line.is_some(), PayError::NoChannel),
-            (needed <= spendable, PayError::Funds { needed, spendable }),
-            (self.outgoing.len() < MAX_HOLDS, PayError::TooMany),
-            (self.has_room_for_hold(needed, |_| true), PayError::TooManySmall),
-        ];
-        checks.into_iter().try_for_each(|(passed, error)| passed.then_some(()).ok_or(error))?;
-        let ephemeral = self.draw();
-        let secret =
-            PaymentSecret::for_payer(&DhKey::new(ephemeral), &payee).ok_or(PayError::Keys)?;
-        let face = Face { hash: secret.preimage().hash(), amount, expiry: 0 };
-        let terms = Terms { id, face, fee, memo, line: line.ok_or(PayError::NoChannel)? };
-        let sealing = Sealing { expiry, ephemeral, secret };
-        let queued = self.outgoing.queue(self.account.take_number(), terms, payee, sealing);
-        self.emit(queued);
+        let line = self.check_orders(&orders)?;
+        let seal = |order: &Order| {
+            let ephemeral = self.draw();
+            let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &order.invoice.payee)?;
+            Some(Sealing { expiry: order.expiry, ephemeral, secret })
+        };
+        let sealings: Option<Vec<_>> = orders.iter().map(seal).collect();
+        for (order, sealing) in orders.into_iter().zip(sealings.ok_or(PayError::Keys)?) {
+            let Order { id, invoice: Invoice { payee, .. }, amount, memo, .. } = order;
+            let face = Face { hash: sealing.secret.preimage().hash(), amount, expiry: 0 };
+            let terms = Terms { id, face, fee: self.fee(amount), memo, line };
+            let queued = self.outgoing.queue(self.account.take_number(), terms, payee, sealing);
+            self.emit(queued);
+        }
         Ok(())
     }
 
+    /// Whether any wallet of this network could make the order.
+    pub fn check_terms(&self, order: &Order) -> Result<(), PayError> {
+        order.invoice.payee.check_network(&self.setup.directory)?;
+        let lifetimes = self.margins().cutoff_blocks()..=MAX_EXPIRY_BLOCKS;
+        first_failure([
+            ((1..=MAX_AMOUNT).contains(&order.amount), PayError::Amount),
+            (order.memo.len() <= MAX_MEMO_BYTES, PayError::Memo),
+            (
+                !matches!(order.expiry, Expiry::After(n) if !lifetimes.contains(&n)),
+                PayError::Expiry { least: *lifetimes.start() },
+            ),
+        ])
+    }
+
+    /// Gives the channel that can hold all of these new orders.
+    pub(crate) fn check_orders(&self, orders: &[Order]) -> Result<Line, PayError> {
+        self.check_writer()?;
+        orders.iter().try_for_each(|order| self.check_terms(order))?;
+        let is_leaving = matches!(self.account.wish, Some(Wish::Leave { .. } | Wish::Close));
+        let home = self.account.usable_home().filter(|_| !is_leaving).ok_or(PayError::NoChannel)?;
+        let holds: Vec<_> =
+            orders.iter().map(|it| it.amount.saturating_add(self.fee(it.amount))).collect();
+        let needed = holds.iter().copied().fold(0, Amount::saturating_add);
+        let spendable = self.balance().spendable;
+        first_failure([
+            (needed <= spendable, PayError::Funds { needed, spendable }),
+            (self.outgoing.len() + orders.len() <= MAX_HOLDS, PayError::TooMany),
+            (self.has_room_for_holds(&holds, |_| true), PayError::TooManySmall),
+        ])?;
+        Ok(home.line)
+    }
+
     /// Beside the open channel's payments that `counts` picks (R9).
-    fn has_room_for_hold(&self, amount: Amount, counts: impl Fn(&Outgoing) -> bool) -> bool {
+    fn has_room_for_holds(&self, holds: &[Amount], counts: impl Fn(&Outgoing) -> bool) -> bool {
         let line = self.account.usable_home().map(|home| home.line);
         let may_stand = |it: &&Outgoing| Some(it.line) == line && it.returned_after.is_none();
         let others = self.outgoing.iter().filter(may_stand).filter(|it| counts(it));
-        amount >= SMALL_HOLD || every_split_is_paid(others.map(Outgoing::total).chain([amount]))
+        holds.iter().all(|hold| *hold >= SMALL_HOLD)
+            || every_split_is_paid(others.map(Outgoing::total).chain(holds.iter().copied()))
     }
 
     /// Whether a payment waits for something that this coverage can bring.

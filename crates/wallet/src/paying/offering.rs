@@ -164,7 +164,7 @@ impl Wallet {
         // Only an outbox from before 0.5.0 can have too many.
         let others = |it: &Outgoing| it.face.expiry > 0 && it.face.hash != hash;
         let total = self.outgoing.get(&hash).map_or(0, Outgoing::total);
-        if !self.has_room_for_hold(total, others) {
+        if !self.has_room_for_holds(&[total], others) {
             return Err(Rejection::TooManyHolds);
         }
         let (payee_relay, bucket) = lookups.find(&payee);
