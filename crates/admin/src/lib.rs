@@ -5,30 +5,32 @@
 
 mod breaches;
 mod client;
+mod diagnosis;
 mod health;
 pub mod http;
 mod latency;
 mod metrics;
 mod overview;
 mod payment;
+mod places;
 mod regrouping;
 mod rolling;
 mod search;
 mod server;
-mod sites;
 mod status;
 
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
+pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};
 pub use health::Outage;
 pub use latency::Latencies;
 pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};
 pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
+pub use places::{Places, SiteView};
 pub use regrouping::Regrouping;
 pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
-pub use sites::{SiteView, Sites};
 pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
     Role, Status, Tally, TowerStatus,

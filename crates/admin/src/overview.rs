@@ -1,14 +1,13 @@
 //! A whole network at one moment.
 
-use std::collections::BTreeSet;
-
 use futures_util::future::join_all;
 use serde::Serialize;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId};
 
 use crate::{
-    ChainStatus, Endpoint, LeaderStatus, Outage, Peer, RelayStatus, Role, Status, TowerStatus,
+    ChainStatus, Diagnosis, Endpoint, LeaderStatus, Outage, Places, RelayStatus, Role, SiteView,
+    Status, TowerStatus,
 };
 
 /// A node this far behind the chain is not just reading the last block.
@@ -22,6 +21,7 @@ pub struct Network {
     pub chain: (String, Endpoint),
     pub relays: Vec<(RelayId, Vec<(String, Endpoint)>)>,
     pub groups: Vec<(GroupId, Vec<(String, Endpoint)>)>,
+    pub places: Places,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -29,14 +29,17 @@ pub struct Overview {
     pub chain: Report,
     pub relays: Vec<RelayView>,
     pub groups: Vec<GroupView>,
-    /// What needs an operator, in words. Empty if all is well.
-    pub problems: Vec<String>,
+    pub sites: Vec<SiteView>,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
 }
 
 /// One node's answer: `status`, or else `error`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub node: String,
+    /// In a deployment.
+    pub host: Option<String>,
     pub status: Option<Status>,
     pub error: Option<String>,
     /// Behind the chain, if both answered.
@@ -53,6 +56,9 @@ pub struct RelayView {
     /// How many more replicas it can lose and still serve. Below 0 it does not serve.
     pub slack: i64,
     pub replicas: Vec<Report>,
+    /// Another relay's directory lists it as retired or abandoned.
+    #[serde(skip)]
+    has_ended: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -88,6 +94,7 @@ impl Network {
         let block_ms = reports[0].chain().and_then(|chain| chain.block_ms);
         let delay_blocks = block_ms.map_or(0, |ms| (REPLICA_DELAY_MS / ms.max(1)) as Height);
         for report in &mut reports {
+            report.host = self.places.host_of(&report.node).cloned();
             report.usual_lag_blocks += report.replica().map_or(0, |_| delay_blocks);
             let height = report.status.as_ref().map(Status::height);
             report.lag_blocks = tip.zip(height).map(|(tip, height)| tip.saturating_sub(height));
@@ -97,10 +104,15 @@ impl Network {
         let mut next = |count| reports.by_ref().take(count).collect();
         let groups: Vec<_> = self.groups.iter().map(|(id, it)| (*id, next(it.len()))).collect();
         let relays = self.relays.iter().map(|(id, it)| RelayView::new(*id, next(it.len())));
-        let relays: Vec<_> = relays.collect();
+        let mut relays: Vec<_> = relays.collect();
+        let peers = relays.iter().filter_map(RelayView::leader_status).flat_map(|it| &it.peers);
+        let ended = Vec::from_iter(peers.filter(|it| !it.should_serve).map(|it| it.relay));
+        relays.iter_mut().for_each(|relay| relay.has_ended = ended.contains(&relay.id));
         let groups = groups.into_iter().map(|(id, it)| GroupView::new(id, it, &relays)).collect();
-        let mut overview = Overview { chain, groups, relays, problems: vec![] };
-        overview.problems = overview.find_problems();
+        let (sites, diagnosis) = Default::default();
+        let mut overview = Overview { chain, groups, relays, sites, diagnosis };
+        overview.sites = self.places.judge_sites(&overview);
+        overview.diagnosis = Diagnosis::of(&overview, &self.places);
         overview
     }
 }
@@ -111,6 +123,7 @@ impl Report {
         let error = answer.as_ref().err().map(|error| format!("{error:#}"));
         Self {
             node: node.clone(),
+            host: None,
             status: answer.ok(),
             error,
             lag_blocks: None,
@@ -139,7 +152,8 @@ impl Report {
         let own = self.status.iter().flat_map(Status::own_problems).map(String::from);
         let lag = self.lag_blocks.filter(|&lag| lag > self.usual_lag_blocks);
         let lag = lag.map(|lag| format!("is {lag} blocks behind the chain"));
-        silence.chain(own).chain(lag).map(|problem| format!("{} {problem}", self.node)).collect()
+        let host = self.host.as_ref().map(|host| format!(", on host {host}")).unwrap_or_default();
+        silence.chain(own).chain(lag).map(|it| format!("{} {it}{host}", self.node)).collect()
     }
 }
 
@@ -152,7 +166,7 @@ impl RelayView {
         let sound = statuses().filter(|it| it.is_ready).count().min(in_step);
         let slack = sound as i64 - (replicas.len() / 2 + 1) as i64;
         let leader = leader.and_then(|it| replicas.iter().position(|of| of.replica() == Some(it)));
-        Self { id, leader, slack, replicas }
+        Self { id, leader, slack, replicas, has_ended: false }
     }
 
     pub fn leader_status(&self) -> Option<&LeaderStatus> {
@@ -166,20 +180,12 @@ impl RelayView {
         self.replicas.get(statuses.max_by_key(rank)?.replica_away?)
     }
 
-    fn pair_problem(&self) -> Option<String> {
-        let (relay, away) = (self.id, &self.away()?.node);
-        Some(format!(
-            "{relay} has marked {away} as away, and needs both other replicas until it is back"
-        ))
-    }
-
     /// Says so if it has halted. Once it is abandoned, it only waits for its channels to close.
     pub fn old_disks(&self) -> Option<String> {
         let leader = self.replicas[self.leader?].replica()?;
         let proof = leader.leader.as_ref()?.old_disks.as_ref()?;
-        let advice = "Put its latest disks back, or abandon it";
         (leader.listed_as != Listing::Abandoned)
-            .then(|| format!("{} has old disks, and serves nobody: {proof}. {advice}", self.id))
+            .then(|| format!("{} has old disks, and serves nobody: {proof}", self.id))
     }
 
     /// By the newest directory that a replica has.
@@ -190,7 +196,7 @@ impl RelayView {
 
     /// A retired or abandoned relay only waits for its channels to close.
     pub fn should_serve(&self) -> bool {
-        !matches!(self.listed_as(), Some(Listing::Retired | Listing::Abandoned))
+        !self.listed_as().map_or(self.has_ended, |it| it.has_ended())
     }
 
     /// Its leader's worst.
@@ -200,64 +206,6 @@ impl RelayView {
 
     pub fn serves(&self) -> bool {
         self.should_serve() && self.slack >= 0 && self.leader.is_some() && self.outage().is_none()
-    }
-
-    fn problems(&self, network: &Overview) -> Vec<String> {
-        let replicas = self.replicas.iter().filter_map(Report::replica);
-        let summons = replicas.filter_map(|it| it.summons_blocks_left).min().map(|blocks| {
-            format!(
-                "{} is summoned: in {blocks} blocks a phone can take its whole channel",
-                self.id
-            )
-        });
-        self.service_problems(network).into_iter().chain(summons).collect()
-    }
-
-    fn service_problems(&self, network: &Overview) -> Vec<String> {
-        let Some(leader) = self.leader_status() else {
-            let leaderless = format!("{} has no leader that answers", self.id);
-            return [leaderless].into_iter().chain(self.pair_problem()).collect();
-        };
-        if leader.old_disks.is_some() {
-            return Vec::from_iter(self.old_disks());
-        }
-        // What is held for a relay that has been stopped follows its payee.
-        let (running, unlisted): (Vec<&Peer>, Vec<_>) =
-            leader.peers.iter().partition(|it| network.relays.iter().any(|of| of.id == it.relay));
-        let unlisted = unlisted.into_iter().filter(|it| it.should_serve);
-        let towers = leader.towers.iter().map(ToString::to_string);
-        let towers = towers.filter(|name| network.report(name).is_none());
-        let unlisted = unlisted.map(|it| it.relay.to_string()).chain(towers);
-        let unlisted = unlisted.map(|it| format!("knows {it}, which this list of nodes lacks"));
-        let cut_off = running.into_iter().filter(|peer| !peer.is_linked && peer.owed > 0);
-        let cut_off =
-            cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
-        let unreached = network.groups.iter().filter(|it| it.is_cut_off_from(leader));
-        let unreached = unreached.map(|group| format!("reaches too few towers of {}", group.id));
-        let emptied = leader.groups_emptied.iter();
-        let emptied = emptied.map(|group| format!("has found that {group} has lost its records"));
-        let checks = [
-            (leader.reaches_no_group, Outage::NoTowers.problem()),
-            (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
-            (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
-            (
-                leader.liquidity.is_past_loss_bound,
-                "has lost too much today, and takes no new phones",
-            ),
-            (leader.liquidity.coins / 2 < leader.liquidity.fee_reserve, "has little left for fees"),
-            (leader.has_overdue_lock, "has a forwarded payment that is about to expire"),
-            (leader.breaches.missed.count > 0, "has missed a penalty"),
-            (!leader.own_breaches.latest.is_empty(), "has published an old state"),
-        ];
-        let failed = checks.into_iter().filter_map(|(fails, text)| fails.then_some(text.into()));
-        failed
-            .chain(unlisted)
-            .chain(cut_off)
-            .chain(unreached)
-            .chain(emptied)
-            .map(|problem: String| format!("{} {problem}", self.id))
-            .chain(self.pair_problem())
-            .collect()
     }
 }
 
@@ -314,27 +262,14 @@ impl GroupView {
     }
 
     /// Whether it would have a quorum, but for the links that `leader` lacks.
-    fn is_cut_off_from(&self, leader: &LeaderStatus) -> bool {
+    pub(crate) fn is_cut_off_from(&self, leader: &LeaderStatus) -> bool {
         let unreached = self.sound().filter(|(_, it)| leader.towers_unreached.contains(&it.id));
         (0..unreached.count() as i64).contains(&self.own_slack())
     }
 
-    fn problems(&self) -> Vec<String> {
-        let towers = || self.towers.iter().filter_map(Report::tower);
-        let is_filling = |it: &TowerStatus| {
-            it.record_bytes > it.quota_bytes / 5 * 4
-                || it.fullest_relay_bytes > it.relay_quota_bytes / 5 * 4
-        };
-        let has_missed = |tower: &TowerStatus| tower.breaches.missed.count > 0;
-        let checks = [
-            (self.slack < 0, "cannot give phones a quorum"),
-            (self.slack == 0 && self.towers.len() > 2, "has no slack: restart no other tower"),
-            (towers().any(has_missed), "has missed a penalty"),
-            (towers().any(is_filling), "has a tower that has used over 80% of a quota"),
-        ];
-        let failed = checks.into_iter().filter(|(fails, _)| *fails);
-        let unreached = self.gaps.iter().flat_map(|gap| gap.problems(During::Service, |_| true));
-        failed.map(|(_, problem)| format!("{} {problem}", self.id)).chain(unreached).collect()
+    /// Each sound tower that a relay does not reach, in words.
+    pub(crate) fn missing_links(&self) -> impl Iterator<Item = String> {
+        self.gaps.iter().flat_map(|gap| gap.problems(During::Service, |_| true))
     }
 }
 
@@ -368,15 +303,5 @@ impl Overview {
 
     pub fn report(&self, node: &str) -> Option<&Report> {
         self.reports().find(|report| report.node == node)
-    }
-
-    fn find_problems(&self) -> Vec<String> {
-        let relays = self.relays.iter().flat_map(|relay| relay.problems(self));
-        let groups = self.groups.iter().flat_map(GroupView::problems);
-        let serials: BTreeSet<_> =
-            self.reports().filter_map(|it| it.status.as_ref()?.directory_serial()).collect();
-        let mixed =
-            (serials.len() > 1).then(|| format!("nodes run on different directories: {serials:?}"));
-        relays.chain(groups).chain(self.reports().flat_map(Report::problems)).chain(mixed).collect()
     }
 }

@@ -18,7 +18,12 @@ impl Network {
         let has_it = |nodes: &[(String, _)]| nodes.iter().any(|(name, _)| name == node);
         let groups: Vec<_> = self.groups.iter().filter(|(_, it)| has_it(it)).cloned().collect();
         let relays = self.relays.iter().filter(|(_, it)| has_it(it) || !groups.is_empty());
-        Self { chain: self.chain.clone(), relays: relays.cloned().collect(), groups }
+        Self {
+            chain: self.chain.clone(),
+            relays: relays.cloned().collect(),
+            groups,
+            places: self.places.clone(),
+        }
     }
 
     /// Asks until `obstacles` finds none, and otherwise fails with the last ones.

@@ -28,6 +28,11 @@ impl Cheats {
         }
     }
 
+    /// Once for each of its breaches.
+    pub fn relays(&self) -> impl Iterator<Item = RelayId> {
+        self.0.values().copied()
+    }
+
     pub fn of(&self, tag: &Tag) -> Option<RelayId> {
         self.0.get(tag).copied()
     }

@@ -56,8 +56,8 @@ impl Dashboard {
         let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await)
             .with_context(|| format!("the dashboard cannot listen on port {port}"))?;
         // Browsers would send a cookie to every port of this host, so the key stays in the path.
-        let folder = format!("/{}/", hex::encode(&Secret::random().0[..KEY_BYTES]));
-        let link = format!("http://{}{folder}", listener.local_addr()?);
+        let folder = format!("/{}", hex::encode(&Secret::random().0[..KEY_BYTES]));
+        let link = format!("http://{}{folder}/", listener.local_addr()?);
         let (publish, page) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(keep_current(network, publish));
@@ -79,9 +79,10 @@ async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sen
         let asked = Instant::now();
         let page = match network() {
             Ok(network) => {
-                let overview = network.overview().await;
+                let mut overview = network.overview().await;
                 trend.record(asked, &overview.relays);
                 cheats.record(&overview);
+                cheats.relays().for_each(|relay| overview.diagnosis.add_breach_by(relay));
                 view::page(&overview, &trend, &cheats)
             }
             Err(error) => view::notice("Cannot tell which nodes to ask", &format!("{error:#}")),
@@ -91,7 +92,7 @@ async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sen
 }
 
 struct Site {
-    /// The key, between slashes.
+    /// A slash and the key.
     folder: String,
     page: watch::Receiver<Page>,
 }
@@ -116,8 +117,14 @@ impl http::Handler for Site {
                 StatusCode::FORBIDDEN,
                 "open the whole link that was printed when the dashboard started",
             ),
-            (true, "") => found("text/html; charset=utf-8", &self.fresh_page()),
-            (true, "live.js") => found("text/javascript", include_str!("live.js")),
+            (true, "") => {
+                let mut answer = http::text(StatusCode::TEMPORARY_REDIRECT, "add a slash");
+                let whole = format!("{folder}/").try_into().expect("it is plain text");
+                answer.headers_mut().insert("location", whole);
+                answer
+            }
+            (true, "/") => found("text/html; charset=utf-8", &self.fresh_page()),
+            (true, "/live.js") => found("text/javascript", include_str!("live.js")),
             (true, _) => http::text(StatusCode::NOT_FOUND, "the dashboard is one page"),
         };
         for (name, value) in HEADERS {

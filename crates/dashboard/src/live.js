@@ -2,10 +2,17 @@
 
 const PAUSE_MS = 1000;
 const TIMEOUT_MS = 5000;
+const FORBIDDEN = 403;
 
-/** @returns {Promise<"live" | "paused">} */
+let shownAtMs = Date.now();
+
+/** @returns {Promise<"live" | "paused" | "moved">} */
 async function refresh() {
   const answer = await fetch(".", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (answer.status === FORBIDDEN) {
+    document.title = "The dashboard has a new link";
+    return "moved";
+  }
   const page = new DOMParser().parseFromString(await answer.text(), "text/html");
   const [shown, next] = [document, page].map((it) => it.querySelector("main"));
   if (!shown || !next) {
@@ -13,14 +20,36 @@ async function refresh() {
   }
   document.title = page.title;
   if (getSelection()?.type === "Range") {
+    const ageS = Math.round((Date.now() - shownAtMs) / 1000);
+    document.querySelector("#age")?.replaceChildren(String(ageS));
     return "paused";
   }
-  const offsets = [...shown.querySelectorAll(".scroll")].map((it) => it.scrollLeft);
-  shown.replaceWith(next);
-  next.querySelectorAll(".scroll").forEach((it, at) => {
-    it.scrollLeft = offsets[at] ?? 0;
-  });
+  swap(shown, next);
+  shownAtMs = Date.now();
   return "live";
+}
+
+/**
+ * Each table keeps its sideways scroll and the keyboard's focus.
+ * @param {HTMLElement} shown
+ * @param {HTMLElement} next
+ */
+function swap(shown, next) {
+  const tables = [...shown.querySelectorAll(".scroll")].map((it) => ({
+    place: `[id="${it.closest("[id]")?.id}"] .scroll`,
+    offset: it.scrollLeft,
+    hasFocus: it === document.activeElement,
+  }));
+  shown.replaceWith(next);
+  for (const { place, offset, hasFocus } of tables) {
+    const table = next.querySelector(place);
+    if (table instanceof HTMLElement) {
+      table.scrollLeft = offset;
+      if (hasFocus) {
+        table.focus({ preventScroll: true });
+      }
+    }
+  }
 }
 
 for (;;) {

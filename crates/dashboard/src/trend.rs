@@ -7,6 +7,8 @@ use tallyfern_admin::{Latencies, RelayView};
 use tallyfern_wire::RelayId;
 
 pub const SPAN: Duration = Duration::from_secs(300);
+/// What counts as now.
+pub const MOMENT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
@@ -58,8 +60,11 @@ impl Trend {
         self.steps.iter().filter_map(|step| step.by_relay.get(&relay).copied()).sum()
     }
 
-    pub fn overall(&self) -> Work {
-        self.steps.iter().filter_map(Step::work).sum()
+    /// All relays' work in about the last `span`, and the time that it really covers.
+    pub fn within(&self, span: Duration) -> (Work, Duration) {
+        let is_recent = |step: &&Step| self.last_round.is_some_and(|now| now - step.end < span);
+        let steps = || self.steps.iter().filter(is_recent);
+        (steps().filter_map(Step::work).sum(), steps().map(|step| step.length).sum())
     }
 
     pub fn length(&self) -> Duration {
@@ -119,7 +124,7 @@ mod tests {
                 (RelayId(0), (7, term), Work { delivered, ..Work::default() })
             });
             trend.record_totals(start + Duration::from_secs(second), totals.into_iter());
-            trend.overall().delivered
+            trend.within(SPAN).0.delivered
         };
         assert_eq!(round(0, Some((1, 1000))), 0);
         assert_eq!(round(2, Some((1, 1010))), 10);
@@ -127,5 +132,6 @@ mod tests {
         assert_eq!(round(6, Some((1, 1015))), 15);
         assert_eq!(round(8, Some((2, 3))), 18);
         assert_eq!(round(307, Some((2, 3))), 3);
+        assert_eq!(trend.within(MOMENT).0.delivered, 0);
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::{Access, Endpoint, Network, Sites};
+use tallyfern_admin::{Access, Endpoint, Network, Places};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::{GroupId, RelayId};
 
@@ -12,7 +12,7 @@ use crate::Folder;
 use crate::Node;
 use crate::plan::Plan;
 
-/// Version 1 has no `sites`.
+/// Version 1 has no `places`.
 const LIST_VERSION: u8 = 2;
 
 /// A deployment's nodes, for those who may look at them. It has no key to any money.
@@ -24,7 +24,7 @@ pub(crate) struct NodeList {
     relays: Vec<Family<RelayId>>,
     groups: Vec<Family<GroupId>>,
     #[serde(default)]
-    sites: Sites,
+    places: Places,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +42,7 @@ struct Listed {
 }
 
 impl NodeList {
-    pub fn new(plan: &Plan, access: impl Fn(Node) -> Access, sites: Sites) -> Self {
+    pub fn new(plan: &Plan, access: impl Fn(Node) -> Access, places: Places) -> Self {
         let listed = |node: Node| Listed { name: node.to_string(), access: access(node) };
         let relays = plan
             .running_relays()
@@ -55,7 +55,7 @@ impl NodeList {
             chain: access(plan.shape.first_node()),
             relays: relays.collect(),
             groups: groups.collect(),
-            sites,
+            places,
         }
     }
 
@@ -67,6 +67,7 @@ impl NodeList {
             chain: (Node::Chain(None).to_string(), Endpoint::At(self.chain)),
             relays: self.relays.into_iter().map(named).collect(),
             groups: self.groups.into_iter().map(named).collect(),
+            places: self.places,
         }
     }
 }
@@ -86,6 +87,7 @@ impl Plan {
                 .running_groups()
                 .map(|id| (id, shape.towers_of(id).map(named).collect()))
                 .collect(),
+            places: Places::default(),
         }
     }
 }
@@ -108,11 +110,6 @@ impl Folder {
             list.version
         );
         Ok(Some(list))
-    }
-
-    /// None, unless it is a deployment whose hosts have sites.
-    pub fn sites(&self) -> anyhow::Result<Sites> {
-        Ok(self.read_node_list()?.map(|list| list.sites).unwrap_or_default())
     }
 
     /// Of a deployment, or of a cluster that runs from this folder.

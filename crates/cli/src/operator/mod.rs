@@ -10,7 +10,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use clap::Args;
-use tallyfern_admin::{Network, Sites};
+use tallyfern_admin::Network;
 use tallyfern_deploy::Folder;
 
 use crate::process;
@@ -26,10 +26,6 @@ pub struct Target {
 impl Target {
     fn network(&self) -> anyhow::Result<Network> {
         Folder(self.data.clone()).network()
-    }
-
-    fn sites(&self) -> anyhow::Result<Sites> {
-        Folder(self.data.clone()).sites()
     }
 }
 

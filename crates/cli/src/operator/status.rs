@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use clap::Args;
 use serde::Serialize;
 use tallyfern_admin::{
-    Breach, EXPIRY_BANDS, GroupView, Latencies, LeaderStatus, Overview, RelayView, Report,
-    SiteView, Tally,
+    Breach, Diagnosis, EXPIRY_BANDS, Finding, GroupView, Latencies, LeaderStatus, Overview,
+    RelayView, Report, SiteView, Tally,
 };
 
 use super::{Target, block_on, headings, table, winding};
@@ -33,21 +33,21 @@ pub struct Options {
 struct Whole<'a> {
     #[serde(flatten)]
     overview: &'a Overview,
-    sites: &'a [SiteView],
+    problems: Vec<&'a String>,
 }
 
 pub fn run(Options { target, json }: &Options) -> anyhow::Result<ExitCode> {
     let network = target.network()?;
     let overview = block_on(async { Ok(network.overview().await) })?;
-    let sites = &target.sites()?.judge(&overview);
+    let problems = overview.diagnosis.problems().collect();
     say(match json {
-        true => serde_json::to_string(&Whole { overview: &overview, sites })?,
-        false => page(&overview, sites),
+        true => serde_json::to_string(&Whole { overview: &overview, problems })?,
+        false => page(&overview),
     })?;
-    Ok(if overview.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if overview.diagnosis.is_well() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn page(overview: &Overview, sites: &[SiteView]) -> String {
+fn page(overview: &Overview) -> String {
     let chain = overview.chain.chain().map(|it| {
         format!("Chain: block {}, {} waiting.", it.height, count(it.mempool_txs, "transaction"))
     });
@@ -69,18 +69,27 @@ fn page(overview: &Overview, sites: &[SiteView]) -> String {
         let stores = count(stores as u64, "damaged store");
         Some(format!("{} has set aside {stores}. Check its disk.", report.node))
     });
-    let verdict = match &overview.problems[..] {
-        [] => "All is well.".into(),
-        problems => problems
-            .iter()
-            .fold("Problems:".into(), |text: String, it| text + "\n  " + &harmless(it)),
-    };
+    let verdict = verdict(&overview.diagnosis);
     let parts = chain
         .into_iter()
         .chain([relays, held(overview), towers])
-        .chain(site_table(sites))
+        .chain(site_table(&overview.sites))
         .chain(breaches(overview));
     parts.chain(winding).chain(set_aside).chain([verdict]).collect::<Vec<_>>().join("\n\n")
+}
+
+/// It comes last, so that it stays on the screen.
+fn verdict(diagnosis: &Diagnosis) -> String {
+    if diagnosis.is_well() {
+        return format!("{}\nAll is well.", diagnosis.service);
+    }
+    let findings = Vec::from_iter(diagnosis.findings().iter().map(finding));
+    format!("{}\n\nProblems:\n{}", diagnosis.service, findings.join("\n"))
+}
+
+fn finding(Finding { problems, effect, action, .. }: &Finding) -> String {
+    let lines = problems.iter().map(|problem| format!("  {}\n", harmless(problem)));
+    format!("{}    Effect: {effect}\n    To do: {action}", String::from_iter(lines))
 }
 
 fn slack(spare: i64) -> String {

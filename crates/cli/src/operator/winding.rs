@@ -23,7 +23,7 @@ pub fn known_remains(leader: &LeaderStatus, listed_as: RelayStatus) -> Option<Re
 /// If it knows that it is at `stage`.
 fn leader(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<LeaderStatus>> {
     let relays = network.relays.iter().filter(|(id, _)| *id == relay).cloned().collect();
-    let alone = Network { chain: network.chain.clone(), relays, groups: Vec::new() };
+    let alone = Network { relays, groups: Vec::new(), ..network.clone() };
     let overview = block_on(async { Ok(alone.overview().await) })?;
     let leader = overview.relays.first().and_then(|it| it.replicas[it.leader?].replica());
     Ok(leader

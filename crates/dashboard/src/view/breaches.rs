@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, html};
 use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Breaches, Overview, Report, Tally};
-use tallyfern_page::{Tone, grouped, table, tile};
+use tallyfern_page::{Tone, count, grouped, table, tile};
 use tallyfern_wire::{RelayId, Tag};
 
 use super::{amount, brief};
@@ -19,6 +19,8 @@ pub struct Cases {
     penalized: Tally,
     missed: Tally,
     latest: BTreeMap<Tag, Case>,
+    /// The groups of which no tower answers.
+    silent_groups: u64,
 }
 
 struct Case {
@@ -41,6 +43,7 @@ impl Cases {
             // The towers of a group have the same records, so only the best informed one counts.
             let all = group.towers.iter().filter_map(Report::tower).map(|tower| &tower.breaches);
             let best = all.max_by_key(|it| (it.missed.count, it.penalized.count, it.open.count));
+            cases.silent_groups += u64::from(best.is_none());
             best.into_iter().for_each(|it| cases.add(it, Cheat::SomeRelay, &group.id.to_string()));
         }
         let leaders = || overview.relays.iter().filter_map(|it| Some((it.id, it.leader_status()?)));
@@ -72,15 +75,16 @@ impl Cases {
         }
     }
 
-    pub fn has_missed(&self) -> bool {
-        self.missed.count > 0
-    }
-
     fn all(&self) -> Tally {
         [self.open, self.penalized, self.missed].into_iter().sum()
     }
 
     pub fn tile(&self) -> Markup {
+        if self.silent_groups > 0 {
+            let (known, silent) = (grouped(self.all().count), count(self.silent_groups, "group"));
+            let detail = format!("{known} known; no answer from {silent}");
+            return tile("Breaches penalized", Tone::Warning, "unknown", &detail);
+        }
         let (tone, detail) = match (self.missed.count, self.open.count) {
             (0, 0) => (Tone::Plain, format!("{} in penalties", brief(self.penalized.amount))),
             (0, open) => (Tone::Warning, format!("{} under way", grouped(open))),

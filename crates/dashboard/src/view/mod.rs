@@ -6,17 +6,18 @@ mod relays;
 mod towers;
 
 use maud::{Markup, PreEscaped, html};
-use tallyfern_admin::{LeaderStatus, Overview, RelayView};
-use tallyfern_page::{Tone, banner, count, document, grouped};
+use tallyfern_admin::{Diagnosis, Finding, LeaderStatus, Overview, Paid, RelayView, SiteView};
+use tallyfern_page::{Tone, banner, count, document, grouped, table};
 
 use crate::cheats::Cheats;
 use crate::trend::Trend;
 
-const LISTED_PROBLEMS: usize = 12;
+/// Of each kind.
+const LISTED_PROBLEMS: usize = 3;
 
 pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
     let cases = breaches::Cases::of(overview, cheats);
-    let (tone, verdict) = verdict(overview, &cases);
+    let (tone, verdict) = verdict(&overview.diagnosis);
     let chain = overview.chain.chain().map_or("The chain does not answer".into(), |chain| {
         let (height, waiting) =
             (grouped(chain.height.into()), count(chain.mempool_txs, "transaction"));
@@ -24,13 +25,15 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
     });
     let content = html! {
         (banner("network", tone, &verdict, chain))
+        (service(&overview.diagnosis))
+        (problems(&overview.diagnosis, tone))
         .tiles {
             (payments::tiles(overview, trend))
             (relays::tile(overview))
             (towers::tile(overview))
             (cases.tile())
         }
-        (problems(&overview.problems, tone))
+        (sites(&overview.sites))
         .pair { (payments::plots(trend)) }
         .pair { (payments::held(overview)) (cases.section()) }
         (relays::section(overview, trend))
@@ -51,35 +54,65 @@ fn frame(title: &str, content: Markup) -> String {
     };
     let body = html! {
         p.pill.bad #lost role="alert" { "The dashboard does not answer. What you see is old." }
-        p.pill.warning #paused role="status" { "Paused while text is selected." }
+        p.pill.bad #moved role="alert" { "The dashboard has restarted. Open the link that it printed." }
+        p.pill.warning #paused role="status" {
+            "Paused while text is selected. What you see is " span #age { "0" } " s old."
+        }
         main { (content) }
     };
     document(title, head, body)
 }
 
-fn verdict(overview: &Overview, cases: &breaches::Cases) -> (Tone, String) {
-    if overview.problems.is_empty() {
+fn verdict(diagnosis: &Diagnosis) -> (Tone, String) {
+    if diagnosis.is_well() {
         return (Tone::Good, "All is well".into());
     }
-    let is_failing = overview.chain.status.is_none()
-        || cases.has_missed()
-        || leaders(overview).any(|leader| !leader.own_breaches.latest.is_empty())
-        || overview.relays.iter().any(|it| it.slack < 0 || it.should_serve() && !it.serves())
-        || overview.groups.iter().any(|group| group.slack < 0);
-    let tone = if is_failing { Tone::Bad } else { Tone::Warning };
-    (tone, count(overview.problems.len() as u64, "problem"))
+    let tone = if diagnosis.is_urgent() { Tone::Bad } else { Tone::Warning };
+    (tone, count(diagnosis.findings().len() as u64, "problem"))
 }
 
-fn problems(problems: &[String], tone: Tone) -> Markup {
-    html! { @if !problems.is_empty() { section.(tone) #problems {
-        h2 { "Needs attention" }
-        ul { @for problem in problems.iter().take(LISTED_PROBLEMS) { li { (problem) } } }
-        @if problems.len() > LISTED_PROBLEMS {
-            p.note {
-                "and " (problems.len() - LISTED_PROBLEMS) " more, which "
-                code { "tallyfern status" } " lists"
+fn service(diagnosis: &Diagnosis) -> Markup {
+    let tone = if diagnosis.service.paid == Paid::Everybody { Tone::Good } else { Tone::Bad };
+    html! { p.(tone) #service role="status" { (diagnosis.service.to_string()) } }
+}
+
+fn problems(diagnosis: &Diagnosis, tone: Tone) -> Markup {
+    html! { @if !diagnosis.is_well() { section.(tone) #problems {
+        h2 { "Needs attention" span.note { "causes first" } }
+        ol { @for it in diagnosis.findings() { (finding(it)) } }
+    } } }
+}
+
+fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
+    let unlisted = problems.len().saturating_sub(LISTED_PROBLEMS);
+    html! { li {
+        ul {
+            @for problem in problems.iter().take(LISTED_PROBLEMS) { li { (problem) } }
+            @if unlisted > 0 {
+                li.note { "and " (unlisted) " more, which " code { "tallyfern status" } " lists" }
             }
         }
+        div {
+            p { (effect) }
+            p { strong { "To do: " } @for (at, part) in action.split('`').enumerate() {
+                @if at % 2 == 1 { code { (part) } } @else { (part) }
+            } }
+        }
+    } }
+}
+
+fn sites(sites: &[SiteView]) -> Markup {
+    let rows = html! { @for site in sites { tr {
+        td { (site.name) }
+        td.(Tone::bad_if(site.answering < site.nodes)) { (site.answering) " of " (site.nodes) }
+        @match &site.needed_by[..] {
+            [] => td { "yes" },
+            all => td.warning title=(all.join(", ")) { "no: " (all.len()) " would stop" },
+        }
+    } } };
+    html! { @if !sites.is_empty() { section #sites {
+        h2 { "Sites" }
+        (table(&["", "nodes up", "can be lost"], rows))
     } } }
 }
 

@@ -6,7 +6,7 @@ use tallyfern_page::{Plot, Series, Tone, count, grouped, rate, table, tile, wait
 use tallyfern_wire::Height;
 
 use super::{amount, bar, brief, leaders, share};
-use crate::trend::{SPAN, Step, Trend, Work};
+use crate::trend::{MOMENT, SPAN, Step, Trend, Work};
 
 const LONGEST_BOUND_MS: u64 = Latencies::BOUNDS_MS[Latencies::BOUNDS_MS.len() - 1];
 /// The third promise.
@@ -24,7 +24,8 @@ pub fn quantile(waits: &Latencies, share: f64) -> (Tone, String) {
 }
 
 pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
-    let (work, length_s) = (trend.overall(), trend.length().as_secs_f64());
+    let (work, length) = trend.within(MOMENT);
+    let length_s = length.as_secs_f64();
     let ((tone, p99), (_, p50)) =
         (quantile(&work.wake_to_paid, 0.99), quantile(&work.wake_to_paid, 0.5));
     let wakes = match work.wake_to_paid.count() {

@@ -60,18 +60,18 @@ pub fn section(overview: &Overview, trend: &Trend) -> Markup {
 }
 
 fn state(relay: &RelayView) -> (Tone, &'static str) {
+    if !relay.should_serve() {
+        let is_abandoned = relay.listed_as() == Some(Listing::Abandoned);
+        let tone = if relay.leader.is_some() { Tone::Plain } else { Tone::Warning };
+        return (tone, if is_abandoned { "abandoned" } else { "retired" });
+    }
     if relay.leader.is_none() {
         return (Tone::Bad, "no leader");
     }
     if let Some(outage) = relay.outage() {
         return (Tone::Bad, outage.name());
     }
-    let serves = match relay.listed_as() {
-        Some(Listing::Draining) => "draining",
-        Some(Listing::Retired) => "retired",
-        Some(Listing::Abandoned) => "abandoned",
-        _ => "serving",
-    };
+    let serves = if relay.listed_as() == Some(Listing::Draining) { "draining" } else { "serving" };
     slack_state(relay.slack, relay.replicas.len(), serves)
 }
 

@@ -10,7 +10,7 @@ use crate::nodes::Nodes;
 use crate::{get, wait_for};
 
 /// The first page that has judged the nodes.
-fn page_of(nodes: &Nodes) -> String {
+pub fn page_of(nodes: &Nodes) -> String {
     let dashboard = nodes.dashboard();
     wait_for("Relays serving", || get(&dashboard.link).1)
 }
@@ -131,8 +131,10 @@ fn a_cheat_keeps_its_name_after_it_has_forgotten_the_channel() {
     });
     let dashboard = nodes.dashboard();
     wait_for("has published an old state", || get(&dashboard.link).1);
-    nodes.edit_leader("relay-1.0", |it| it.own_breaches = Default::default());
-    let page = wait_for("All is well", || get(&dashboard.link).1);
+    nodes
+        .edit_leader("relay-1.0", |it| (it.own_breaches, it.channels) = (Default::default(), 7777));
+    let page = wait_for("<td>7,777</td>", || get(&dashboard.link).1);
+    assert!(page.contains("relay-1 has published an old state"), "{page}");
     assert!(page.contains("<td>relay-1</td><td>group-0</td>"), "{page}");
 }
 
@@ -191,7 +193,7 @@ fn a_pair_is_named_and_its_member_is_restarted_only_once_it_has_stopped() {
     assert!(!is_named() && !nodes.would_restart("relay-0.0"));
 }
 
-fn edit_tower(nodes: &Nodes, name: &str, change: impl FnOnce(&mut TowerStatus)) {
+pub fn edit_tower(nodes: &Nodes, name: &str, change: impl FnOnce(&mut TowerStatus)) {
     nodes.edit(name, |role| {
         let Role::Tower(tower) = role else { panic!("{name} is no tower") };
         change(tower);

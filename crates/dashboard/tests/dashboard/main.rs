@@ -1,6 +1,7 @@
 //! The dashboard over stand-in nodes with real admin interfaces.
 
 mod browser;
+mod diagnosis;
 mod health;
 mod nodes;
 
@@ -52,13 +53,14 @@ fn only_the_whole_link_opens_it_and_no_token_is_on_the_page() {
         let (status, body) = get(&format!("{root}/{path}"));
         assert_eq!((status, body.contains("relay-0")), (403, false), "{path}");
     }
+    assert!(get(link.trim_end_matches('/')).1.contains("relay-0"));
     assert!(!nodes.dashboard().link.contains(key));
 }
 
 #[test]
 #[ignore = "needs chromium and chromedriver on the PATH"]
 fn a_browser_follows_a_full_size_network_through_its_failures() {
-    let mut nodes = Nodes::start(40, 20);
+    let mut nodes = Nodes::start(40, 20).in_sites();
     let dashboard = nodes.dashboard();
     let browser = Browser::open(&dashboard.link);
     let sees = |place: &str, words: &str| wait_for(words, || browser.text(place));
@@ -68,12 +70,24 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     sees("#relay-39 .leads", "0");
     sees("#held", "10 min 1,200 3.00 M");
     sees(".tiles", "≤ 1.50 s");
+    sees("#service", "Users are being paid.");
     browser.screenshot("well");
+
+    browser.run("getSelection().selectAllChildren(document.querySelector('#service'))");
+    sees("#paused", " s old");
+    assert_ne!(
+        browser.run("return getComputedStyle(document.querySelector('main')).filter"),
+        "none"
+    );
+    browser.run("getSelection().empty()");
+
+    nodes.fail("tower-10");
+    sees("#problems", HOSTILE_TEXT);
+    assert_eq!(browser.run("return document.querySelectorAll('main img, main b').length"), 0);
 
     nodes.stop("relay-1.0");
     nodes.make_leader("relay-1.2");
     ["relay-4.0", "relay-4.1", "tower-4", "tower-9"].into_iter().for_each(|it| nodes.stop(it));
-    nodes.fail("tower-10");
     nodes.edit_leader("relay-5.0", |it| it.reaches_no_group = true);
     let mut log = BreachLog::default();
     for (at, outcome) in [(1, BreachOutcome::Penalized), (2, BreachOutcome::Open)] {
@@ -93,16 +107,24 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     sees("#group-3", "no quorum");
     sees("#breaches", "01010101 penalized 123,456");
     sees(".tiles", "1 of 2");
-    sees("#problems", HOSTILE_TEXT);
-    assert_eq!(browser.run("return document.querySelectorAll('main img, main b').length"), 0);
+    sees("#service", "the phones of relay-4, relay-5 are not served");
     browser.screenshot("failing");
+
+    (1..40).step_by(2).for_each(|relay| nodes.stop(&format!("relay-{relay}.1")));
+    (3..20).step_by(2).for_each(|group| nodes.stop(&format!("tower-{}", 3 * group + 1)));
+    sees("#problems li", "host b1 in site north is down");
+    sees("#problems li", "To do: Check the machine");
+    sees("#sites", "north 29 of 60");
+    browser.screenshot("host-down");
 
     browser.resize(360);
     assert_eq!(browser.run("return [innerWidth, document.body.scrollWidth]"), json!([360, 360]));
     browser.run("document.querySelector('#relays .scroll').scrollLeft = 50");
+    browser.run("document.querySelector('#relays .scroll').focus()");
     nodes.stop("chain");
     sees("header", "The chain does not answer");
     assert_eq!(browser.run("return document.querySelector('#relays .scroll').scrollLeft"), 50);
+    assert_eq!(browser.run("return document.activeElement.matches('#relays .scroll')"), true);
     browser.screenshot("narrow");
 
     let asked = browser.run("return performance.getEntriesByType('resource').map(it => it.name)");

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyfern_admin::{
-    Breaches, ChainStatus, Config, EXPIRY_BANDS, Endpoint, HeldBand, LeaderStatus, Liquidity,
-    Network, RelayStatus, Role, Server, Source, Tally, serve,
+    Breaches, ChainStatus, Config, Diagnosis, EXPIRY_BANDS, Endpoint, HeldBand, LeaderStatus,
+    Liquidity, Network, RelayStatus, Role, Server, Source, Tally, serve,
 };
 use tallyfern_dashboard::Dashboard;
 use tallyfern_net::own_loopback;
@@ -72,8 +72,26 @@ impl Nodes {
             let ids = 3 * group..3 * group + 3;
             (GroupId(group), ids.map(|id| start(format!("tower-{id}"), tower(id))).collect())
         });
-        let network = Network { chain, relays, groups: groups.collect() };
+        let network =
+            Network { chain, relays, groups: groups.collect(), places: Default::default() };
         Self { running, network, runtime, _data_dir: data_dir }
+    }
+
+    /// Each family has a node in each of three sites. Hosts `a0` to `a2` have the even families.
+    pub fn in_sites(mut self) -> Self {
+        let Network { relays, groups, places, .. } = &mut self.network;
+        let relays = relays.iter().map(|(id, nodes)| (id.0, nodes));
+        for (number, nodes) in relays.chain(groups.iter().map(|(id, nodes)| (id.0, nodes))) {
+            for (at, (site, (node, _))) in ["east", "north", "west"].iter().zip(nodes).enumerate() {
+                let letter = if number % 2 == 0 { 'a' } else { 'b' };
+                places.add(node, &format!("{letter}{at}"), Some(site));
+            }
+        }
+        self
+    }
+
+    pub fn diagnosis(&self) -> Diagnosis {
+        self.runtime.block_on(self.network.overview()).diagnosis
     }
 
     pub fn dashboard(&self) -> Dashboard {
@@ -104,7 +122,7 @@ impl Nodes {
 
     /// As `status` lists them.
     pub fn problems(&self) -> Vec<String> {
-        self.runtime.block_on(self.network.overview()).problems
+        self.diagnosis().problems().cloned().collect()
     }
 
     /// What `deploy` asks before it stops or moves a node.

@@ -204,9 +204,11 @@ impl Deployment {
     }
 
     fn node_list(&self) -> NodeList {
-        let sited =
-            self.nodes().into_iter().filter_map(|it| Some((self.site(it)?.into(), it.to_string())));
-        NodeList::new(&self.state.plan, |node| self.access(node), sited.collect())
+        let mut places = tallyfern_admin::Places::default();
+        for node in self.nodes() {
+            places.add(&node.to_string(), self.host(node), self.site(node));
+        }
+        NodeList::new(&self.state.plan, |node| self.access(node), places)
     }
 
     pub fn shape(&self) -> &Shape {

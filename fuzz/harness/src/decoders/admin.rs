@@ -99,11 +99,12 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
             chain: nodes[0].clone(),
             groups: vec![(GroupId(0), vec![nodes[1].clone(); 2])],
             relays: vec![(RelayId(0), vec![nodes[2].clone(); 2])],
+            places: Default::default(),
         };
         network.find_payment(Reference([0; 8])).await;
         let overview = network.overview().await;
         overview.reports().for_each(|it| _ = (it.problems(), overview.why_needed(&it.node)));
-        overview.problems.is_empty().then_some(())
+        overview.diagnosis.is_well().then_some(())
     })
 }
 

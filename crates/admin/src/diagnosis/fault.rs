@@ -1,0 +1,116 @@
+//! The kinds of fault: who suffers from each, and what an operator does about it.
+
+use serde::Serialize;
+
+/// In the order in which they are shown: each can be the cause of later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    SiteDown,
+    HostDown,
+    ChainDown,
+    Breach,
+    MissedPenalty,
+    OldDisks,
+    RecordsLost,
+    NodeDown,
+    NodeUnwell,
+    RelayDown,
+    GroupDown,
+    Summons,
+    LinkDown,
+    ShortOfFunds,
+    PastLossBound,
+    QuotaFilling,
+    NoSlack,
+    OutOfDate,
+    WithoutChain,
+}
+
+impl Fault {
+    /// Whether users wait, or money is at risk, now.
+    pub(super) fn is_urgent(self) -> bool {
+        use Fault::*;
+        let risks_money = matches!(self, Breach | MissedPenalty | RecordsLost | Summons);
+        risks_money || matches!(self, ChainDown | OldDisks | RelayDown | GroupDown | LinkDown)
+    }
+
+    /// Its effect, and the next step.
+    pub(super) fn advice(self) -> (&'static str, &'static str) {
+        match self {
+            Self::SiteDown => (
+                "The other sites carry its load, and can lose nothing more.",
+                "Check its power and network. If it is gone, run `tallyfern deploy replace-site`.",
+            ),
+            Self::HostDown => (
+                "Each relay and group with a node there can lose nothing more.",
+                "Check the machine. If it is gone, set up an empty one under its name, and run `tallyfern deploy apply`.",
+            ),
+            Self::ChainDown => (
+                "Nobody is paid while relays lack the chain. No money is lost.",
+                "Start the chain's nodes, and check their disks and links.",
+            ),
+            Self::Breach => (
+                "Towers take those channels' money for the victims, who need new channels.",
+                "An honest relay never does that, so take its keys to be stolen, and drain it.",
+            ),
+            Self::MissedPenalty => (
+                "A cheat has kept money.",
+                "Find the channel in the list of breaches, and why nobody acted within the window.",
+            ),
+            Self::OldDisks => (
+                "Its phones can neither pay nor be paid.",
+                "Put its latest disks back. If they are gone, run `tallyfern deploy abandon`.",
+            ),
+            Self::RecordsLost => (
+                "Old states of that group's channels are unguarded.",
+                "Put back any old disk or backup of one of its towers.",
+            ),
+            Self::NodeDown => (
+                "The rest of its relay or group does its work.",
+                "Read its log, and start or replace it.",
+            ),
+            Self::NodeUnwell => (
+                "It cannot stand in for another node.",
+                "A node that catches up needs only time. Otherwise check its log, disk, load and links.",
+            ),
+            Self::RelayDown => (
+                "Its phones can neither pay nor be paid. No money is lost.",
+                "Bring all of its replicas up. Replace one that is gone with an empty one.",
+            ),
+            Self::GroupDown => (
+                "Its phones turn to another group, and are not paid if none works.",
+                "Bring its towers back, and give them room if they are full.",
+            ),
+            Self::Summons => (
+                "The relay loses its side of that channel unless it answers in time.",
+                "Bring back its quorum, its latest disks or its link to the chain.",
+            ),
+            Self::LinkDown => (
+                "The payments that need that link wait.",
+                "Check the network and the firewalls between them.",
+            ),
+            Self::ShortOfFunds => (
+                "Payments to its phones may wait for room, and its closes for fees.",
+                "Send it money.",
+            ),
+            Self::PastLossBound => (
+                "It turns new phones away.",
+                "If its phones are honest, raise max_daily_loss. Otherwise wait, as each loss counts for a day.",
+            ),
+            Self::QuotaFilling => (
+                "A full tower refuses records, which stops payments.",
+                "Give that group's towers larger disks, or add a group.",
+            ),
+            Self::NoSlack => (
+                "Users notice nothing, but one more failure would stop payments.",
+                "Restart no other node of these. Bring back the node or link that is missing.",
+            ),
+            Self::OutOfDate => (
+                "Some nodes, or this folder, have not had the latest change.",
+                "Run `tallyfern deploy apply`, or copy the deployment's nodes.toml here again.",
+            ),
+            Self::WithoutChain => ("These follow from the chain.", "They end when it is back."),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What an operator needs first: whether users are paid, what is at fault, and what to do.
+
+mod fault;
+mod problems;
+mod service;
+
+use serde::Serialize;
+
+pub use fault::Fault;
+pub use service::{Paid, Service};
+
+use crate::{Overview, Places};
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Diagnosis {
+    pub service: Service,
+    /// Causes come before their symptoms. Empty if all is well.
+    findings: Vec<Finding>,
+}
+
+/// All problems of one kind.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    pub fault: Fault,
+    /// Users wait, or money is at risk, now.
+    pub is_urgent: bool,
+    pub problems: Vec<String>,
+    pub effect: &'static str,
+    pub action: &'static str,
+}
+
+impl Diagnosis {
+    pub(crate) fn of(overview: &Overview, places: &Places) -> Self {
+        let mut diagnosis = Self { service: Service::of(overview), findings: Vec::new() };
+        problems::find(overview, places, &mut diagnosis);
+        diagnosis
+    }
+
+    /// A repeat changes nothing.
+    pub fn add(&mut self, fault: Fault, problem: String) {
+        let place = self.findings.binary_search_by_key(&fault, |it| it.fault);
+        let place = place.unwrap_or_else(|place| {
+            let ((effect, action), is_urgent) = (fault.advice(), fault.is_urgent());
+            let finding = Finding { fault, is_urgent, problems: Vec::new(), effect, action };
+            self.findings.insert(place, finding);
+            place
+        });
+        let problems = &mut self.findings[place].problems;
+        if !problems.contains(&problem) {
+            problems.push(problem);
+        }
+    }
+
+    pub fn add_breach_by(&mut self, relay: tallyfern_wire::RelayId) {
+        self.add(Fault::Breach, format!("{relay} has published an old state"));
+    }
+
+    pub fn findings(&self) -> &[Finding] {
+        &self.findings
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = &String> {
+        self.findings.iter().flat_map(|finding| &finding.problems)
+    }
+
+    pub fn is_well(&self) -> bool {
+        self.findings.is_empty()
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.service.paid != Paid::Everybody || self.findings.iter().any(|it| it.is_urgent)
+    }
+}

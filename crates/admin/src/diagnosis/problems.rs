@@ -1,0 +1,157 @@
+//! Finds every problem in what the nodes have said, and gives each its kind.
+
+use std::collections::BTreeSet;
+
+use super::{Diagnosis, Fault};
+use crate::{GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, TowerStatus};
+
+pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) {
+    of_nodes(overview, places, found);
+    overview.relays.iter().for_each(|relay| of_relay(relay, overview, found));
+    overview.groups.iter().for_each(|group| of_group(group, overview, found));
+    let serials = overview.reports().filter_map(|it| it.status.as_ref()?.directory_serial());
+    let serials = BTreeSet::from_iter(serials);
+    if serials.len() > 1 {
+        found.add(Fault::OutOfDate, format!("nodes run on different directories: {serials:?}"));
+    }
+}
+
+fn is_chain_down(overview: &Overview) -> bool {
+    overview.chain.status.is_none()
+}
+
+/// A silent node is blamed on the largest place in which all are silent.
+fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
+    let sites = places.silent_sites(overview).map(|it| (Fault::SiteDown, it));
+    let hosts = places.silent_hosts(overview).map(|it| (Fault::HostDown, it));
+    let mut silent = Vec::<(Fault, &BTreeSet<String>)>::new();
+    for (fault, (name, nodes)) in sites.chain(hosts) {
+        if !silent.iter().any(|(_, wider)| wider.is_superset(nodes)) {
+            found.add(fault, format!("{name} is down or cut off: none of its nodes answers"));
+            silent.push((fault, nodes));
+        }
+    }
+    for report in overview.reports() {
+        let place = silent.iter().find(|(_, nodes)| nodes.contains(&report.node));
+        for problem in report.problems() {
+            let fault = match place {
+                _ if report.node == overview.chain.node => Fault::ChainDown,
+                Some(&(fault, _)) => fault,
+                None if report.status.is_none() => Fault::NodeDown,
+                None if is_chain_down(overview) && problem.contains(Outage::NoChain.problem()) => {
+                    Fault::WithoutChain
+                }
+                None => Fault::NodeUnwell,
+            };
+            found.add(fault, problem);
+        }
+    }
+}
+
+fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
+    let mut add = |fault, problem: &str| found.add(fault, format!("{} {problem}", relay.id));
+    match relay.leader_status() {
+        None if relay.should_serve() => add(Fault::RelayDown, "has no leader that answers"),
+        None => add(Fault::NodeDown, "has no leader that answers, so its closes wait"),
+        Some(leader) if leader.old_disks.is_none() => of_leader(leader, relay, overview, &mut add),
+        Some(_) => {}
+    }
+    if let Some(Report { node, .. }) = relay.away() {
+        let needs = "needs both other replicas until it is back";
+        add(Fault::NoSlack, &format!("has marked {node} as away, and {needs}"));
+    }
+    let replicas = relay.replicas.iter().filter_map(Report::replica);
+    if let Some(blocks) = replicas.filter_map(|it| it.summons_blocks_left).min() {
+        let price = "a phone can take its whole channel";
+        add(Fault::Summons, &format!("is summoned: in {blocks} blocks {price}"));
+    }
+    if let Some(halt) = relay.old_disks() {
+        found.add(Fault::OldDisks, halt);
+    }
+    if relay.leader_status().is_some_and(|leader| !leader.own_breaches.latest.is_empty()) {
+        found.add_breach_by(relay.id);
+    }
+}
+
+fn of_leader(
+    leader: &LeaderStatus,
+    relay: &RelayView,
+    overview: &Overview,
+    add: &mut impl FnMut(Fault, &str),
+) {
+    let funds = leader.liquidity;
+    let has_no_slack = relay.slack < 1 && relay.replicas.len() > 1;
+    let checks = [
+        (leader.reaches_no_group, no_towers(overview), Outage::NoTowers.problem()),
+        (relay.slack < 0, Fault::RelayDown, "has too few sound replicas"),
+        (has_no_slack, Fault::NoSlack, "has no slack: restart no other replica"),
+        (funds.is_short && leader.remains.is_none(), Fault::ShortOfFunds, "is short of funds"),
+        (
+            funds.is_past_loss_bound,
+            Fault::PastLossBound,
+            "has lost too much today, and takes no new phones",
+        ),
+        (funds.coins / 2 < funds.fee_reserve, Fault::ShortOfFunds, "has little left for fees"),
+        (
+            leader.has_overdue_lock,
+            Fault::LinkDown,
+            "has a forwarded payment that is about to expire",
+        ),
+        (leader.breaches.missed.count > 0, Fault::MissedPenalty, "has missed a penalty"),
+    ];
+    checks.into_iter().filter(|it| it.0).for_each(|(_, fault, problem)| add(fault, problem));
+    let lacks =
+        |name: &dyn std::fmt::Display| format!("knows {name}, which this list of nodes lacks");
+    for peer in &leader.peers {
+        // What is held for a relay that has been stopped follows its payee.
+        let runs = overview.relays.iter().any(|it| it.id == peer.relay);
+        if !runs && peer.should_serve {
+            add(Fault::OutOfDate, &lacks(&peer.relay));
+        } else if runs && !peer.is_linked && peer.owed > 0 {
+            add(
+                Fault::LinkDown,
+                &format!("holds payments for {}, but has no link to it", peer.relay),
+            );
+        }
+    }
+    for tower in leader.towers.iter().filter(|it| overview.report(&it.to_string()).is_none()) {
+        add(Fault::OutOfDate, &lacks(tower));
+    }
+    for group in overview.groups.iter().filter(|it| it.is_cut_off_from(leader)) {
+        add(Fault::LinkDown, &format!("reaches too few towers of {}", group.id));
+    }
+    for group in &leader.groups_emptied {
+        add(Fault::RecordsLost, &format!("has found that {group} has lost its records"));
+    }
+}
+
+/// Why a relay reaches no group.
+fn no_towers(overview: &Overview) -> Fault {
+    if overview.groups.iter().any(|it| it.slack >= 0) { Fault::LinkDown } else { Fault::GroupDown }
+}
+
+fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
+    let towers = || group.towers.iter().filter_map(Report::tower);
+    let is_filling = |it: &TowerStatus| {
+        it.record_bytes > it.quota_bytes / 5 * 4
+            || it.fullest_relay_bytes > it.relay_quota_bytes / 5 * 4
+    };
+    let lacks_chain = is_chain_down(overview) && towers().any(|tower| !tower.is_fresh);
+    let or_chain = |fault| if lacks_chain { Fault::WithoutChain } else { fault };
+    let has_no_slack = group.slack == 0 && group.towers.len() > 2;
+    let has_missed = towers().any(|tower| tower.breaches.missed.count > 0);
+    let checks = [
+        (group.slack < 0, or_chain(Fault::GroupDown), "cannot give phones a quorum"),
+        (has_no_slack, or_chain(Fault::NoSlack), "has no slack: restart no other tower"),
+        (has_missed, Fault::MissedPenalty, "has missed a penalty"),
+        (
+            towers().any(is_filling),
+            Fault::QuotaFilling,
+            "has a tower that has used over 80% of a quota",
+        ),
+    ];
+    for (_, fault, problem) in checks.into_iter().filter(|it| it.0) {
+        found.add(fault, format!("{} {problem}", group.id));
+    }
+    group.missing_links().for_each(|problem| found.add(Fault::NoSlack, problem));
+}

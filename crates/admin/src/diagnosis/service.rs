@@ -1,0 +1,90 @@
+//! Whether users are being paid at this moment.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::Serialize;
+use tallyfern_wire::RelayId;
+
+use crate::{Overview, RelayView};
+
+const NAMED: usize = 3;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Paid {
+    Everybody,
+    NotEverybody,
+    Nobody,
+    /// No replica answers, which may be the fault of the machine that asks.
+    #[default]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Service {
+    pub paid: Paid,
+    /// The relays that should serve, and do not.
+    pub stopped: Vec<RelayId>,
+    /// Pairs of relays that both serve, and between which payments wait for a link.
+    pub apart: BTreeSet<(RelayId, RelayId)>,
+}
+
+impl Service {
+    pub(super) fn of(overview: &Overview) -> Self {
+        let needed = || overview.relays.iter().filter(|relay| relay.should_serve());
+        let stopped = Vec::from_iter(needed().filter(|it| !it.serves()).map(|it| it.id));
+        let serving = || needed().filter(|relay| relay.serves());
+        let cuts = |relay: &RelayView| {
+            let peers = relay.leader_status().into_iter().flat_map(|leader| &leader.peers);
+            let waiting = peers.filter(|peer| !peer.is_linked && peer.owed > 0);
+            let waiting = waiting.filter(|peer| serving().any(|it| it.id == peer.relay));
+            Vec::from_iter(waiting.map(|it| (relay.id.min(it.relay), relay.id.max(it.relay))))
+        };
+        let apart = BTreeSet::from_iter(serving().flat_map(cuts));
+        let paid = if overview.reports().all(|report| report.replica().is_none()) {
+            Paid::Unknown
+        } else if serving().next().is_none() {
+            Paid::Nobody
+        } else if stopped.is_empty() && apart.is_empty() {
+            Paid::Everybody
+        } else {
+            Paid::NotEverybody
+        };
+        Self { paid, stopped, apart }
+    }
+
+    fn sufferers(&self) -> Vec<String> {
+        let stopped = some_of(self.stopped.iter().map(ToString::to_string));
+        let apart = some_of(self.apart.iter().map(|(one, other)| format!("{one} and {other}")));
+        let stopped = stopped.map(|relays| format!("the phones of {relays} are not served"));
+        let apart = apart.map(|pairs| format!("payments wait between {pairs}"));
+        stopped.into_iter().chain(apart).collect()
+    }
+}
+
+/// `None` if there are none.
+fn some_of(names: impl ExactSizeIterator<Item = String>) -> Option<String> {
+    let all = names.len();
+    let named = Vec::from_iter(names.take(NAMED)).join(", ");
+    match all {
+        0 => None,
+        1..=NAMED => Some(named),
+        _ => Some(format!("{named}, and {} more", all - NAMED)),
+    }
+}
+
+impl fmt::Display for Service {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.paid {
+            Paid::Everybody => f.write_str("Users are being paid."),
+            Paid::NotEverybody => {
+                write!(f, "Some users are not being paid: {}.", self.sufferers().join("; "))
+            }
+            Paid::Nobody => f.write_str("Nobody is being paid."),
+            Paid::Unknown => {
+                f.write_str("No relay answers this machine, so it cannot tell who is being paid.")
+            }
+        }
+    }
+}
