@@ -53,7 +53,9 @@ impl Trials<'_> {
             }
             let may_return = !present.is_direct() && tried.elapsed() >= RETURN_AFTER;
             if may_return || is_slow && tried.elapsed() >= pause {
-                if let Some(better) = self.run(present).await.filter(|it| it.way != present) {
+                let is_better =
+                    |it: &Answered| it.way != present && (is_slow || it.way.is_direct());
+                if let Some(better) = self.run(present).await.filter(is_better) {
                     return better;
                 }
                 (pause, tried) = (LONGEST_PAUSE.min(2 * pause), Instant::now());
