@@ -13,6 +13,7 @@ mod full_disks;
 mod funds;
 mod handover;
 mod health;
+mod hidden_leader;
 mod history;
 mod installing;
 mod keys;

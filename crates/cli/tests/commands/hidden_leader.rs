@@ -1,0 +1,49 @@
+//! A relay's leader that nobody outside its relay can reach, as behind a wrong firewall rule.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::{Running, Shell, eventually};
+
+fn start_nodes(shell: &Shell) -> Vec<Running> {
+    let configs = fs::read_dir(shell.path("tallyfern-data/config")).unwrap();
+    let start = |config: fs::DirEntry| {
+        let name = config.file_name().into_string().unwrap();
+        let role = ["chain", "tower", "relay"].into_iter().find(|role| name.starts_with(role))?;
+        Some(shell.start(&format!("{role} --config '{}'", config.path().display())))
+    };
+    configs.map(Result::unwrap).filter_map(start).collect()
+}
+
+fn leader(shell: &Shell) -> Result<(u64, Value), String> {
+    let status = shell.command("status --json").output().unwrap().stdout;
+    let status: Value = serde_json::from_slice(&status).map_err(|it| it.to_string())?;
+    let relay = &status["relays"][1];
+    let place = relay["leader"].as_u64().ok_or(relay.to_string())?;
+    Ok((place, relay["replicas"][place as usize]["status"]["leader"].clone()))
+}
+
+/// Relay 0 dials relay 1, so both the payee and the payer's relay must be carried.
+#[test]
+fn a_leader_that_only_its_followers_reach_serves_through_them_and_says_so() {
+    let shell = Shell::new();
+    let up = shell.up("--relays 2 --block-ms 200");
+    let bob = shell.alice_and_bob();
+    up.stop(Signal::TERM);
+    let with_hidden_leader = |hidden: u64| {
+        let name = format!("tallyfern-data/config/relay-1.{hidden}.toml");
+        let config = shell.read(&name);
+        let listen = config.lines().find(|it| it.starts_with("listen = ")).unwrap();
+        fs::write(shell.path(&name), config.replacen(listen, "listen = '127.0.0.1:0'", 1)).unwrap();
+        let (nodes, (leader, _)) = (start_nodes(&shell), eventually(|| leader(&shell)));
+        fs::write(shell.path(&name), config).unwrap();
+        (leader == hidden).then_some(nodes)
+    };
+    let _nodes = [0, 0, 0, 1, 2].into_iter().find_map(with_hidden_leader).expect("it never leads");
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+    let (_, status) = eventually(|| leader(&shell));
+    assert!(status["detours"].to_string().contains("dialled through its followers"), "{status}");
+}
