@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use snow::HandshakeState;
 use socket2::SockRef;
-use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tallyfern_wire::crypto::DhPublic;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -18,13 +18,14 @@ use tokio::time::{sleep, timeout};
 use crate::budget::Budget;
 use crate::connection::{Connection, Session};
 use crate::datagram::Port;
-use crate::framing::{Opening, put_payload, put_record};
-use crate::noise::{self, MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
+use crate::framing::{Opening, put_record};
+use crate::noise::{MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
 use crate::outbox::Ending;
+use crate::own_keys::{Call, OwnKeys};
 use crate::seats::{Seat, Seats};
 use crate::socket::Socket;
 use crate::timers::patiently;
-use crate::{CloseCause, Event, Limits, MAX_PENDING_HANDSHAKES, Source, Switchboard};
+use crate::{CloseCause, ConnectionId, Event, Limits, MAX_PENDING_HANDSHAKES, Source, Switchboard};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -85,7 +86,7 @@ type LimitsFor = Box<dyn Fn(&DhPublic) -> Option<Limits> + Send + Sync>;
 
 pub struct Listener {
     pub switchboard: Switchboard,
-    key: Arc<DhKey>,
+    keys: OwnKeys,
     limits_for: LimitsFor,
     pending: Arc<Semaphore>,
     /// Hellos that came by datagram, and have not yet reached the owner.
@@ -105,21 +106,21 @@ struct Room {
 pub struct Admitted {
     pub handshake: HandshakeState,
     pub peer: DhPublic,
-    pub hello: Vec<u8>,
+    pub(crate) call: Call,
     pub limits: Limits,
     pub seat: Seat,
     pub budget: Arc<Budget>,
 }
 
 impl Listener {
-    pub fn new(switchboard: Switchboard, key: Arc<DhKey>, limits_for: LimitsFor) -> Arc<Self> {
+    pub fn new(switchboard: Switchboard, keys: OwnKeys, limits_for: LimitsFor) -> Arc<Self> {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let (crowded, rooms) = Default::default();
         let rush_threads = Semaphore::new(RUSH_THREADS);
         let pending_datagrams = Arc::new(Semaphore::new(MAX_PENDING_DATAGRAMS));
         Arc::new(Self {
             switchboard,
-            key,
+            keys,
             limits_for,
             pending,
             pending_datagrams,
@@ -255,7 +256,7 @@ impl Listener {
             Err(CloseCause::VersionMismatch { .. }) => Err(Opening::OtherVersion),
             Ok(_) | Err(_) => return None,
         };
-        let Admitted { handshake, peer, hello, limits, seat, budget } = match admitted {
+        let Admitted { handshake, peer, call, limits, seat, budget } = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 socket.writer.write(&refusal.start()).await.ok()?;
@@ -264,7 +265,7 @@ impl Listener {
         };
         let connection = self.switchboard.register(limits, Some(budget));
         seat.give_to(&connection.outbox);
-        self.switchboard.report(Event::Accepted { connection: connection.id, peer, hello }).await;
+        self.announce(connection.id, peer, call).await;
         drop(place);
         let session = answer(self, &connection, socket, handshake).await;
         Some((connection, session, seat))
@@ -285,21 +286,31 @@ impl Listener {
         }
     }
 
+    pub(crate) async fn announce(&self, connection: ConnectionId, peer: DhPublic, call: Call) {
+        if let Call::Hello(hello) = call {
+            self.switchboard.report(Event::Accepted { connection, peer, hello }).await;
+        } else {
+            self.switchboard.send(connection, self.keys.redirection.clone());
+            self.switchboard.close(connection);
+        }
+    }
+
     pub fn admit(&self, message: &[u8], source: Source) -> Result<Admitted, Opening> {
-        let mut handshake = noise::responder(&self.key);
-        let mut hello = BytesMut::new();
-        put_payload(&mut hello, message, |sealed, out| handshake.read_message(sealed, out))
-            .map_err(|_| Opening::WrongKey)?;
+        let (handshake, call) = self.keys.open(message).ok_or(Opening::WrongKey)?;
         let peer = handshake.get_remote_static().and_then(|key| key.try_into().ok());
         let peer = DhPublic(peer.expect("message 1 carries a static key"));
         let limits = (self.limits_for)(&peer).ok_or(Opening::NotAdmitted)?;
+        // Nobody knows a replaced key, so it has a stranger's limits. Only strangers are redirected.
+        if matches!(&call, Call::ToReplacedKey(key) if (self.limits_for)(key) != Some(limits)) {
+            return Err(Opening::WrongKey);
+        }
         let mut rooms = self.rooms.lock().expect("no holder panics");
         let Room { seats, budget } = rooms.entry(limits).or_insert_with(|| Room {
             seats: Seats::new(&limits),
             budget: Budget::new(limits.max_shared_bytes()),
         });
         let seat = seats.take(peer, source).ok_or(Opening::Busy)?;
-        Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat, budget: budget.clone() })
+        Ok(Admitted { handshake, peer, call, limits, seat, budget: budget.clone() })
     }
 }
 

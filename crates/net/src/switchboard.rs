@@ -95,7 +95,7 @@ impl Switchboard {
         limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
     ) -> Result<SocketAddr, ListenError> {
         let (socket, bound) = listen::bind(address).await?;
-        let listener = Listener::new(self.clone(), key, Box::new(limits_for));
+        let listener = Listener::new(self.clone(), key.into(), Box::new(limits_for));
         self.spawn(listener.accept_all(socket, None));
         Ok(bound)
     }
@@ -106,11 +106,11 @@ impl Switchboard {
     pub async fn listen_for_phones(
         &self,
         address: &str,
-        key: Arc<DhKey>,
+        keys: impl Into<crate::OwnKeys>,
         limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
     ) -> Result<SocketAddr, ListenError> {
         let (socket, bound) = listen::bind(address).await?;
-        let listener = Listener::new(self.clone(), key, Box::new(limits_for));
+        let listener = Listener::new(self.clone(), keys.into(), Box::new(limits_for));
         let port = Port::open(listener.clone(), bound).await;
         self.spawn(listener.accept_all(socket, Some(port)));
         Ok(bound)

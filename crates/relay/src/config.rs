@@ -6,11 +6,15 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
+use tallyfern_net::OwnKeys;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, OwnDirectory, SignedDirectory};
 use tallyfern_wire::limits::MAX_AMOUNT;
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::rotation::Server;
+use tallyfern_wire::secrets::{LinkKeys, ServerSecrets};
+use tallyfern_wire::{Amount, RelayId, codec};
 
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
@@ -33,7 +37,6 @@ pub struct Config {
     /// The signed directory file.
     pub directory: PathBuf,
     pub data_dir: PathBuf,
-    /// The same on every replica of the relay.
     pub seed: Secret,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
@@ -50,6 +53,7 @@ pub struct Config {
 pub struct Settings {
     pub id: RelayId,
     pub seed: Secret,
+    pub link_keys: LinkKeys,
     pub directory: Arc<Directory>,
     /// For phones whose copy is older.
     pub signed_directory: Option<Arc<SignedDirectory>>,
@@ -72,6 +76,7 @@ impl Settings {
         Self {
             id,
             seed,
+            link_keys: seed.into(),
             directory,
             signed_directory: None,
             trunk_balance: DEFAULT_TRUNK_BALANCE,
@@ -80,6 +85,12 @@ impl Settings {
             max_daily_loss: None,
             resident_records: RESIDENT_RECORDS,
         }
+    }
+
+    pub(crate) fn own_keys(&self) -> OwnKeys {
+        let news = self.signed_directory.as_deref().map(|it| ToPhone::Directory(it.clone().into()));
+        let redirection = news.as_ref().map(codec::encode).unwrap_or_default();
+        OwnKeys { keys: self.link_keys.clone(), redirection }
     }
 
     /// Leaves most of a trunk's balance free to flow (R11).
@@ -110,17 +121,18 @@ impl Config {
     /// Checks the config against its directory.
     pub fn settings(&self) -> Result<Settings> {
         let id = self.id;
-        let listed_key = |directory: &Directory| Some(directory.relay(id)?.link_key);
-        let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
+        let secrets = ServerSecrets::load(None, Some(self.seed))?;
+        let own = OwnDirectory::read(&self.directory, Server::Relay(id), &secrets)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         self.check()?;
         let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
         let trunk_balance = trunk_balance.max(LEAST_USEFUL_TRUNK_BALANCE);
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
-        let defaults = Settings::new(id, self.seed, directory);
+        let defaults = Settings::new(id, secrets.seed, directory);
         let (assured_room, max_daily_loss) = (self.assured_room, self.max_daily_loss);
         Ok(Settings {
             signed_directory,
+            link_keys: own.link_keys,
             trunk_balance,
             max_room,
             assured_room,
@@ -129,12 +141,12 @@ impl Config {
         })
     }
 
-    pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {
+    pub(crate) fn replica_config(&self, settings: &Settings) -> tallyfern_replica::Config {
         tallyfern_replica::Config {
             index: self.replica,
             addresses: self.raft_addresses.clone(),
             data_dir: self.data_dir.clone(),
-            key: self.seed.derive("replica key", &[]),
+            key: settings.seed.derive("replica key", &[]),
         }
     }
 }

@@ -64,24 +64,24 @@ const MAX_QUEUED_REFUSALS: usize = 64;
 /// Serves until storage fails. It must have the process to itself: on a damaged store, it runs the
 /// same command line again, and calls `drain_log` just before.
 pub fn run(config: Config, drain_log: fn()) -> Result<()> {
-    let restart = refill::Restart::install(config.replica_config(), drain_log);
-    event_loop::run(serve(config))?.or_else(|error| restart.after(error))
+    let settings = config.settings()?;
+    let restart = refill::Restart::install(config.replica_config(&settings), drain_log);
+    event_loop::run(serve(config, settings))?.or_else(|error| restart.after(error))
 }
 
-async fn serve(config: Config) -> Result<()> {
-    let settings = config.settings()?;
+async fn serve(config: Config, settings: Settings) -> Result<()> {
     tokio::spawn(net::names::keep_ready(dialled_addresses(&config, &settings)));
     let (switchboard, net_events) = Switchboard::new();
     switchboard.set_accepting(false);
     let ferry = detours::start_ferry(&config, &settings)?;
     switchboard.use_ferry(ferry.clone());
-    let (link_key, directory) = (Arc::new(settings.seed.link_key()), settings.directory.clone());
+    let (link_key, directory) = (settings.link_keys.current().clone(), settings.directory.clone());
     let limits_for = move |key: &_| {
         Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))
     };
     let address =
-        switchboard.listen_for_phones(&config.listen, link_key.clone(), limits_for).await?;
-    let (replica, replica_events) = Replica::start(config.replica_config()).await?;
+        switchboard.listen_for_phones(&config.listen, settings.own_keys(), limits_for).await?;
+    let (replica, replica_events) = Replica::start(config.replica_config(&settings)).await?;
     let desk = Desk::open(&config, &settings, &replica).await?;
     tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");
 

@@ -10,6 +10,8 @@ use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, OwnDirectory};
+use tallyfern_wire::rotation::Server;
+use tallyfern_wire::secrets::ServerSecrets;
 use tallyfern_wire::{Height, TowerId};
 
 use crate::{Quotas, Settings};
@@ -98,8 +100,8 @@ impl Config {
     /// Checks the config against its directory, and makes the data folder.
     pub(crate) fn settings(&self) -> Result<Settings> {
         let id = self.id;
-        let listed_key = |directory: &Directory| Some(directory.tower(id)?.link_key);
-        let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
+        let secrets = ServerSecrets::load(None, Some(self.seed))?;
+        let own = OwnDirectory::read(&self.directory, Server::Tower(id), &secrets)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         self.check(&directory)?;
         let window = Height::from(directory.penalty_window);
@@ -115,6 +117,6 @@ impl Config {
             relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
-        Ok(Settings { id, seed: self.seed, directory, signed_directory, quotas, bury_blocks })
+        Ok(Settings { id, seed: secrets.seed, directory, signed_directory, quotas, bury_blocks })
     }
 }

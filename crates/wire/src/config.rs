@@ -28,7 +28,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 }
 
 /// Makes each relative path of the file at `path` count from that file's folder.
-pub fn anchor_paths<const N: usize>(path: &Path, paths: [&mut PathBuf; N]) {
+pub fn anchor_paths<'a>(path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
     for relative in paths {
         *relative = path.with_file_name("").join(&relative);
     }

@@ -1,19 +1,19 @@
 //! The signed list of a network's relays, towers and parameters.
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
-use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
+use crate::crypto::{DhPublic, SignKey, Signature, VerifyKey, digest};
 use crate::currency::Currency;
 use crate::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
-use crate::features::FeatureRules;
+use crate::features::{FeatureRules, Features};
 use crate::groups::GroupChange;
 use crate::rotation::{Rotations, Server};
+use crate::secrets::{LinkKeys, ServerSecrets};
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
 /// A directory has the lowest version that can express it, and so an older one keeps its signature.
@@ -168,23 +168,26 @@ impl SignedDirectory {
 pub struct OwnDirectory {
     pub signed: SignedDirectory,
     pub directory: Directory,
+    pub link_keys: LinkKeys,
 }
 
 impl OwnDirectory {
-    /// Also checks that the key which `listed_key` finds for the server `name` is that of its `seed`.
-    pub fn read(
-        path: &Path,
-        name: impl Display,
-        seed: &Secret,
-        listed_key: impl FnOnce(&Directory) -> Option<DhPublic>,
-    ) -> Result<Self, FileError> {
-        let signed = SignedDirectory::read(path)?;
-        let directory = signed.verified(None).map_err(|cause| FileError::new(path, cause))?.clone();
-        match listed_key(&directory) {
-            None => Err(FileError::new(path, format!("the directory has no {name}"))),
-            Some(key) if key == seed.link_key().public() => Ok(Self { signed, directory }),
-            Some(_) => Err(FileError::new(path, format!("the seed is not that of {name}"))),
+    /// Also checks that the secrets are those of `server`, and that this release can serve.
+    pub fn read(path: &Path, server: Server, secrets: &ServerSecrets) -> Result<Self, FileError> {
+        let (signed, fail) = (SignedDirectory::read(path)?, |cause| FileError::new(path, cause));
+        let directory = signed.verified(None).map_err(fail)?.clone();
+        let lacking = directory.features.on.without(Features::KNOWN);
+        if !lacking.is_empty() {
+            return Err(fail(format!("{lacking} is on, and takes a later release than this")));
         }
+        directory.link_key(server).ok_or_else(|| fail(format!("the directory has no {server}")))?;
+        let link_keys = secrets.link_keys(&directory, server);
+        let link_keys = link_keys.ok_or_else(|| {
+            fail(format!(
+                "the seed is not that of {server}, or its secrets lack its latest link key"
+            ))
+        })?;
+        Ok(Self { signed, directory, link_keys })
     }
 }
 

@@ -25,6 +25,7 @@ pub mod peer;
 pub mod phone;
 pub mod request;
 pub mod rotation;
+pub mod secrets;
 pub mod stamp;
 pub mod text;
 pub mod tower;

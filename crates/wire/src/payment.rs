@@ -6,6 +6,7 @@ use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyK
 use crate::ids::byte_string;
 use crate::invoice::Payee;
 use crate::limits::MAX_MEMO_BYTES;
+use crate::secrets::LinkKeys;
 use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
 
 /// The payee's id and the refund hash, the longest memo with its length, and two seals.
@@ -132,6 +133,11 @@ impl Notice {
 
     pub fn open(&self, relay_key: &DhKey, face: Face) -> Option<(PhoneId, Letter)> {
         self.open_with(notice_key(relay_key.agree(&self.ephemeral)?, &self.ephemeral), face)
+    }
+
+    /// Its payer's directory may be from before the relay's key was replaced.
+    pub fn open_for(&self, relay: &LinkKeys, face: Face) -> Option<(PhoneId, Letter)> {
+        relay.all().find_map(|key| self.open(key, face))
     }
 
     pub fn open_with(&self, key: Secret, face: Face) -> Option<(PhoneId, Letter)> {

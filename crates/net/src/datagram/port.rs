@@ -21,7 +21,7 @@ use crate::seats::Seat;
 use crate::socket::{DatagramSocket, Socket};
 use crate::standby::{self, Sign, Tokens};
 use crate::timers::patiently;
-use crate::{CloseCause, Event, Switchboard};
+use crate::{CloseCause, Switchboard};
 
 /// Connections whose dialler has only sent a datagram, perhaps under a false address. They can fill
 /// under half of the phones' seats. Past it hellos are dropped, and phones come by TCP.
@@ -205,11 +205,11 @@ impl Port {
                     return None;
                 }
             };
-        let Admitted { handshake, peer, hello, limits, seat, budget } = admitted;
+        let Admitted { handshake, peer, call, limits, seat, budget } = admitted;
         let connection = self.switchboard().register(limits, Some(budget));
         let seat = Arc::new(seat);
         seat.give_to(&connection.outbox);
-        self.switchboard().report(Event::Accepted { connection: connection.id, peer, hello }).await;
+        self.listener.announce(connection.id, peer, call).await;
         drop(place);
         let first = patiently(limits.handshake_timeout, connection.outbox.take(WINDOW_BYTES)).await;
         let carrier = match first {

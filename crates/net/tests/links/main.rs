@@ -11,6 +11,7 @@ mod middlebox;
 mod no_network;
 mod pipes;
 mod raw;
+mod replaced_keys;
 mod rig;
 mod seats;
 mod takeovers;
