@@ -2,13 +2,15 @@
 //! A frame is a big-endian `u32` length and a postcard value. An answer is `Result<_, Refusal>`.
 
 use std::io::{Error, ErrorKind, Result};
+use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Transaction};
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{Signature, VerifyKey};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
 
 use crate::{Cursor, FaucetId, MAX_CHECK_COST};
@@ -21,6 +23,9 @@ pub const MAX_REQUEST_ITEMS: usize = 1000;
 pub const BATCH_BYTES: usize = 1 << 20;
 /// A broadcast is cut once it has half of this, so that one more package still fits.
 pub const MAX_REQUEST_COST: u64 = 2 * MAX_CHECK_COST;
+
+/// How long a request for blocks waits at the tip.
+pub const TIP_WAIT: Duration = Duration::from_secs(1);
 
 /// One of the server's two ports.
 #[derive(Clone, Copy)]
@@ -50,6 +55,15 @@ pub enum Request {
     /// As `Outputs`, but each spend comes once, and without its padding.
     LeanOutputs(Vec<OutPoint>),
     SignedFaucet(FaucetId, Vec<(VerifyKey, Amount)>, Signature),
+    Lead,
+}
+
+/// The replica that answers on a link. The other two pass their links on to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// Each later leader has a higher one.
+    pub term: u64,
+    pub replica: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +76,7 @@ pub enum ControlRequest {
     SetBlockTxs(u32),
     MempoolLen,
     ForgetReplaced,
+    EndFloods,
 }
 
 /// How far a follower has read.
@@ -131,24 +146,37 @@ impl Link {
         self.stream.flush().await
     }
 
-    /// One answer for each frame, in one round trip.
-    pub async fn exchange(
-        &mut self,
-        frames: &[Vec<u8>],
-        mut on_bytes: impl FnMut(usize),
-    ) -> Result<Vec<Vec<u8>>> {
+    /// The answers to one flight share their packets, whose headers are dear on a narrow link.
+    pub async fn answer(&mut self, frame: &[u8]) -> Result<()> {
+        let next = self.waiting().split_first_chunk();
+        match next.is_some_and(|(length, rest)| rest.len() >= u32::from_be_bytes(*length) as usize)
+        {
+            true => self.write(frame).await,
+            false => self.send(frame).await,
+        }
+    }
+
+    pub async fn send_all(&mut self, frames: &[Vec<u8>]) -> Result<()> {
         for frame in frames {
             self.write(frame).await?;
         }
-        self.stream.flush().await?;
+        self.stream.flush().await
+    }
+
+    pub async fn receive_all(
+        &mut self,
+        count: usize,
+        mut on_bytes: impl FnMut(usize),
+    ) -> Result<Vec<Vec<u8>>> {
         let mut answers = Vec::new();
-        while answers.len() < frames.len() {
+        while answers.len() < count {
             answers.push(self.receive_noting(&mut on_bytes).await?);
         }
         Ok(answers)
     }
 
-    async fn write(&mut self, frame: &[u8]) -> Result<()> {
+    /// It leaves with the next frame that is sent.
+    pub async fn write(&mut self, frame: &[u8]) -> Result<()> {
         self.check_length(frame.len())?;
         self.stream.write_u32(frame.len() as u32).await?;
         self.stream.write_all(frame).await
@@ -174,6 +202,11 @@ impl Link {
             }
         }
         Ok(frame)
+    }
+
+    /// The first bytes of further frames, as far as they have come.
+    pub fn waiting(&mut self) -> &[u8] {
+        self.stream.fill_buf().now_or_never().and_then(Result::ok).unwrap_or_default()
     }
 
     fn check_length(&self, bytes: usize) -> Result<()> {

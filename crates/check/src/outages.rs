@@ -19,6 +19,7 @@ pub struct Weather {
     since: Millis,
     relays: u16,
     replicas: u8,
+    chain_replicas: u8,
     dead: BTreeSet<String>,
     paused: BTreeSet<String>,
     /// Replicas that have heard neither both others nor their partner in a pair since they started.
@@ -37,7 +38,13 @@ pub struct Outages(Vec<Weather>);
 impl Outages {
     pub fn new(record: &Record) -> Self {
         let (relays, replicas) = (record.world.relays.get(), record.world.replicas);
-        let mut now = Weather { since: Millis::MIN, relays, replicas, ..Weather::default() };
+        let mut now = Weather {
+            since: Millis::MIN,
+            relays,
+            replicas,
+            chain_replicas: record.world.chain_replicas,
+            ..Weather::default()
+        };
         let mut all = vec![now.clone()];
         for line in &record.history {
             if let Event::Fault(fault) = &line.event {
@@ -92,7 +99,7 @@ impl Weather {
             "kill" => {
                 self.dead.extend(nodes.clone());
                 self.paused.retain(|node| !fault.nodes.contains(node));
-                self.recovering.extend(nodes.filter(|node| node.starts_with("relay")));
+                self.recovering.extend(nodes.filter(|node| node.contains('.')));
             }
             "start" => self.dead.retain(|node| !fault.nodes.contains(node)),
             "pause" => self.paused.extend(nodes),
@@ -112,9 +119,10 @@ impl Weather {
     }
 
     fn note_who_is_missing(&mut self) {
-        let all = (0..self.relays).flat_map(|relay| (0..3).map(move |index| (relay, index)));
-        for node in all.map(|(relay, index)| format!("relay-{relay}.{index}")) {
-            let [one, other] = &Vec::from_iter(self.mates(&node))[..] else { return };
+        let servers =
+            (0..self.relays).map(|relay| format!("relay-{relay}")).chain(["chain".into()]);
+        for node in Vec::from_iter(servers.flat_map(|server| self.replicas_of(&server))) {
+            let [one, other] = &Vec::from_iter(self.mates(&node))[..] else { continue };
             let is_at_work = |node: &String| !self.recovering.contains(node);
             let mates_serve = is_at_work(one) && is_at_work(other) && self.reaches(one, other);
             let is_heard = self.reaches(&node, one) || self.reaches(&node, other);
@@ -129,10 +137,16 @@ impl Weather {
         }
     }
 
-    /// The other replicas of its relay.
+    fn replicas_of(&self, server: &str) -> Vec<String> {
+        match (server, if server == "chain" { self.chain_replicas } else { self.replicas }) {
+            ("chain", 1) => vec![server.into()],
+            (_, count) => (0..count).map(|index| format!("{server}.{index}")).collect(),
+        }
+    }
+
+    /// The other replicas of its relay, or of the chain.
     fn mates(&self, node: &str) -> impl Iterator<Item = String> {
-        let all = (0..self.replicas).map(move |index| format!("{}.{index}", server_of(node)));
-        all.filter(move |mate| mate != node)
+        self.replicas_of(server_of(node)).into_iter().filter(move |mate| mate != node)
     }
 
     fn reaches(&self, a: &str, b: &str) -> bool {
@@ -151,16 +165,29 @@ impl Weather {
         })
     }
 
-    /// The replicas that reach the chain and a majority.
-    fn fit_to_lead(&self, relay: u16) -> Vec<String> {
-        let replicas = (0..self.replicas).map(|index| format!("relay-{relay}.{index}"));
+    /// Its replicas that reach a majority.
+    fn electable(&self, server: &str) -> Vec<String> {
+        let replicas = self.replicas_of(server);
+        let size = replicas.len();
         let counts = |it: &String| !self.recovering.contains(it) && !self.marked.contains_key(it);
-        let voters: Vec<_> = replicas.filter(counts).collect();
+        let voters: Vec<_> = replicas.into_iter().filter(counts).collect();
         let is_fit = |node: &&String| {
             let votes = voters.iter().filter(|voter| self.reaches(node, voter)).count();
-            2 * votes > self.replicas.into() && self.reaches(node, "chain")
+            2 * votes > size
         };
         voters.iter().filter(is_fit).cloned().collect()
+    }
+
+    /// A follower passes its callers on to the leader.
+    fn reaches_chain(&self, node: &str) -> bool {
+        self.electable("chain").iter().any(|replica| self.reaches(node, replica))
+    }
+
+    fn fit_to_lead(&self, relay: u16) -> Vec<String> {
+        self.electable(&format!("relay-{relay}"))
+            .into_iter()
+            .filter(|it| self.reaches_chain(it))
+            .collect()
     }
 
     pub fn relays_talk(&self, a: u16, b: u16) -> bool {
@@ -173,6 +200,6 @@ impl Weather {
     }
 
     pub fn tower_watches(&self, tower: u16) -> bool {
-        self.reaches(&format!("tower-{tower}"), "chain")
+        self.reaches_chain(&format!("tower-{tower}"))
     }
 }

@@ -29,6 +29,7 @@ struct FirstLine {
 pub struct World {
     pub relays: std::num::NonZeroU16,
     pub replicas: u8,
+    pub chain_replicas: u8,
     pub towers: u16,
     pub penalty_window: u16,
     pub margins: Margins,
@@ -70,6 +71,7 @@ impl Default for World {
         Self {
             relays,
             replicas: 3,
+            chain_replicas: 1,
             towers: 6,
             penalty_window: 1800,
             margins: Margins::Short,

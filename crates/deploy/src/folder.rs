@@ -177,10 +177,22 @@ pub(crate) fn config(
         listen.set_ip(Ipv6Addr::UNSPECIFIED.into());
     }
     let (listen, data_dir) = (listen.to_string(), format!("../{}", data_name(node)));
+    let raft = |peer| match peer == node {
+        true => plan.private(node).to_string(),
+        false => route(&plan.reach_private(peer)),
+    };
     Ok(match node {
-        Node::Chain(_) => toml::to_string(&tallyfern_simchain::Config {
-            // Whoever reaches it can rewrite the chain, so a deployment has none.
-            control: admin.is_default().then(|| plan.private(node).to_string()),
+        Node::Chain(replica) => toml::to_string(&tallyfern_simchain::Config {
+            control: plan.control(node).map(|at| at.to_string()),
+            replicas: replica.map(|index| {
+                let all = [0, 1, 2].map(|index| Node::Chain(Some(index)));
+                tallyfern_simchain::Replicas {
+                    index: index.into(),
+                    addresses: all.map(|peer| route(&plan.reach_public(peer))),
+                    raft_addresses: all.map(raft),
+                    key: shape.secret.derive("chain replicas", &[]),
+                }
+            }),
             admin,
             faucet_key: Some(shape.faucet_key().public()),
             block_ms: shape.block_ms,
@@ -192,26 +204,20 @@ pub(crate) fn config(
             let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, seed);
             toml::to_string(&tallyfern_tower::Config { admin, ..usual })?
         }
-        Node::Replica(id, replica) => {
-            let raft = |peer| match peer == node {
-                true => plan.private(node).to_string(),
-                false => route(&plan.reach_private(peer)),
-            };
-            toml::to_string(&tallyfern_relay::Config {
-                id,
-                replica: replica.into(),
-                listen,
-                raft_addresses: shape.replicas_of(id).map(raft).collect(),
-                directory,
-                data_dir: data_dir.into(),
-                seed: shape.relay_seed(id),
-                trunk_balance: None,
-                max_room: shape.max_room,
-                assured_room: shape.assured_room,
-                max_daily_loss: None,
-                admin,
-            })?
-        }
+        Node::Replica(id, replica) => toml::to_string(&tallyfern_relay::Config {
+            id,
+            replica: replica.into(),
+            listen,
+            raft_addresses: shape.replicas_of(id).map(raft).collect(),
+            directory,
+            data_dir: data_dir.into(),
+            seed: shape.relay_seed(id),
+            trunk_balance: None,
+            max_room: shape.max_room,
+            assured_room: shape.assured_room,
+            max_daily_loss: None,
+            admin,
+        })?,
     })
 }
 

@@ -15,7 +15,7 @@ use crate::plan::Addresses;
 pub struct Hosts {
     /// Names or IP addresses, by which every machine reaches them.
     pub names: Vec<String>,
-    /// The chain's host, if not the first. It gets other nodes only if it is among `names`.
+    /// The host of the chain's first replica, if not the first. It gets other nodes only if it is among `names`.
     pub chain: Option<String>,
     /// Ports count up from here. With 0 they are this machine's free ones.
     pub first_port: u16,
@@ -106,6 +106,18 @@ impl Hosts {
             }
             dealt.extend(family.into_iter().zip(hosts));
         }
+        // Last, so that the other nodes' hosts do not depend on how many replicas it has.
+        let mut hosts = vec![self.chain.as_ref().unwrap_or(&self.names[0]).clone()];
+        for _ in 1..shape.chain_replicas {
+            let host = self.choose(&hosts, |name| loads.get(name).copied().unwrap_or(0));
+            hosts.push(
+                host.with_context(|| {
+                    format!("3 {places} are needed to keep the chain's replicas apart")
+                })?
+                .clone(),
+            );
+        }
+        dealt.extend(shape.chain_nodes().zip(hosts));
         Ok(dealt)
     }
 
@@ -114,7 +126,7 @@ impl Hosts {
         let dealt = self.deal(shape)?;
         let (mut ports, mut free) = (self.first_port..=u16::MAX, Reservations::default());
         let mut place = |node| {
-            let host = dealt.get(&node).or(self.chain.as_ref()).unwrap_or(&self.names[0]);
+            let host = &dealt[&node];
             let mut address = || -> anyhow::Result<SocketAddr> {
                 let port = match self.first_port {
                     0 => free.any_on(Self::loopback_of(host))?.port(),
@@ -123,8 +135,9 @@ impl Hosts {
                 Ok(Self::listen_on(host, port))
             };
             let public = address()?;
-            let private = (!matches!(node, Node::Tower(_))).then(address).transpose()?;
-            Ok(Addresses { host: Some(host.clone()), public, private, admin: None })
+            let private = (!matches!(node, Node::Tower(_))).then(&mut address).transpose()?;
+            let control = matches!(node, Node::Chain(Some(_))).then(address).transpose()?;
+            Ok(Addresses { host: Some(host.clone()), public, private, control, admin: None })
         };
         shape.nodes().into_iter().map(&mut place).collect()
     }
@@ -144,7 +157,7 @@ mod tests {
 
     #[test]
     fn no_host_has_two_replicas_of_a_relay_or_two_towers_of_a_group() {
-        let shape = Shape { relays: 7, towers: 11, ..Shape::sample() };
+        let shape = Shape { relays: 7, towers: 11, chain_replicas: 3, ..Shape::sample() };
         for count in 4..=40 {
             let mut taken = BTreeSet::new();
             for (node, at) in shape.nodes().into_iter().zip(hosts(count).place(&shape).unwrap()) {
@@ -161,7 +174,7 @@ mod tests {
 
     #[test]
     fn no_site_has_two_of_a_family_however_its_hosts_are_listed() {
-        let shape = Shape { relays: 6, towers: 9, ..Shape::sample() };
+        let shape = Shape { relays: 6, towers: 9, chain_replicas: 3, ..Shape::sample() };
         for listing in ["aaabbbccc", "abcabcabc", "aaaaaaabc", "abccccddd", "aabbccdde"] {
             let mut hosts = hosts(listing.len());
             let sites = listing.chars().map(String::from);

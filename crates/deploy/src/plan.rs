@@ -36,8 +36,10 @@ pub struct Addresses {
     /// How others reach the node's machine. `None` in a cluster on one machine.
     pub host: Option<String>,
     pub public: SocketAddr,
-    /// The chain's control port, or a replica's Raft port.
+    /// A replica's Raft port. The chain's only replica has its control port here.
     pub private: Option<SocketAddr>,
+    /// Only for one of three replicas of the chain, outside a deployment.
+    pub control: Option<SocketAddr>,
     /// Only in a deployment. Elsewhere a node takes a free port.
     pub admin: Option<SocketAddr>,
 }
@@ -48,7 +50,8 @@ impl Plan {
         let mut any = || ports.any_on(host);
         for node in shape.nodes() {
             let private = (!matches!(node, Node::Tower(_))).then(&mut any).transpose()?;
-            addresses.push(Addresses { host: None, public: any()?, private, admin: None });
+            let control = matches!(node, Node::Chain(Some(_))).then(&mut any).transpose()?;
+            addresses.push(Addresses { host: None, public: any()?, private, control, admin: None });
         }
         Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
     }
@@ -127,7 +130,24 @@ impl Plan {
     }
 
     pub fn reach_private(&self, node: Node) -> String {
-        let at = self.private(node);
+        self.reach(node, self.private(node))
+    }
+
+    /// Of a replica of the chain. Whoever reaches it can rewrite the chain, so a deployment has none.
+    pub fn control(&self, node: Node) -> Option<SocketAddr> {
+        let at = self.addresses_of(node);
+        if node == Node::Chain(None) {
+            at.private.filter(|_| at.admin.is_none())
+        } else {
+            at.control
+        }
+    }
+
+    pub fn reach_control(&self, node: Node) -> Option<String> {
+        self.control(node).map(|at| self.reach(node, at))
+    }
+
+    fn reach(&self, node: Node, at: SocketAddr) -> String {
         let name = self.host(node).filter(|_| at.ip().is_unspecified());
         name.map_or_else(|| at.to_string(), |host| Hosts::reach(host, at.port()))
     }

@@ -175,7 +175,13 @@ impl Roster {
                 let mut any =
                     || anyhow::Ok((host, self.plan.free_port_on(host, &mut ports)?).into());
                 let (public, private) = (any()?, Some(any()?));
-                self.plan.addresses.push(Addresses { host: None, public, private, admin: None });
+                self.plan.addresses.push(Addresses {
+                    host: None,
+                    public,
+                    private,
+                    control: None,
+                    admin: None,
+                });
             }
         } else {
             let is_placed = places.len() == usize::from(replicas);
@@ -188,6 +194,7 @@ impl Roster {
                     host: Some(host.clone()),
                     public,
                     private,
+                    control: None,
                     admin: None,
                 });
             }
@@ -223,7 +230,7 @@ impl Roster {
                 Some((host, port)) => (Some(host.clone()), Hosts::listen_on(host, *port)),
                 None => (None, (own_host, self.plan.free_port_on(own_host, &mut ports)?).into()),
             };
-            let at = Addresses { host, public, private: None, admin: None };
+            let at = Addresses { host, public, private: None, control: None, admin: None };
             self.plan.addresses.insert(self.plan.place_of(node), at);
         }
         self.record(&nodes).map(|()| group)

@@ -6,7 +6,6 @@ mod batch;
 mod compactor;
 mod descriptors;
 mod gate;
-mod journal;
 mod lists;
 mod log;
 mod opening;
@@ -22,7 +21,6 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
-pub use journal::{JournalWrite, whole_writes};
 pub use opening::{prepare_store, sparing_journals};
 pub use remains::Remains;
 pub use scrub::Scrub;

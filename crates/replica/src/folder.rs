@@ -1,12 +1,14 @@
-//! Giving up a damaged store, so that the replica starts empty and copies the others' state.
+//! Opening a store, and giving up a damaged one, so that the replica starts empty and copies the others' state.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use tallyfern_disk::aside;
+use tallyfern_disk::{aside, sparing_journals};
 
-use crate::{Config, Error};
+use crate::layout::Header;
+use crate::store::{DiskStore, Store};
+use crate::{Config, Error, Identity};
 
 /// An empty folder that says that the store must go, and then takes its files.
 const CONDEMNED: &str = "condemned";
@@ -18,6 +20,30 @@ pub(crate) const GO_ON: &str = "go-on";
 const MAX_SET_ASIDE: usize = 3;
 
 impl Config {
+    /// The store for [`Replica::start_on`](crate::Replica::start_on), which `open` takes from the data folder.
+    pub fn open_store(
+        &self,
+        open: impl FnOnce(&Path) -> Result<DiskStore, Error>,
+    ) -> Result<DiskStore, Error> {
+        let (folder, identity) = (&self.data_dir, self.identity());
+        identity.check()?;
+        if identity.size == 1 {
+            // With nothing to copy from, it had better serve unless the damage is in its way.
+            return sparing_journals(folder, || open(folder));
+        }
+        set_aside_if_condemned(folder)?;
+        let store = open(folder)?;
+        // Another's folder is not this replica's to condemn.
+        Header::open(&*store.view(), identity)?;
+        store.reread(None).map(|()| store)
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        let name = self.key.derive("replica group", &[]);
+        let group = std::array::from_fn(|index| name.0[index]);
+        Identity { group, index: self.index, size: self.addresses.len() }
+    }
+
     /// Call it on [`Error::Damaged`], and start the replica again if it gives true. An only replica
     /// has nobody to copy from, so it keeps its store.
     pub fn condemn_store(&self) -> Result<bool, Error> {
@@ -33,7 +59,7 @@ impl Config {
 }
 
 /// Carries out a condemnation, or finishes one that was cut short.
-pub(crate) fn set_aside_if_condemned(data_dir: &Path) -> Result<(), Error> {
+fn set_aside_if_condemned(data_dir: &Path) -> Result<(), Error> {
     let condemned = data_dir.join(CONDEMNED);
     if condemned.is_dir() {
         File::create(data_dir.join(REFILLING))?;

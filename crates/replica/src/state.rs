@@ -65,8 +65,13 @@ impl StateView {
         start: &[u8],
     ) -> impl Iterator<Item = Pair> + use<'a> {
         let end = [prefix, &[u8::MAX; MAX_KEY_BYTES + 1]].concat();
+        self.range(start, &end)
+    }
+
+    /// The keys from `start` up to but excluding `end`, in order, and their values.
+    pub fn range<'a>(&'a self, start: &[u8], end: &[u8]) -> impl Iterator<Item = Pair> + use<'a> {
         let pairs = match self.header().map(|header| header.live_copy) {
-            Ok(copy) => self.0.range(state_key(copy, start), state_key(copy, &end)),
+            Ok(copy) => self.0.range(state_key(copy, start), state_key(copy, end)),
             Err(error) => Box::new(std::iter::once(Err(error))),
         };
         pairs.map(|pair| pair.map(|(key, value)| (key.skip(PREFIX_BYTES), value)))

@@ -8,5 +8,5 @@ mod server;
 mod store;
 
 pub use ledger::*;
-pub use server::{Config, Server, read_blocks, run};
+pub use server::{Config, Replicas, Server, read_blocks, run};
 pub use store::{MemoryStore, Read, Store, Writes};

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use bitcoin::{BlockHash, Transaction, consensus};
 use serde::de::DeserializeOwned;
-use tallyfern_net::names::{self, Route};
 use tallyfern_wire::codec;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
-use super::{ChainClient, check_height, connect};
-use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
+use super::replicas::{Answer, Flight, Line, Replicas};
+use super::{ChainClient, Greeting, Progress, check_height};
+use crate::protocol::{Page, Part, Position, Request, TIP_WAIT, invalid};
 use crate::{Block, ChainEvent, Cursor, Refusal};
 
 /// Small, as a block can be large and a queued `AtTip` grows stale.
@@ -51,18 +51,18 @@ impl ChainClient {
         from: Option<Cursor>,
         trim: fn(Transaction) -> Transaction,
     ) -> mpsc::Receiver<ChainEvent> {
-        spawn(self.0.address.clone(), from, trim, SlowPages::Awaited)
+        spawn(self.clone(), from, trim, SlowPages::Awaited)
     }
 
     /// As [`Self::follow`], but a link too narrow for a page in 5 s counts as lost. It is for a
     /// relay's leader, which must then hand over, and not fall ever further behind.
     pub fn follow_promptly(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        spawn(self.0.address.clone(), from, |whole| whole, SlowPages::GivenUp)
+        spawn(self.clone(), from, |whole| whole, SlowPages::GivenUp)
     }
 }
 
 pub(super) fn spawn(
-    address: String,
+    chain: ChainClient,
     from: Option<Cursor>,
     trim: fn(Transaction) -> Transaction,
     slow_pages: SlowPages,
@@ -79,26 +79,26 @@ pub(super) fn spawn(
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
-            () = follower.run(&address) => {}
+            () = follower.run(&chain.0.replicas) => {}
         }
     });
     receiver
 }
 
 impl Follower {
-    async fn run(mut self, address: &str) {
+    async fn run(mut self, replicas: &Replicas) {
         loop {
-            let Err(error) = self.read_pages(address).await;
+            let Err(error) = self.read_pages(replicas).await;
             if !self.lost {
-                tracing::warn!(address, %error, "lost the chain; reconnecting");
+                tracing::warn!(address = replicas.addresses(), %error, "lost the chain; reconnecting");
                 self.tell(ChainEvent::Lost).await;
             }
             sleep(RECONNECT_DELAY).await;
         }
     }
 
-    async fn read_pages(&mut self, address: &str) -> io::Result<Infallible> {
-        let mut reader = Reader { address, link: None, slow_pages: self.slow_pages };
+    async fn read_pages(&mut self, replicas: &Replicas) -> io::Result<Infallible> {
+        let mut reader = Reader { replicas, link: None, slow_pages: self.slow_pages };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
         let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
@@ -159,8 +159,8 @@ impl Follower {
 
 /// One question at a time, on a link that it keeps while that is the first to answer.
 struct Reader<'a> {
-    address: &'a str,
-    link: Option<Link>,
+    replicas: &'a Replicas,
+    link: Option<Line>,
     slow_pages: SlowPages,
 }
 
@@ -172,9 +172,13 @@ impl Reader<'_> {
             SlowPages::GivenUp => {
                 let link = match link {
                     Some(link) => link,
-                    None => connect(self.address, &CHAIN).await?,
+                    None => self.replicas.connect().await?,
                 };
-                timeout(PAGE_TIMEOUT, self.exchange(Some(link), &frames, |_| {})).await??
+                timeout(
+                    PAGE_TIMEOUT,
+                    self.exchange(Some(link), &frames, &Progress::new(PROGRESS_BYTES)),
+                )
+                .await??
             }
             SlowPages::Awaited => tokio::select! {
                 biased;
@@ -182,26 +186,18 @@ impl Reader<'_> {
                 answer = self.try_other_links(&frames) => answer,
             },
         };
-        self.link = Some(answer.link);
-        let value = codec::decode::<Result<T, Refusal>>(&answer.bytes).map_err(invalid)?;
+        self.link = Some(answer.line);
+        let value =
+            codec::decode_padded::<Result<T, Refusal>>(&answer.frames[0]).map_err(invalid)?;
         Ok((value.map_err(invalid)?, answer.took))
     }
 
-    async fn await_slowly(&self, link: Option<Link>, frames: &[Vec<u8>]) -> io::Result<Answer> {
-        let (progress, mut heard_bytes) = (Notify::new(), 0);
-        let on_bytes = |bytes| {
-            heard_bytes += bytes;
-            if heard_bytes >= PROGRESS_BYTES {
-                heard_bytes = 0;
-                progress.notify_one();
-            }
-        };
-        let stall =
-            async { while timeout(SLOW_PAGE_TIMEOUT, progress.notified()).await.is_ok() {} };
+    async fn await_slowly(&self, link: Option<Line>, frames: &[Vec<u8>]) -> io::Result<Answer> {
+        let progress = Progress::new(PROGRESS_BYTES);
         tokio::select! {
             biased;
-            answer = self.exchange(link, frames, on_bytes) => answer,
-            () = stall => Err(io::ErrorKind::TimedOut.into()),
+            answer = self.exchange(link, frames, &progress) => answer,
+            () = progress.stall(SLOW_PAGE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
@@ -211,7 +207,9 @@ impl Reader<'_> {
         let mut pause = PAGE_TIMEOUT;
         loop {
             sleep(pause).await;
-            if let Ok(Ok(answer)) = timeout(PAGE_TIMEOUT, self.exchange(None, frames, |_| {})).await
+            if let Ok(Ok(answer)) =
+                timeout(PAGE_TIMEOUT, self.exchange(None, frames, &Progress::new(PROGRESS_BYTES)))
+                    .await
             {
                 return answer;
             }
@@ -221,24 +219,12 @@ impl Reader<'_> {
 
     async fn exchange(
         &self,
-        link: Option<Link>,
+        link: Option<Line>,
         frames: &[Vec<u8>],
-        on_bytes: impl FnMut(usize),
+        progress: &Progress,
     ) -> io::Result<Answer> {
-        let mut link = match link {
-            Some(link) => link,
-            None => {
-                Link::begin(names::connect_by(self.address, Route::Wired).await?, &CHAIN).await?
-            }
-        };
-        let asked = Instant::now();
-        let bytes = link.exchange(frames, on_bytes).await?.remove(0);
-        Ok(Answer { link, bytes, took: asked.elapsed() })
+        self.replicas
+            .exchange(link, Greeting::Rides, Flight { frames, usual_wait: TIP_WAIT, progress })
+            .await
     }
-}
-
-struct Answer {
-    link: Link,
-    bytes: Vec<u8>,
-    took: Duration,
 }

@@ -4,9 +4,11 @@ mod control;
 mod follow;
 mod look;
 mod outputs;
+mod replicas;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
@@ -22,11 +24,12 @@ use tokio::time::timeout;
 
 pub use control::ChainControl;
 pub use look::Look;
+use replicas::{Flight, Line, Replicas};
 
 use crate::faucet::{check_grant_count, request_digest};
 use crate::package::{check_cost, check_package_cost, check_package_size};
 use crate::protocol::{
-    BATCH_BYTES, CHAIN, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
+    BATCH_BYTES, Lead, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
 };
 use crate::{ChainEvent, Cursor, FaucetId, Refusal, Rejection};
 
@@ -59,14 +62,14 @@ impl From<Refusal> for ChainError {
 pub struct ChainClient(Arc<Pool>);
 
 struct Pool {
-    address: String,
-    route: Route,
+    replicas: Replicas,
     greeting: Greeting,
-    idle: Mutex<Vec<Link>>,
+    idle: Mutex<Vec<Line>>,
     links: Semaphore,
 }
 
 impl ChainClient {
+    /// `address` is `host:port`, or those of the chain's replicas in order, joined by commas.
     pub fn new(address: impl Into<String>) -> Self {
         Self::by(address.into(), Route::Wired, Greeting::First)
     }
@@ -84,7 +87,12 @@ impl ChainClient {
 
     fn by(address: String, route: Route, greeting: Greeting) -> Self {
         let links = Semaphore::new(MAX_LINKS);
-        Self(Arc::new(Pool { address, route, greeting, idle: Mutex::default(), links }))
+        Self(Arc::new(Pool {
+            replicas: Replicas::new(address, route),
+            greeting,
+            idle: Mutex::default(),
+            links,
+        }))
     }
 
     pub async fn tip(&self) -> Result<Cursor, ChainError> {
@@ -99,11 +107,16 @@ impl ChainClient {
     pub async fn tip_within(&self, round_trip: Duration) -> Option<Cursor> {
         let pool = &self.0;
         if pool.idle.lock().await.is_empty() {
-            let link = timeout(round_trip * 5 / 4, connect_by(&pool.address, pool.route, &CHAIN));
+            let link = timeout(round_trip * 5 / 4, pool.replicas.connect());
             let link = link.await.ok()?.ok()?;
             pool.idle.lock().await.push(link);
         }
         timeout(round_trip, self.tip()).await.ok()?.ok()
+    }
+
+    /// The index of the replica that mines.
+    pub async fn leader(&self) -> Result<u8, ChainError> {
+        self.call(&Request::Lead).await.map(|lead: Lead| lead.replica)
     }
 
     /// Offers any number of packages, in order, and gives one result for each. A package lists
@@ -193,7 +206,7 @@ impl ChainClient {
     /// receiver is dropped. A cursor from another chain is rewound to [`Cursor::genesis`].
     /// Must be called within a Tokio runtime.
     pub fn follow(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        follow::spawn(self.0.address.clone(), from, |whole| whole, follow::SlowPages::Awaited)
+        follow::spawn(self.clone(), from, |whole| whole, follow::SlowPages::Awaited)
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {
@@ -201,9 +214,11 @@ impl ChainClient {
     }
 
     fn read<T: DeserializeOwned>(&self, answer: &[u8]) -> Result<T, ChainError> {
-        let answer: Result<T, Refusal> = codec::decode(answer).map_err(|cause| {
-            ChainError::Unreachable { address: self.0.address.clone(), cause: invalid(cause) }
-        })?;
+        let answer: Result<T, Refusal> =
+            codec::decode_padded(answer).map_err(|cause| ChainError::Unreachable {
+                address: self.0.replicas.addresses().into(),
+                cause: invalid(cause),
+            })?;
         Ok(answer?)
     }
 
@@ -214,33 +229,19 @@ impl ChainClient {
         greeting: Greeting,
     ) -> Result<Vec<Vec<u8>>, ChainError> {
         let (pool, frames) = (&self.0, requests.iter().map(codec::encode).collect::<Vec<_>>());
-        let (progress, mut heard_bytes) = (Notify::new(), 0);
-        let mut on_bytes = |bytes| {
-            heard_bytes += bytes;
-            if heard_bytes >= PROGRESS_BYTES {
-                heard_bytes = 0;
-                progress.notify_one();
-            }
-        };
+        let progress = Progress::new(PROGRESS_BYTES);
+        let flight = Flight { frames: &frames, usual_wait: Duration::ZERO, progress: &progress };
         let attempt = async {
             let _permit = pool.links.acquire().await;
             loop {
                 let idle = pool.idle.lock().await.pop();
                 let reused = idle.is_some();
-                let mut link = match (idle, greeting) {
-                    (Some(link), _) => link,
-                    (None, Greeting::First) => {
-                        connect_by(&pool.address, pool.route, &CHAIN).await?
-                    }
-                    (None, Greeting::Rides) => {
-                        Link::begin(names::connect_by(&pool.address, pool.route).await?, &CHAIN)
-                            .await?
-                    }
-                };
-                match link.exchange(&frames, &mut on_bytes).await {
-                    Ok(answers) => {
-                        pool.idle.lock().await.push(link);
-                        return Ok(Ok(answers));
+                match pool.replicas.exchange(idle, greeting, flight).await {
+                    Ok(answered) => {
+                        let mut idle = pool.idle.lock().await;
+                        idle.retain(|line| !answered.outdates(line));
+                        idle.push(answered.line);
+                        return Ok(Ok(answered.frames));
                     }
                     // It may have died while idle, and every request is safe to repeat.
                     Err(_) if reused => {}
@@ -248,8 +249,32 @@ impl ChainClient {
                 }
             }
         };
-        let stall = async { while timeout(REQUEST_TIMEOUT, progress.notified()).await.is_ok() {} };
-        answer_before(stall, &pool.address, attempt).await
+        answer_before(progress.stall(REQUEST_TIMEOUT), pool.replicas.addresses(), attempt).await
+    }
+}
+
+/// Tells a stalled answer from one that is slow to come.
+struct Progress {
+    step_bytes: usize,
+    heard_bytes: AtomicUsize,
+    stepped: Notify,
+}
+
+impl Progress {
+    fn new(step_bytes: usize) -> Self {
+        Self { step_bytes, heard_bytes: 0.into(), stepped: Notify::new() }
+    }
+
+    fn note(&self, bytes: usize) {
+        if self.heard_bytes.fetch_add(bytes, Relaxed) + bytes >= self.step_bytes {
+            self.heard_bytes.store(0, Relaxed);
+            self.stepped.notify_one();
+        }
+    }
+
+    /// Ends once a step has taken `limit`.
+    async fn stall(&self, limit: Duration) {
+        while timeout(limit, self.stepped.notified()).await.is_ok() {}
     }
 }
 
@@ -267,10 +292,6 @@ fn check_height(height: Height) -> Result<(), Refusal> {
     Refusal::unless_within("a height", height.max(1).into(), MAX_HEIGHT.into())
 }
 
-async fn connect(address: &str, service: &Service) -> io::Result<Link> {
-    connect_by(address, Route::Wired, service).await
-}
-
 async fn connect_by(address: &str, route: Route, service: &Service) -> io::Result<Link> {
     let greeted = async { Link::greet(names::connect_by(address, route).await?, service).await };
     timeout(CONNECT_TIMEOUT, greeted).await?
@@ -278,7 +299,7 @@ async fn connect_by(address: &str, route: Route, service: &Service) -> io::Resul
 
 async fn ask<T: DeserializeOwned>(link: &mut Link, frame: &[u8]) -> io::Result<Result<T, Refusal>> {
     link.send(frame).await?;
-    codec::decode(&link.receive().await?).map_err(invalid)
+    codec::decode_padded(&link.receive().await?).map_err(invalid)
 }
 
 async fn answer_before<T>(
@@ -292,7 +313,7 @@ async fn answer_before<T>(
         () = limit => Err(io::ErrorKind::TimedOut.into()),
     };
     let unreachable = |cause| {
-        let cause = names::trouble(address).map_or(cause, io::Error::other);
+        let cause = address.split(',').find_map(names::trouble).map_or(cause, io::Error::other);
         ChainError::Unreachable { address: address.into(), cause }
     };
     Ok(outcome.map_err(unreachable)??)

@@ -257,7 +257,13 @@ impl Deployment {
     /// For a node that the shape has just got.
     fn insert(&mut self, node: Node, host: &str) -> anyhow::Result<()> {
         let public = Hosts::listen_on(host, self.state.next_port(host)?);
-        let at = Addresses { host: Some(host.into()), public, private: None, admin: None };
+        let at = Addresses {
+            host: Some(host.into()),
+            public,
+            private: None,
+            control: None,
+            admin: None,
+        };
         let place = self.state.plan.place_of(node);
         self.state.plan.addresses.insert(place, at);
         if matches!(node, Node::Replica(..)) {

@@ -198,7 +198,7 @@ impl State {
             .map_or_else(|| self.next_port(&machine.name), |it| Ok(it.port()))?;
         let at = self.plan.addresses_mut(node);
         let admin_ip = machine.private.or(machine.loopback()).unwrap_or(Ipv4Addr::LOCALHOST.into());
-        at.admin = Some((admin_ip, port).into());
+        (at.admin, at.control) = (Some((admin_ip, port).into()), None);
         let raft_ip = machine.private.unwrap_or(at.public.ip());
         at.private = at.private.map(|it| SocketAddr::new(raft_ip, it.port()));
         Ok(())

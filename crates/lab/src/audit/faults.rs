@@ -167,9 +167,9 @@ impl Cluster {
         voters.iter().copied().filter(can_lead).collect()
     }
 
+    /// A follower passes its callers on to the leader.
     fn reaches_chain(&self, node: Node, world: &World) -> bool {
-        let miners = self.electable(Target::Chain, world);
-        !miners.is_empty() && miners.iter().all(|&miner| self.can_talk(node, miner))
+        self.electable(Target::Chain, world).into_iter().any(|replica| self.can_talk(node, replica))
     }
 
     /// The replicas that could lead: each reaches the chain and a majority.

@@ -162,7 +162,8 @@ impl Cluster {
     }
 
     pub fn control(&self) -> ChainControl {
-        ChainControl::new(self.plan.reach_private(self.shape().first_node()))
+        let replicas = self.shape().chain_nodes().filter_map(|node| self.plan.reach_control(node));
+        ChainControl::new(Vec::from_iter(replicas).join(","))
     }
 
     /// Starts every node that is not running, and waits until the chain, each tower and each
@@ -196,7 +197,11 @@ impl Cluster {
         Ok(())
     }
 
-    async fn wait_for(&self, name: &str, answers: impl AsyncFn() -> bool) -> anyhow::Result<()> {
+    pub(crate) async fn wait_for(
+        &self,
+        name: &str,
+        answers: impl AsyncFn() -> bool,
+    ) -> anyhow::Result<()> {
         let answered = async {
             while !answers().await {
                 sleep(POLL_PAUSE).await;

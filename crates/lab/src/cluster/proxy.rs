@@ -52,7 +52,11 @@ impl Proxies {
         for (from, to) in dials {
             let target = match (from, to) {
                 (Node::Replica(a, _), Node::Replica(b, _)) if a == b => plan.private(to),
-                (Node::Chain(_), Node::Chain(_)) => plan.private(to),
+                (Node::Chain(_), Node::Chain(_)) => {
+                    // A follower passes its callers on to the leader.
+                    proxies.add(from, to, plan.public(to)).await?;
+                    plan.private(to)
+                }
                 _ => plan.public(to),
             };
             proxies.add(from, to, target).await?;

@@ -162,8 +162,10 @@ impl Air {
         }
         let device = self.device.as_ref().filter(|_| coverage.made_of == Links::Packets);
         let pipe = device.map(|device| device.open(phone, coverage.link));
-        let own_chain = (coverage.made_of != Links::Frames)
-            .then(|| ChainClient::on_phone(through(pipe, self.chain_address.clone())));
+        let own_chain = (coverage.made_of != Links::Frames).then(|| {
+            let replicas = self.chain_address.split(',').map(|it| through(pipe, it.into()));
+            ChainClient::on_phone(Vec::from_iter(replicas).join(","))
+        });
         let (stay, lane) = (Stay(phone, self.next_number()), Lane::new(Instant::now()));
         let (up, down, links, reached_chain, poll_at) = (lane, lane, Vec::new(), false, None);
         let radio =

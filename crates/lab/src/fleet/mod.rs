@@ -147,7 +147,8 @@ impl Fleet {
         let common = Common { world: world.clone(), shape, directory, recorder, share, links };
         let pulses: Vec<watch::Sender<_>> = (0..share.count).map(|_| Default::default()).collect();
         let start = |(index, pulse)| -> anyhow::Result<_> {
-            let start_device = || Device::start(index, &common.directory.chain, world.seed);
+            let start_device =
+                || Device::start(index, &common.directory.towers[0].address, world.seed);
             let device = (links == Links::Packets).then(start_device).transpose()?;
             let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -94,11 +94,12 @@ impl<'a> Faults<'a> {
         }
         let nodes = self.run.cluster.shape().nodes();
         self.set_paused(nodes.clone(), false).await?;
+        start(self.run, nodes, Disk::Kept).await?;
+        self.run.cluster.wait_for_chain().await?;
         if self.flood_until > self.run.recorder.tip() {
-            // A flood ends early only with the chain's process.
-            self.kill(Target::Chain.nodes(&self.run.world)).await?;
+            self.run.cluster.control().end_floods().await?;
         }
-        start(self.run, nodes, Disk::Kept).await
+        Ok(())
     }
 
     async fn resolve(&self, target: Target) -> Vec<Node> {

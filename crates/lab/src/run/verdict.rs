@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use tallyfern_admin::Endpoint;
 use tallyfern_chain::{Block, ChainEvent, Cursor};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -22,6 +23,9 @@ pub(super) async fn report(
     cluster: Arc<Cluster>,
     measured: Measured,
 ) -> anyhow::Result<(Report, Audit)> {
+    if cluster.is_here(cluster.shape().first_node()) && cluster.shape().chain_replicas > 1 {
+        wait_for_first_replica(&cluster).await?;
+    }
     let finish = move || {
         let dir = &cluster.folder().0;
         let audit = if cluster.is_here(cluster.shape().first_node()) {
@@ -35,6 +39,14 @@ pub(super) async fn report(
         Ok((report::write_audited(dir, &audit, &measured)?, audit))
     };
     spawn_blocking(finish).await?
+}
+
+/// The audit reads its folder, and it may be behind its leader.
+async fn wait_for_first_replica(cluster: &Cluster) -> anyhow::Result<()> {
+    let (first, tip) = (cluster.shape().first_node(), cluster.chain().tip().await?.height);
+    let endpoint = Endpoint::Local(cluster.folder().data(first));
+    let has_tip = async || endpoint.status().await.is_ok_and(|it| it.height() >= tip);
+    cluster.wait_for(&first.to_string(), has_tip).await
 }
 
 /// All blocks of a chain that stands still. It blocks the thread.

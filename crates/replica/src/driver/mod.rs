@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tallyfern_disk::sparing_journals;
 use tallyfern_net::Ferry;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
@@ -20,11 +19,10 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tracing::Instrument;
 
-use crate::layout::Header;
 use crate::store::{DiskStore, Store};
 use crate::{
-    Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
-    Vitals, Write, folder,
+    Batch, Config, Error, Event, Machine, Output, Standing, StateView, TICK, Tuning, Vitals, Write,
+    folder,
 };
 pub use liaison::Liaison;
 pub use links::LINK_LIMITS;
@@ -80,9 +78,8 @@ impl Replica {
     /// The events end only if storage fails. Nothing more is acknowledged then: exit with the error
     /// that `stop` returns. For damage, from here or from a read, see [`Config::condemn_store`].
     pub async fn start(config: Config) -> Result<(Self, Receiver<Event>), Error> {
-        identity(&config).check()?;
         let own = config.clone();
-        let opening = tokio::task::spawn_blocking(move || open(&own));
+        let opening = tokio::task::spawn_blocking(move || own.open_store(DiskStore::open));
         let store = opening.await.map_err(Error::damaged)??;
         Self::start_on(config, Arc::new(store)).await
     }
@@ -182,25 +179,6 @@ impl Drop for Replica {
     }
 }
 
-fn open(config: &Config) -> Result<DiskStore, Error> {
-    let folder = &config.data_dir;
-    if config.addresses.len() == 1 {
-        // With nothing to copy from, it had better serve unless the damage is in its way.
-        return sparing_journals(folder, || DiskStore::open(folder));
-    }
-    folder::set_aside_if_condemned(folder)?;
-    let store = DiskStore::open(folder)?;
-    // Another's folder is not this replica's to condemn.
-    Header::open(&*store.view(), identity(config))?;
-    store.reread(None).map(|()| store)
-}
-
-fn identity(config: &Config) -> Identity {
-    let name = config.key.derive("replica group", &[]);
-    let group = std::array::from_fn(|index| name.0[index]);
-    Identity { group, index: config.index, size: config.addresses.len() }
-}
-
 async fn run(
     config: Config,
     (store, mut disk): (Arc<dyn Store>, Disk),
@@ -210,7 +188,7 @@ async fn run(
     standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
-    let mut machine = Machine::new(identity(&config), store, run, Tuning::default())?;
+    let mut machine = Machine::new(config.identity(), store, run, Tuning::default())?;
     let mut may_have_marks = machine.is_recovering();
     if folder::is_refilling(&config.data_dir) {
         machine.begin_refill();

@@ -16,11 +16,6 @@ use tallyfern_disk::{LoggedStore, Scrub, Tables};
 use super::{Bytes, Pairs, Store, View};
 use crate::{Batch, Error};
 
-/// Drawn anew at each start, or replicas that share a disk and a load would all save at once.
-const UNSAVED_BYTES: Range<usize> = 6 << 20..8 << 20;
-const CACHE_BYTES: u64 = 4 << 20;
-/// The state is read by long scans, which large blocks make faster.
-const BLOCK_BYTES: u32 = 32 << 10;
 /// Their product is the size of the first level. Keys are hashes, so each compaction rewrites all
 /// of it: a relay's whole state, once for about as many bytes of changes.
 const TABLE_BYTES: u64 = 24 << 20;
@@ -34,6 +29,44 @@ const LOG_SHARE: u64 = 8;
 /// leaves a second mark. No other key may begin with this byte.
 const MARK: u8 = 0;
 
+/// How an owner reads its state, for which the tables are laid out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reads {
+    /// By long scans, and otherwise only keys that it has.
+    Scans,
+    /// Key by key, all over a state that is too large for memory, and often in vain.
+    Scattered,
+}
+
+impl Reads {
+    /// Drawn anew at each start, or replicas that share a disk and a load would all save at once.
+    fn unsaved_bytes(self) -> Range<usize> {
+        match self {
+            Self::Scans => 6 << 20..8 << 20,
+            Self::Scattered => 48 << 20..64 << 20,
+        }
+    }
+
+    fn cache_bytes(self) -> u64 {
+        match self {
+            Self::Scans => 4 << 20,
+            Self::Scattered => 64 << 20,
+        }
+    }
+
+    fn lay_out(self, options: KeyspaceCreateOptions) -> KeyspaceCreateOptions {
+        match self {
+            // The last level then needs no filter.
+            Self::Scans => options
+                .data_block_size_policy(BlockSizePolicy::all(32 << 10))
+                .expect_point_read_hits(true),
+            Self::Scattered => options
+                .index_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(false)),
+        }
+    }
+}
+
 /// Takes one writer at a time.
 pub struct DiskStore {
     store: LoggedStore,
@@ -43,20 +76,26 @@ pub struct DiskStore {
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self, Error> {
+        Self::open_for(Reads::Scans, folder)
+    }
+
+    pub fn open_for(reads: Reads, folder: &Path) -> Result<Self, Error> {
         let levels = Leveled::default().with_table_target_size(TABLE_BYTES);
         let filter = BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY);
         let options = KeyspaceCreateOptions::default()
-            .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
             .data_block_compression_policy(CompressionPolicy::disabled())
             .compaction_strategy(Arc::new(levels.with_l0_threshold(SAVES_TO_COMPACT)))
             .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(filter)))
             .filter_block_pinning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-            // A leader reads only keys that it has, so the last level needs no filter.
-            .expect_point_read_hits(true);
-        let store = Tables::open(folder, CACHE_BYTES, vec![("replica", options)], |_| 0)
-            .and_then(|tables| LoggedStore::open(tables, rand::random_range(UNSAVED_BYTES)))
-            .map_err(|fault| Error::in_folder(fault, folder))?;
+            .filter_block_partitioning_policy(PartitioningPolicy::all(false));
+        let store = Tables::open(
+            folder,
+            reads.cache_bytes(),
+            vec![("replica", reads.lay_out(options))],
+            |_| 0,
+        )
+        .and_then(|tables| LoggedStore::open(tables, rand::random_range(reads.unsaved_bytes())))
+        .map_err(|fault| Error::in_folder(fault, folder))?;
         let is_marked = has_one_mark(&store.view())?.into();
         Ok(Self { scrub: store.tables().scrub().into(), store, is_marked })
     }

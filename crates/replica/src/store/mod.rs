@@ -2,8 +2,9 @@
 
 mod disk;
 mod memory;
+mod seeding;
 
-pub use disk::DiskStore;
+pub use disk::{DiskStore, Reads};
 pub use memory::MemoryStore;
 
 use crate::{Batch, Error};

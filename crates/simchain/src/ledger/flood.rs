@@ -50,16 +50,25 @@ impl<S: Store> Ledger<S> {
         for mut flood in std::mem::take(&mut self.floods) {
             flood.blocks_left -= 1;
             if flood.blocks_left == 0 {
-                let offers = self.mempool.offers();
-                let left =
-                    offers.filter(|(_, offer)| offer.tx.output[0].script_pubkey == flood.mark);
-                self.mempool.evict(left.map(|(arrival, _)| arrival).collect());
+                self.withdraw(&flood);
             } else {
                 // A wave for which there is no room is lost, as it would be at a real node.
                 self.send_wave(&flood).ok();
                 self.floods.push(flood);
             }
         }
+    }
+
+    pub fn end_floods(&mut self) {
+        std::mem::take(&mut self.floods).iter().for_each(|flood| self.withdraw(flood));
+    }
+
+    fn withdraw(&mut self, flood: &Flood) {
+        let left = self
+            .mempool
+            .offers()
+            .filter(|(_, offer)| offer.tx.output[0].script_pubkey == flood.mark);
+        self.mempool.evict(left.map(|(arrival, _)| arrival).collect());
     }
 
     fn send_wave(&mut self, flood: &Flood) -> Result<(), Refusal> {

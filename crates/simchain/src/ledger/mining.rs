@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use super::Ledger;
-use super::records::GRANTED_KEY;
+use super::records::{GRANTED_KEY, MINING_KEY, TIP_KEY, is_of_contents};
 use super::rules::Offer;
 use super::update::Update;
 use crate::Store;
@@ -11,7 +11,13 @@ use tallyfern_chain::{Cursor, Refusal};
 
 /// Empty blocks stored with one write.
 const EMPTY_RUN_BLOCKS: u32 = 50_000;
+/// A larger block is written in pieces, between which replicas can confirm their leader.
+const PIECE_BYTES: usize = 4 << 20;
 pub const MAX_REORG_DEPTH: u32 = 100_000;
+
+fn size((key, value): (&Vec<u8>, &Option<Vec<u8>>)) -> usize {
+    key.len() + value.as_ref().map_or(0, Vec::len)
+}
 
 impl<S: Store> Ledger<S> {
     /// Mines `blocks` blocks and returns the new tip.
@@ -33,12 +39,39 @@ impl<S: Store> Ledger<S> {
         let mut update = Update::new(&self.store, self.tip);
         update.clear_promises(promised.stored);
         (0..blocks).for_each(|_| update.connect(&offers));
-        let (tip, writes) = update.finish();
+        let (tip, mut writes) = update.finish();
+        if writes.iter().map(size).sum::<usize>() > PIECE_BYTES {
+            // With these stored, the next opening can finish the block.
+            let mut promises = Update::new(&self.store, self.tip);
+            promises.promise(promised.stored, &offers[promised.stored..]);
+            let promises = promises.finish().1;
+            writes.extend(
+                promises.keys().filter(|key| *key != TIP_KEY).map(|key| (key.clone(), None)),
+            );
+            let mark = (MINING_KEY.to_vec(), Some(Vec::new()));
+            let (contents, rest): (Vec<_>, Vec<_>) =
+                writes.into_iter().partition(|(key, _)| is_of_contents(key));
+            self.commit_in_pieces(promises.into_iter().chain([mark]).chain(contents));
+            writes = rest.into_iter().chain([(MINING_KEY.to_vec(), None)]).collect();
+        }
         self.store.commit(writes);
         self.tip = tip;
         self.review_replaced();
         self.advance_floods();
         blocks
+    }
+
+    fn commit_in_pieces(&mut self, writes: impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)>) {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        for (key, value) in writes {
+            bytes += size((&key, &value));
+            piece.push((key, value));
+            if bytes >= PIECE_BYTES {
+                self.store.commit(piece.drain(..).collect());
+                bytes = 0;
+            }
+        }
+        self.store.commit(piece.into_iter().collect());
     }
 
     /// Replaces the last `depth` blocks by as many empty ones. Their transactions return to the

@@ -89,7 +89,7 @@ impl<S: Store> Ledger<S> {
         promised.stored = promised.offers.len();
         let (tip, granted) = (History(&store).tip(), History(&store).granted());
         let (mempool, replaced, refused, forgets_replaced, floods) = Default::default();
-        Self {
+        let mut ledger = Self {
             store,
             params,
             tip,
@@ -102,12 +102,20 @@ impl<S: Store> Ledger<S> {
             shown: shown::Shown::default(),
             granted,
             floods,
+        };
+        if ledger.store.get(records::MINING_KEY).is_some() {
+            ledger.mine(1);
         }
+        ledger
     }
 
     /// What would survive a crash.
     pub fn store(&self) -> &S {
         &self.store
+    }
+
+    pub(crate) fn store_mut(&mut self) -> &mut S {
+        &mut self.store
     }
 
     pub fn set_block_txs(&mut self, block_txs: u32) {

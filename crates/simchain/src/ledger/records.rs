@@ -11,6 +11,8 @@
 //! | `g` | all that the faucet has given |
 //! | `s` block hash | the [`Cursor`] of an undone block's parent |
 //! | `n` index | a transaction promised a place in the next block |
+//! | `m` | nothing; it is there while those are being written as a block, in pieces |
+//! | `v` `w` `z` | the server's: the format, its last write, and what control has staged |
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid, consensus};
@@ -27,6 +29,7 @@ pub const MAX_COINS: usize = 10_000;
 
 pub(super) const TIP_KEY: &[u8] = b"t";
 pub(super) const GRANTED_KEY: &[u8] = b"g";
+pub(super) const MINING_KEY: &[u8] = b"m";
 const COINS_CONVERTED_AT_ONCE: usize = 50_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -95,6 +98,11 @@ pub(super) fn convert_coin_index(store: &mut impl Store) {
     }
 }
 
+/// Those of transactions, outputs and coins. Connecting their block again writes them the same.
+pub(super) fn is_of_contents(key: &[u8]) -> bool {
+    matches!(key, [b'x' | b'o' | b'a', ..])
+}
+
 pub(super) fn undone_key(hash: BlockHash) -> Vec<u8> {
     [b"s", &hash.as_byte_array()[..]].concat()
 }
@@ -117,6 +125,10 @@ impl<'a, R: Read> History<'a, R> {
 
     pub(super) fn tip(&self) -> Tip {
         self.record(TIP_KEY).unwrap_or(Tip { cursor: Cursor::genesis(), reorgs: 0 })
+    }
+
+    pub fn height(&self) -> Height {
+        self.tip().cursor.height
     }
 
     pub(super) fn granted(&self) -> Amount {

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
 use tallyfern_chain::Refusal;
+use tallyfern_replica as replica;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{Secret, VerifyKey};
 
 use crate::Params;
 
@@ -37,6 +38,22 @@ pub struct Config {
     pub max_mempool_mib: u32,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
+    /// Without it, this is the chain's only replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<Replicas>,
+}
+
+/// One replica's place among three.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replicas {
+    pub index: usize,
+    /// Where this replica reaches each one's `listen`.
+    pub addresses: [String; 3],
+    /// It listens on its own.
+    pub raft_addresses: [String; 3],
+    /// Shared by the three.
+    pub key: Secret,
 }
 
 fn default_block_ms() -> u64 {
@@ -63,6 +80,7 @@ impl Config {
             block_txs: default_block_txs(),
             max_mempool_mib: default_max_mempool_mib(),
             admin: admin::Config::default(),
+            replicas: None,
         }
     }
 
@@ -77,14 +95,39 @@ impl Config {
 
     /// Says which value is out of range.
     pub fn check(&self) -> Result<(), Refusal> {
+        if let Some(Replicas { index: index @ 3.., .. }) = self.replicas {
+            return Err(Refusal(format!("`index` is {index}, but must be from 0 to 2")));
+        }
         check_block_ms(self.block_ms)?;
         check_block_txs(self.block_txs)?;
         Refusal::unless_within("max_mempool_mib", self.max_mempool_mib.into(), u32::MAX.into())
     }
 
+    pub(super) fn replica(&self) -> replica::Config {
+        let Some(Replicas { index, raft_addresses, key, .. }) = self.replicas.clone() else {
+            return only_replica(&self.data_dir);
+        };
+        replica::Config {
+            index,
+            addresses: raft_addresses.into(),
+            data_dir: self.data_dir.clone(),
+            key,
+        }
+    }
+
     pub(super) fn params(&self) -> Params {
         let max_mempool_bytes = u64::from(self.max_mempool_mib) << 20;
         Params { block_txs: self.block_txs, max_mempool_bytes }
+    }
+}
+
+/// It has no links, so its address is not used, and its key only names it.
+pub(super) fn only_replica(data_dir: &Path) -> replica::Config {
+    replica::Config {
+        index: 0,
+        addresses: vec![String::new()],
+        data_dir: data_dir.into(),
+        key: Secret([0; 32]),
     }
 }
 

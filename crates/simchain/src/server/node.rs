@@ -1,5 +1,6 @@
-//! What the server's tasks share, and what they do with each request.
+//! The chain as its leader has it for one term, and what it does with each request.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use serde::Serialize;
 use tallyfern_admin::ChainStatus;
 use tallyfern_chain::lean::findings;
 use tallyfern_chain::protocol::{
-    BATCH_BYTES, ControlRequest, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Position, Request,
+    BATCH_BYTES, ControlRequest, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Position, Request, TIP_WAIT,
 };
 use tallyfern_chain::{Cursor, FaucetId, Refusal, Rejection};
+use tallyfern_replica::Observer;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::{Amount, codec};
@@ -21,15 +23,16 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::checks::{Checks, Visit};
-use super::config::{Config, check_block_ms, check_block_txs};
-use super::disk::{DiskStore, DiskView};
+use super::config::Config;
+use super::log::Log;
 use super::pages::{PageCache, page};
+use super::records::{Records, View};
+use super::staging::Staging;
 use crate::Ledger;
 use crate::ledger::admission::{self, Package, Route, Screened};
 use crate::ledger::faucet;
 use crate::ledger::records::History;
 
-const TIP_WAIT: Duration = Duration::from_secs(1);
 /// Waking every core costs more than checking fewer packages than this.
 const MIN_PARALLEL_ITEMS: usize = 128;
 /// Inputs times bytes. A request with more is checked on one thread, and only so many at once, so
@@ -40,20 +43,21 @@ const MAX_MINED_BLOCKS: u64 = 1_000_000;
 
 pub(super) type Answer = Arc<Vec<u8>>;
 
-/// The chain as of its last durable block. Reading it takes no lock.
+/// The chain as of its last committed block. Reading it takes no lock.
 #[derive(Clone)]
 struct Published {
     tip: Cursor,
-    view: DiskView,
+    view: View,
 }
 
-/// An error from any of its calls is a failure of the server, not of a request.
+/// An error from any of its calls ends the term.
 pub(super) struct Node {
-    ledger: Mutex<Ledger<DiskStore>>,
+    ledger: Mutex<Ledger<Records>>,
     published: watch::Sender<Published>,
     checks: Arc<Checks>,
     costly: Arc<Semaphore>,
     block_ms: watch::Sender<Option<u64>>,
+    log: Log,
     pages: PageCache,
     faucet_key: Option<VerifyKey>,
     /// The last field, so that its channel closes only once the disk is free.
@@ -61,20 +65,37 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn open(config: &Config, failures: mpsc::Sender<anyhow::Error>) -> Result<Self> {
-        let ledger = Ledger::open(DiskStore::open(&config.data_dir)?, config.params());
-        let view = ledger.store().view.clone();
+    /// It blocks.
+    pub fn open(
+        config: &Config,
+        log: Log,
+        replica: Observer,
+        failures: mpsc::Sender<anyhow::Error>,
+    ) -> Result<Self> {
+        let mut ledger = Ledger::open(Records::open(log.clone(), replica)?, config.params());
+        let block_ms = Staging::resume(&mut ledger).unwrap_or(Some(config.block_ms));
+        let view = ledger.store().view().clone();
         view.check()?;
         Ok(Self {
             published: watch::Sender::new(Published { tip: ledger.tip(), view }),
             ledger: Mutex::new(ledger),
             checks: Arc::default(),
             costly: Arc::new(Semaphore::new(MAX_COSTLY_REQUESTS)),
-            block_ms: watch::Sender::new(Some(config.block_ms)),
+            block_ms: watch::Sender::new(block_ms),
+            log,
             pages: PageCache::default(),
             faucet_key: config.faucet_key,
             failures,
         })
+    }
+
+    /// What is read after this has every block that was announced before it.
+    pub async fn confirm_lead(&self) -> Result<()> {
+        Ok(self.log.confirm_lead().await?)
+    }
+
+    pub fn lead(&self) -> Answer {
+        ok(self.log.lead())
     }
 
     pub fn tip(&self) -> Cursor {
@@ -107,13 +128,14 @@ impl Node {
         }
         let published = self.published.borrow().clone();
         Ok(match request {
+            Request::Lead => self.lead(),
             Request::Tip => ok(published.tip),
             Request::Outputs(outpoints) => {
                 self.read(published.view, move |view| ok(statuses(view, &outpoints))).await?
             }
             Request::LeanOutputs(outpoints) => {
                 let find =
-                    move |view: &DiskView| ok(findings(&outpoints, |it| History(view).status(it)));
+                    move |view: &View| ok(findings(&outpoints, |it| History(view).status(it)));
                 self.read(published.view, find).await?
             }
             Request::Coins(key) => {
@@ -140,28 +162,47 @@ impl Node {
                     in_parallel(txs, |tx| admission::package(vec![tx], Route::Forced)).await?;
                 ok(self.offer(packages, Route::Forced).await?)
             }
-            ControlRequest::Flood { txs, blocks, fee_multiple } => encode(
-                self.with_ledger(move |ledger| ledger.flood(txs, blocks, fee_multiple)).await?,
-            ),
+            ControlRequest::Flood { txs, blocks, fee_multiple } => {
+                self.stage(move |staging, ledger| staging.flood(ledger, txs, blocks, fee_multiple))
+                    .await?
+            }
+            ControlRequest::EndFloods => self.stage(Staging::end_floods).await?,
             ControlRequest::Reorg { depth } => {
                 encode(self.with_ledger(move |ledger| ledger.reorg(depth)).await?)
             }
             ControlRequest::SetBlockMs(block_ms) => {
+                let pace = self.block_ms.clone();
                 // Under the lock, so that no timed block follows the answer to a pause.
-                let _ledger = self.ledger.lock().await;
-                let valid = block_ms.map_or(Ok(()), check_block_ms);
-                encode(valid.map(|()| self.block_ms.send_modify(|value| *value = block_ms)))
+                self.stage(move |staging, _| {
+                    staging.set_block_ms(block_ms).map(|()| _ = pace.send_replace(block_ms))
+                })
+                .await?
             }
             ControlRequest::SetBlockTxs(block_txs) => {
-                let mut ledger = self.ledger.lock().await;
-                encode(check_block_txs(block_txs).map(|()| ledger.set_block_txs(block_txs)))
+                self.stage(move |staging, ledger| staging.set_block_txs(ledger, block_txs)).await?
             }
             ControlRequest::MempoolLen => ok(self.ledger.lock().await.mempool_len()),
-            ControlRequest::ForgetReplaced => ok(self.with_ledger(Ledger::forget_replaced).await?),
+            ControlRequest::ForgetReplaced => self.stage(Staging::forget_replaced).await?,
         })
     }
 
-    pub async fn mine_on_time(self: Arc<Self>) -> Result<()> {
+    async fn stage(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Staging, &mut Ledger<Records>) -> Result<(), Refusal> + Send + 'static,
+    ) -> Result<Answer> {
+        let has_heirs = self.log.is_shared();
+        let stage = move |ledger: &mut Ledger<Records>| {
+            let mut staging = Staging::read(ledger.store());
+            change(&mut staging, ledger)?;
+            if has_heirs {
+                staging.write(ledger.store_mut());
+            }
+            Ok(())
+        };
+        Ok(encode(self.with_ledger(stage).await?))
+    }
+
+    pub async fn mine_on_time(self: Arc<Self>) -> Result<Infallible> {
         let mut setting = self.block_ms.subscribe();
         loop {
             let block_ms = setting.wait_for(Option::is_some).await?.unwrap_or_default();
@@ -205,10 +246,10 @@ impl Node {
     /// Nodes offer a transaction until they see it confirm, so many are in `view` already.
     async fn broadcast(
         self: &Arc<Self>,
-        view: DiskView,
+        view: View,
         packages: Vec<Vec<Transaction>>,
     ) -> Result<Result<Vec<Result<(), Rejection>>, Refusal>> {
-        let unconfirmed = move |view: &DiskView| {
+        let unconfirmed = move |view: &View| {
             let cost: u64 = packages.iter().map(tallyfern_chain::package::check_cost).sum();
             Refusal::unless_within(
                 "a request's inputs times bytes",
@@ -264,6 +305,7 @@ impl Node {
     async fn next_page(self: &Arc<Self>, position: Position) -> Result<Answer> {
         let mut news = self.published.subscribe();
         timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
+        self.confirm_lead().await?;
         let Published { tip, view } = news.borrow().clone();
         let read = || self.read(view, move |view| ok(page(view, tip, position)));
         self.pages.slot(position, tip).get_or_try_init(read).await.cloned()
@@ -272,13 +314,13 @@ impl Node {
     /// The lock is fair, so neither mining nor requests can starve the other.
     async fn with_ledger<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&mut Ledger<DiskStore>) -> T + Send + 'static,
+        work: impl FnOnce(&mut Ledger<Records>) -> T + Send + 'static,
     ) -> Result<T> {
         let node = self.clone();
         spawn_blocking(move || {
             let mut ledger = node.ledger.blocking_lock();
             let outcome = work(&mut ledger);
-            let (tip, view) = (ledger.tip(), &ledger.store().view);
+            let (tip, view) = (ledger.tip(), ledger.store().view());
             view.check()?;
             if tip != node.tip() {
                 node.published.send_replace(Published { tip, view: view.clone() });
@@ -290,8 +332,8 @@ impl Node {
 
     async fn read<T: Send + 'static>(
         self: &Arc<Self>,
-        view: DiskView,
-        work: impl FnOnce(&DiskView) -> T + Send + 'static,
+        view: View,
+        work: impl FnOnce(&View) -> T + Send + 'static,
     ) -> Result<T> {
         let node = self.clone();
         spawn_blocking(move || {
@@ -316,7 +358,7 @@ async fn in_parallel<T: Send + 'static, U: Send + 'static>(
     Ok(spawn_blocking(all).await?)
 }
 
-fn statuses(view: &DiskView, outpoints: &[OutPoint]) -> Vec<OutputStatus> {
+fn statuses(view: &View, outpoints: &[OutPoint]) -> Vec<OutputStatus> {
     let mut bytes = 0;
     let next = |&outpoint| {
         let status = (bytes < BATCH_BYTES).then(|| History(view).status(outpoint))?;

@@ -2,11 +2,13 @@
 
 mod answers;
 mod blocks;
+mod conversion;
 mod cycling;
 mod mempool;
 mod padding;
 mod pins;
 mod power;
+mod replicas;
 mod rules;
 mod selection;
 mod server;

@@ -269,7 +269,7 @@ async fn a_port_or_a_folder_in_use_is_named() {
     assert!(read_blocks(folder.path()).err().unwrap().to_string().contains("holds no chain"));
     let _chain = Chain::start(config(&folder)).await;
     let error = run(config(&folder)).await.unwrap_err();
-    assert!(format!("{error:#}").ends_with("another process is using it"));
+    assert!(format!("{error:#}").contains("another process is using /"));
 }
 
 #[test]
