@@ -13,7 +13,7 @@ use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, Tag, TowerId};
 
-use self::allowances::{Allowances, Cargo};
+use self::allowances::{Allowances, Cargo, Source};
 pub(crate) use self::pages::Pages;
 use crate::Relay;
 use crate::channels::Party;
@@ -147,34 +147,32 @@ impl Relay {
         }
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
         require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
-        if !self.may_carry(connection, envelope.body.len()) {
+        let Some(source) = self.pay_for_envelope(connection, envelope.body.len()) else {
             self.session(connection).tell(&ToPhone::Unreached(request));
             return Ok(());
-        }
+        };
         self.forward((connection, request), group, reveal, |request, ticket, place| {
             ToTower::Upload {
                 request,
                 ticket: Box::new(ticket),
                 key: envelope.keys[place],
                 body: envelope.body.clone(),
+                is_earned: source == Source::Earned,
             }
         });
         Ok(())
     }
 
     /// A channel has no records before it is funded.
-    fn may_carry(&mut self, connection: ConnectionId, bytes: usize) -> bool {
-        let Some(tag) = self.sessions[&connection].tag else { return true };
+    fn pay_for_envelope(&mut self, connection: ConnectionId, bytes: usize) -> Option<Source> {
+        let tag = self.sessions[&connection].tag;
+        // With no channel, nothing is forwarded.
+        let Some((tag, record)) = tag.and_then(|tag| Some((tag, self.channels.get(&tag)?))) else {
+            return Some(Source::Credit);
+        };
+        record.funding().is_none_or(|funding| funding.is_in_a_block()).then_some(())?;
         let bytes = bytes as u64 + SHELVING_BYTES;
-        self.channels.get(&tag).is_none_or(|record| {
-            record.funding().is_none_or(|funding| funding.is_in_a_block())
-                && self.towers.allowances.take(
-                    (tag, Cargo::Records),
-                    &record.channel,
-                    bytes,
-                    self.now_ms,
-                )
-        })
+        self.towers.allowances.take((tag, Cargo::Records), &record.channel, bytes, self.now_ms)
     }
 
     fn forward(

@@ -89,8 +89,8 @@ pub enum DiaryRequest {
         request: RequestId,
         /// Of any of the wallet's channels. It names the relay whose quota the diary uses.
         ticket: Ticket,
-        /// A relay's word that the wallet has a funded channel. It counts only on a relay's link.
-        is_funded: bool,
+        /// As in an upload.
+        is_earned: bool,
         upload: PageUpload,
     },
     /// Only from a phone. The answer is a frame with one `Excerpt`.

@@ -72,6 +72,9 @@ pub enum ToTower {
         key: WrappedKey,
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
+        /// A relay's word that the channel's states account for these bytes. It counts only on
+        /// that relay's link.
+        is_earned: bool,
     },
     /// From a relay, to be shown to it on each new link (R24). It has no answer.
     Keep(Edition),

@@ -7,9 +7,9 @@ use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
 use tallyfern_wire::{StateNumber, Tag};
 
 /// For what was owed before this leader's term.
-const FIRST_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
-/// It gets back so much a second, up to that. Else tries that the towers ignore would use it up for good.
-const REGAINED_BYTES: u64 = 64;
+const CREDIT: Bucket = Bucket::full(2 * MAX_ENVELOPE_BYTES as u64, 64);
+/// What a channel has earned by its funding: enough for the page of its next splice.
+const EARNED: Bucket = Bucket::full(8192, 1);
 /// A record may be sent again, and to a second group.
 const COPIES: u64 = 4;
 /// These are at least what a state's penalty record and claim record take, with their envelopes.
@@ -29,8 +29,39 @@ pub(crate) enum Cargo {
     Pages,
 }
 
-struct Allowance {
+/// Which part of an allowance has paid.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Earned,
+    /// It costs the phone nothing, so towers give it only room that they can spare.
+    Credit,
+}
+
+/// It refills to its first size. Else tries that the towers ignore would use it up for good.
+struct Bucket {
     bytes: u64,
+    first_bytes: u64,
+    bytes_per_second: u64,
+}
+
+impl Bucket {
+    const fn full(bytes: u64, bytes_per_second: u64) -> Self {
+        Self { bytes, first_bytes: bytes, bytes_per_second }
+    }
+
+    fn refill(&mut self, seconds: u64) {
+        let lacking = self.first_bytes.saturating_sub(self.bytes);
+        self.bytes += (seconds * self.bytes_per_second).min(lacking);
+    }
+
+    fn take(&mut self, bytes: u64) -> bool {
+        self.bytes.checked_sub(bytes).map(|rest| self.bytes = rest).is_some()
+    }
+}
+
+struct Allowance {
+    earned: Bucket,
+    credit: Bucket,
     /// The last state that has added to it.
     state: StateNumber,
     second: u64,
@@ -39,36 +70,41 @@ struct Allowance {
 }
 
 impl Allowances {
-    /// Tells whether the channel had so much left.
+    /// `None` if the channel has too little left.
     pub fn take(
         &mut self,
         (tag, cargo): (Tag, Cargo),
         channel: &Channel,
         bytes: u64,
         now_ms: u64,
-    ) -> bool {
+    ) -> Option<Source> {
         let (state, second) = (channel.state().number.saturating_sub(1), now_ms / 1000);
         let left = self.0.entry((tag, cargo)).or_insert(Allowance {
-            bytes: FIRST_BYTES,
+            earned: EARNED,
+            credit: CREDIT,
             state,
             second,
             holds: 0,
         });
         let seconds = second.saturating_sub(std::mem::replace(&mut left.second, second));
-        left.bytes += (seconds * REGAINED_BYTES).min(FIRST_BYTES.saturating_sub(left.bytes));
+        left.earned.refill(seconds);
+        left.credit.refill(seconds);
         for state in channel.live_states().map(|live| &live.state) {
             if state.number > left.state {
                 let payments = state.claimed_hashes().count() as u64;
                 let claim = payments.min(1) * CLAIM_BYTES + payments * CLAIMED_PAYMENT_BYTES;
-                left.bytes += COPIES * ((state.number - left.state) * STATE_BYTES + claim);
+                left.earned.bytes += COPIES * ((state.number - left.state) * STATE_BYTES + claim);
                 left.state = state.number;
                 let holds = std::mem::replace(&mut left.holds, state.locks.len());
                 if cargo == Cargo::Pages {
-                    left.bytes += COPIES * HOLD_BYTES * holds.abs_diff(left.holds) as u64;
+                    left.earned.bytes += COPIES * HOLD_BYTES * holds.abs_diff(left.holds) as u64;
                 }
             }
         }
-        left.bytes.checked_sub(bytes).map(|rest| left.bytes = rest).is_some()
+        if left.earned.take(bytes) {
+            return Some(Source::Earned);
+        }
+        left.credit.take(bytes).then_some(Source::Credit)
     }
 
     pub fn forget(&mut self, tag: &Tag) {

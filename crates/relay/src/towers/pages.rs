@@ -9,7 +9,7 @@ use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, TowerId};
 
-use super::allowances::Cargo;
+use super::allowances::{Cargo, Source};
 use super::{MAX_REQUESTS, SHELVING_BYTES};
 use crate::Relay;
 use crate::channels::Party;
@@ -41,12 +41,12 @@ impl Relay {
         let bytes = upload.page.sealed.len() as u64 + SHELVING_BYTES;
         let is_down = self.towers.is_down(group, &directory, self.now_ms);
         let paid = if is_down { None } else { self.pay_for_page(connection, bytes) };
-        let Some((ticket, is_funded)) = paid else {
+        let Some((ticket, is_earned)) = paid else {
             self.session(connection).tell(&ToPhone::PageUncarried(number));
             return Ok(());
         };
         let request = RequestId { session: connection.0 | PAGE_SESSION, number };
-        let write = DiaryRequest::Write { request, ticket, is_funded, upload };
+        let write = DiaryRequest::Write { request, ticket, is_earned, upload };
         let message = ToTower::Diary(Box::new(write));
         for tower in directory.group(group) {
             let link = &mut self.towers.links[usize::from(tower.id.0)];
@@ -58,7 +58,7 @@ impl Relay {
         Ok(())
     }
 
-    /// Gives the ticket under which the page goes, and whether its channel is funded.
+    /// Gives the ticket under which the page goes, and whether its channel has earned the room.
     fn pay_for_page(&mut self, connection: ConnectionId, bytes: u64) -> Option<(Ticket, bool)> {
         let record = self.sessions[&connection].tag.and_then(|tag| self.channels.get(&tag));
         let mut own = None;
@@ -67,8 +67,8 @@ impl Relay {
         {
             let (account, allowances) = ((ticket.tag, Cargo::Pages), &mut self.towers.allowances);
             if record.funding().is_none_or(|funding| funding.is_in_a_block()) {
-                let is_paid = allowances.take(account, &record.channel, bytes, self.now_ms);
-                return is_paid.then_some((ticket, true));
+                let source = allowances.take(account, &record.channel, bytes, self.now_ms)?;
+                return Some((ticket, source == Source::Earned));
             }
             own = Some(ticket);
         }

@@ -130,7 +130,13 @@ impl Liar {
                 let run = Run { penalties, claim: Claim::Absent, ..parcel.run.clone() };
                 let parcel = Parcel { run, ..parcel };
                 let (Envelope { body, keys }, _) = Envelope::seal(Secret([3; 32]), &parcel, &[key]);
-                ToTower::Upload { request, ticket: ticket.clone(), key: keys[0], body }
+                ToTower::Upload {
+                    request,
+                    ticket: ticket.clone(),
+                    key: keys[0],
+                    body,
+                    is_earned: true,
+                }
             };
             let next = parcel.run.penalties.last().map_or(0, |record| record.state + 1);
             match self.lie {

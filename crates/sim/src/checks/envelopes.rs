@@ -52,7 +52,7 @@ impl Env {
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
             ToTower::Keep(_) | ToTower::Diary(_) => return,
-            ToTower::Upload { request, ticket, key, body } => {
+            ToTower::Upload { request, ticket, key, body, .. } => {
                 let agree = || {
                     PairKey::new(
                         &self.shape.seed_of(frame.to).link_key(),

@@ -578,7 +578,6 @@ fn a_relay_carries_little_more_for_a_channel_than_its_states_need() {
 }
 
 #[test]
-#[should_panic(expected = "the quota is full")]
 fn many_funded_channels_cannot_fill_a_relays_quota() {
     assert_guarded_after_junk(6, true);
 }
@@ -612,7 +611,6 @@ fn control_one_strangers_pages_stop_no_top_up() {
 }
 
 #[test]
-#[should_panic(expected = "the payee gets no top-up")]
 fn many_strangers_pages_stop_no_top_up() {
     assert_topped_up_after_junk_pages(4);
 }

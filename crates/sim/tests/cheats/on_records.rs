@@ -104,7 +104,13 @@ fn upload_junk(world: &mut World, uploader: Option<Secret>) {
         let key = PairKey::new(&own, &entry.link_key, &ticket.tag).unwrap();
         let (envelope, _) = Envelope::seal(Secret([3; 32]), &parcel, &[key]);
         let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
-        let upload = ToTower::Upload { request, ticket: ticket.into(), key, body: envelope.body };
+        let upload = ToTower::Upload {
+            request,
+            ticket: ticket.into(),
+            key,
+            body: envelope.body,
+            is_earned: true,
+        };
         assert!(say(&mut world.env, RELAY, tower, &upload));
     }
     world.run_for(100);

@@ -31,7 +31,13 @@ fn junk(ticket: &Ticket, signer: u8, state: StateNumber) -> Parcel {
 fn upload(world: &mut World, tower: Party, ticket: Ticket, key: PairKey, parcel: &Parcel) {
     let (envelope, _) = Envelope::seal(Secret([3; 32]), parcel, &[key]);
     let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
-    let upload = ToTower::Upload { request, ticket: ticket.into(), key, body: envelope.body };
+    let upload = ToTower::Upload {
+        request,
+        ticket: ticket.into(),
+        key,
+        body: envelope.body,
+        is_earned: true,
+    };
     assert!(say(&mut world.env, RELAY, tower, &upload));
 }
 

@@ -54,11 +54,17 @@ impl<S: Store> Archive<S> {
         })
     }
 
-    pub fn diary_quota_of_a_relay(&self) -> u64 {
+    /// For pages that cost their sender nothing. Half of each quota is kept from them.
+    pub fn has_spare_room_for_pages(&self, relay: RelayId) -> bool {
+        self.diary_bytes_of(relay) < self.diary_quota_of_a_relay() / 2
+            && self.totals.all_diary_bytes() < self.quotas.disk_bytes / QUOTA_PART / 2
+    }
+
+    fn diary_quota_of_a_relay(&self) -> u64 {
         self.quotas.relay_bytes / QUOTA_PART
     }
 
-    pub fn diary_bytes_of(&self, relay: RelayId) -> u64 {
+    fn diary_bytes_of(&self, relay: RelayId) -> u64 {
         self.totals.diary_bytes.get(&relay).copied().unwrap_or(0)
     }
 

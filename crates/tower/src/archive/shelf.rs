@@ -194,6 +194,14 @@ impl<S: Store> Archive<S> {
         if added_records > 0 { Filed::Stored } else { Filed::Needless }
     }
 
+    /// For records that cost their sender nothing. The last eighth of each quota is kept from them.
+    pub fn has_spare_room(&self, relay: RelayId) -> bool {
+        let of_relay = self.totals.relay_bytes.get(&relay).copied().unwrap_or(0);
+        [(of_relay, self.quotas.relay_bytes), (self.totals.bytes, self.quotas.disk_bytes)]
+            .into_iter()
+            .all(|(used, quota)| used < quota - quota / 8)
+    }
+
     /// Whether the quotas and the disk allow `old` to become `new`.
     pub(super) fn has_room(&self, name: &ShelfName, old: Option<&Shelf>, new: &Shelf) -> bool {
         let growth = new.bytes.saturating_sub(old.map_or(0, |old| old.bytes));

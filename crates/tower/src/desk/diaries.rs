@@ -50,11 +50,11 @@ impl DiaryDesk {
         request: &DiaryRequest,
     ) -> Result<bool> {
         match *request {
-            DiaryRequest::Write { request, ticket, is_funded, ref upload } => {
+            DiaryRequest::Write { request, ticket, is_earned, ref upload } => {
                 // A relay passes on any key that its phone names.
                 let Some(pair_key) = self.pair_key(upload) else { return Ok(true) };
                 let reply = Reply { connection, request, pair_key, subject: upload.page.subject() };
-                match self.file(archive, (&ticket, is_relay && is_funded), upload)? {
+                match self.file(archive, (&ticket, is_relay && is_earned), upload)? {
                     Filed::Full => self.answer(archive, &reply, Finding::Full),
                     Filed::Refused => self.answer(archive, &reply, Finding::Denied),
                     // A repeat waits too, as its first copy may not be durable yet.
@@ -82,16 +82,13 @@ impl DiaryDesk {
     fn file<S: Store>(
         &self,
         archive: &mut Archive<S>,
-        (ticket, is_vouched): (&Ticket, bool),
+        (ticket, is_earned): (&Ticket, bool),
         PageUpload { diary, page, .. }: &PageUpload,
     ) -> Result<Filed> {
-        if !is_vouched && !ticket.is_valid(&self.directory) {
+        if !is_earned && !ticket.is_valid(&self.directory) {
             return Ok(Filed::Refused);
         }
-        // Anybody gets tickets for the asking, so half the room is kept for funded channels.
-        let is_kept_out = !is_vouched
-            && archive.diary_bytes_of(ticket.relay) >= archive.diary_quota_of_a_relay() / 2;
-        if self.is_retiring || is_kept_out {
+        if self.is_retiring || !(is_earned || archive.has_spare_room_for_pages(ticket.relay)) {
             return Ok(Filed::Full);
         }
         archive.file_page(&self.directory, (diary, ticket), page)

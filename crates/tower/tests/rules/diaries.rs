@@ -50,7 +50,7 @@ fn offer(
         (key(wallet).public(), seed("diary", wallet).link_key(), page.subject());
     let (request, upload) =
         (RequestId { session: 0, number: 0 }, PageUpload { diary, writer: writer.public(), page });
-    tell(rig, tower, RELAY, DiaryRequest::Write { request, ticket, is_funded: true, upload });
+    tell(rig, tower, RELAY, DiaryRequest::Write { request, ticket, is_earned: true, upload });
     rig.settle();
     let attestation = rig.nodes[tower].answers.pop()?.attestation;
     let pair = pair_key(&writer, &seed("tower", tower).link_key().public(), &diary).unwrap();
@@ -207,7 +207,7 @@ fn wallets_with_no_funded_channel_leave_half_of_the_room_to_the_others() {
         let (diary, writer) = (key(*wallet).public(), seed("diary", *wallet).link_key().public());
         let upload = PageUpload { diary, writer, page: page(*wallet, 0, 0) };
         let request = RequestId { session: 0, number: 0 };
-        let write = DiaryRequest::Write { request, ticket: ticket(0), is_funded: false, upload };
+        let write = DiaryRequest::Write { request, ticket: ticket(0), is_earned: false, upload };
         tell(&mut rig, 0, RELAY, write);
         rig.settle();
         rig.nodes[0].answers.pop().unwrap().attestation.finding == Full

@@ -3,13 +3,16 @@
 use tallyfern_tower::{Input, Quotas};
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{self, Full, Good};
+use tallyfern_wire::tower::ToTower;
 
-use crate::rig::Rig;
+use crate::rig::{RELAY, Rig};
+use crate::support::network::seed;
 use crate::support::phone::{Uploader, junk};
 
 /// Uploads until the tower refuses, and returns how many records it took.
 fn fill(rig: &mut Rig, channel: u8, relay: u16) -> u64 {
     let phone = Uploader::new(Tag([channel; 16]), channel.into(), relay, 0);
+    rig.accept(0, RELAY, seed("relay", relay.into()).link_key().public());
     let taken = (0..).find(|&state| rig.ask(0, &phone.upload(&[junk(state)])) != Good).unwrap();
     assert_eq!(rig.ask(0, &phone.upload(&[junk(taken)])), Full);
     assert_eq!(rig.ask(0, &phone.upload(&[junk(0)])), if taken > 0 { Good } else { Full });
@@ -25,6 +28,28 @@ fn a_ticket_a_relay_and_the_disk_each_have_a_limit_that_outlasts_a_restart() {
     rig.start(0);
     assert_eq!([fill(&mut rig, 3, 0), fill(&mut rig, 4, 1)], [0, 8]);
     assert_eq!(rig.records(0), 23);
+}
+
+#[test]
+fn records_that_cost_nothing_leave_the_end_of_each_quota_to_those_that_are_earned() {
+    let limits = [
+        Quotas { relay_bytes: 20_000, ..Quotas::UNLIMITED },
+        Quotas { disk_bytes: 20_000, ..Quotas::UNLIMITED },
+    ];
+    // The link is the first relay's, so its word does not count for the second's tickets.
+    for (quotas, relay) in limits.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut rig = Rig::with_quotas(1, quotas);
+        let stranger = Uploader::new(Tag([9; 16]), 9, relay, 0);
+        let mut upload = |state| {
+            let mut question = stranger.upload(&[junk(state)]);
+            let ToTower::Upload { is_earned, .. } = &mut question.message else { unreachable!() };
+            *is_earned = relay == 1;
+            rig.ask(0, &question)
+        };
+        assert!((0..1000).any(|state| upload(state) == Full));
+        assert_eq!(upload(0), Good, "a repeat needs no room");
+        assert!(fill(&mut rig, 1, relay) >= 8);
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl Uploader {
         let fresh = Secret(self.ticket.uploader.0).derive("envelope", &[&codec::encode(parcel)]);
         let (Envelope { body, keys }, subject) = Envelope::seal(fresh, parcel, &[self.pair_key]);
         let (request, ticket) = (RequestId { session: 0, number: 0 }, Box::new(self.ticket));
-        let message = ToTower::Upload { request, ticket, key: keys[0], body };
+        let message = ToTower::Upload { request, ticket, key: keys[0], body, is_earned: true };
         Question { message, subject, pair_key: self.pair_key }
     }
 

@@ -167,7 +167,7 @@ impl Wallet {
         }
         let ticket = self.account.diary.writer.ticket().expect("the caller has seen it");
         let request = RequestId { session: 0, number };
-        let write = DiaryRequest::Write { request, ticket, is_funded: false, upload };
+        let write = DiaryRequest::Write { request, ticket, is_earned: false, upload };
         let bytes = codec::encode(&ToTower::Diary(Box::new(write)));
         for tower in self.setup.directory.clone().group(group) {
             let link = self.covered().diary.courier.link_to(tower.id).unwrap_or_else(|| {

@@ -123,8 +123,13 @@ impl Wallet {
                 (vec![tower.address.clone()], codec::encode(&directory.serial));
             self.output(Output::Dial { link, addresses, own_key, peer_key: tower.link_key, hello });
             let (request, ticket) = (RequestId { session: 0, number }, Box::new(ticket));
-            let bytes =
-                codec::encode(&ToTower::Upload { request, ticket, key, body: body.clone() });
+            let bytes = codec::encode(&ToTower::Upload {
+                request,
+                ticket,
+                key,
+                body: body.clone(),
+                is_earned: false,
+            });
             self.share_link(bytes.len() as u64);
             self.output(Output::Send { link, bytes });
             links.insert(link, pair);

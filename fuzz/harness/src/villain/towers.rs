@@ -102,7 +102,7 @@ impl Villain {
                     world,
                     from,
                     Who::Tower(tower),
-                    &ToTower::Upload { request, ticket, key, body },
+                    &ToTower::Upload { request, ticket, key, body, is_earned: true },
                 );
             }
             Who::Tower(_) => {}

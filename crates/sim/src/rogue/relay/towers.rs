@@ -78,7 +78,7 @@ impl Host {
         if !self.dice.plays(env, Move::DropUpload) {
             self.forward(env, (connection, request), group, reveal, |request, ticket, place| {
                 let (key, body) = (envelope.keys[place], envelope.body.clone());
-                ToTower::Upload { request, ticket: Box::new(ticket), key, body }
+                ToTower::Upload { request, ticket: Box::new(ticket), key, body, is_earned: true }
             });
         }
     }
