@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::records::state_number;
-use tallyfern_tower::Store;
+use tallyfern_tower::{Store, ToMate};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
 use tallyfern_wire::gate::{GatedClaim, is_gated};
 use tallyfern_wire::tower::{FromTower, ToTower};
-use tallyfern_wire::{ConnectionId, StateNumber, Tag};
+use tallyfern_wire::{ConnectionId, StateNumber, Tag, codec};
 
 use crate::{Env, Frame, Party};
 
@@ -28,6 +28,8 @@ pub(crate) struct Envelopes {
     unanswered: BTreeMap<Request, (Tag, Vec<Record>)>,
     /// The towers that have acknowledged a state's penalty record (false) or claim record (true).
     acknowledged: BTreeMap<(Tag, StateNumber, bool), BTreeSet<Party>>,
+    /// The claim records that have been sent for each state. Any one does for the others.
+    claims: BTreeMap<(Tag, StateNumber), BTreeSet<Vec<u8>>>,
 }
 
 impl Envelopes {
@@ -66,6 +68,9 @@ impl Env {
                 (request, ticket.tag, records)
             }
         };
+        for claim in records.iter().filter(|it| is_claim(it)) {
+            envelopes.claims.entry((tag, claim.state)).or_default().insert(claim.bytes.clone());
+        }
         let claimed = records.iter().find(|it| is_claim(it)).map(|it| it.state);
         let is_covered = |state| {
             envelopes.has_quorum(tag, state, false)
@@ -115,14 +120,50 @@ impl Env {
         self.require(Party::Phone(phone), is_whole, "R20", "it reveals under a short window");
     }
 
+    fn is_on_disk(&self, tower: Party, record: &[u8]) -> bool {
+        let has_it = |value: &[u8]| value.windows(record.len()).any(|it| it == record);
+        let mut entries = self.tower_stores[&tower].range(Vec::new()..vec![u8::MAX]);
+        entries.any(|entry| entry.is_ok_and(|(_, value)| has_it(&value)))
+    }
+
+    fn require_claim_on_disk(&mut self, tower: Party, tag: Tag, state: StateNumber) {
+        let claims = &self.wiretap.envelopes.claims[&(tag, state)];
+        let is_stored = claims.iter().any(|claim| self.is_on_disk(tower, claim));
+        self.require(
+            tower,
+            is_stored,
+            "R15",
+            "it calls a claim record taken that is not on its disk",
+        );
+    }
+
+    pub(super) fn check_offers(&mut self, frame: &Frame) {
+        let Ok(ToMate::Offer(offers)) = codec::decode(&frame.bytes) else { return };
+        for claim in offers.iter().filter_map(|offer| offer.run.claim.record()) {
+            let is_stored = self.is_on_disk(frame.from, &claim.bytes);
+            self.require(
+                frame.from,
+                is_stored,
+                "R15",
+                "it gives its share for a claim record that is not on its disk",
+            );
+        }
+    }
+
     pub(super) fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
         let (tower, height) = (frame.from, answer.attestation.height);
         let key = (frame.connection, answer.request.session, answer.request.number);
         let request = self.wiretap.envelopes.unanswered.remove(&key);
-        let Some((tag, records)) = request.filter(|_| answer.attestation.finding == Finding::Good)
-        else {
-            return;
-        };
+        let Some((tag, records)) = request else { return };
+        match answer.attestation.finding {
+            Finding::Good => {}
+            Finding::Taken => {
+                let claims = records.iter().filter(|it| is_claim(it));
+                return claims
+                    .for_each(|claim| self.require_claim_on_disk(tower, tag, claim.state));
+            }
+            _ => return,
+        }
         let status =
             self.hosted(tag).map(|(_, it)| self.chain.ledger.output(it.channel.terms().funding));
         let is_spent = matches!(status, Some(OutputStatus::Spent(spend)) if spend.height <= height);

@@ -87,7 +87,7 @@ impl Env {
                     }
                 }
             }
-            (Party::Tower(_), Party::Tower(_)) => {}
+            (Party::Tower(_), Party::Tower(_)) => self.check_offers(frame),
             (_, Party::Tower(_)) => {
                 frame.messages().into_iter().for_each(|it| self.check_request(frame, it))
             }
