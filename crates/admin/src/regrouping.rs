@@ -55,12 +55,17 @@ impl<'a> Regrouping<'a> {
                 tower.id
             ));
         }
+        let hint = match leaving.len() < directory.group(group).count() {
+            true => ", which may wait a third of the claim window for its silent mate",
+            false => "",
+        };
         for heirs in directory.serving_groups().filter(|_| !leaving.is_empty()) {
             let answering = self.answers_of(heirs, is_forced)?;
             if answering.len() < directory.quorum(heirs) {
                 return Err(format!("{heirs} has too few towers running to take records over"));
             }
-            answering.iter().try_for_each(|heir| check_heir(heir, &leaving))?;
+            let copied = answering.iter().try_for_each(|heir| check_heir(heir, &leaving));
+            copied.map_err(|refusal| refusal + hint)?;
         }
         if let Some(tower) = leaving.iter().find(|tower| tower.open_cases > 0) {
             return Err(format!("{} has penalties or claims that are yet to confirm", tower.id));

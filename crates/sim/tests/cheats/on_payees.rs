@@ -258,26 +258,34 @@ fn a_colluding_tower_gets_the_key_only_from_a_mate_that_then_claims() {
 /// The colluder keeps the record until the heirs have finished, and asks a mate for the key just
 /// before their group is switched off.
 #[test]
-#[should_panic(expected = "a colluder\n  left: (1000000, 799799)")]
 fn a_colluding_tower_cannot_rob_a_payee_as_its_group_is_removed() {
-    offer_to_a_retiring_mate(0);
-}
-
-#[test]
-fn control_heirs_that_have_time_copy_what_a_retiring_tower_has_given_the_key_for() {
-    offer_to_a_retiring_mate(3000);
-}
-
-fn offer_to_a_retiring_mate(until_removal_ms: u64) {
     let mut plot = Plot::new(1);
     plot.world.vanish(PAYEE);
     grow(&mut plot.world);
     retire(&mut plot.world, GroupId(0));
     let tag = plot.forger.state().channel.terms().tag();
     plot.colluder.offer(&mut plot.world.env, tag, TOWERS[1], false);
-    wait(&mut plot.world, |_| plot.colluder.has_opened(tag));
-    plot.world.run_for(until_removal_ms);
+    _ = plot.world.run_until(3000, |_| plot.colluder.has_opened(tag));
     plot.world.remove_group(GroupId(0), false).unwrap();
+    plot.assert_outcome(false);
+}
+
+/// The colluder does not tell its mates that it has no more to offer.
+#[test]
+fn heirs_copy_whatever_a_retiring_tower_has_given_the_key_for() {
+    let mut plot = Plot::new(1);
+    plot.world.vanish(PAYEE);
+    grow(&mut plot.world);
+    plot.world.retire_group(GroupId(0)).unwrap();
+    (1..6).for_each(|tower| plot.world.restart_tower(tower));
+    plot.world.run_for(4000);
+    plot.offer_to(TOWERS[1]);
+    plot.world.restart_tower(0);
+    let is_removed = (0..1000).any(|_| {
+        plot.world.run_for(10);
+        plot.world.remove_group(GroupId(0), false).is_ok()
+    });
+    assert!(is_removed);
     plot.assert_outcome(true);
 }
 

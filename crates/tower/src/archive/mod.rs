@@ -79,6 +79,9 @@ pub(crate) struct Totals {
     /// The first tip of this store, or of the oldest that it has been filled from.
     #[serde(with = "upgrade::added")]
     pub records_since: Height,
+    /// It takes no further claim record from a mate, so its heirs can have all for good.
+    #[serde(with = "upgrade::added")]
+    pub is_sealed: bool,
 }
 
 impl Totals {
@@ -112,7 +115,7 @@ pub(crate) struct Archive<S> {
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
     pub keyless: Keyless,
-    /// The mark at which every key that a mate has been promised is on disk.
+    /// The mark at which every key that a mate has been promised is on disk, and the seal.
     pub keys_mark: u64,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
@@ -139,6 +142,7 @@ impl<S: Store> Archive<S> {
                 diary_bytes: BTreeMap::new(),
                 was_refilled: false,
                 records_since: Height::MAX,
+                is_sealed: false,
             },
         };
         keys::check_shelf_id(totals.next_shelf_id)?;
@@ -176,6 +180,13 @@ impl<S: Store> Archive<S> {
     pub fn note_refilled(&mut self) {
         if !std::mem::replace(&mut self.totals.was_refilled, true) {
             self.stage_totals();
+        }
+    }
+
+    pub fn seal(&mut self) {
+        if !std::mem::replace(&mut self.totals.is_sealed, true) {
+            self.stage_totals();
+            self.keys_mark = self.mark();
         }
     }
 

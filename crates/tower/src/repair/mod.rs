@@ -7,11 +7,13 @@
 
 mod diaries;
 mod offers;
+mod parting;
 mod puller;
 mod supplier;
 
 pub(crate) use offers::{MAX_OFFERS, MAX_UNANSWERED, Offerer, Ripeness, take_offer};
 pub use offers::{Offer, Reply};
+pub(crate) use parting::Parting;
 pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
@@ -36,6 +38,8 @@ pub enum ToMate {
     ListAgain,
     FetchDiaries(Vec<(VerifyKey, Wanted)>),
     Offer(Vec<Offer>),
+    /// From a retiring tower, which will need no further key. It has no answer.
+    NoMoreOffers,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
 
-use super::PAGE_BYTES;
+use super::{PAGE_BYTES, ToMate};
 use crate::archive::{Archive, Bearer, Filed, Funding, Line, Room, ShelfName};
 use crate::store::{Result, Store};
 
@@ -73,6 +73,7 @@ pub(crate) struct Offerer {
     /// For each line, the most urgent first.
     passes: [Pass; 2],
     unanswered: VecDeque<(Line, Vec<(ShelfName, StateNumber)>)>,
+    has_ended: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,7 +84,12 @@ struct Pass {
 
 impl Offerer {
     pub fn new(mate: TowerId) -> Self {
-        Self { mate, passes: Default::default(), unanswered: VecDeque::new() }
+        Self { mate, passes: Default::default(), unanswered: VecDeque::new(), has_ended: false }
+    }
+
+    /// Gives the last word, once for each link.
+    pub fn end(&mut self) -> Option<ToMate> {
+        (!std::mem::replace(&mut self.has_ended, true)).then_some(ToMate::NoMoreOffers)
     }
 
     /// Records of open channels are due if their numbers are below `ripe`.
@@ -191,6 +197,7 @@ pub(crate) fn take_offer<S: Store>(
     let (bearer, room) = match funding.published(slot) {
         // Its penalty records came with it.
         _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
+        _ if archive.totals.is_sealed => return Ok(Reply::Never),
         _ if !is_following => return Ok(Reply::NotNow),
         // The relay can fill its own quota, and a close makes room for only one run.
         Some(published) if term.admits_offer(published, tip) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Height, StateNumber};
+use tallyfern_wire::{Height, StateNumber, TowerId};
 
 use super::diaries::{self, DiarySupplier};
 use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
@@ -15,7 +15,8 @@ const SWEEP_INTERVAL_MS: u64 = 60 * 60 * 1000;
 
 pub(crate) struct Supplier {
     sweep: Sweep,
-    is_for_heir: bool,
+    /// `None` for an heir.
+    mate: Option<TowerId>,
     grown: BTreeSet<ShelfName>,
     /// What is left of an earlier `grown`. It goes first, so that no shelves can hide the others.
     overdue: BTreeSet<ShelfName>,
@@ -30,10 +31,10 @@ enum Sweep {
 }
 
 impl Supplier {
-    pub fn for_mate() -> Self {
+    pub fn for_heir() -> Self {
         Self {
             sweep: Sweep::After(None),
-            is_for_heir: false,
+            mate: None,
             grown: BTreeSet::new(),
             overdue: BTreeSet::new(),
             diaries: DiarySupplier::new(),
@@ -41,13 +42,21 @@ impl Supplier {
         }
     }
 
-    pub fn for_heir() -> Self {
-        Self { is_for_heir: true, ..Self::for_mate() }
+    pub fn for_mate(mate: TowerId) -> Self {
+        Self { mate: Some(mate), ..Self::for_heir() }
+    }
+
+    pub fn mate(&self) -> Option<TowerId> {
+        self.mate
+    }
+
+    fn is_for_heir(&self) -> bool {
+        self.mate.is_none()
     }
 
     /// The link's first frame, if it is not to be empty. An heir waits for it.
     pub fn greeting(&self) -> Option<FromMate> {
-        self.is_for_heir.then(|| FromMate::Listing {
+        self.is_for_heir().then(|| FromMate::Listing {
             shelves: Vec::new(),
             more: true,
             since: Height::MAX,
@@ -75,10 +84,12 @@ impl Supplier {
         now_ms: u64,
         request: ToMate,
         mut take_offer: impl FnMut(&mut Archive<S>, Offer) -> Result<Reply>,
-    ) -> Result<FromMate> {
-        match request {
+    ) -> Result<Option<FromMate>> {
+        let answer = match request {
+            ToMate::NoMoreOffers => return Ok(None),
             ToMate::Offer(offers) => {
-                let offers = offers.into_iter().take(if self.is_for_heir { 0 } else { MAX_OFFERS });
+                let offers =
+                    offers.into_iter().take(if self.is_for_heir() { 0 } else { MAX_OFFERS });
                 offers
                     .map(|it| take_offer(archive, it))
                     .collect::<Result<_>>()
@@ -92,7 +103,8 @@ impl Supplier {
             }
             ToMate::Fetch(wants) => copy(archive, wants),
             ToMate::FetchDiaries(wants) => diaries::copy(archive, &wants),
-        }
+        };
+        answer.map(Some)
     }
 
     fn next_grown(&mut self) -> Option<ShelfName> {
@@ -104,7 +116,7 @@ impl Supplier {
 
     fn list<S: Store>(&mut self, archive: &mut Archive<S>, now_ms: u64) -> Result<FromMate> {
         // An heir would fetch everything again.
-        if !self.is_for_heir
+        if !self.is_for_heir()
             && matches!(self.sweep, Sweep::Ended { at_ms } if now_ms >= at_ms + SWEEP_INTERVAL_MS)
         {
             (self.sweep, self.diaries) = (Sweep::After(None), DiarySupplier::new());
@@ -133,8 +145,8 @@ impl Supplier {
             };
             more |= shelves.len() == MAX_SHELVES;
         }
-        // An heir cannot open what was sealed for this group, so it has all only once each has its key.
-        more |= self.is_for_heir && archive.keyless.awaits_keys();
+        // An heir cannot open this group's claim records, so it has all only once no key can come.
+        more |= self.is_for_heir() && (!archive.totals.is_sealed || archive.keyless.awaits_keys());
         let (more, since) = (more || self.diaries.has_backlog(), archive.totals.records_since);
         Ok(FromMate::Listing { shelves, more, since })
     }
@@ -169,7 +181,7 @@ mod tests {
     #[test]
     fn shelves_that_keep_growing_do_not_hide_anothers_growth() {
         let mut archive = Archive::open(MemoryStore::default(), Quotas::UNLIMITED).unwrap();
-        let mut supplier = Supplier::for_mate();
+        let mut supplier = Supplier::for_mate(TowerId(1));
         supplier.list(&mut archive, 0).unwrap();
         let name =
             |tag| ShelfName { tag: Tag([tag; 16]), writer: Writer::Stamp(VerifyKey([0; 32])) };

@@ -345,32 +345,82 @@ fn the_only_tower_of_a_group_claims_alone() {
     assert!(is_paid(&mut rig, &channel));
 }
 
-#[test]
-fn an_heir_has_inherited_only_once_it_has_the_keys() {
-    fn split(directory: &mut Directory) {
-        directory.towers[3].group = GroupId(1);
-    }
-    fn retire(directory: &mut Directory) {
-        split(directory);
-        directory.group_changes =
-            vec![GroupChange { group: GroupId(0), to: GroupStatus::Retiring }];
-    }
+/// Tower 3 is a group of its own. None runs yet.
+fn with_heir() -> (Rig, Channel) {
     let mut rig = Rig::new(4);
+    let channel = rig.open_channel();
     (0..4).for_each(|tower| rig.kill(tower));
     rig.regroup = split;
+    (rig, channel)
+}
+
+fn split(directory: &mut Directory) {
+    directory.towers[3].group = GroupId(1);
+}
+
+fn retire(directory: &mut Directory) {
+    split(directory);
+    directory.group_changes = vec![GroupChange { group: GroupId(0), to: GroupStatus::Retiring }];
+}
+
+fn inherited(rig: &Rig) -> usize {
+    rig.nodes[3].tower.as_ref().unwrap().status(0).inherited_from.len()
+}
+
+/// A third of the claim window.
+const MATES_PATIENCE_MS: u64 = 600_000;
+
+fn pass_ms(rig: &mut Rig, ms: u64) {
+    rig.now_ms += ms;
+    rig.mine(3);
+}
+
+#[test]
+fn an_heir_has_inherited_only_once_it_has_the_keys() {
+    let (mut rig, channel) = with_heir();
     rig.start(0);
-    let channel = rig.open_channel();
+    rig.mine(1);
     assert_eq!(rig.upload(0, &channel, &[gated(&channel)]), Finding::Good);
     rig.kill(0);
     rig.regroup = retire;
     [0, 3].into_iter().for_each(|tower| rig.start(tower));
-    rig.mine(10);
-    let sources = |rig: &Rig| rig.nodes[3].tower.as_ref().unwrap().status(0).inherited_from.len();
-    assert_eq!(sources(&rig), 0);
+    pass_ms(&mut rig, MATES_PATIENCE_MS);
+    assert_eq!(inherited(&rig), 0);
     rig.start(1);
-    rig.mine(3);
-    assert_eq!(sources(&rig), 2);
+    pass_ms(&mut rig, MATES_PATIENCE_MS);
+    assert_eq!(inherited(&rig), 2);
     [0, 1].into_iter().for_each(|tower| rig.kill(tower));
+    rig.publish(channel.commitment(1));
+    assert!(is_paid(&mut rig, &channel));
+}
+
+/// The colluder plays dead, so that its group is removed by force.
+#[test]
+fn a_tower_whose_heir_has_finished_gives_no_new_key_even_after_a_restart() {
+    let (mut rig, channel) = with_heir();
+    rig.regroup = retire;
+    (1..4).for_each(|tower| rig.start(tower));
+    pass_ms(&mut rig, MATES_PATIENCE_MS - 10_000);
+    assert_eq!(inherited(&rig), 0);
+    pass_ms(&mut rig, 10_000);
+    assert_eq!(inherited(&rig), 2);
+    let offer = offer_by(&channel.uploader(0), &channel);
+    assert!(!gives_key(&mut rig, 1, &offer));
+    rig.kill(1);
+    rig.start(1);
+    rig.mine(1);
+    assert!(!gives_key(&mut rig, 1, &offer));
+}
+
+#[test]
+fn a_retiring_tower_helps_a_mate_with_an_older_directory_for_as_long_as_that_runs() {
+    let (mut rig, channel) = with_heir();
+    rig.start(1);
+    rig.regroup = retire;
+    [2, 3].into_iter().for_each(|tower| rig.start(tower));
+    pass_ms(&mut rig, 2 * MATES_PATIENCE_MS);
+    assert_eq!(inherited(&rig), 0);
+    assert_eq!(rig.upload(1, &channel, &[gated(&channel)]), Finding::Good);
     rig.publish(channel.commitment(1));
     assert!(is_paid(&mut rig, &channel));
 }
