@@ -70,9 +70,10 @@ impl From<Error> for WalletError {
                 Problem::InUse | Problem::CopyInUse => Self::Busy,
                 _ => Self::Storage,
             },
-            Error::IdTaken(_) | Error::IdUnchecked(_) | Error::WithdrawalIdTaken(_) => {
-                Self::IdTaken
-            }
+            Error::IdTaken(_)
+            | Error::IdUnchecked(_)
+            | Error::IdPast(_)
+            | Error::WithdrawalIdTaken(_) => Self::IdTaken,
             Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
                 Self::TooLittleMoney
             }

@@ -9,10 +9,10 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, TowerId};
 
 use crate::phone::Transfer;
-use crate::{Mark, Payment};
+use crate::{IdSet, Mark, Payment};
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,8 +89,12 @@ pub struct Turn {
     pub payments: Vec<Payment>,
     /// When each payment or transfer began that a restore has found in the diary, by its number.
     pub recalled_ms: BTreeMap<u64, u64>,
-    /// For the books.
-    pub recalled_transfers: Vec<Transfer>,
+    /// For the books. The line of a close comes with its channel.
+    pub recalled_transfers: Vec<(Transfer, Option<Tag>)>,
+    /// Each replaces a stored transfer whose change it keeps.
+    pub proved_transfers: Vec<Transfer>,
+    /// Ids that a restore has found in the diary, perhaps without their orders. They add to those stored.
+    pub recalled_ids: IdSet,
     pub outputs: Vec<Output>,
     pub events: Vec<Event>,
     /// Poll again by this time, even with no input.

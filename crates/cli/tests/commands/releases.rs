@@ -246,7 +246,6 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "it is paid again")]
 fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
     let network = release("0.6.2");
     let (shell, _up) = (&network.shell, network.shell.up(""));

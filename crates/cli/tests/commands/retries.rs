@@ -156,7 +156,6 @@ fn a_restore_that_has_not_heard_its_towers_takes_no_order_for_a_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "the next channel is closed too")]
 fn a_close_that_is_repeated_after_a_restore_from_the_words_leaves_the_next_channel_open() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
@@ -169,7 +168,6 @@ fn a_close_that_is_repeated_after_a_restore_from_the_words_leaves_the_next_chann
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has no outcome")]
 async fn a_withdrawal_that_confirms_after_its_phone_is_lost_is_restored_as_withdrawn() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

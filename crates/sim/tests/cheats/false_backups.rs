@@ -338,7 +338,6 @@ fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it
 }
 
 #[test]
-#[should_panic(expected = "the hold is in no part of the balance")]
 fn a_hold_in_a_vault_that_a_backup_leaves_out_stays_in_the_balance() {
     let balance = restore_with_vault_left_out(true, true).wallet(PAYEE).balance();
     assert!(balance.stuck > START, "by the diary's state");

@@ -485,7 +485,6 @@ fn a_close_and_its_penalty_are_listed_once_however_often_the_phone_is_restored()
 }
 
 #[test]
-#[should_panic(expected = "a close is listed again")]
 fn a_penalty_is_listed_once_though_the_diary_comes_after_the_backup() {
     let mut world = after_a_close(true);
     let before = lines(&world);

@@ -89,6 +89,9 @@ pub(crate) struct Account {
     pub diary: Diary,
     #[serde(with = "upgrade::added")]
     pub backup_starts: BackupStarts,
+    /// The last line whose close the user has ordered.
+    #[serde(with = "upgrade::added")]
+    pub last_closed: Option<Line>,
 }
 
 impl Account {
@@ -127,6 +130,7 @@ impl Account {
             waited_ms: 0,
             diary: Diary::default(),
             backup_starts: BackupStarts::default(),
+            last_closed: None,
         }
     }
 }
@@ -384,7 +388,7 @@ impl StoredAccount {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let account = match bytes {
+        let mut account: Account = match bytes {
             [1, fields @ ..] => earlier::decode_version_1(fields)?,
             [2, fields @ ..] => earlier::decode_version_2(fields)?,
             [3, fields @ ..] => earlier::decode_version_3(fields)?,
@@ -393,6 +397,9 @@ impl StoredAccount {
             [5, fields @ ..] => upgrade::decode(fields)?,
             _ => upgrade::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
+        if bytes[0] < ACCOUNT_VERSION {
+            account.diary = Diary::of_upgrade(account.next_number);
+        }
         Ok(Self { account, changed: false, is_disowned: false })
     }
 

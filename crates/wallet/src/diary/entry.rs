@@ -8,13 +8,13 @@ use tallyfern_wire::channel::ExitSignatures;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber};
+use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber, Tag};
 
 use super::states::BriefState;
 use crate::account::{Account, Line};
 use crate::paying::{Origin, PayeeMark};
 use crate::phone::Transfer;
-use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage};
+use crate::{IdSet, Incoming, IncomingStage, Outgoing, OutgoingStage};
 
 /// A channel's line and index, as its volume's writer had them.
 pub(super) type ChannelName = (Line, u32);
@@ -29,6 +29,8 @@ pub(super) enum Subject {
     Progress(u64),
     Transfer(u64),
     Standing(ChannelName),
+    /// These add up, and replace nothing.
+    Ids,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,9 +40,10 @@ pub(super) enum Entry {
     /// With the Unix time in seconds at which it began.
     Payment(u64, u64, Begun),
     Progress(u64, Progress),
-    /// Likewise.
-    Transfer(u64, Transfer),
+    /// Likewise. The line of a close names its channel, so that a restore enters it once.
+    Transfer(u64, Transfer, Option<Tag>),
     Standing(ChannelName, Standing),
+    Ids(IdSet),
 }
 
 impl Entry {
@@ -50,8 +53,9 @@ impl Entry {
             Self::Channel(name, _) => Subject::Channel(name),
             Self::Payment(number, ..) => Subject::Payment(number),
             Self::Progress(number, _) => Subject::Progress(number),
-            Self::Transfer(_, transfer) => Subject::Transfer(transfer.number),
+            Self::Transfer(_, transfer, _) => Subject::Transfer(transfer.number),
             Self::Standing(name, _) => Subject::Standing(name),
+            Self::Ids(_) => Subject::Ids,
         }
     }
 }
@@ -66,11 +70,12 @@ pub(super) struct Head {
     pub moves: u32,
     /// False while its writer, restored with no diary, has yet to hear from a relay.
     pub names_all: bool,
+    pub last_closed: Option<Line>,
 }
 
 impl Head {
     pub fn of(account: &Account) -> Self {
-        let Account { relay, next_channel, room, moves, .. } = *account;
+        let Account { relay, next_channel, room, moves, last_closed, .. } = *account;
         let names_all = account.diary.names_all() || account.unasked.is_empty();
         Self {
             relay,
@@ -79,6 +84,7 @@ impl Head {
             past_relays: account.past_relays.clone(),
             moves,
             names_all,
+            last_closed,
         }
     }
 }
@@ -102,6 +108,8 @@ pub(super) struct Standing {
 pub(super) enum ChannelStage {
     /// Only the chain can tell whether it has the money: it is signed, or a reorg may bring it back.
     Possible,
+    /// Likewise, and its funding pays the withdrawal that is under way.
+    Withdrawing,
     Funded,
     Over,
 }

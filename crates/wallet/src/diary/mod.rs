@@ -12,15 +12,14 @@ mod overtaken;
 mod reader;
 mod reading;
 mod recalling;
+mod retelling;
 mod sending;
 mod states;
+mod transfers;
 mod writer;
-
-use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::GroupId;
-use tallyfern_wire::Tag;
 use tallyfern_wire::crypto::Secret;
 
 use self::courier::Courier;
@@ -28,6 +27,8 @@ use self::keys::DiaryKeys;
 use self::overtaken::Overtaking;
 use self::reader::Reader;
 use self::reading::Reading;
+use self::retelling::{Pace, Retelling};
+use self::transfers::RecalledTransfers;
 use self::writer::Writer;
 use crate::account::Home;
 use crate::{LinkId, Output, Wallet};
@@ -42,11 +43,17 @@ pub(crate) struct Diary {
     possible_homes: Vec<Home>,
     /// The last restore has read a diary that names every channel which these words have had.
     names_all: bool,
-    /// The channels that the last restore has read the end of. A backup may list them again.
-    ended: BTreeSet<Tag>,
+    transfers: RecalledTransfers,
 }
 
 impl Diary {
+    /// For a file whose history, up to this number, is from before diaries.
+    pub fn of_upgrade(next_number: u64) -> Self {
+        let mut diary = Self::default();
+        diary.writer.retell(Vec::new(), Some(Retelling::of_upgrade(next_number)));
+        diary
+    }
+
     /// If so, a silent relay can have no channel that the wallet does not know.
     pub fn names_all(&self) -> bool {
         self.names_all
@@ -54,7 +61,7 @@ impl Diary {
 
     /// Whether the history that was read has this channel's close already.
     pub fn has_end_of(&self, home: &Home) -> bool {
-        home.is_restored() && self.ended.contains(&home.ticket.tag)
+        home.is_restored() && self.transfers.has_close_of(home.ticket.tag)
     }
 
     pub fn possible_homes(&self) -> impl Iterator<Item = &Home> {
@@ -88,6 +95,7 @@ pub(crate) struct DiaryCalls {
     courier: Courier,
     reader: Reader,
     overtaking: Overtaking,
+    pace: Pace,
 }
 
 impl DiaryCalls {

@@ -1,8 +1,8 @@
 //! Telling the diary what has changed in the wallet.
 
 use tallyfern_channel::LiveState;
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::Lock;
+use tallyfern_wire::{PaymentHash, Tag};
 
 use super::entry::{
     Begun, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
@@ -110,9 +110,10 @@ impl News<'_> {
         let states = [first].into_iter().chain(others).map(|it| self.brief(it, is_publishing));
         let standing = Standing { stage, states: states.collect() };
         // The chain shows which of a line's channels has the money.
-        let has_same_state = [ChannelStage::Possible, ChannelStage::Funded]
-            .map(|it| Some(print_at(it)))
-            .contains(&known);
+        let has_same_state =
+            [ChannelStage::Possible, ChannelStage::Withdrawing, ChannelStage::Funded]
+                .map(|it| Some(print_at(it)))
+                .contains(&known);
         let haste = if has_same_state { Haste::None } else { Haste::Now };
         self.others.push((Entry::Standing(name, standing), Some(print_at(stage)), haste));
     }
@@ -121,10 +122,13 @@ impl News<'_> {
         let (wallet, account) = (self.wallet, &self.wallet.account);
         let is_open = |home: &&Home| !home.is_closed() || wallet.has_payments(home.line);
         let funded = account.homes().filter(is_open).map(|home| (home, ChannelStage::Funded));
-        let next = account.next.iter().map(|next| &next.home);
+        let next = account.next.iter().map(|next| (&next.home, next.withdrawn));
         let drafted = wallet.session().and_then(|session| session.application.drafted());
         let possible = account.unburied.spare_homes().chain(account.diary.possible_homes());
-        let possible = possible.chain(next).chain(drafted).map(|it| (it, ChannelStage::Possible));
+        let possible =
+            possible.map(|it| (it, 0)).chain(next).chain(drafted).map(|(it, withdrawn)| {
+                (it, if withdrawn > 0 { ChannelStage::Withdrawing } else { ChannelStage::Possible })
+            });
         let mut open = Vec::new();
         for (home, stage) in funded.chain(possible) {
             open.push((home.line, home.index));
@@ -144,6 +148,18 @@ impl News<'_> {
             let haste = if known.is_none() { Haste::Soon } else { Haste::None };
             self.others.push((Entry::Head(head), Some(print), haste));
         }
+    }
+}
+
+/// The books of a restored wallet work the other kinds out again.
+pub(super) fn is_told(transfer: &Transfer) -> bool {
+    use TransferStatus::*;
+    match transfer.status {
+        Deposited | ChainFee | Withdrawing | Withdrawn | Cancelled | Left | Closed | Penalized => {
+            true
+        }
+        Elsewhere => transfer.id.is_some(),
+        BroughtForward | Closing | Reversed | Corrected => false,
     }
 }
 
@@ -192,22 +208,15 @@ impl Wallet {
         ended.into_iter().for_each(|number| self.account.edit().diary.writer.end(number));
     }
 
-    /// The books of a restored wallet work the other kinds out again.
-    pub(crate) fn note_transfer(&mut self, transfer: Transfer) -> bool {
-        use TransferStatus::*;
-        let is_told = match transfer.status {
-            Deposited | ChainFee | Withdrawing | Withdrawn | Cancelled | Left | Closed
-            | Penalized => true,
-            Elsewhere => transfer.id.is_some(),
-            BroughtForward | Closing | Reversed | Corrected => false,
-        };
-        if !is_told || !self.keeps_diary() {
+    /// `closed` is the channel whose close it is. Tells whether the diary takes it.
+    pub(crate) fn note_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) -> bool {
+        if !is_told(&transfer) || !self.keeps_diary() {
             return false;
         }
         let (now_s, writer) = (self.now_ms / 1000, &mut self.account.edit().diary.writer);
         let began_s = writer.begin(transfer.number, now_s);
-        writer.tell(Entry::Transfer(began_s, transfer), None, Haste::Soon);
-        if transfer.status != Withdrawing {
+        writer.tell(Entry::Transfer(began_s, transfer, closed), None, Haste::Soon);
+        if transfer.status != TransferStatus::Withdrawing {
             writer.end(transfer.number);
         }
         true

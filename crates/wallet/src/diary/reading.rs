@@ -10,15 +10,15 @@ use tallyfern_wire::diary::{DiaryPage, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, Tag, TowerId};
+use tallyfern_wire::{GroupId, PaymentHash, Tag, TowerId};
 
 use super::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
 };
 use super::states::BriefState;
 use crate::account::Line;
-use crate::phone::Transfer;
-use crate::{IncomingStage, OutgoingStage};
+use crate::phone::{Transfer, TransferStatus};
+use crate::{IdSet, IncomingStage, OutgoingStage};
 
 /// A volume, and the number that its writer gave a payment or a transfer.
 pub(super) type Place = (u64, u64);
@@ -29,6 +29,7 @@ pub(super) struct Reading {
     keep_from: PageId,
     /// The latest about each subject of each volume, with the number of its page.
     entries: BTreeMap<(u64, Subject), (u32, Entry)>,
+    ids: IdSet,
     /// Those that have shown all that they have.
     towers: BTreeSet<TowerId>,
     /// The last page that each group has given.
@@ -49,11 +50,35 @@ pub(super) struct RecalledChannel<'a> {
     pub states: Vec<LiveState>,
     /// What each volume calls its line.
     pub lines: Vec<(u64, Line)>,
+    /// The volume whose unfinished withdrawal its funding pays.
+    pub withdraws_in: Option<u64>,
 }
 
 pub(super) enum Recalled<'a> {
     Payment(&'a Begun, Progress),
-    Transfer(Transfer),
+    /// With the channel whose close it is.
+    Transfer(Transfer, Option<Tag>),
+}
+
+/// What makes lines of different volumes one line.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Identity {
+    Sent(PaymentHash),
+    Claimed(PaymentHash),
+    Withdrawal(u64),
+    Close(Tag),
+}
+
+impl Recalled<'_> {
+    fn identity(&self) -> Option<Identity> {
+        match *self {
+            Self::Payment(Begun::Sent { face, .. }, _) => Some(Identity::Sent(face.hash)),
+            Self::Payment(claimed, _) => Some(Identity::Claimed(claimed.face().hash)),
+            Self::Transfer(it, closed) => {
+                closed.map(Identity::Close).or(it.id.map(Identity::Withdrawal))
+            }
+        }
+    }
 }
 
 /// A line of the history.
@@ -98,7 +123,9 @@ impl Reading {
         *last = page.id.max(*last);
         for entry in entries {
             let key = (volume, entry.subject());
-            if self.entries.get(&key).is_none_or(|(known, _)| *known < number) {
+            if let Entry::Ids(ids) = &entry {
+                self.ids = IdSet::union([&self.ids, ids]);
+            } else if self.entries.get(&key).is_none_or(|(known, _)| *known < number) {
                 self.entries.insert(key, (number, entry));
             }
         }
@@ -128,6 +155,10 @@ impl Reading {
 
     pub fn groups(&self) -> &BTreeMap<GroupId, PageId> {
         &self.groups
+    }
+
+    pub fn take_ids(&mut self) -> IdSet {
+        std::mem::take(&mut self.ids)
     }
 
     pub fn last_volume(&self) -> u64 {
@@ -176,11 +207,15 @@ impl Reading {
         for (volume, entry) in self.kept() {
             let &Entry::Channel(name @ (line, index), ref channel) = entry else { continue };
             let (stage, (states, lines)) = (ChannelStage::Possible, Default::default());
-            let first = RecalledChannel { channel, index, stage, states, lines };
+            let first =
+                RecalledChannel { channel, index, stage, states, lines, withdraws_in: None };
             let (recalled, rank) = channels.entry(channel.ticket.tag).or_insert((first, None));
             recalled.lines.push((volume, line));
             let Some(Standing { stage, states }) = self.standing(volume, name) else { continue };
             recalled.stage = *stage;
+            if *stage == ChannelStage::Withdrawing {
+                recalled.withdraws_in = Some(volume);
+            }
             if let latest @ Some(_) = states.first().map(BriefState::rank)
                 && latest > *rank
             {
@@ -193,13 +228,15 @@ impl Reading {
         channels
     }
 
-    /// Those that the wallet has yet to take in, oldest first. A payment that has gone on in a later
-    /// volume is given once, with the most that any volume knows of its end.
+    /// Those that the wallet has yet to take in, oldest first. One that several volumes tell of
+    /// is given once, with the most that any of them knows of its end.
     pub fn lines(&self) -> Vec<RecalledLine<'_>> {
         let (mut lines, mut latest) = (BTreeMap::<Place, RecalledLine>::new(), BTreeMap::new());
         for (volume, entry) in self.kept() {
             let (number, began_s, mut line) = match *entry {
-                Entry::Transfer(began_s, it) => (it.number, began_s, Recalled::Transfer(it)),
+                Entry::Transfer(began_s, it, closed) => {
+                    (it.number, began_s, Recalled::Transfer(it, closed))
+                }
                 Entry::Payment(number, began_s, ref begun) => {
                     let progress = self.get(volume, Subject::Progress(number));
                     let Some(&Entry::Progress(_, progress)) = progress else { continue };
@@ -208,15 +245,20 @@ impl Reading {
                 _ => continue,
             };
             let place = (volume, number);
-            if let Recalled::Payment(begun, progress) = &mut line
-                && let key = (matches!(begun, Begun::Sent { .. }), begun.face().hash)
-                && let Some(before) = latest.insert(key, place).filter(|it: &Place| it.0 < volume)
-                && let Some(Recalled::Payment(_, earlier)) = lines.get(&before).map(|it| &it.line)
-                && !is_lapsed(*earlier)
-            {
-                *progress = if is_proved(*earlier) { *earlier } else { *progress };
-                lines.remove(&before);
+            let identity = line.identity();
+            let before = identity.as_ref().and_then(|it| latest.get(it)).copied();
+            if let Some(before) = before.filter(|it: &Place| it.0 < volume) {
+                match (&lines[&before].line, &mut line) {
+                    (&Recalled::Payment(_, earlier), _) if is_lapsed(earlier) => {}
+                    (&Recalled::Payment(_, earlier), Recalled::Payment(_, progress)) => {
+                        *progress = if is_proved(earlier) { earlier } else { *progress };
+                        lines.remove(&before);
+                    }
+                    (Recalled::Transfer(earlier, _), _) if !is_in_doubt(earlier) => continue,
+                    _ => _ = lines.remove(&before),
+                }
             }
+            latest.extend(identity.map(|it| (it, place)));
             lines.insert(
                 place,
                 RecalledLine { place, began_s, line, is_known: place < self.known_before },
@@ -225,6 +267,10 @@ impl Reading {
         let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));
         lines.into_values().filter(is_new).collect()
     }
+}
+
+fn is_in_doubt(transfer: &Transfer) -> bool {
+    matches!(transfer.status, TransferStatus::Withdrawing | TransferStatus::Elsewhere)
 }
 
 /// Its payer may have had it claimed again.

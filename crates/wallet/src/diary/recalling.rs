@@ -1,6 +1,6 @@
 //! Taking what a restore has read into the wallet. A relay's backup then only adds to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tallyfern_channel::Channel;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
@@ -12,7 +12,6 @@ use super::keys::DiaryKeys;
 use super::reading::{Reading, Recalled, RecalledChannel, RecalledLine};
 use crate::account::{Custody, Home, Line};
 use crate::opening::payout_secret;
-use crate::phone::{Transfer, TransferStatus};
 use crate::reading::Facts;
 use crate::{Event, Incoming, IncomingStage, Outgoing, OutgoingStage, Wallet};
 
@@ -41,6 +40,7 @@ impl Wallet {
         let known_before = (account.diary.writer.volume(), account.next_number);
         account.diary.reading = Some(Box::new(Reading::new(known_before)));
         account.diary.names_all = false;
+        account.diary.transfers.forget_closes();
     }
 
     /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.
@@ -75,6 +75,7 @@ impl Wallet {
     /// Unless it `is_whole`, the reading goes on, and this is called again at its end.
     pub(super) fn recall_diary(&mut self, is_whole: bool) {
         let Some(mut reading) = self.account.edit().diary.reading.take() else { return };
+        self.turn.recalled_ids = reading.take_ids();
         let channels = reading.channels();
         self.recall_published_states(&channels);
         if reading.is_for_close() {
@@ -82,22 +83,16 @@ impl Wallet {
         }
         let ticket = channels.last().map(|it| it.channel.ticket);
         self.account.edit().diary.writer.resume(ticket, reading.groups());
-        let ended = channels.iter().filter(|it| it.stage == ChannelStage::Over);
-        self.account.edit().diary.ended = ended.map(|it| it.channel.ticket.tag).collect();
+        self.account.edit().diary.transfers.note_ended(&channels);
         let lines = self.recall_channels(&channels);
-        let (history, mut ids) = (reading.lines(), BTreeSet::new());
+        let history = reading.lines();
         for line in &history {
             match line.line {
                 Recalled::Payment(begun, progress) => {
                     let home = lines.get(&(line.place.0, progress.line)).copied();
                     self.recall_payment(line, begun, progress, home);
                 }
-                Recalled::Transfer(it)
-                    if !line.is_known && it.id.is_none_or(|id| ids.insert(id)) =>
-                {
-                    self.recall_transfer(it, line.began_s)
-                }
-                Recalled::Transfer(_) => {}
+                Recalled::Transfer(it, closed) => self.recall_transfer(line, it, closed, &channels),
             }
         }
         // The wallet may have followed a close to its end without these payments.
@@ -111,6 +106,7 @@ impl Wallet {
             let account = self.account.edit();
             (account.room, account.moves) =
                 (account.room.max(head.room), account.moves.max(head.moves));
+            account.last_closed = account.last_closed.max(head.last_closed);
             let last_index = last_index.max(head.next_channel.checked_sub(1));
             let relays = head.past_relays.iter().rev().copied();
             self.recall_whereabouts(head.relay, relays, last_index);
@@ -276,18 +272,9 @@ impl Wallet {
         index(line) < index(other)
     }
 
-    /// The lost phone may have made a withdrawal that it had only begun, so its id stays used.
-    fn recall_transfer(&mut self, mut transfer: Transfer, began_s: u64) {
-        if transfer.status == TransferStatus::Withdrawing {
-            transfer.status = TransferStatus::Elsewhere;
-        }
-        transfer.number = self.account.take_number();
-        self.turn.recalled_ms.insert(transfer.number, began_s.saturating_mul(1000));
-        self.turn.recalled_transfers.push(transfer);
-    }
-
     /// Follows each possible channel whose funding the chain has, in place of its line's last.
     pub(crate) fn follow_possible_homes(&mut self, facts: &Facts) {
+        self.follow_recalled_withdrawals(facts);
         let status = |home: &Home| facts.status(&home.channel.terms().funding);
         let has_money = |home: &Home| match status(home) {
             Some(&OutputStatus::Unspent { height, .. }) => is_final(height, facts.tip),

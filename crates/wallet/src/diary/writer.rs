@@ -11,12 +11,13 @@ use tallyfern_wire::{GroupId, Height, codec};
 
 use super::entry::{ChannelName, Entry, Subject};
 use super::keys::{DiaryKeys, MAX_ENTRY_BYTES};
+use super::retelling::Retelling;
 
 /// Ninety days. A page may go once all that it says has been over for so long.
 pub(super) const KEPT_BLOCKS: Height = 90 * 43_200;
 /// Pages on their way. Further entries wait, and those with one subject then merge.
 const MAX_UNSTORED_PAGES: usize = 6;
-/// Beside those of open payments. Past this, towers have been away for long, and history is left out.
+/// Beside those of open payments. Past this, towers have been away for long, and only ids are kept.
 const MAX_UNWRITTEN_HISTORY: usize = 8192;
 
 const CHANNELS: Range<Subject> = Subject::Channel((0, 0))..Subject::Payment(0);
@@ -49,6 +50,8 @@ struct Chapter {
     first: PageId,
     /// `None` until the wallet has learnt a height in it.
     began: Option<Height>,
+    /// It has every id that the wallet has used, once the retelling is over.
+    has_all_ids: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub(super) struct Writer {
     began: BTreeMap<u64, u64>,
     unwritten: BTreeMap<Subject, Entry>,
     haste: Haste,
+    retelling: Option<Retelling>,
     /// Each with the channels that it begins.
     unstored: VecDeque<(DiaryPage, Vec<ChannelName>)>,
     /// Of the latest channel. Towers take no diary without one.
@@ -91,11 +95,15 @@ impl Writer {
     /// Takes up what a restore has read.
     pub fn resume(&mut self, ticket: Option<Ticket>, groups: &BTreeMap<GroupId, PageId>) {
         self.ticket = self.ticket.or(ticket);
+        if !groups.is_empty() {
+            // Another copy of this file has told its lines, which would be there twice.
+            self.retelling = self.retelling.map(Retelling::with_ids_only);
+        }
         groups.iter().for_each(|(&group, &last)| self.note_group(group, last));
     }
 
     fn begin_chapter(&mut self, began: Option<Height>) {
-        self.chapter = Chapter { first: self.next, began };
+        self.chapter = Chapter { first: self.next, began, has_all_ids: false };
         self.told.clear();
     }
 
@@ -105,15 +113,33 @@ impl Writer {
 
     pub fn is_chapter_due(&self, height: Height) -> bool {
         let is_over = |began: Height| height.saturating_sub(began) >= KEPT_BLOCKS;
-        self.has_told_all() && self.is_written() && self.chapter.began.is_none_or(is_over)
+        self.has_told_all()
+            && self.is_written()
+            && self.retelling.is_none()
+            && self.chapter.began.is_none_or(is_over)
     }
 
     /// The chapter before the one that ends here has been over for `KEPT_BLOCKS`, so it may go.
+    /// But this one must have all its ids first, and is then due again.
     pub fn turn_chapter(&mut self, height: Height) {
-        if self.chapter.began.replace(height).is_some() {
+        if self.chapter.began.is_none() {
+            self.chapter.began = Some(height);
+        } else if !std::mem::replace(&mut self.chapter.has_all_ids, true) {
+            self.retelling = Some(Retelling::IDS);
+        } else {
             self.keep_from = self.chapter.first;
             self.begin_chapter(Some(height));
         }
+    }
+
+    /// The past waits until towers have all the news.
+    pub fn due_retelling(&self) -> Option<Retelling> {
+        self.retelling.filter(|_| self.has_told_all() && self.is_written())
+    }
+
+    pub fn retell(&mut self, entries: Vec<Entry>, rest: Option<Retelling>) {
+        entries.into_iter().for_each(|entry| self.tell(entry, None, Haste::Soon));
+        self.retelling = rest;
     }
 
     pub fn print(&self, subject: Subject) -> Option<Print> {
@@ -153,6 +179,8 @@ impl Writer {
         self.told.remove(&Subject::Progress(number));
         self.began.remove(&number);
         if self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY {
+            self.chapter.has_all_ids = false;
+            self.retelling = Some(Retelling::IDS);
             self.unwritten.remove(&Subject::Transfer(number));
             if self.unwritten.remove(&Subject::Payment(number)).is_some() {
                 self.unwritten.remove(&Subject::Progress(number));
@@ -262,20 +290,19 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use tallyfern_wire::RelayId;
     use tallyfern_wire::crypto::Secret;
-    use tallyfern_wire::payment::Face;
-    use tallyfern_wire::{PaymentHash, RelayId};
 
-    use super::super::entry::{Begun, Head};
+    use super::super::entry::Head;
     use super::*;
+    use crate::account::StoredAccount;
 
     const HOME: GroupId = GroupId(0);
     const SPILL: GroupId = GroupId(1);
 
     /// Writes one page, which `group` stores.
     fn write(writer: &mut Writer, group: GroupId) -> DiaryPage {
-        let (relay, past_relays) = (RelayId(0), Vec::new());
-        let head = Head { relay, next_channel: 0, room: 0, past_relays, moves: 0, names_all: true };
+        let head = Head::of(&StoredAccount::new(RelayId(0)));
         writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
         writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
         let page = writer.unstored().last().unwrap().clone();
@@ -284,7 +311,10 @@ mod tests {
     }
 
     fn pass(writer: &mut Writer, height: Height) -> bool {
-        writer.is_chapter_due(height).then(|| writer.turn_chapter(height));
+        while writer.is_chapter_due(height) {
+            writer.turn_chapter(height);
+            writer.retell(Vec::new(), None);
+        }
         !writer.has_told_all()
     }
 
@@ -306,29 +336,5 @@ mod tests {
         assert!(writer.notices().eq([(&third, SPILL)]), "a group that it has left is told too");
         writer.on_stored(third.id, SPILL, HOME);
         assert_eq!((writer.notices().count(), writer.last_group()), (0, Some(HOME)));
-    }
-
-    /// Whether a page that towers must keep has the id of a payment that ended so many chapters ago.
-    fn is_id_kept(chapters: Height) -> bool {
-        let mut writer = Writer::default();
-        let face = Face { hash: PaymentHash([7; 32]), amount: 1000, expiry: 100 };
-        let sent = Begun::Sent { id: 7, face, fee: 1, memo: String::new(), payee: None };
-        writer.tell(Entry::Payment(0, 0, sent), None, Haste::Soon);
-        writer.end(0);
-        let mut pages = vec![write(&mut writer, HOME)];
-        for chapter in 0..=chapters {
-            pass(&mut writer, chapter * KEPT_BLOCKS);
-            pages.push(write(&mut writer, HOME));
-        }
-        let kept = pages.iter().filter(|page| page.id >= writer.keep_from);
-        kept.flat_map(|page| DiaryKeys::new(&Secret([1; 32])).open(page).unwrap())
-            .any(|entry| matches!(entry, Entry::Payment(_, _, Begun::Sent { id: 7, .. })))
-    }
-
-    #[test]
-    #[should_panic(expected = "a restore would pay the id again")]
-    fn an_id_stays_in_the_diary_after_half_a_year() {
-        assert!(is_id_kept(1), "it is not even kept for ninety days");
-        assert!(is_id_kept(2), "a restore would pay the id again");
     }
 }

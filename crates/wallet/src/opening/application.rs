@@ -55,10 +55,12 @@ impl Application {
         self.drafted().is_some()
     }
 
-    pub fn drafted(&self) -> Option<&Home> {
-        match &self.applying.as_ref()?.stage {
+    /// With what its funding withdraws.
+    pub fn drafted(&self) -> Option<(&Home, Amount)> {
+        let applying = self.applying.as_ref()?;
+        match &applying.stage {
             Stage::Requested(_) => None,
-            Stage::Committed(_, home, _) => Some(home),
+            Stage::Committed(_, home, _) => Some((home, applying.withdrawn)),
         }
     }
 

@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Standing;
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::upgrade;
+use tallyfern_wire::{Amount, Tag, upgrade};
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::account::{Home, Line, Wish};
@@ -140,8 +139,10 @@ impl Books {
         let finished = turn.payments.iter().filter(|payment| !payment.is_open());
         self.sum += finished.map(Payment::change).sum::<i64>();
         let now = Sight::of(wallet);
-        let recalled = std::mem::take(&mut turn.recalled_transfers);
-        self.sum += recalled.iter().map(Transfer::change).sum::<i64>();
+        let sum_before = self.sum;
+        let recalled = turn.recalled_transfers.drain(..).map(|it| self.recall(it, wallet));
+        let recalled = Vec::from_iter(recalled.chain(turn.proved_transfers.drain(..)));
+        let recalled_sum = self.sum - sum_before;
         let mut page = Page { books: self, wallet, written: BTreeMap::new() };
         let known_fees = page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
@@ -151,7 +152,7 @@ impl Books {
         // History that comes late explains a part of what was brought forward.
         let ended = turn.payments.iter().filter(|it| turn.recalled_ms.contains_key(&it.number));
         let explained = ended.filter(|it| !it.is_open()).map(Payment::change);
-        let explained: i64 = explained.chain(recalled.iter().map(Transfer::change)).sum();
+        let explained = explained.sum::<i64>() + recalled_sum;
         page.add(Some(Topic::Restore), TransferStatus::BroughtForward, -explained, 0);
         page.explain_rest(&now, &turn.payments);
         let written = page.finish(turn);
@@ -165,6 +166,31 @@ impl Books {
         });
         self.seen = now;
         [recalled, written].concat()
+    }
+
+    /// The diary's line for a close takes the place of one that the wallet has made for it meanwhile.
+    fn recall(
+        &mut self,
+        (mut transfer, closed): (Transfer, Option<Tag>),
+        wallet: &Wallet,
+    ) -> Transfer {
+        if let Some(home) = wallet.account.homes().find(|it| Some(it.ticket.tag) == closed)
+            && home.is_restored()
+            && let Some(own) = self.open.remove(&Topic::Close(home.line))
+        {
+            self.open.insert(Topic::Recalled(home.line), own);
+            self.sum -= own.change();
+            transfer.number = own.number;
+        }
+        self.sum += transfer.change();
+        transfer
+    }
+
+    /// The channel whose close this is, while the wallet keeps it.
+    pub(crate) fn closed_by(&self, transfer: &Transfer, wallet: &Wallet) -> Option<Tag> {
+        let is_its =
+            |home: &&Home| self.close(home.line).is_some_and(|it| it.number == transfer.number);
+        wallet.account.homes().find(is_its).map(|home| home.ticket.tag)
     }
 
     /// On the new phone the money has gone nowhere. Gives the number of the transfer that said so.
@@ -412,8 +438,9 @@ impl Page<'_> {
 
     fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
         for &transfer in self.written.values() {
+            let closed = self.books.closed_by(&transfer, self.wallet);
             // The turn's pages have left already.
-            if self.wallet.note_transfer(transfer) {
+            if self.wallet.note_transfer(transfer, closed) {
                 turn.wake_at_ms = self.wallet.coverage.as_ref().map(|_| self.wallet.now_ms);
             }
         }

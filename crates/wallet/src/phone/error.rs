@@ -24,6 +24,11 @@ pub enum Error {
          not bring back. Nothing more was paid; the history shows how that payment stands"
     )]
     IdUnchecked(u64),
+    #[error(
+        "nothing was paid: this wallet made an order with id {0} long before it was restored, and no \
+         longer knows its terms or how it ended. A new order needs a new id"
+    )]
+    IdPast(u64),
     #[error("id {0} already names a withdrawal with another amount or address")]
     WithdrawalIdTaken(u64),
     #[error(

@@ -18,7 +18,7 @@ mod status;
 mod store;
 mod summary;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub mod text;
 mod transfer;
 mod words;
@@ -56,7 +56,7 @@ use self::leaving::Errands;
 use self::radio::Radio;
 use self::standstill::Standstill;
 use self::store::{Booked, Extras};
-use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, Wallet};
+use crate::{Direction, Event, Input, Opening, Order, OrderId, Outgoing, Setup, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
 const MAX_TURN_INPUTS: usize = 64;
@@ -233,7 +233,7 @@ impl Phone {
                 _ => Err(Error::IdTaken(id)),
             };
         }
-        self.check_ids()?;
+        self.check_id(OrderId::Payment(id))?;
         self.wallet.pay(order)?;
         self.finish_turn()?;
         let lost = || self.store.error(Problem::Damaged("a payment cannot be found".into()));
@@ -354,6 +354,11 @@ impl Phone {
         self.finish_turn()
     }
 
+    #[cfg(test)]
+    pub(crate) fn store_as_it_is(&mut self, turn: &crate::Turn) {
+        self.store.write(turn, &Booked::default(), 0).unwrap();
+    }
+
     fn finish_turn(&mut self) -> Result<(), Error> {
         self.finish_turn_of(None, Extras::default())
     }
@@ -382,6 +387,7 @@ impl Phone {
             }
         }
         let now_ms = self.clock.unix_ms();
+        self.wallet.retell(&self.store, &self.books);
         // A damaged row must not stop a restore.
         let stored = |id| self.store.order(id).ok().flatten();
         self.wallet.decline_ended_orders(|sent| {

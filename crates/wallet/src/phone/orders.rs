@@ -7,8 +7,8 @@ use tallyfern_wire::{Amount, codec};
 
 use super::store::Extras;
 use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
-use crate::OutgoingStage;
 use crate::account::Line;
+use crate::{OrderId, OutgoingStage};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -35,8 +35,6 @@ enum Kind {
     UnreportedClose {
         line: Line,
     },
-    /// Its id is the number of the last channel that was to be closed.
-    Close,
 }
 
 /// The id of an order that came with none.
@@ -114,12 +112,15 @@ impl Phone {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled
             }),
-            Kind::Faucet { .. } | Kind::UnreportedClose { .. } | Kind::Close => None,
+            Kind::Faucet { .. } | Kind::UnreportedClose { .. } => None,
         })
     }
 
-    /// An id that the store lacks is free only once a restore has read the diary.
-    pub(super) fn check_ids(&self) -> Result<(), Error> {
+    /// An id that the history lacks is free only once a restore has read the diary, and not found it.
+    pub(super) fn check_id(&self, id: OrderId) -> Result<(), Error> {
+        if self.store.past_ids()?.contains(id) {
+            return Err(Error::IdPast(id.number()));
+        }
         let is_in_doubt = self.wallet.read_only().is_none() && self.wallet.may_lack_ids();
         if is_in_doubt { Err(Error::IdsUnread) } else { Ok(()) }
     }
@@ -139,10 +140,10 @@ impl Phone {
         self.wallet.account.home.as_ref().map(|home| home.line)
     }
 
-    /// The number of the last channel that was given to [`Self::close_numbered`].
+    /// The number of the last channel whose close was ordered, here or on a lost phone.
     pub fn last_closed_number(&self) -> Result<Option<u32>, Error> {
-        if let Some(number) = self.store.noted(&Intent(Kind::Close))? {
-            return Ok(number.try_into().ok());
+        if let Some(number) = self.wallet.account.last_closed {
+            return Ok(Some(number));
         }
         let Some(line) = self.wallet.account.ended.last().map(|it| it.line) else {
             return Ok(None);
@@ -153,10 +154,6 @@ impl Phone {
     /// As [`Self::close_channel`], and safe to repeat: an earlier channel needs nothing more.
     pub fn close_numbered(&mut self, number: u32) -> Result<(), Error> {
         if self.channel_number() == Some(number) {
-            // Before the close, as a repeat that did not know of it could close the next channel.
-            if self.wallet.read_only().is_none() {
-                self.store.note(&Intent(Kind::Close), number.into())?;
-            }
             return self.close_channel();
         }
         if self.wallet.account.line(number).is_some_and(|it| it.is_restored() && it.is_stuck()) {
@@ -175,7 +172,7 @@ impl Phone {
             let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));
             return if same { Ok(known) } else { Err(Error::WithdrawalIdTaken(id)) };
         }
-        self.check_ids()?;
+        self.check_id(OrderId::Withdrawal(id))?;
         if self.wallet.awaited_withdrawal() > 0 {
             return Err(crate::FundsError::Busy.into());
         }

@@ -4,13 +4,14 @@ use rusqlite::{Connection, Row};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::upgrade;
 
 use super::sealing::Cipher;
-use super::{EXIT_VERSION, Store, at, put_part};
+use super::{EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part};
 use crate::phone::{Address, Books, Error, Problem};
-use crate::{Event, Heir};
+use crate::{Event, Heir, IdSet};
 
-const PAPERS_VERSION: u8 = 1;
+const PAPERS_VERSION: u8 = 2;
 const INHERITED_VERSION: u8 = 1;
 
 type PaymentRow = (i64, Option<i64>, bool, i64, Vec<u8>);
@@ -25,6 +26,8 @@ pub struct Papers {
     last_event: u64,
     books: Vec<u8>,
     exit: Option<VerifyKey>,
+    #[serde(with = "upgrade::added")]
+    past_ids: IdSet,
 }
 
 impl Papers {
@@ -33,7 +36,7 @@ impl Papers {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(PAPERS_VERSION, bytes)
+        upgrade::decode_versioned(PAPERS_VERSION, bytes)
     }
 
     pub(in crate::phone) fn books_and_exit(&self) -> Result<(Books, Option<Address>), DecodeError> {
@@ -67,6 +70,12 @@ impl Papers {
         }
         put_part(to, cipher, "books", &self.books)?;
         put_part(to, cipher, "exit", &codec::encode_versioned(EXIT_VERSION, &self.exit))?;
+        put_part(
+            to,
+            cipher,
+            "past ids",
+            &codec::encode_versioned(PAST_IDS_VERSION, &self.past_ids),
+        )?;
         put_part(to, cipher, "inherited", &codec::encode_versioned(INHERITED_VERSION, &heir))
     }
 }
@@ -74,7 +83,7 @@ impl Papers {
 impl Store {
     pub(in crate::phone) fn papers(&self) -> Result<Papers, Error> {
         let (books, exit) = (self.books()?.encode(), self.exit()?.map(|to| to.key()));
-        let events = self.events(u32::MAX)?;
+        let (events, past_ids) = (self.events(u32::MAX)?, self.past_ids()?);
         let farewell = events.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
         at(&self.path, || {
             let mut papers = Papers {
@@ -85,6 +94,7 @@ impl Store {
                 last_event: self.last_event()?,
                 books,
                 exit,
+                past_ids,
             };
             papers.events.retain(|row| Some(row.0) != farewell);
             Ok(papers)

@@ -1,5 +1,5 @@
-//! Orders that came with no id, and whose id does not follow from their terms: closes, the faucet's,
-//! and the payments and withdrawals that 0.6.2 and earlier had not reported.
+//! Orders that came with no id, and whose id does not follow from their terms: the faucet's,
+//! and the closes, payments and withdrawals that 0.6.2 and earlier had not reported.
 
 use rusqlite::{Connection, OptionalExtension};
 

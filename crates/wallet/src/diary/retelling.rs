@@ -1,0 +1,145 @@
+//! Telling the diary what only the stored history has, so that no id is lost with a page.
+//!
+//! Each chapter ends with every id that the wallet has used. A file from before 0.7.0 begins with them,
+//! and with its latest lines in full.
+
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Begun, Entry, Progress, Step};
+use super::noting::is_told;
+use crate::phone::{self, Books, Error, HistoryLine, Store};
+use crate::{Direction, IdSet, OrderId, Wallet};
+
+/// Of a file from before 0.7.0. Older lines give only their ids.
+const WHOLE_LINES: u32 = 1000;
+/// A portion fills about one page.
+const PORTION: Portion = Portion { lines: 50, ids: 750, in_a_spell: 64 };
+const SLOW_PORTION: Portion = Portion { lines: 6, ids: 80, in_a_spell: 1 };
+/// A long history is told over many spells, so that it holds no sync up for long.
+const SPELL_MS: u64 = 60_000;
+
+#[derive(Clone, Copy)]
+struct Portion {
+    lines: u32,
+    ids: u32,
+    in_a_spell: u32,
+}
+
+/// What is left to tell. It is stored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Retelling {
+    /// The history below this number, newest first. So many lines are still to be told `whole`.
+    Lines { before: u64, whole: u32 },
+    /// The ids that a restore has brought without their lines, from this run on.
+    PastIds { first: usize },
+}
+
+impl Retelling {
+    pub const IDS: Self = Self::Lines { before: u64::MAX, whole: 0 };
+
+    pub fn of_upgrade(before: u64) -> Self {
+        Self::Lines { before, whole: WHOLE_LINES }
+    }
+
+    pub fn with_ids_only(self) -> Self {
+        match self {
+            Self::Lines { before, .. } => Self::Lines { before, whole: 0 },
+            Self::PastIds { .. } => self,
+        }
+    }
+
+    /// Gives the next entries, and what is left after them.
+    fn read(self, store: &Store, portion: Portion) -> Result<(Vec<Entry>, Option<Self>), Error> {
+        let entry_of = |ids: IdSet| Vec::from_iter((!ids.is_empty()).then_some(Entry::Ids(ids)));
+        let (before, whole) = match self {
+            Self::Lines { before, whole } => (before, whole),
+            Self::PastIds { first } => {
+                let count = portion.ids as usize;
+                let ids = store.past_ids()?.part(first, count);
+                let rest = (!ids.is_empty()).then_some(Self::PastIds { first: first + count });
+                return Ok((entry_of(ids), rest));
+            }
+        };
+        let limit = if whole > 0 { portion.lines.min(whole) } else { portion.ids };
+        let mut lines = store.history(Some(before), limit)?;
+        let rest = lines.last().map_or(Self::PastIds { first: 0 }, |last| Self::Lines {
+            before: last.number(),
+            whole: whole.saturating_sub(limit),
+        });
+        // Each chapter is told of these as they change, and one that is only queued has used no id.
+        lines.retain(|it| !matches!(it, HistoryLine::Payment(it) if it.payment.is_open()));
+        let entries = match whole {
+            0 => entry_of(lines.iter().filter_map(id_of).collect()),
+            _ => lines.into_iter().flat_map(entries_of).collect(),
+        };
+        Ok((entries, Some(rest)))
+    }
+}
+
+fn id_of(line: &HistoryLine) -> Option<OrderId> {
+    match line {
+        HistoryLine::Payment(entry) => entry.payment.order_id().map(OrderId::Payment),
+        HistoryLine::Transfer { transfer, .. } => transfer.id.map(OrderId::Withdrawal),
+    }
+}
+
+fn entries_of(line: HistoryLine) -> Vec<Entry> {
+    match line {
+        HistoryLine::Payment(phone::Entry { created_ms, payment }) => {
+            let (begun, line, step) = match &payment.direction {
+                Direction::Outgoing(it) => (Begun::of_sent(it), it.line, Step::of_sent(it)),
+                Direction::Incoming(it) => (Begun::of_claimed(it), it.line, Step::of_claimed(it)),
+            };
+            vec![
+                Entry::Payment(payment.number, created_ms / 1000, begun),
+                Entry::Progress(payment.number, Progress { line, is_open: false, step }),
+            ]
+        }
+        HistoryLine::Transfer { created_ms, transfer } => Vec::from_iter(
+            is_told(&transfer).then_some(Entry::Transfer(created_ms / 1000, transfer, None)),
+        ),
+    }
+}
+
+/// For one spell of coverage.
+#[derive(Default)]
+pub(super) struct Pace {
+    spell_ends_ms: u64,
+    portions: u32,
+}
+
+impl Pace {
+    /// Tells whether another portion may be told now.
+    fn take(&mut self, portion: Portion, now_ms: u64) -> bool {
+        if now_ms >= self.spell_ends_ms {
+            *self = Self { spell_ends_ms: now_ms + SPELL_MS, portions: 0 };
+        }
+        self.portions = self.portions.saturating_add(1);
+        self.portions <= portion.in_a_spell
+    }
+}
+
+impl Wallet {
+    /// Call it before each `poll`. Without it no chapter ends, and towers keep every page.
+    pub(crate) fn retell(&mut self, store: &Store, books: &Books) {
+        let portion = if self.slow_round_trip_ms().is_some() { SLOW_PORTION } else { PORTION };
+        let now_ms = self.now_ms;
+        while self.keeps_diary()
+            && self.has_reached_relay()
+            && let Some(retelling) = self.account.diary.writer.due_retelling()
+            && self.covered().diary.pace.take(portion, now_ms)
+        {
+            // A damaged line must not stop the wallet. The pages that have its id then stay.
+            let Ok((mut entries, rest)) = retelling.read(store, portion) else { return };
+            for entry in &mut entries {
+                if let Entry::Transfer(_, transfer, closed) = entry {
+                    *closed = books.closed_by(transfer, self);
+                }
+            }
+            self.account.edit().diary.writer.retell(entries, rest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,113 @@
+//! Half a year is too long for a network to run, so these carry the pages between real files by hand.
+
+use tallyfern_wire::crypto::{Secret, sha256};
+use tallyfern_wire::diary::DiaryPage;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{GroupId, Height, PaymentHash};
+
+use super::super::entry::Head;
+use super::super::keys::DiaryKeys;
+use super::super::reading::Reading;
+use super::super::writer::{Haste, KEPT_BLOCKS, Print, Writer};
+use super::*;
+use crate::phone::tests::Rig;
+use crate::{Expiry, Order, OutgoingStage, Turn};
+
+const GROUP: GroupId = GroupId(0);
+const PAID: u64 = 1500;
+
+fn scattered_id(number: u64) -> u64 {
+    u64::from_le_bytes(*sha256(&number.to_le_bytes()).first_chunk().unwrap())
+}
+
+fn rig_that_has_paid() -> Rig {
+    let (mut rig, mut turn) = (Rig::new(), Turn::default());
+    let mut sent = crate::paying::OutgoingPayments::default();
+    for number in 0..PAID {
+        let face = Face { hash: PaymentHash(sha256(&number.to_be_bytes())), amount: 9, expiry: 9 };
+        let (id, memo, stage) = (scattered_id(number), String::new(), OutgoingStage::Elsewhere);
+        let step =
+            Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
+        let begun = Begun::Sent { id, face, fee: 1, memo, payee: None };
+        sent.recall(number, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
+    }
+    sent.take_writes(&mut turn.payments);
+    rig.phone.store_as_it_is(&turn);
+    rig
+}
+
+/// The pages that towers keep, once the wallet has woken at each of `heights`.
+fn kept_pages(mut writer: Writer, rig: &Rig, heights: &[Height]) -> Vec<DiaryPage> {
+    let mut pages = Vec::<DiaryPage>::new();
+    for &height in heights {
+        loop {
+            if !writer.has_told_all() {
+                let head = Head::of(&rig.phone.wallet().account);
+                writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
+            } else if !writer.is_written() {
+                writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
+                let page = writer.unstored().last().unwrap().clone();
+                writer.on_stored(page.id, GROUP, GROUP);
+                pages.retain(|it| it.id >= page.keep_from);
+                pages.push(page);
+            } else if let Some(retelling) = writer.due_retelling() {
+                let (entries, rest) = retelling.read(rig.phone.store(), PORTION).unwrap();
+                writer.retell(entries, rest);
+            } else if writer.is_chapter_due(height) {
+                writer.turn_chapter(height);
+            } else {
+                break;
+            }
+        }
+    }
+    pages
+}
+
+fn read(pages: &[DiaryPage]) -> Reading {
+    let (mut reading, keys) = (Reading::default(), DiaryKeys::new(&Secret([1; 32])));
+    pages.iter().for_each(|page| reading.add(page, keys.open(page).unwrap(), GROUP));
+    reading
+}
+
+fn restored_from(pages: &[DiaryPage]) -> Rig {
+    let mut rig = Rig::new();
+    let mut wallet = rig.phone.store().wallet().unwrap();
+    wallet.handle(0, crate::Input::Online);
+    wallet.account.edit().diary.reading = Some(read(pages).into());
+    wallet.recall_diary(true);
+    rig.phone.store_as_it_is(&wallet.take_turn(0));
+    rig
+}
+
+fn refusal(rig: &mut Rig, id: u64) -> Error {
+    let (invoice, memo) = (rig.phone.wallet().invoice(), String::new());
+    rig.phone.pay(Order { id, invoice, amount: 9, memo, expiry: Expiry::After(2000) }).unwrap_err()
+}
+
+#[test]
+fn an_id_stays_in_the_diary_for_years_and_through_restores_and_the_diary_does_not_grow() {
+    let (lost, years) = (rig_that_has_paid(), Vec::from_iter((0..9).map(|it| it * KEPT_BLOCKS)));
+    let bytes = |pages: &[DiaryPage]| pages.iter().map(|it| it.sealed.len()).sum::<usize>();
+    let pages = kept_pages(Writer::default(), &lost, &years);
+    assert_eq!(bytes(&pages), bytes(&kept_pages(Writer::default(), &lost, &years[..3])));
+    assert!(bytes(&pages) < 13 * PAID as usize, "{} bytes", bytes(&pages));
+
+    let mut found = restored_from(&kept_pages(Writer::default(), &restored_from(&pages), &years));
+    let used = (0..PAID).map(|it| OrderId::Payment(scattered_id(it)));
+    assert_eq!(found.phone.store().past_ids().unwrap(), used.collect());
+    assert!(matches!(refusal(&mut found, scattered_id(7)), Error::IdPast(_)));
+    assert!(matches!(refusal(&mut found, 7), Error::Pay(_)), "it only lacks a channel");
+}
+
+#[test]
+fn an_upgraded_file_tells_its_latest_lines_whole_and_the_ids_of_the_rest() {
+    let mut writer = Writer::default();
+    writer.retell(Vec::new(), Some(Retelling::of_upgrade(PAID)));
+    let found = restored_from(&kept_pages(writer, &rig_that_has_paid(), &[0]));
+    let past = found.phone.store().past_ids().unwrap();
+    for number in 0..PAID {
+        let (id, is_old) = (scattered_id(number), number < PAID - u64::from(WHOLE_LINES));
+        assert_eq!(past.contains(OrderId::Payment(id)), is_old);
+        assert_eq!(found.phone.sent(id).unwrap().is_none(), is_old);
+    }
+}

@@ -1,0 +1,100 @@
+//! Orders' ids without their orders: all that a restore knows of old history.
+
+use serde::{Deserialize, Serialize};
+
+/// A payment and a withdrawal may have the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderId {
+    Payment(u64),
+    Withdrawal(u64),
+}
+
+impl OrderId {
+    pub fn number(self) -> u64 {
+        let (Self::Payment(id) | Self::Withdrawal(id)) = self;
+        id
+    }
+
+    /// Puts both kinds on one line of numbers.
+    fn place(self) -> u128 {
+        u128::from(matches!(self, Self::Withdrawal(_))) << u64::BITS | u128::from(self.number())
+    }
+}
+
+/// An exact set. Ids that count up take a few bytes together, and a scattered one at most 11.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdSet {
+    /// For each run of ids: the gap before it, and its length.
+    runs: Vec<(u128, u128)>,
+}
+
+impl IdSet {
+    /// Each range is a start and an end. They may overlap.
+    fn of_ranges(ranges: impl Iterator<Item = (u128, u128)>) -> Self {
+        let mut ranges = Vec::from_iter(ranges);
+        ranges.sort();
+        let (mut runs, mut reached) = (Vec::<(u128, u128)>::new(), 0);
+        for (start, end) in ranges {
+            match runs.last_mut().filter(|_| start <= reached) {
+                Some((_, length)) => *length += end.saturating_sub(reached),
+                None => runs.push((start - reached, end - start)),
+            }
+            reached = reached.max(end);
+        }
+        Self { runs }
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = (u128, u128)> {
+        self.runs.iter().scan(0_u128, |reached, &(gap, length)| {
+            let start = reached.saturating_add(gap);
+            *reached = start.saturating_add(length);
+            Some((start, *reached))
+        })
+    }
+
+    pub fn union<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        Self::of_ranges(sets.into_iter().flat_map(Self::ranges))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub fn contains(&self, id: OrderId) -> bool {
+        self.ranges().any(|(start, end)| (start..end).contains(&id.place()))
+    }
+
+    /// Up to `count` of its runs, from the one at `first` on.
+    pub(crate) fn part(&self, first: usize, count: usize) -> Self {
+        Self::of_ranges(self.ranges().skip(first).take(count))
+    }
+}
+
+impl FromIterator<OrderId> for IdSet {
+    fn from_iter<I: IntoIterator<Item = OrderId>>(ids: I) -> Self {
+        Self::of_ranges(ids.into_iter().map(|id| (id.place(), id.place() + 1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::codec;
+
+    use super::OrderId::{Payment, Withdrawal};
+    use super::*;
+
+    #[test]
+    fn a_set_has_just_its_ids_however_it_is_cut_and_joined() {
+        let ids = [Payment(u64::MAX), Payment(0), Payment(5), Payment(6), Withdrawal(0)];
+        let set = IdSet::from_iter(ids);
+        assert!(ids.iter().all(|&id| set.contains(id)));
+        let others = [Payment(1), Payment(4), Payment(7), Withdrawal(5), Withdrawal(u64::MAX)];
+        assert!(!others.iter().any(|&id| set.contains(id)));
+        assert_eq!(IdSet::union([&set.part(1, 9), &set.part(0, 2), &set.part(9, 1)]), set);
+    }
+
+    #[test]
+    fn ids_that_count_up_take_a_few_bytes() {
+        assert_eq!(codec::encode(&IdSet::from_iter((1..100_000).map(Payment))).len(), 5);
+    }
+}
