@@ -12,6 +12,8 @@ const OWNER_TICKS: u64 = 300;
 const PATIENCE_TICKS: u64 = 30;
 /// The leaders of a busy machine leave it within this much more, one by one, until it has time.
 const SPREAD_TICKS: u64 = 50;
+/// They leave as many times sooner as the heir has more CPU, up to this.
+const MAX_HASTE: u32 = 8;
 /// A machine that has come back may go again.
 const ORDER_TICKS: u64 = 1200;
 /// After a replica has handed over for a trouble of its own.
@@ -146,6 +148,9 @@ impl Machine {
 
     fn weigh_heirs(&mut self) {
         let (best, term, now) = (self.best_heir(), self.node.raft.term, self.ticks);
+        let heirs_millicores =
+            best.and_then(|(_, it)| self.fitness_of(it)).map_or(0, |it| it.vitals.millicores);
+        let haste = (heirs_millicores / self.fitness.vitals.millicores.max(1)).clamp(1, MAX_HASTE);
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
         let is_for_order = best.map(|(cause, _)| cause == Cause::Order);
         for (ticks, counts) in [(&mut *trouble_ticks, false), (&mut *order_ticks, true)] {
@@ -154,7 +159,9 @@ impl Machine {
         let Some((cause, heir)) = best else { return };
         let is_due = match cause {
             Cause::Order => *order_ticks >= ORDER_TICKS,
-            Cause::BusyMachine => *trouble_ticks >= PATIENCE_TICKS + self.run % SPREAD_TICKS,
+            Cause::BusyMachine => {
+                *trouble_ticks * u64::from(haste) >= PATIENCE_TICKS + self.run % SPREAD_TICKS
+            }
             Cause::Damage => true,
             _ => *trouble_ticks >= PATIENCE_TICKS,
         };
