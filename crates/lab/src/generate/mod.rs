@@ -17,7 +17,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
 pub use links::LinkOptions;
-pub use options::{FaultKind, Options};
+pub use options::{FaultKind, Options, SiteOptions};
 
 use crate::script::{Event, Line, Millis, World};
 use churn::Churn;
@@ -74,7 +74,7 @@ pub(crate) fn events(
 }
 
 fn world(options: &Options) -> World {
-    let usual = World::new(options.phones);
+    let usual = World::new(options.phones).in_sites(options.sites.sites.unwrap_or(1));
     // Every phone gets the busiest one's room, and the chain's money must also do for the relays.
     let affordable = MAX_AMOUNT / 2 / Amount::from(options.phones);
     let inbound = || traffic::room_needed(options).min(affordable).max(usual.phone_inbound);
@@ -82,6 +82,7 @@ fn world(options: &Options) -> World {
         relays: options.relays,
         replicas: options.replicas,
         towers: options.towers,
+        site_rtt_ms: options.sites.site_rtt_ms.unwrap_or(0),
         block_ms: options.block_ms,
         penalty_window: options.penalty_window,
         phone_balance: options.phone_balance,

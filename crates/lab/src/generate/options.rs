@@ -1,6 +1,7 @@
 //! What a generated script holds.
 
 use clap::{Args, FromArgMatches, ValueEnum};
+use serde::Serialize;
 use tallyfern_wire::Amount;
 
 use super::LinkOptions;
@@ -22,6 +23,8 @@ pub struct Options {
     pub replicas: u8,
     #[arg(long, default_value_t = 6)]
     pub towers: u16,
+    #[command(flatten)]
+    pub sites: SiteOptions,
     /// Payments a second.
     #[arg(long, default_value_t = 40.0)]
     pub rate: f64,
@@ -107,6 +110,18 @@ pub struct Options {
 
     #[command(flatten)]
     pub link: LinkOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Args, Serialize)]
+pub struct SiteOptions {
+    /// The sites that the servers lie in. With several, the chain has three replicas [default: 1]
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sites: Option<u8>,
+    /// The round trip between any two sites [default: 0]
+    #[arg(long, requires = "sites")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_rtt_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -184,7 +184,8 @@ impl<'a> Faults<'a> {
 
     fn set_delay(&self, from: Vec<Node>, to: Vec<Node>, ms: u32) {
         for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
-            self.run.cluster.delay(from, to, Duration::from_millis(ms.into()));
+            let delay = self.run.world.distance(from, to) + Duration::from_millis(ms.into());
+            self.run.cluster.delay(from, to, delay);
         }
         record(self.run, Fault { ms: Some(ms), ..Fault::new(FaultOp::Delay, [from, to].concat()) });
     }

@@ -76,6 +76,10 @@ async fn start(
     let (world, outline) = (&accepted.checked.world, &accepted.outline);
     let (shape, program) = (Shape::from(world), &options.program);
     let cluster = Cluster::create_with_proxies(out, shape, program, &outline.proxied).await?;
+    for (from, to) in outline.proxied.iter().flat_map(|&(one, other)| [(one, other), (other, one)])
+    {
+        cluster.delay(from, to, world.distance(from, to));
+    }
     let (records, seed) = (world.tower_history, world.seed);
     fill_towers(&cluster, records, seed).await?;
 

@@ -10,7 +10,7 @@ use crate::script::{Disk, Event, LineError, Link, Links, Node, Reader, Target, W
 pub(super) struct Outline {
     pub needs: Needs,
     pub links: Links,
-    /// Nodes between which a `partition` or a `delay` will stand.
+    /// Nodes between which a `partition`, a `delay` or the way between sites will stand.
     pub proxied: BTreeSet<(Node, Node)>,
     pub deepest_reorg: u32,
     pub most_awake: usize,
@@ -26,6 +26,18 @@ impl Outline {
         let chosen = reader.world().links;
         if chosen == Some(Links::Real) && !is_remote {
             return Err(reader.error(r#"`links` is "real", which is for `tallyfern remote`"#));
+        }
+        if world.site_rtt_ms > 0 {
+            if is_remote {
+                return Err(reader.error(
+                    "the lab keeps sites apart on one machine only: \
+                     make the network do it, and leave out `site_rtt_ms`",
+                ));
+            }
+            outline.separate_all(
+                &Vec::from_iter((0..world.sites).map(|it| vec![Target::Site(it)])),
+                world,
+            );
         }
         outline.links = chosen.unwrap_or_default();
         outline.note_link(&reader, Some(reader.world().link()), is_remote)?;
@@ -59,11 +71,7 @@ impl Outline {
                 Event::Replay { phone } => _ = outline.needs.replayers.insert(phone),
                 Event::Reorg { depth } => outline.deepest_reorg = outline.deepest_reorg.max(depth),
                 Event::Delay { from, to, .. } => outline.separate(&[from], &[to], world),
-                Event::Partition { sides } => {
-                    for (place, side) in sides.iter().enumerate() {
-                        outline.separate(side, &sides[place + 1..].concat(), world);
-                    }
-                }
+                Event::Partition { sides } => outline.separate_all(&sides, world),
                 _ => {}
             }
         }
@@ -86,6 +94,12 @@ impl Outline {
             ));
         }
         Ok(())
+    }
+
+    fn separate_all(&mut self, sides: &[Vec<Target>], world: &World) {
+        for (place, side) in sides.iter().enumerate() {
+            self.separate(side, &sides[place + 1..].concat(), world);
+        }
     }
 
     fn separate(&mut self, these: &[Target], those: &[Target], world: &World) {

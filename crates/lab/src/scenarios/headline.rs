@@ -54,6 +54,7 @@ fn traffic(options: &Options) -> generate::Options {
         // Halfway through the storm's first tenth, in which half of its phones wake.
         kill_machine_at_s: (!options.no_kill).then_some(STORM_AT_S + storm_s / 20),
         down_s: storm_s / 5,
+        sites: options.sites,
         link: options.link,
         ..generate::Options::default()
     }

@@ -11,6 +11,7 @@ mod liquidity;
 mod lossy;
 mod outage;
 mod saturation;
+mod sites;
 mod storm;
 
 use std::fmt;
@@ -80,6 +81,8 @@ pub enum Name {
     Amnesiac,
     /// A replica restarts while another is dead, and again while another is silent.
     Pair,
+    /// Each of three sites loses its power and its disks, and one more node restarts meanwhile.
+    SiteLost,
     /// A relay with 50,000 channels and 300,000 held payments restarts, and then loses its leader.
     Restart,
     /// A whole relay is dead for a minute.
@@ -141,6 +144,9 @@ pub struct Options {
     pub no_kill: bool,
     #[command(flatten)]
     #[serde(flatten)]
+    pub sites: generate::SiteOptions,
+    #[command(flatten)]
+    #[serde(flatten)]
     pub link: generate::LinkOptions,
 }
 
@@ -196,10 +202,11 @@ impl Options {
             || self.seconds.is_some()
             || self.tower_history.is_some()
             || self.no_kill
+            || self.sites != generate::SiteOptions::default()
             || self.link != generate::LinkOptions::default();
         ensure!(
             !is_tuned || self.name == Name::Headline,
-            "only `headline` takes --load, --seconds, --tower-history, --no-kill and the options of links"
+            "only `headline` takes --load, --seconds, --tower-history, --no-kill and the options of sites and links"
         );
         match self.name {
             Name::Headline => headline::headline(self),
@@ -221,6 +228,7 @@ impl Options {
             Name::Disks => failover::disks(self),
             Name::Amnesiac => failover::amnesiac(self),
             Name::Pair => failover::pair(self),
+            Name::SiteLost => sites::lost(self),
             Name::Restart => failover::restart(self),
             Name::Outage => outage::for_a_minute(self),
             Name::OutagePastExpiry => outage::past_expiry(self),
@@ -328,6 +336,7 @@ mod tests {
             seconds: None,
             tower_history: None,
             no_kill: false,
+            sites: generate::SiteOptions::default(),
             link: generate::LinkOptions::default(),
         }
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_deploy::Node;
+use tallyfern_deploy::{Node, Shape};
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::World;
@@ -23,6 +23,8 @@ pub enum Target {
     Chain,
     /// The one that mines at that moment.
     ChainLeader,
+    /// Every node there.
+    Site(u8),
 }
 
 impl Target {
@@ -30,6 +32,10 @@ impl Target {
     pub fn nodes(self, world: &World) -> Vec<Node> {
         match self {
             Self::Node(node) => vec![node],
+            Self::Site(site) => {
+                let nodes = Shape::from(world).nodes().into_iter();
+                nodes.filter(|&node| world.site_of(node) == site).collect()
+            }
             Self::Chain | Self::ChainLeader => Node::of_chain(world.chain_replicas).collect(),
             Self::Relay(relay) | Self::Leader(relay) => {
                 (0..world.replicas).map(|replica| Node::Replica(relay, replica)).collect()
@@ -50,6 +56,7 @@ impl fmt::Display for Target {
             Self::Node(node) => node.fmt(f),
             Self::Relay(relay) => relay.fmt(f),
             Self::Leader(relay) => write!(f, "{relay}.leader"),
+            Self::Site(site) => write!(f, "site-{site}"),
             Self::Chain => f.write_str("chain"),
             Self::ChainLeader => f.write_str("chain.leader"),
         }
@@ -75,6 +82,9 @@ fn parse_target(name: &str) -> Option<Target> {
         Some("leader") => return Some(Target::ChainLeader),
         Some(replica) => return Some(Node::Chain(Some(replica.parse().ok()?)).into()),
         None => {}
+    }
+    if let Some(number) = name.strip_prefix("site-") {
+        return Some(Target::Site(number.parse().ok()?));
     }
     if let Some(number) = name.strip_prefix("tower-") {
         return Some(Node::Tower(TowerId(number.parse().ok()?)).into());

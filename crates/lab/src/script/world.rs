@@ -1,5 +1,7 @@
 //! A script's first line: the cluster and its phones.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_deploy::{MAX_RELAYS, MAX_TOWERS, Shape};
 use tallyfern_wire::crypto::Secret;
@@ -36,6 +38,12 @@ pub struct World {
     /// Processes for the chain: 1 or 3.
     #[serde(default = "one")]
     pub chain_replicas: u8,
+    /// How many places the servers lie in.
+    #[serde(default = "one")]
+    pub sites: u8,
+    /// The round trip between any two sites.
+    #[serde(default)]
+    pub site_rtt_ms: u32,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -69,6 +77,8 @@ impl World {
             replicas: 3,
             towers: 6,
             chain_replicas: 1,
+            sites: 1,
+            site_rtt_ms: 0,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,
@@ -82,6 +92,27 @@ impl World {
             tower_history: 0,
             seed: 0,
         }
+    }
+
+    /// With several sites, the chain has replicas too.
+    pub fn in_sites(self, sites: u8) -> Self {
+        Self { sites, chain_replicas: if sites > 1 { 3 } else { 1 }, ..self }
+    }
+
+    /// A family's nodes go round the sites, and each relay starts one site further on.
+    pub fn site_of(&self, node: Node) -> u8 {
+        let place = match node {
+            Node::Chain(replica) => replica.unwrap_or(0).into(),
+            Node::Tower(tower) => tower.0,
+            Node::Replica(relay, replica) => relay.0 + u16::from(replica),
+        };
+        (place % u16::from(self.sites)) as u8
+    }
+
+    /// One way, and with no fault.
+    pub fn distance(&self, from: Node, to: Node) -> Duration {
+        let are_apart = self.site_of(from) != self.site_of(to);
+        Duration::from_millis(self.site_rtt_ms.into()) / 2 * u32::from(are_apart)
     }
 
     pub fn margins(&self) -> Margins {
@@ -111,13 +142,16 @@ impl World {
         let mut keys: Fields = line
             .optional("world")?
             .ok_or(r#"the first line must be the world, such as {"world": {"phones": 1000}}"#)?;
-        let usual = Self::new(keys.required("phones")?);
+        let usual =
+            Self::new(keys.required("phones")?).in_sites(keys.optional("sites")?.unwrap_or(1));
         let world = Self {
             phones: usual.phones,
             relays: keys.optional("relays")?.unwrap_or(usual.relays),
             replicas: keys.optional("replicas")?.unwrap_or(usual.replicas),
             towers: keys.optional("towers")?.unwrap_or(usual.towers),
             chain_replicas: keys.optional("chain_replicas")?.unwrap_or(usual.chain_replicas),
+            sites: usual.sites,
+            site_rtt_ms: keys.optional("site_rtt_ms")?.unwrap_or(usual.site_rtt_ms),
             block_ms: keys.optional("block_ms")?.unwrap_or(usual.block_ms),
             block_txs: keys.optional("block_txs")?.unwrap_or(usual.block_txs),
             penalty_window: keys.optional("penalty_window")?.unwrap_or(usual.penalty_window),
@@ -145,6 +179,8 @@ impl World {
             }
         }
         within("towers", self.towers, 1..=MAX_TOWERS)?;
+        within("sites", self.sites, 1..=u8::MAX)?;
+        within("site_rtt_ms", self.site_rtt_ms, 0..=MAX_DELAY_MS)?;
         within("block_ms", self.block_ms, 1..=MAX_DELAY_MS.into())?;
         within("block_txs", self.block_txs, 1..=u32::MAX)?;
         let windows = MIN_CLAIM_WINDOW_BLOCKS..=u16::MAX.into();
@@ -189,6 +225,7 @@ impl World {
             Target::Node(Node::Chain(Some(replica))) if replica >= self.chain_replicas => {
                 ("chain replicas", self.chain_replicas.into())
             }
+            Target::Site(site) if site >= self.sites => ("sites", self.sites.into()),
             _ => return Ok(()),
         };
         Err(format!("unknown node {target}; the world has {kind} 0 to {}", count - 1))
