@@ -8,7 +8,7 @@ use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId::ProcessCPUTime, clock_gettime};
 
 /// The kernel counts idle time in hundredths of a second.
-const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 /// Of all time, the share for which a starved thread could run and does not.
 const STARVED_SHARE: f64 = 0.2;
 /// A leader has no use for more.
