@@ -3,6 +3,7 @@
 mod bad_input;
 mod budget;
 mod datagrams;
+mod detours;
 mod dialling;
 mod extremes;
 mod frames;

@@ -1,0 +1,190 @@
+//! Followers carry the links of a leader whose own path is cut or slow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use tallyfern_net::datagram::Outlook;
+use tallyfern_net::{CloseCause, Event, Ferry, Group, Leader, Limits, Way};
+use tallyfern_wire::crypto::Secret;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::middlebox::{Middlebox, Tcp, free_address};
+use crate::rig::{Node, SERVER, dial_to, eventually, key};
+
+const GROUP_KEY: Secret = Secret([7; 32]);
+
+struct Member {
+    node: Node,
+    ferry: Ferry,
+    _private: Node,
+}
+
+/// A leader and a follower, which knows the `SERVER` at `followers_address`.
+async fn group(limits: Limits, followers_key: Secret, followers_address: &str) -> [Member; 2] {
+    let privates = [Node::server(limits).await, Node::server(limits).await];
+    let (addresses, mut members) = (privates.each_ref().map(|it| it.address.clone()), Vec::new());
+    for (index, private) in privates.into_iter().enumerate() {
+        let others = [(1 - index, addresses[1 - index].clone())].into();
+        let servers = [(key(SERVER).public(), vec![followers_address.into()])].into();
+        let ferry = Ferry::start(Group { key: [GROUP_KEY, followers_key][index], others, servers })
+            .unwrap();
+        ferry.set_leader(Some(Leader { index: 0, has_time: true }));
+        private.board.pass_tunnels_to(ferry.clone());
+        let node = Node { address: free_address(), ..Node::client() };
+        node.board.use_ferry(ferry.clone());
+        node.board.set_accepting(index == 0);
+        node.board
+            .listen_for_phones(&node.address, key(SERVER), move |_| Some(limits))
+            .await
+            .unwrap();
+        members.push(Member { node, ferry, _private: private });
+    }
+    members.try_into().ok().unwrap()
+}
+
+/// Answers every hello, and sends every frame back.
+fn echo(mut server: Node) {
+    tokio::spawn(async move {
+        while let Some(event) = server.events.recv().await {
+            match event {
+                Event::Accepted { connection, .. } => {
+                    server.board.send(connection, b"welcome".into())
+                }
+                Event::Frame { connection, bytes } => server.board.send(connection, bytes),
+                _ => {}
+            }
+        }
+    });
+}
+
+/// Holds up each of the server's writes for so many milliseconds.
+async fn slow_path_to(server: &str) -> (String, Arc<AtomicU64>) {
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), server.to_owned());
+    let path = (listener.local_addr().unwrap().to_string(), Arc::<AtomicU64>::default());
+    let delay_ms = path.1.clone();
+    tokio::spawn(async move {
+        while let Ok((dialler, _)) = listener.accept().await {
+            let (mut from_dialler, mut to_dialler) = dialler.into_split();
+            let (mut from_server, mut to_server) =
+                TcpStream::connect(&server).await.unwrap().into_split();
+            tokio::spawn(async move { copy(&mut from_dialler, &mut to_server).await });
+            let (delay_ms, mut bytes) = (delay_ms.clone(), [0; 4096]);
+            tokio::spawn(async move {
+                while let Ok(length @ 1..) = from_server.read(&mut bytes).await {
+                    sleep(Duration::from_millis(delay_ms.load(SeqCst))).await;
+                    to_dialler.write_all(&bytes[..length]).await.ok();
+                }
+            });
+        }
+    });
+    path
+}
+
+/// Waits until the node's only link has come up that way, and tries it.
+async fn assert_comes_up(node: &mut Node, way: Way) {
+    let up = async {
+        loop {
+            if let Event::Dialled { connection, .. } = node.next().await
+                && node.board.detours().pop().map_or(Way::default(), |(_, way)| way) == way
+            {
+                return connection;
+            }
+        }
+    };
+    let connection = eventually(up).await;
+    assert_eq!(node.frame(connection).await, b"welcome");
+    node.board.send(connection, vec![5; 100]);
+    assert_eq!(node.frame(connection).await, [5; 100]);
+}
+
+#[tokio::test]
+async fn a_follower_carries_a_phone_that_cannot_reach_the_leader_until_the_leader_changes() {
+    let limits = Limits::phones();
+    for (is_refused, is_by_datagram) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let [leader, follower] = group(limits, GROUP_KEY, "").await;
+        let wall = Middlebox::start(&leader.node.address, Tcp::Vanishes, |_, _| false).await;
+        let hidden = if is_refused { free_address() } else { wall.address.clone() };
+        echo(leader.node);
+        let (mut phone, dial) =
+            (Node::client(), dial_to(&[&hidden, &follower.node.address], limits));
+        let connection = match is_by_datagram {
+            true => phone.board.dial_by_datagram(dial, Outlook::default()),
+            false => phone.board.dial(dial),
+        };
+        assert_eq!(phone.frame(connection).await, b"welcome");
+        for bytes in [10, 30_000, 10] {
+            phone.board.send(connection, vec![5; bytes]);
+            assert_eq!(phone.frame(connection).await, vec![5; bytes]);
+        }
+        assert_eq!(leader.ferry.carried_in(), 1);
+        follower.ferry.set_leader(Some(Leader { index: 1, has_time: false }));
+        phone.closed(connection).await;
+    }
+}
+
+#[tokio::test]
+async fn nobody_is_carried_to_a_busy_leader_or_by_a_stranger() {
+    let limits = Limits::phones();
+    for (has_time, followers_key) in [(false, GROUP_KEY), (true, Secret([8; 32]))] {
+        let [leader, follower] = group(limits, followers_key, "").await;
+        follower.ferry.set_leader(Some(Leader { index: 0, has_time }));
+        echo(leader.node);
+        let mut phone = Node::client();
+        let connection =
+            phone.board.dial(dial_to(&[&follower.node.address, &free_address()], limits));
+        assert_eq!(phone.closed(connection).await, CloseCause::NotAccepting);
+        assert_eq!(leader.ferry.carried_in(), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_slow_link_leaves_through_a_follower_and_returns_once_its_own_path_is_mended() {
+    let limits = Limits::towers();
+    let tower = Node::server(limits).await;
+    let (path, delay_ms) = slow_path_to(&tower.address).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &tower.address).await;
+    echo(tower);
+    leader.node.board.keep_dialling(dial_to(&[&path], limits));
+    assert_comes_up(&mut leader.node, Way::default()).await;
+    delay_ms.store(800, SeqCst);
+    assert_comes_up(&mut leader.node, Way { through: Some(1), is_carried: false }).await;
+    delay_ms.store(0, SeqCst);
+    assert_comes_up(&mut leader.node, Way::default()).await;
+}
+
+#[tokio::test]
+async fn a_link_that_is_as_slow_every_way_is_kept() {
+    let limits = Limits::towers();
+    let mut tower = Node::server(limits).await;
+    let (path, delay_ms) = slow_path_to(&tower.address).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &path).await;
+    leader.node.board.keep_dialling(dial_to(&[&path], limits));
+    let kept = tower.answer(b"welcome").await;
+    let Event::Dialled { connection, .. } = leader.node.next().await else { panic!("no link") };
+    delay_ms.store(400, SeqCst);
+    let mut trials = 0..6;
+    while !trials.is_empty() {
+        if let Event::Accepted { connection, .. } = tower.next().await {
+            tower.board.send(connection, Vec::new());
+            trials.next();
+        }
+    }
+    tower.board.send(kept, b"still there".into());
+    assert_eq!(leader.node.frame(connection).await, b"welcome");
+    assert_eq!(leader.node.frame(connection).await, b"still there");
+}
+
+#[tokio::test]
+async fn a_link_arrives_through_a_follower_of_a_leader_that_no_dialler_reaches() {
+    let (limits, nowhere) = (Limits::towers(), free_address());
+    let [mut dialler, _its_follower] = group(limits, GROUP_KEY, &nowhere).await;
+    let [leader, follower] = group(limits, GROUP_KEY, "").await;
+    let dial = dial_to(&[&nowhere, &follower.node.address], limits);
+    echo(leader.node);
+    dialler.node.board.keep_dialling(dial);
+    assert_comes_up(&mut dialler.node, Way { through: None, is_carried: true }).await;
+}
