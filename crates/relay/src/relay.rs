@@ -306,6 +306,10 @@ impl Relay {
         self.waivers.write_changes(&mut turn.batch);
         self.doubts.write_changes(&mut turn.batch);
         self.sunset.write_changes(&mut turn.batch);
+        let unsorted = std::mem::take(&mut turn.batch);
+        let mut changes = Vec::from_iter(unsorted.iter());
+        changes.sort_by_key(|(key, _)| key[0]);
+        changes.into_iter().for_each(|change| turn.batch.push(change));
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || self.sessions.has_touched();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };
