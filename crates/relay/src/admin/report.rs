@@ -77,7 +77,7 @@ impl Relay {
 
     /// It serves, and has not lately been overloaded.
     pub fn has_time(&self, now_ms: u64) -> bool {
-        self.is_ready() && !self.pace.was_strained(now_ms)
+        self.is_ready() && !self.rollback.is_unconfirmed() && !self.pace.was_strained(now_ms)
     }
 
     pub(crate) fn hears_chain(&self, now_ms: u64) -> bool {
