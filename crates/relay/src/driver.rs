@@ -27,11 +27,9 @@ use tokio::time::Instant;
 use self::cpu::CpuMeter;
 use self::detours::Detours;
 use self::vitals::Leading;
-use crate::admin::{Desk, Question};
-use crate::tip::READ_MS;
-use crate::{
-    Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings, remains,
-};
+use crate::admin::{Desk, Question, keep_counting};
+use crate::timing::TIP_READ_MS;
+use crate::{Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings};
 
 /// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
 /// waits for about nine.
@@ -178,7 +176,7 @@ fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
     tokio::spawn(async move {
         while asked.changed().await.is_ok() {
             let asked_ms = *asked.borrow_and_update();
-            let tip = chain.tip_within(Duration::from_millis(READ_MS)).await;
+            let tip = chain.tip_within(Duration::from_millis(TIP_READ_MS)).await;
             let height = tip.map(|tip| tip.height);
             // The term's end drops both channels.
             answers.send(Input::Tip { asked_ms, height }).await.ok();
@@ -311,7 +309,7 @@ impl Driver {
     async fn lead(&mut self, number: u64, relay: Relay) -> Term {
         let mut blocks = self.chain.follow_promptly(Some(relay.cursor()));
         let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
-        let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
+        let remains = keep_counting(relay.own_status(), self.replica.observer());
 
         let mut term = Term {
             relay,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::Batch;
 
-use crate::{Output, Receipt, Turn};
+use crate::io::{Output, Receipt, Turn};
 
 /// One for each term. It is the only way to a turn's outputs, and those that it holds end with it.
 #[derive(Default)]

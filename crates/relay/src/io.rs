@@ -4,11 +4,19 @@ use std::fmt;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::Ended;
 use tallyfern_chain::{ChainEvent, Rejection};
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::{Amount, ConnectionId, Height, Preimage, RelayId, TowerId};
+use tallyfern_wire::{Amount, ConnectionId, Height, Preimage, Reference, RelayId, TowerId};
+
+/// How one payment ended, for the operator's support.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub(crate) reference: Reference,
+    pub(crate) ended: Ended,
+}
 
 /// A server that this relay has a link to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,6 +124,6 @@ pub struct Turn {
     pub(crate) at_once: Vec<Output>,
     pub(crate) summons: Vec<TakeoverToken>,
     pub(crate) read_tip: Option<u64>,
-    pub(crate) receipts: Vec<crate::Receipt>,
+    pub(crate) receipts: Vec<Receipt>,
     pub(crate) wake_at_ms: Option<u64>,
 }

@@ -5,9 +5,11 @@ use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_replica::{Bytes, StateView};
 use tallyfern_wire::{Amount, Height};
 
-use crate::mail::Mail;
-use crate::table::{Table, read_record};
-use crate::{Input, LoadError, Output, Prefix, Relay, Settings};
+use crate::config::Settings;
+use crate::io::{Input, Output};
+use crate::parts::mail::Mail;
+use crate::relay::Relay;
+use crate::store::{LoadError, Prefix, Table, read_record};
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing. It
 /// broadcasts only penalties, and commitments at a summons's last call, which are right however old the
@@ -38,8 +40,7 @@ impl Sentry {
         let whole =
             [Prefix::Channels, Prefix::Coins, Prefix::Cursor].map(|it| state.scan(&[it as u8]));
         let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
-        let mut relay = Relay::load(settings, &copy, 0)?;
-        relay.is_sentry = true;
+        let relay = Relay::load(settings, &copy, 0)?.into_sentry();
         let (log_end, first_block) = (state.log_end()?, relay.cursor());
         Ok(Self { relay, log_end, first_block, has_reached_later_tip: false })
     }
@@ -52,7 +53,7 @@ impl Sentry {
 
     /// Until the nearest exit of a phone that has summoned the relay.
     pub fn summons_blocks_left(&self) -> Option<Height> {
-        self.relay.gauges.summons_blocks_left(self.relay.height())
+        self.relay.summons_blocks_left()
     }
 
     /// Takes the chain from `committed_cursor` on, and gives the packages to broadcast.

@@ -11,8 +11,11 @@ use tallyfern_wire::{Height, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::receipts::{Receipt, Receipts};
-use crate::{Config, Relay, Sentry, Settings};
+use super::receipts::ReceiptFiles;
+use crate::config::{Config, Settings};
+use crate::io::Receipt;
+use crate::relay::Relay;
+use crate::sentry::Sentry;
 
 const QUEUED_QUESTIONS: usize = 16;
 /// Receipts past this are dropped: a slow disk must not hold up payments.
@@ -48,7 +51,7 @@ impl Desk {
     pub async fn open(config: &Config, settings: &Settings, replica: &Replica) -> Result<Self> {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
         let (receipts, unwritten) = mpsc::channel(QUEUED_RECEIPTS);
-        let files = Receipts::new(&config.data_dir);
+        let files = ReceiptFiles::new(&config.data_dir);
         tokio::spawn(write_receipts(files.clone(), unwritten));
         let summons_blocks_left = watch::Sender::new(None);
         let clerk = Clerk {
@@ -87,8 +90,7 @@ impl Desk {
         match question {
             _ if !relay.is_ready() => {}
             Question::Status(asker) => {
-                let blocks_left = relay.gauges.summons_blocks_left(relay.height());
-                self.summons_blocks_left.send_replace(blocks_left);
+                self.summons_blocks_left.send_replace(relay.summons_blocks_left());
                 let status = complete(relay.status());
                 match status.old_disks {
                     Some(_) => self.hold(proposal, News::Status(Box::new(status), asker)),
@@ -108,7 +110,7 @@ impl Desk {
 
     /// After each turn. Logs once a term that the relay's disks are old.
     pub fn look_for_halt(&mut self, relay: &Relay, proposal: u64) {
-        if let Some(proof) = relay.rollback.proof().filter(|_| !self.has_seen_halt) {
+        if let Some(proof) = relay.old_disks_proof().filter(|_| !self.has_seen_halt) {
             self.has_seen_halt = true;
             self.hold(proposal, News::Halt(proof.into()));
         }
@@ -142,7 +144,7 @@ impl Desk {
     }
 }
 
-async fn write_receipts(files: Receipts, mut unwritten: mpsc::Receiver<Receipt>) {
+async fn write_receipts(files: ReceiptFiles, mut unwritten: mpsc::Receiver<Receipt>) {
     let (mut batch, mut was_written) = (Vec::new(), true);
     while unwritten.recv_many(&mut batch, QUEUED_RECEIPTS).await > 0 {
         let (files, batch) = (files.clone(), std::mem::take(&mut batch));
@@ -163,7 +165,7 @@ struct Clerk {
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
     /// One search at a time.
-    receipts: Arc<Mutex<Receipts>>,
+    receipts: Arc<Mutex<ReceiptFiles>>,
 }
 
 impl Clerk {

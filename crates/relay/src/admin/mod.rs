@@ -1,11 +1,8 @@
 //! What a relay tells its operator. None of it is replicated, and none of it decides anything.
 
 mod desk;
-
-mod gauges;
 mod receipts;
-mod report;
+mod remains;
 
-pub(crate) use desk::{Desk, Question};
-pub(crate) use gauges::Gauges;
-pub use receipts::Receipt;
+pub(crate) use self::desk::{Desk, Question};
+pub(crate) use self::remains::keep_counting;

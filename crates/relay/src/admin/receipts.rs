@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use tallyfern_admin::Ended;
 use tallyfern_wire::{Reference, codec};
 
+use crate::io::Receipt;
+
 const VERSION: u8 = 1;
 /// The reference, the version, the ending and its height, and zeros.
 const RECEIPT_BYTES: usize = 16;
@@ -17,20 +19,14 @@ const RECEIPT_BYTES: usize = 16;
 const FILE_RECEIPTS: u64 = 1 << 24;
 const READ_BYTES: usize = 1 << 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    pub(super) reference: Reference,
-    pub(super) ended: Ended,
-}
-
 #[derive(Clone)]
-pub(super) struct Receipts {
+pub(super) struct ReceiptFiles {
     newer: PathBuf,
     older: PathBuf,
     file_bytes: u64,
 }
 
-impl Receipts {
+impl ReceiptFiles {
     pub fn new(data_dir: &Path) -> Self {
         let (newer, older) = (data_dir.join("receipts"), data_dir.join("receipts.old"));
         Self { newer, older, file_bytes: FILE_RECEIPTS * RECEIPT_BYTES as u64 }
@@ -82,6 +78,7 @@ fn last_in(path: &Path, reference: Reference) -> io::Result<Option<Ended>> {
 #[cfg(test)]
 mod tests {
     use tallyfern_admin::Ending;
+
     use tallyfern_wire::deadlines::MAX_HEIGHT;
 
     use super::*;
@@ -89,7 +86,7 @@ mod tests {
     #[test]
     fn receipts_outlast_a_torn_write_and_one_change_of_file() {
         let folder = tempfile::tempdir().unwrap();
-        let receipts = Receipts { file_bytes: 64, ..Receipts::new(folder.path()) };
+        let receipts = ReceiptFiles { file_bytes: 64, ..ReceiptFiles::new(folder.path()) };
         let receipt = |n: u8| Receipt {
             reference: Reference([n; 8]),
             ended: Ended { ending: Ending::RefundedInDoubt, height: MAX_HEIGHT - u32::from(n) },

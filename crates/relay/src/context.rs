@@ -1,0 +1,55 @@
+//! What every handler may read, and none may change.
+
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::{DhKey, SignKey};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, RelayId};
+
+use crate::config::Settings;
+
+pub(crate) struct Context {
+    /// The time of the input or the turn that is being handled.
+    pub now_ms: u64,
+    /// The relay runs on one replica's own copy of the records, and writes nothing.
+    pub is_sentry: bool,
+    pub link_key: DhKey,
+    pub identity_key: SignKey,
+}
+
+impl Context {
+    pub fn new(settings: &Settings, now_ms: u64) -> Self {
+        let (link_key, identity_key) = (settings.seed.link_key(), settings.seed.identity_key());
+        Self { now_ms, is_sentry: false, link_key, identity_key }
+    }
+}
+
+impl Settings {
+    pub(crate) fn margins(&self) -> Margins {
+        self.directory.margins
+    }
+
+    pub(crate) fn own_status(&self) -> RelayStatus {
+        self.directory.status(self.id)
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.own_status() == RelayStatus::Abandoned
+    }
+
+    pub(crate) fn other_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
+        let own = self.id;
+        (0..self.directory.relays.len() as u16).map(RelayId).filter(move |&relay| relay != own)
+    }
+
+    /// On its trunks with `relay`.
+    pub(crate) fn own_side(&self, relay: RelayId) -> Side {
+        if self.id < relay { Side::Host } else { Side::Guest }
+    }
+
+    pub(crate) fn largest_payment(&self, payee_relay: RelayId) -> Amount {
+        // Half of one direction's share of the cap, so that it fits beside other locks.
+        if payee_relay == self.id { MAX_AMOUNT } else { self.in_flight_cap() / 4 }
+    }
+}

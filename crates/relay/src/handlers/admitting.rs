@@ -1,0 +1,106 @@
+//! Whether the relay takes a payment that a phone offers.
+
+use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::limits::MAX_HOLDS;
+use tallyfern_wire::phone::{Offer, Rejection};
+use tallyfern_wire::{Amount, PhoneId, Tag};
+
+use crate::borrows::AdmittingHandler;
+use crate::parts::payments::Payment;
+use crate::parts::peers::TRUNK_RESERVE;
+
+/// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
+const LARGEST_PART: Amount = 10;
+/// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
+const SLACK_PART: Amount = 6;
+/// A payer with this many unfinished payments goes behind others in outboxes and mailboxes.
+const CROWD: usize = 64;
+
+impl AdmittingHandler<'_> {
+    /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
+    /// have it rejected.
+    fn can_make_room(&mut self, offer: &Offer) -> bool {
+        let face = offer.face;
+        let room = || {
+            let (payee, _) = offer.notice.open(&self.context.link_key, face)?;
+            let record = self.channels.get(&self.channels.current(&payee)?)?;
+            Some(record.channel.newest_state().balances.host)
+        };
+        let fits = self.utxos.can_spare(face.amount)
+            || face.amount <= self.capacity().outside_phones() + room().unwrap_or(0);
+        if !fits {
+            self.liquidity.note_shortage(self.chain.height());
+        }
+        fits
+    }
+
+    /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
+    /// A spent trunk gives its cap back (R11), so caps count.
+    fn can_carry(&mut self, amount: Amount) -> bool {
+        let held: Amount =
+            self.settings.other_relays().map(|relay| self.payments.held_for(relay)).sum();
+        let owned = self.capacity().outside_phones().saturating_sub(TRUNK_RESERVE);
+        let capacity = (owned - owned / SLACK_PART).max(self.capacity().spare_on_all_trunks());
+        if held + amount > capacity / 2 {
+            self.liquidity.note_shortage(self.chain.height());
+        }
+        held + amount <= capacity && amount <= capacity / LARGEST_PART
+    }
+
+    /// The hold that `offer` asks for, if the payer's `funds` and the relay's rules allow it.
+    pub fn admit(
+        &mut self,
+        payer: PhoneId,
+        channel: Tag,
+        offer: Offer,
+        funds: Amount,
+    ) -> Result<Lock, Rejection> {
+        let Offer { face, fee, payee_relay, .. } = offer;
+        let (directory, height) = (&self.settings.directory, self.chain.lowest_tip());
+        let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
+        let largest = self.settings.largest_payment(payee_relay);
+        let open_payments = self.payments.count_of(&payer);
+        let checks = [
+            ((1..=largest).contains(&face.amount), Rejection::Amount),
+            (fee == rate.on(face.amount), Rejection::Fee),
+            (
+                face.expiry >= height + self.settings.margins().cutoff_blocks(),
+                Rejection::ExpiryTooNear,
+            ),
+            // The payer's reckoning of the height may run a little ahead.
+            (
+                face.expiry <= height + MAX_EXPIRY_BLOCKS + self.settings.margins().cutoff_blocks(),
+                Rejection::ExpiryTooFar,
+            ),
+            (directory.relay(payee_relay).is_some(), Rejection::UnknownRelay),
+            (
+                [payee_relay, self.settings.id].iter().all(|&it| !directory.status(it).has_ended()),
+                Rejection::RetiredRelay,
+            ),
+            (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
+            (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
+            (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
+            (open_payments < MAX_HOLDS, Rejection::TooManyHolds),
+        ];
+        checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
+        let has_funds = match payee_relay == self.settings.id {
+            true => self.can_make_room(&offer),
+            false => self.can_carry(face.amount),
+        };
+        if !has_funds {
+            return Err(Rejection::RelayFunds);
+        }
+        self.payments.addresses_mut().keep(&offer);
+        let payment = Payment::proposed(payer, channel, offer, open_payments >= CROWD);
+        let hold = Lock {
+            hash: face.hash,
+            amount: face.amount + fee,
+            expiry: face.expiry,
+            offered_by: Side::Guest,
+        };
+        self.effects.watch(payment.past_cutoff(self.settings.margins()));
+        self.payments.add(payment);
+        Ok(hold)
+    }
+}

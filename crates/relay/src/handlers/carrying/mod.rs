@@ -1,0 +1,146 @@
+//! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
+
+mod pages;
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
+use tallyfern_wire::phone::{Question, ToPhone, Upload};
+use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, TowerId};
+
+use crate::borrows::CarryingHandler;
+use crate::effects::Timer;
+use crate::parts::channels::Party;
+use crate::parts::towers::{Answered, Cargo, PaidFrom};
+use crate::timing::TOWER_REQUEST_MS;
+
+/// What a tower may store for an envelope beyond its body.
+pub(super) const SHELVING_BYTES: u64 = 256;
+
+impl CarryingHandler<'_> {
+    /// Tells whether a quorum may answer.
+    pub fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
+        let Question { request, group, challenge, reserve } = question;
+        let mut choices = [(request, group)].into_iter().chain(reserve);
+        let Some((request, group)) = choices.find(|&it| !self.turn_down(connection, it)) else {
+            return false;
+        };
+        self.forward(
+            (connection, request),
+            group,
+            None,
+            |request, Ticket { tag, uploader, .. }, _| ToTower::Ask {
+                request,
+                tag,
+                uploader,
+                challenge,
+            },
+        )
+    }
+
+    /// Tells the phone if the group is down, so that it need not wait.
+    fn turn_down(&mut self, connection: ConnectionId, (request, group): (u32, GroupId)) -> bool {
+        let is_down = self.towers.is_down(group, &self.settings.directory, self.context.now_ms);
+        if is_down {
+            self.sessions[&connection].tell(&ToPhone::Unreached(request));
+        }
+        is_down
+    }
+
+    pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
+        let Upload { request, group, envelope, reveal } = upload;
+        if self.turn_down(connection, (request, group)) {
+            return Ok(());
+        }
+        let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
+        require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
+        let Some(source) = self.pay_for_envelope(connection, envelope.body.len()) else {
+            self.sessions[&connection].tell(&ToPhone::Unreached(request));
+            return Ok(());
+        };
+        self.forward((connection, request), group, reveal, |request, ticket, place| {
+            ToTower::Upload {
+                request,
+                ticket: Box::new(ticket),
+                key: envelope.keys[place],
+                body: envelope.body.clone(),
+                is_earned: source == PaidFrom::Earned,
+            }
+        });
+        Ok(())
+    }
+
+    /// A channel has no records before it is funded.
+    fn pay_for_envelope(&mut self, connection: ConnectionId, bytes: usize) -> Option<PaidFrom> {
+        let tag = self.sessions[&connection].tag();
+        // With no channel, nothing is forwarded.
+        let Some((tag, record)) = tag.and_then(|tag| Some((tag, self.channels.get(&tag)?))) else {
+            return Some(PaidFrom::Credit);
+        };
+        record.funding().is_none_or(|funding| funding.is_in_a_block()).then_some(())?;
+        let bytes = bytes as u64 + SHELVING_BYTES;
+        self.towers.allowances_mut().take(
+            (tag, Cargo::Records),
+            &record.channel,
+            bytes,
+            self.context.now_ms,
+        )
+    }
+
+    fn forward(
+        &mut self,
+        (connection, number): (ConnectionId, u32),
+        group: GroupId,
+        reveal: Option<GatedReveal>,
+        message: impl Fn(RequestId, Ticket, usize) -> ToTower,
+    ) -> bool {
+        let record = self.sessions[&connection].tag().and_then(|tag| self.channels.get(&tag));
+        let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
+            return false;
+        };
+        let (id, directory) =
+            (RequestId { session: connection.0, number }, &self.settings.directory);
+        let reached = self.towers.ask(
+            (connection, number),
+            (ticket.tag, group),
+            reveal,
+            |place| message(id, ticket, place),
+            directory,
+            self.context.now_ms,
+        );
+        if reached > 0 {
+            self.effects.is_due(
+                self.context.now_ms + TOWER_REQUEST_MS,
+                Timer::TowerRequest(connection, number),
+            );
+        }
+        reached > 0 && reached >= directory.quorum(group)
+    }
+
+    pub fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
+        if self.on_page_answer(answer.request, tower, answer.attestation) {
+            return;
+        }
+        let FromTower { request: RequestId { session, number }, attestation, .. } = answer;
+        let Some(Answered { tag, group, has_quorum, is_over, preimages }) =
+            self.towers.on_answer(tower, answer, &self.settings.directory)
+        else {
+            return;
+        };
+        if attestation.finding == Finding::Good {
+            self.rollback.note_keeping(group, attestation.height.max(self.chain.height()));
+        }
+        let connection = ConnectionId(session);
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            if has_quorum {
+                session.presence_mut().on_towers_answered();
+            }
+            if is_over {
+                session.greet_now();
+            }
+            self.sessions.touch(connection);
+        }
+        preimages.inspect(|preimages| self.revealing().on_reveal(tag, preimages));
+    }
+}

@@ -1,0 +1,74 @@
+//! The answer to a hello: all that waits for the phone, made from the records.
+
+mod offers;
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::phone::{Hello, ToPhone};
+use tallyfern_wire::{ConnectionId, StateNumber};
+
+use crate::borrows::GreetingHandler;
+
+impl GreetingHandler<'_> {
+    /// All but the welcome. The frames are held until then, and later news joins them.
+    pub fn begin_greeting(
+        &mut self,
+        connection: ConnectionId,
+        hello: Hello,
+    ) -> Result<(), Violation> {
+        let signed = self.settings.signed_directory.clone();
+        let (serial, session) = (self.settings.directory.serial, &mut self.sessions[&connection]);
+        if let Some(signed) = signed.filter(|_| hello.directory < serial) {
+            session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
+        }
+        let (tag, their_state) = (session.tag(), hello.channel.map_or(0, |(_, state)| state));
+        let news = self.channels.news(tag, their_state);
+        if hello.restore {
+            self.restoring().send_backup(connection, hello.backup_start);
+        } else {
+            self.take_word_on_draft(connection, their_state, hello.has_signed_next);
+            hello.lookups.iter().for_each(|&bucket| {
+                self.sessions[&connection].show_bucket(bucket, self.forwardings)
+            });
+            // The phone must store each outcome before it signs the hold away, or calls it saved.
+            let (steps, standing): (Vec<_>, Vec<_>) =
+                news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
+            standing.iter().for_each(|message| self.sessions[&connection].tell(message));
+            self.sessions[&connection].tell_endings(
+                their_state.saturating_add(hello.has_signed_next.into()),
+                &self.channels,
+                &self.mail,
+                &self.payments,
+            );
+            self.answering().ask_visitor_back(connection);
+            steps.iter().for_each(|message| self.sessions[&connection].tell(message));
+            self.claiming().show_mailbox(connection);
+            self.sessions[&connection].agenda_mut().set_presigned(hello.presigned);
+            hello.offers.into_iter().try_for_each(|it| self.on_early_offer(connection, it))?;
+        }
+        Ok(())
+    }
+
+    /// An old copy of the wallet has no say on a draft, and would sign none.
+    fn take_word_on_draft(&mut self, connection: ConnectionId, state: StateNumber, more: bool) {
+        let (signed, now_ms) = (state.saturating_add(more.into()), self.context.now_ms);
+        let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
+        if channel.is_some_and(|it| signed < it.publishable().state.number) {
+            self.sessions[&connection].presence_mut().turn_wary(now_ms);
+        }
+        self.updating().withdraw_draft(connection, signed);
+    }
+
+    /// The towers have answered, or are waited for no longer. Adds a draft or an invitation.
+    pub fn finish_greeting(&mut self, connection: ConnectionId) {
+        self.sessions[&connection].put_early_offers_off();
+        self.updating().propose_to_phone(connection);
+        self.sessions[&connection].note_lack_of_room(
+            &self.channels,
+            &self.mail,
+            &self.peers,
+            self.recent,
+        );
+        self.inviting().invite_in_greeting(connection);
+        self.sessions[&connection].welcome(&self.channels, &self.mail, self.context.now_ms);
+    }
+}

@@ -1,0 +1,299 @@
+//! The payee's side: one replicated record for each payment in a phone's mailbox.
+
+mod rivals;
+
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::payment::{Face, Notice};
+use tallyfern_wire::peer::{ToPeer, Wish};
+use tallyfern_wire::phone::{ToPhone, Verdict};
+use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag, deadlines};
+
+use crate::borrows::MailingHandler;
+use crate::effects::Due;
+use crate::parts::mail::{Mail, Upstream, last_chance};
+use crate::parts::peers::Errand;
+use crate::timing::RELEASE_RETRY_MS;
+
+impl MailingHandler<'_> {
+    /// For a release that was refused, or whose lock has gone back.
+    pub fn retry_release(&mut self, hash: PaymentHash) {
+        let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
+        let idle = self.mail.get(&hash).filter(|mail| mail.is_waiting() && mail.claim.is_none());
+        let Some((payee, origin, face, locked)) =
+            idle.map(|it| (it.payee, it.origin, it.letter.face, it.upstream.is_some()))
+        else {
+            return;
+        };
+        if let Some(session) =
+            self.sessions.touch_phone(&payee).filter(|session| !session.letters().is_ready(face))
+        {
+            session.letters_mut().doubt(origin);
+            session.letters_mut().try_again(hash, at_ms);
+            if locked {
+                session.letters_mut().on_locked(face);
+            }
+        }
+    }
+
+    pub fn on_refunded(&mut self, origin: RelayId, hash: PaymentHash) {
+        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
+            let (face, height) = (mail.letter.face, self.chain.height());
+            self.mail.refunded_mut().keep(origin, face, height);
+        }
+        self.on_withdrawn(origin, hash);
+        self.peers.tell(origin, ToPeer::RefundTaken(hash));
+    }
+
+    /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.
+    pub fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
+        self.mail.rivals_mut().remove((origin, hash));
+        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
+            let (payee, face) = (mail.payee, mail.letter.face);
+            self.withdraw_letter(payee, face);
+            self.on_payee_done(payee, hash);
+        }
+    }
+
+    /// For a new leader.
+    pub fn take_up_mail(&mut self, hash: PaymentHash) {
+        let mail = self.mail.get(&hash).expect("it is in the table");
+        let (origin, face) = (mail.origin, mail.letter.face);
+        let is_unanswered = mail.preimage.is_some() && mail.verdict.is_none();
+        if mail.upstream.is_some() && mail.claim.is_none() {
+            // Its payee lost its session with the last leader.
+            self.effects.watch((0, Due::Mail(hash)));
+        }
+
+        if is_unanswered {
+            self.peers.outbox_mut(origin).push(Errand::Claimed, face);
+        }
+    }
+
+    pub fn on_notice(
+        &mut self,
+        origin: RelayId,
+        face: Face,
+        notice: (&Notice, Option<Secret>),
+        crowded: bool,
+    ) {
+        let posted = self.mail.get(&face.hash).filter(|mail| mail.origin == origin);
+        let taken = match posted
+            .map(|it| it.letter.face)
+            .or(self.mail.rivals().face((origin, face.hash)))
+        {
+            Some(known) => known == face,
+            // Its payer's relay will refund it at its next block.
+            None if self.chain.height() > self.settings.margins().cutoff(face.expiry) => true,
+            None => self.post(origin, face, notice, crowded).is_some(),
+        };
+        let answer = if taken { ToPeer::NoticeTaken } else { ToPeer::NoticeRefused };
+        self.peers.tell(origin, answer(face.hash));
+    }
+
+    fn post(
+        &mut self,
+        origin: RelayId,
+        face: Face,
+        (notice, key): (&Notice, Option<Secret>),
+        crowded: bool,
+    ) -> Option<()> {
+        let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
+        ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
+        self.may_have_mail(origin, &face.hash).then_some(())?;
+        let (payee, letter) = match key {
+            Some(key) => notice.open_with(key, face)?,
+            None => notice.open(&self.context.link_key, face)?,
+        };
+        self.members.has(&payee).then_some(())?;
+        self.could_fit(&payee, origin, face).then_some(())?;
+        let mail = Mail::new(payee, origin, letter, crowded);
+        self.mail.has_room_for(&mail).then_some(())?;
+        if self.mail.get(&face.hash).is_none() {
+            self.put_in_mailbox(mail);
+        } else {
+            self.mail.rivals().has_room_for(origin).then(|| self.mail.rivals_mut().add(mail))?;
+            self.tend_rival((origin, face.hash));
+        }
+        Some(())
+    }
+
+    /// A trunk has one lock for each hash, so no hash may be paid in both directions.
+    fn may_have_mail(&self, origin: RelayId, hash: &PaymentHash) -> bool {
+        origin == self.settings.id || self.payments.get(hash).is_none()
+    }
+
+    fn put_in_mailbox(&mut self, mail: Mail) {
+        let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
+        self.effects.watch(mail.past_cutoff(self.settings.margins()));
+        self.mail.post(mail);
+        match self.sessions.touch_phone(&payee) {
+            Some(session) => session.shown_mut().queue((crowded, face.expiry, face.hash)),
+            None => self.summon(&payee),
+        }
+    }
+
+    /// No top-up gives more than `max_room`, though a payee's own payments can. Funds do not count,
+    /// nor do other relays' letters, or strangers could have others' payments refunded.
+    fn could_fit(&self, payee: &PhoneId, origin: RelayId, Face { amount, .. }: Face) -> bool {
+        let record = || self.channels.current(payee).and_then(|tag| self.channels.get(&tag));
+        let with_rivals = || {
+            let waiting = self.mail.of(*payee).filter(|it| it.origin == origin);
+            let waiting =
+                waiting.filter(|it| it.is_claimable(self.chain.height(), self.settings.margins()));
+            let amounts = waiting.map(|it| it.letter.face.amount);
+            amounts.filter(|&it| it > self.settings.max_room).fold(amount, u64::saturating_add)
+        };
+        amount <= self.settings.max_room
+            || record().is_some_and(|it| with_rivals() <= it.channel.newest_state().balances.host)
+    }
+
+    /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.
+    pub fn on_upstream_lock(&mut self, origin: RelayId, face: Face, trunk: Option<Tag>) -> bool {
+        let fits = |mail: &&Mail| {
+            (mail.origin, mail.letter.face) == (origin, face)
+                && mail.is_waiting()
+                && mail.verdict.is_none()
+                && mail.upstream.is_none()
+                && mail.claim.is_none()
+        };
+        let Some(payee) = self.mail.get(&face.hash).filter(fits).map(|mail| mail.payee) else {
+            return false;
+        };
+        let is_wanted = self
+            .sessions
+            .touch_phone(&payee)
+            .is_some_and(|session| session.letters_mut().on_locked(face));
+        // A lock on chain cannot be given back, so it waits for the payee there.
+        let keeps = is_wanted || trunk.is_some_and(|tag| self.channels.open(&tag).is_none());
+        if keeps {
+            let mail =
+                self.mail.keep_upstream(&face.hash, trunk.map_or(Upstream::Hold, Upstream::Trunk));
+            self.effects.watch(mail.past_cutoff(self.settings.directory.margins));
+        }
+        keeps
+    }
+
+    /// Gives the lock upstream up, if nothing downstream rests on it (R2).
+    pub fn give_back(&mut self, hash: PaymentHash) {
+        let idle =
+            self.mail.get(&hash).filter(|mail| mail.claim.is_none() && mail.preimage.is_none());
+        let Some(mail @ &Mail { origin, payee, upstream: Some(upstream), .. }) = idle else {
+            return self.tidy_mail(hash);
+        };
+        let (face, is_past_cutoff) =
+            (mail.letter.face, self.chain.height() >= mail.past_cutoff(self.settings.margins()).0);
+        match upstream {
+            Upstream::Hold => self.paying().on_attempt_failed(hash),
+            Upstream::Trunk(tag) if self.channels.open(&tag).is_none() => {
+                if is_past_cutoff {
+                    self.withdraw_letter(payee, face);
+                }
+                return;
+            }
+            Upstream::Trunk(tag) => self.wishing().wish(origin, tag, Wish::Return(hash)),
+        }
+        self.on_upstream_gone(hash, upstream);
+    }
+
+    pub fn on_upstream_gone(&mut self, hash: PaymentHash, upstream: Upstream) {
+        if self.mail.drop_upstream(&hash, upstream) {
+            self.tidy_mail(hash);
+        }
+    }
+
+    /// The claim lock is irrevocably gone: settled, cancelled or timed out.
+    pub fn on_claim_gone(&mut self, hash: PaymentHash) {
+        self.mail.end_claim(&hash);
+        self.give_back(hash);
+    }
+
+    pub fn on_verdict(&mut self, origin: RelayId, hash: PaymentHash, verdict: Verdict) {
+        self.peers.outbox_mut(origin).done(Errand::Claimed, hash);
+        if let Verdict::Refunded(_) = verdict {
+            self.peers.tell(origin, ToPeer::VerdictTaken(hash));
+        }
+        if let Some(mail) = self.mail.decide(origin, &hash, verdict) {
+            let (payee, untold) = (mail.payee, mail.untold_verdict());
+            if let Some(connection) = self.sessions.connection_of(&payee) {
+                self.gauges.on_verdict(connection, self.context.now_ms);
+            }
+            if let Some((verdict, session)) = untold.zip(self.sessions.touch_phone(&payee)) {
+                session.tell(&ToPhone::Verdict(hash, verdict));
+            }
+        }
+    }
+
+    /// The payee has stored the verdict, handed back a refunded payment, or declined the letter.
+    pub fn on_payee_done(&mut self, phone: PhoneId, hash: PaymentHash) {
+        if let Some(mail) = self.mail.dismiss(phone, &hash) {
+            let face = mail.letter.face;
+            if let Some(session) = self.sessions.touch_phone(&phone) {
+                session.letters_mut().forget(face);
+            }
+            self.give_back(hash);
+            self.closes.on_news_shown(phone, self.channels);
+        }
+    }
+
+    pub fn on_mail_due(&mut self, hash: PaymentHash) {
+        let Some((payee, face)) = self.mail.get(&hash).map(|mail| (mail.payee, mail.letter.face))
+        else {
+            return;
+        };
+        let (height, margins) = (self.chain.height(), self.settings.margins());
+        if let Some(session) =
+            self.sessions.touch_phone(&payee).filter(|it| it.letters().is_ready(face))
+        {
+            // A payee that has fallen silent must not keep the lock until its trunk closes, nor
+            // past the cutoff if it has not released the payment.
+            let last = match session.shown().token(&hash) {
+                Some(_) => last_chance(face, margins),
+                None => margins.cutoff(face.expiry),
+            };
+            if height <= last {
+                self.effects.watch((last + 1, Due::Mail(hash)));
+                return;
+            }
+            session.letters_mut().unready(face.expiry, hash);
+        }
+        self.give_back(hash);
+    }
+
+    fn tidy_mail(&mut self, hash: PaymentHash) {
+        let Some(mail) = self.mail.get(&hash) else { return };
+        if self.chain.height() < mail.past_cutoff(self.settings.margins()).0 {
+            // In the middle of a reorg, the cutoff may have been passed once already.
+            self.effects.watch(mail.past_cutoff(self.settings.margins()));
+        }
+        let Some(mail) =
+            self.mail.remove_if_over(&hash, self.chain.height(), self.settings.margins())
+        else {
+            return;
+        };
+        let face = mail.letter.face;
+        self.receipts.tidy_receipts(&hash, self.mail, &self.payments);
+        self.effects.unwatch(mail.past_cutoff(self.settings.margins()));
+        self.withdraw_letter(mail.payee, face);
+        self.settings.other_relays().for_each(|origin| self.tend_rival((origin, hash)));
+    }
+
+    fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
+        if let Some(session) = self.sessions.touch_phone(&payee)
+            && session.letters_mut().forget(face)
+        {
+            session.tell(&ToPhone::LetterWithdrawn(face.hash));
+        }
+    }
+
+    /// For a phone that has mail and no session. Idle phones hear of a takeover only slowly.
+    fn summon(&mut self, phone: &PhoneId) {
+        self.effects.summon(self.members.takeover_token(phone));
+    }
+
+    pub fn summon_payees(&mut self) {
+        let payees =
+            self.members.takeover_tokens().filter(|(phone, _)| self.mail.has_any_for(phone));
+        self.effects.summon(payees.map(|(_, token)| token));
+    }
+}

@@ -1,0 +1,24 @@
+//! Ending a phone's connection, and giving back what its session held.
+
+use tallyfern_wire::ConnectionId;
+
+use crate::borrows::PartingHandler;
+use crate::parts::channels::drop_offered;
+
+impl PartingHandler<'_> {
+    /// The connection has ended, whether or not its phone had been let in.
+    pub fn end_session(&mut self, connection: ConnectionId) {
+        self.gauges.on_gone(connection);
+        self.pace.on_gone(connection);
+        let Some(mut session) = self.sessions.end(connection) else { return };
+        drop_offered(session.take_offer(), self.utxos);
+        for hash in session.letters_mut().take_locked().into_hashes() {
+            self.mailing().give_back(hash);
+        }
+    }
+
+    pub fn hang_up(&mut self, connection: ConnectionId) {
+        self.end_session(connection);
+        self.effects.close(connection);
+    }
+}

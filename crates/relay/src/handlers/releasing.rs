@@ -1,0 +1,167 @@
+//! Taking a payee's release or its claim, and never past the cutoff (R21).
+
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Ending, Release, Verdict};
+use tallyfern_wire::{Height, PaymentHash, Preimage, RelayId};
+
+use crate::borrows::ReleasingHandler;
+use crate::effects::Timer;
+use crate::parts::payments::Payment;
+use crate::timing::TIP_READ_MS;
+
+impl ReleasingHandler<'_> {
+    pub fn on_claimed(&mut self, relay: RelayId, preimage: Preimage) {
+        let held = self.payments.to(relay, &preimage.hash()).filter(|it| it.is_held());
+        match held.map(|payment| payment.face) {
+            // The peer may be lying, so this needs all that a release would (R21, R22).
+            Some(face) => self.admit_release(relay, face, Some(preimage)),
+            None => self.answer_claim(relay, preimage),
+        }
+    }
+
+    /// A reorg took the lock from under a claim that was paid, so its relay is repaid (R3).
+    fn deliver_held(&mut self, relay: RelayId, preimage: Preimage) {
+        if relay != self.settings.id {
+            self.payments.owe_peer(&preimage.hash());
+        }
+        self.paying().end_payment(Ending::Delivered(preimage));
+        self.peers.tell(relay, ToPeer::Verdict(preimage.hash(), Verdict::Delivered));
+    }
+
+    fn answer_claim(&mut self, relay: RelayId, preimage: Preimage) {
+        let hash = preimage.hash();
+        if self.payments.to(relay, &hash).is_some() {
+            self.paying().deliver(preimage);
+        }
+        // A claimed payment's record goes only once it is delivered, or the refund's verdict taken.
+        let answer = match self.payments.get(&hash).is_none_or(|it| it.preimage().is_some()) {
+            true => ToPeer::Verdict(hash, Verdict::Delivered),
+            false => ToPeer::AwaitToken(hash),
+        };
+        self.peers.tell(relay, answer);
+    }
+
+    pub fn on_release(&mut self, relay: RelayId, Release { hash, token }: Release) {
+        let is_its_own = self.payments.get(&hash).is_some_and(|it| it.release_hash == token.hash());
+        if is_its_own && self.has_lost_its_lock(relay, &hash) {
+            // A relay asks for a lock only while no claim lock stands, so it has given the last up (R2).
+            self.paying().on_attempt_failed(hash);
+        }
+        let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
+            // A lock may have kept the letter when its relay heard of the refund.
+            self.paying().withdraw_if_refunded(relay, hash);
+            return self.peers.tell(relay, ToPeer::ReleaseRefused(hash));
+        };
+        self.admit_release(relay, face, None);
+    }
+
+    /// `claim` is the preimage, if the payee has been paid already.
+    fn admit_release(&mut self, relay: RelayId, face: Face, claim: Option<Preimage>) {
+        let hash = face.hash;
+        if self.chain.is_far_from_cutoff(face, self.settings, self.context.now_ms) {
+            return self.end_release(relay, hash, self.releasable(relay, &hash), claim);
+        }
+        if self.releases.wait(relay, face, claim) {
+            self.chain.want_tip();
+        }
+    }
+
+    /// Ends the wait of the releases that came before `tip` was asked for. A refused one's payment
+    /// stays held.
+    fn judge_releases(&mut self, tip: Option<Height>) {
+        let tip = tip.filter(|_| self.chain.is_fresh(self.context.now_ms));
+        for (expiry, hash, relay) in self.releases.take_asked() {
+            let is_in_time = tip.is_some_and(|tip| tip <= self.settings.margins().cutoff(expiry));
+            let face = self.releasable(relay, &hash).filter(|_| is_in_time);
+            let claim = self.releases.take_claim(&hash);
+            self.end_release(relay, hash, face, claim);
+        }
+    }
+
+    fn end_release(
+        &mut self,
+        relay: RelayId,
+        hash: PaymentHash,
+        admitted: Option<Face>,
+        claim: Option<Preimage>,
+    ) {
+        match (admitted, claim) {
+            (Some(face), None) => self.take_release(relay, face),
+            (Some(_), Some(preimage)) => self.deliver_held(relay, preimage),
+            (None, Some(preimage)) => self.refuse_claim(relay, preimage),
+            (None, None) => self.peers.tell(relay, ToPeer::ReleaseRefused(hash)),
+        }
+    }
+
+    /// An answer would end the peer's asking, so a claim on a held payment waits for the next read.
+    fn refuse_claim(&mut self, relay: RelayId, preimage: Preimage) {
+        let hash = preimage.hash();
+        let Some(held) = self.payments.to(relay, &hash).filter(|it| it.is_held()) else {
+            return self.answer_claim(relay, preimage);
+        };
+        self.releases.keep_for_next_read(relay, held.face, preimage);
+    }
+
+    /// Whether its lock went with a void or breached trunk, where `relay` cannot give it back.
+    fn has_lost_its_lock(&self, relay: RelayId, hash: &PaymentHash) -> bool {
+        relay != self.settings.id
+            && self.payments.to(relay, hash).is_some_and(Payment::is_forwarded_without_lock)
+            && self.peers.has_left_closed_trunks(relay, self.channels)
+    }
+
+    fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
+        let held = self.payments.to(relay, hash).filter(|payment| payment.is_held());
+        let held = held.filter(|payment| !self.channels.is_unfunded(&payment.channel, self.recent));
+        held.map(|payment| payment.face)
+            .filter(|face| self.chain.height() <= self.settings.margins().cutoff(face.expiry))
+    }
+
+    fn take_release(&mut self, relay: RelayId, face @ Face { hash, .. }: Face) {
+        let trunk = match self.peers.link_to(relay) {
+            Some(None) => Some(None),
+            Some(Some(_)) => self.wishing().reserve_room(relay, face).map(Some),
+            // The link was lost while the release waited.
+            None => None,
+        };
+        let Some(trunk) = trunk else {
+            return self.peers.tell(relay, ToPeer::ReleaseRefused(hash));
+        };
+        self.payments.forward(&hash, trunk);
+        match trunk {
+            Some(tag) => self.wishing().wish_for(relay, tag, hash),
+            None if self.mailing().on_upstream_lock(relay, face, None) => {}
+            None => self.paying().on_attempt_failed(hash),
+        }
+    }
+
+    pub fn on_tip(&mut self, asked_ms: u64, tip: Option<Height>) {
+        if self.chain.on_tip(asked_ms, tip, self.context.now_ms) {
+            self.judge_releases(tip);
+        }
+    }
+
+    pub fn give_up_late_read(&mut self) {
+        if let Some(asked_ms) = self.chain.tip_asked_ms()
+            && self.effects.is_due(asked_ms + TIP_READ_MS, Timer::Tip)
+        {
+            self.on_tip(asked_ms, None);
+        }
+    }
+
+    /// Last in a turn, so that one read serves all of the turn's releases.
+    pub fn read_tip_if_wanted(&mut self) {
+        if self.chain.begin_tip_read(self.context.now_ms) {
+            self.effects.read_tip();
+            self.releases.on_tip_asked();
+            self.effects.is_due(self.context.now_ms + TIP_READ_MS, Timer::Tip);
+        }
+    }
+
+    /// The peer's word is enough only where it has no lock to take.
+    pub fn on_unclaimed(&mut self, relay: RelayId, hash: PaymentHash) {
+        if self.has_lost_its_lock(relay, &hash) {
+            self.paying().on_attempt_failed(hash);
+        }
+    }
+}

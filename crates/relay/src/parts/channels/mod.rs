@@ -1,0 +1,245 @@
+//! Every channel of this relay. Its indexes follow from each channel's phase, which changes only here.
+
+mod close;
+mod funding;
+mod questions;
+mod record;
+mod summons;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::Channel;
+use tallyfern_replica::StateView;
+use tallyfern_wire::{PhoneId, Tag};
+
+pub(crate) use self::close::{Close, spends_from};
+pub(crate) use self::funding::{Offered, Spent, Unconfirmed, drop_offered};
+pub(crate) use self::record::{ChannelRecord, Party, Phase};
+use crate::invariants::{Broken, holds};
+use crate::parts::recent::Recent;
+use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored, tags_at};
+use crate::upgrade::is_obsolete;
+
+pub(crate) struct Channels {
+    table: PagedTable<Tag, ChannelRecord>,
+    index: PhaseIndex,
+    /// Those that were of an obsolete kind when the term began, until they are taken.
+    obsolete: Vec<Tag>,
+}
+
+stored!(Channels: table);
+
+#[derive(Default, PartialEq)]
+struct PhaseIndex {
+    current: BTreeMap<PhoneId, Tag>,
+    attempts: Groups<PhoneId, Tag>,
+    replaced: Groups<PhoneId, Tag>,
+    closing: Groups<PhoneId, Tag>,
+    /// Funding outputs, and the inputs of fundings that are not final.
+    watched: BTreeSet<(OutPoint, Tag)>,
+    unsettled: BTreeSet<Tag>,
+    ended: BTreeSet<Tag>,
+}
+
+impl PhaseIndex {
+    fn set(&mut self, tag: Tag, record: &ChannelRecord, is_in: bool) {
+        let inputs = record.funding().into_iter().flat_map(Unconfirmed::inputs);
+        for &outpoint in inputs.chain([&record.channel.terms().funding]) {
+            set(&mut self.watched, (outpoint, tag), is_in);
+        }
+        if let Phase::Funding(_) | Phase::Closing(_) = record.phase {
+            set(&mut self.unsettled, tag, is_in);
+        }
+        if let Phase::Closing(_) | Phase::Replaced { .. } = record.phase {
+            set(&mut self.ended, tag, is_in);
+        }
+        let Some(phone) = record.phone() else { return };
+        match record.phase {
+            Phase::Funding(_) => self.attempts.set(phone, tag, is_in),
+            Phase::Open | Phase::Splicing if is_in => _ = self.current.insert(phone, tag),
+            // A splice opens before its old channel is replaced.
+            Phase::Open | Phase::Splicing if self.current.get(&phone) == Some(&tag) => {
+                self.current.remove(&phone);
+            }
+            Phase::Replaced { phone_has_left: false } => self.replaced.set(phone, tag, is_in),
+            Phase::Closing(_) => self.closing.set(phone, tag, is_in),
+            Phase::Open | Phase::Splicing | Phase::Replaced { .. } => {}
+        }
+    }
+}
+
+impl Channels {
+    pub fn load(state: &StateView) -> Result<(Self, Survey<Tag>), LoadError> {
+        let (mut survey, mut current, mut watched) = (Survey::new(), Vec::new(), Vec::new());
+        let mut obsolete = Vec::new();
+        let table = PagedTable::load(state, Prefix::Channels, |tag, record: &ChannelRecord| {
+            obsolete.extend(is_obsolete(record.channel.terms().kind).then_some(tag));
+            let resting = record.phone().filter(|_| record.is_resting());
+            if let Some(phone) = resting {
+                current.push((phone, tag));
+                watched.push((record.channel.terms().funding, tag));
+            }
+            let peer = if let Party::Relay(relay) = record.party { Some(relay) } else { None };
+            survey.note(tag, peer, resting.is_some())
+        })?;
+        current.sort_unstable();
+        let (current, watched) = (current.into_iter().collect(), sorted(watched));
+        let mut index = PhaseIndex { current, watched, ..PhaseIndex::default() };
+        for &tag in &survey.active {
+            table.peek(&tag, |record| index.set(tag, record, true));
+        }
+        Ok((Self { table, index, obsolete }, survey))
+    }
+
+    pub fn take_obsolete(&mut self) -> Vec<Tag> {
+        std::mem::take(&mut self.obsolete)
+    }
+
+    pub fn get(&self, tag: &Tag) -> Option<&ChannelRecord> {
+        self.table.get(tag)
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// How many are closing, or have been replaced by a splice.
+    pub fn ended(&self) -> usize {
+        self.index.ended.len()
+    }
+
+    /// The phone's channel that is open, or being spliced.
+    pub fn current(&self, phone: &PhoneId) -> Option<Tag> {
+        self.index.current.get(phone).copied()
+    }
+
+    pub fn all_current(&self) -> impl Iterator<Item = Tag> {
+        self.index.current.values().copied()
+    }
+
+    /// The phone's signed fundings that are not final.
+    pub fn attempts(&self, phone: PhoneId) -> impl Iterator<Item = Tag> {
+        self.index.attempts.of(&phone).copied()
+    }
+
+    /// Its spliced channels that the phone may still name.
+    pub fn replaced(&self, phone: PhoneId) -> impl Iterator<Item = Tag> {
+        self.index.replaced.of(&phone).copied()
+    }
+
+    pub fn closing(&self, phone: PhoneId) -> impl Iterator<Item = Tag> {
+        self.index.closing.of(&phone).copied()
+    }
+
+    /// Those that are funding or closing, whose records a reorg can change.
+    pub fn unsettled(&self) -> impl Iterator<Item = Tag> {
+        self.index.unsettled.iter().copied()
+    }
+
+    /// Those that a spend of `outpoint` would fund, undo or end.
+    pub fn watchers(&self, outpoint: OutPoint) -> impl Iterator<Item = Tag> {
+        tags_at(&self.index.watched, outpoint)
+    }
+
+    /// A bell is a funding's neighbour, and so needs no index.
+    pub fn with_bell(&self, bell: OutPoint) -> Option<Tag> {
+        let has_it =
+            |tag: &Tag| self.get(tag).is_some_and(|it| it.channel.terms().bell() == Some(bell));
+        self.watchers(OutPoint::new(bell.txid, 0)).find(has_it)
+    }
+
+    pub fn add(&mut self, record: ChannelRecord) -> Tag {
+        let tag = record.channel.terms().tag();
+        self.index.set(tag, &record, true);
+        self.table.insert(tag, record);
+        tag
+    }
+
+    pub fn set_phase(&mut self, tag: Tag, phase: Phase) -> &ChannelRecord {
+        let record = self.table.edit(&tag).expect("the caller has seen the channel");
+        self.index.set(tag, record, false);
+        record.phase = phase;
+        self.index.set(tag, record, true);
+        record
+    }
+
+    pub fn remove(&mut self, tag: Tag) -> ChannelRecord {
+        let record = self.table.remove(&tag).expect("the caller has seen the channel");
+        self.index.set(tag, &record, false);
+        record
+    }
+
+    /// Its states and secrets, which `Channel` guards.
+    pub fn update(&mut self, tag: &Tag) -> &mut Channel {
+        &mut self.edit(tag).channel
+    }
+
+    pub fn on_funding_signed(&mut self, tag: &Tag, tx: Transaction) {
+        self.edit_funding(tag).tx = Some(tx);
+    }
+
+    /// `None` if a reorg has undone the spend.
+    pub fn set_funding_spent(&mut self, tag: &Tag, spent: Option<Spent>) {
+        self.edit_funding(tag).spent = spent;
+    }
+
+    /// Gives the funding's inputs, unless it was abandoned already.
+    pub fn abandon_funding(&mut self, tag: &Tag) -> Option<&[OutPoint]> {
+        let funding = self.edit_funding(tag);
+        (!std::mem::replace(&mut funding.abandoned, true)).then_some(funding.inputs())
+    }
+
+    fn edit_funding(&mut self, tag: &Tag) -> &mut Unconfirmed {
+        let Phase::Funding(funding) = &mut self.edit(tag).phase else {
+            unreachable!("the caller has seen the funding")
+        };
+        funding
+    }
+
+    pub fn edit_close(&mut self, tag: &Tag) -> &mut Close {
+        let Phase::Closing(close) = &mut self.edit(tag).phase else {
+            unreachable!("the caller has seen the close")
+        };
+        close
+    }
+
+    fn edit(&mut self, tag: &Tag) -> &mut ChannelRecord {
+        self.table.edit(tag).expect("the caller has seen the channel")
+    }
+
+    pub fn peek<T>(&self, tag: &Tag, read: impl FnOnce(&ChannelRecord) -> T) -> Option<T> {
+        self.table.peek(tag, read)
+    }
+
+    pub fn inspect(
+        &self,
+        check: impl FnMut(&Tag, &ChannelRecord) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.table.inspect(check)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let mut index = PhaseIndex::default();
+        self.inspect(|&tag, record| {
+            let is_current = matches!(record.phase, Phase::Open | Phase::Splicing);
+            let other = record.phone().filter(|_| is_current).and_then(|it| index.current.get(&it));
+            holds(other.is_none(), "a phone has at most one open channel")?;
+            index.set(tag, record, true);
+            let is_spliced = matches!(record.phase, Phase::Splicing | Phase::Replaced { .. });
+            holds(record.channel.terms().tag() == tag, "a channel lies under its tag")?;
+            holds(!is_spliced || record.phone().is_some(), "only a phone's channel is spliced")?;
+            holds(!is_spliced || !record.has_claims(), "a spliced channel has no claim lock")
+        })?;
+        holds(self.index == index, "the channels' indexes follow from their phases")
+    }
+
+    /// The phone's closing channels that the relay's money is yet to come out of.
+    pub fn paying_out(&self, phone: PhoneId, recent: &Recent) -> impl Iterator<Item = Tag> {
+        self.closing(phone).filter(|tag| self.is_paying_out(tag, recent))
+    }
+}
+
+fn set<T: Ord>(items: &mut BTreeSet<T>, item: T, is_in: bool) {
+    _ = if is_in { items.insert(item) } else { items.remove(&item) };
+}

@@ -1,0 +1,86 @@
+//! The record of one channel, with a phone or with another relay.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::Channel;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::upgrade::Dropped;
+use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
+
+use super::close::Close;
+use super::funding::Unconfirmed;
+
+/// All may read it, and only `Channels` can change it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChannelRecord {
+    pub party: Party,
+    pub channel: Box<Channel>,
+    pub phase: Phase,
+    pub signed_at: Height,
+    /// The host's balance in state 0.
+    pub first_room: Amount,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Party {
+    Phone {
+        id: PhoneId,
+        ticket: Ticket,
+        /// By which the phone's words give its key.
+        index: u32,
+        salt: Dropped<[u8; 16]>,
+    },
+    Relay(RelayId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Funding(Box<Unconfirmed>),
+    Open,
+    /// It updates no more until a splice of it is final, or none can be (R12).
+    Splicing,
+    /// Its splice is final. It is kept to revoke its last state, and to punish after a reorg.
+    Replaced {
+        phone_has_left: bool,
+    },
+    /// From here on only the chain decides its claim and trunk locks (R3).
+    Closing(Box<Close>),
+}
+
+impl ChannelRecord {
+    /// `None` for a trunk.
+    pub fn phone(&self) -> Option<PhoneId> {
+        match self.party {
+            Party::Phone { id, .. } => Some(id),
+            Party::Relay(_) => None,
+        }
+    }
+
+    pub fn funding(&self) -> Option<&Unconfirmed> {
+        match &self.phase {
+            Phase::Funding(funding) => Some(funding),
+            _ => None,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    pub fn has_claims(&self) -> bool {
+        self.channel.live_states().any(|live| !live.state.claims.is_empty())
+    }
+
+    /// Whether no height or transaction matters to it, but the spend of its funding.
+    pub fn is_resting(&self) -> bool {
+        self.is_open() && !self.has_claims()
+    }
+
+    /// Open, or still expected to open.
+    pub fn is_alive(&self) -> bool {
+        match &self.phase {
+            Phase::Funding(funding) => !funding.abandoned,
+            Phase::Open => true,
+            Phase::Splicing | Phase::Replaced { .. } | Phase::Closing(_) => false,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Running totals, so that a report never has to walk the tables.
+
+use std::collections::BTreeMap;
+
+use tallyfern_admin::{
+    Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies, LeaderStatus, Tally,
+};
+use tallyfern_channel::closing::{Resolution, Standing};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::{self, Outcome};
+use tallyfern_wire::{ConnectionId, Height, Tag};
+
+use crate::io::Receipt;
+use crate::parts::channels::Channels;
+
+#[derive(Default)]
+pub(crate) struct Gauges {
+    pub(super) saved: u64,
+    pub(super) delivered: Tally,
+    pub(super) refunded: Tally,
+    pub(super) refunded_in_doubt: Tally,
+    wakes: BTreeMap<ConnectionId, Wake>,
+    pub(super) wake_to_paid: Latencies,
+    pub(super) wakes_unpaid: u64,
+    pub(super) breaches: BreachLog,
+    pub(super) own_breaches: BreachLog,
+    /// For each summons that no commitment has answered, the first block that can have its exit.
+    exits: BTreeMap<Tag, Height>,
+}
+
+/// A phone that is yet to be greeted, or to get all that waited for it.
+struct Wake {
+    at_ms: u64,
+    owed: usize,
+}
+
+impl Gauges {
+    pub fn on_saved(&mut self) {
+        self.saved += 1;
+    }
+
+    pub fn on_ended(&mut self, face: Face, outcome: Outcome) -> Receipt {
+        let (ended, payment) = (ended(outcome), Tally::one(face.amount));
+        match ended.ending {
+            Ending::Delivered => self.delivered += payment,
+            Ending::Refunded => self.refunded += payment,
+            Ending::RefundedInDoubt => {
+                self.refunded += payment;
+                self.refunded_in_doubt += payment;
+            }
+            Ending::NeverSaved => {}
+        }
+        Receipt { reference: face.hash.reference(), ended }
+    }
+
+    pub fn on_greeted(&mut self, connection: ConnectionId, owed: usize) {
+        match self.wakes.get_mut(&connection) {
+            Some(wake) if owed > 0 => wake.owed = owed,
+            _ => drop(self.wakes.remove(&connection)),
+        }
+    }
+
+    pub fn on_gone(&mut self, connection: ConnectionId) {
+        self.wakes_unpaid +=
+            u64::from(self.wakes.remove(&connection).is_some_and(|it| it.owed > 0));
+    }
+
+    /// Until the nearest exit.
+    pub fn summons_blocks_left(&self, tip: Height) -> Option<Height> {
+        self.exits.values().min().map(|height| height.saturating_sub(tip))
+    }
+
+    pub fn forget_breach(&mut self, tag: Tag) {
+        self.exits.remove(&tag);
+        self.breaches.forget(tag);
+        self.own_breaches.forget(tag);
+    }
+
+    pub fn on_wake(&mut self, connection: ConnectionId, now_ms: u64) {
+        self.wakes.insert(connection, Wake { at_ms: now_ms, owed: 0 });
+    }
+
+    pub fn on_verdict(&mut self, connection: ConnectionId, now_ms: u64) {
+        match self.wakes.get_mut(&connection) {
+            Some(Wake { at_ms, owed: 1 }) => {
+                self.wake_to_paid.record(now_ms.saturating_sub(*at_ms));
+                self.wakes.remove(&connection);
+            }
+            Some(wake) => wake.owed = wake.owed.saturating_sub(1),
+            None => {}
+        }
+    }
+
+    /// A status with only the totals filled in.
+    pub fn totals(&self) -> LeaderStatus {
+        LeaderStatus {
+            saved: self.saved,
+            delivered: self.delivered,
+            refunded: self.refunded,
+            refunded_in_doubt: self.refunded_in_doubt,
+            wake_to_paid: self.wake_to_paid,
+            wakes_unpaid: self.wakes_unpaid,
+            breaches: self.breaches.summary(),
+            own_breaches: self.own_breaches.summary(),
+            ..LeaderStatus::default()
+        }
+    }
+
+    pub fn gauge_close(&mut self, tag: Tag, resolution: &Resolution, channels: &Channels) {
+        // A reorg may have undone it.
+        self.forget_breach(tag);
+        let Some(ending) = resolution.ending else {
+            let exit = channels.exit_height(&tag);
+            return self.exits.extend(exit.map(|height| (tag, height)));
+        };
+        let Some(published) = ending.commitment.filter(|it| it.standing == Standing::Revoked)
+        else {
+            return;
+        };
+        let is_own = channels.get(&tag).is_some_and(|it| it.channel.side() == published.by);
+        let (log, penalty) = match is_own {
+            true => (&mut self.own_breaches, resolution.penalty_suffered),
+            false => (&mut self.breaches, resolution.penalty_taken),
+        };
+        let outcome = match resolution.done {
+            _ if penalty > 0 => BreachOutcome::Penalized,
+            true => BreachOutcome::Missed,
+            false => BreachOutcome::Open,
+        };
+        log.note(Breach { tag, height: ending.height, penalty, outcome });
+    }
+}
+
+pub(crate) fn ended(outcome: Outcome) -> Ended {
+    let ending = match outcome.ending {
+        phone::Ending::Delivered(_) => Ending::Delivered,
+        phone::Ending::Refunded(_) => Ending::Refunded,
+        phone::Ending::RefundedInDoubt(_) => Ending::RefundedInDoubt,
+        phone::Ending::NeverSaved(_) => Ending::NeverSaved,
+    };
+    Ended { ending, height: outcome.decided }
+}

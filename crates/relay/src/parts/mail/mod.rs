@@ -1,0 +1,266 @@
+//! Every phone's mailbox. A letter's record changes only through the steps here.
+
+mod record;
+mod refunded;
+mod rivals;
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use tallyfern_channel::State;
+use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::limits::MAX_MAILBOX;
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
+
+pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
+use self::refunded::RefundedLetters;
+pub(crate) use self::rivals::RivalName;
+use self::rivals::Rivals;
+use crate::invariants::{Broken, holds};
+use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
+
+/// A relay can have this many letters in a full mailbox, so that no other can shut it out.
+const ASSURED_LETTERS: usize = 1000;
+
+pub(crate) struct Mailboxes {
+    table: PagedTable<PaymentHash, Mail>,
+    by_payee: Groups<PhoneId, (Height, PaymentHash)>,
+    counts: BTreeMap<(PhoneId, RelayId), usize>,
+    rivals: Rivals,
+    refunded: RefundedLetters,
+}
+
+stored!(Mailboxes: table, rivals, refunded);
+
+impl Mailboxes {
+    pub fn load(
+        state: &StateView,
+        margins: Margins,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let (mut survey, mut places) = (Survey::new(), Vec::new());
+        let (mut due, mut counts) = (Vec::new(), BTreeMap::new());
+        let table = PagedTable::load(state, Prefix::Mail, |hash, mail: &Mail| {
+            places.push(place_of(mail));
+            *counts.entry((mail.payee, mail.origin)).or_default() += 1;
+            due.push(mail.past_cutoff(margins));
+            survey.note(hash, Some(mail.origin), mail.is_resting())
+        })?;
+        survey.due = sorted(due);
+        let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
+        Ok((Self { table, by_payee: places.into(), counts, rivals, refunded }, survey))
+    }
+
+    pub fn get(&self, hash: &PaymentHash) -> Option<&Mail> {
+        self.table.get(hash)
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
+        self.table.range(hashes)
+    }
+
+    /// Nearest expiry first.
+    pub fn of(&self, payee: PhoneId) -> impl Iterator<Item = &Mail> + Clone {
+        self.by_payee.of(&payee).filter_map(|(_, hash)| self.table.get(hash))
+    }
+
+    pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
+        self.by_payee.of(payee).next().map(|&(expiry, _)| expiry)
+    }
+
+    pub fn has_any_for(&self, payee: &PhoneId) -> bool {
+        self.by_payee.count(payee) > 0
+    }
+
+    /// The letter that the lock with this hash on `trunk` is kept for.
+    pub fn behind(&self, trunk: Tag, hash: &PaymentHash) -> Option<&Mail> {
+        self.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(trunk)))
+    }
+
+    /// Crowded letters leave half of a mailbox to others.
+    pub fn has_room_for(&self, mail: &Mail) -> bool {
+        self.by_payee.count(&mail.payee) < MAX_MAILBOX / if mail.crowded { 2 } else { 1 }
+            || self.counts.get(&(mail.payee, mail.origin)).is_none_or(|&it| it < ASSURED_LETTERS)
+    }
+
+    pub fn post(&mut self, mail: Mail) {
+        let (payee, place @ (_, hash)) = place_of(&mail);
+        *self.counts.entry((payee, mail.origin)).or_default() += 1;
+        self.table.insert(hash, mail);
+        self.by_payee.set(payee, place, true);
+    }
+
+    pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
+        let mail = self.edit(hash);
+        mail.upstream = Some(upstream);
+        mail
+    }
+
+    /// Tells whether the letter had this lock.
+    pub fn drop_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> bool {
+        let is_its = self.get(hash).is_some_and(|mail| mail.upstream == Some(upstream));
+        is_its.then(|| self.edit(hash).upstream = None).is_some()
+    }
+
+    pub fn begin_claim(&mut self, hash: &PaymentHash, channel: Tag) {
+        self.edit(hash).claim = Some(channel);
+    }
+
+    pub fn end_claim(&mut self, hash: &PaymentHash) {
+        self.edit(hash).claim = None;
+    }
+
+    /// Gives the letter if its preimage is news. A hold needs no settling, and so is let go.
+    pub fn reveal(&mut self, preimage: Preimage) -> Option<&Mail> {
+        let mail = self.table.edit(&preimage.hash()).filter(|mail| mail.preimage.is_none())?;
+        (mail.preimage, mail.payee_done) = (Some(preimage), false);
+        mail.upstream.take_if(|it| *it == Upstream::Hold);
+        Some(mail)
+    }
+
+    /// Gives the letter if the verdict is its first, and comes from its payer's relay.
+    pub fn decide(
+        &mut self,
+        origin: RelayId,
+        hash: &PaymentHash,
+        verdict: Verdict,
+    ) -> Option<&Mail> {
+        self.get(hash).filter(|mail| mail.origin == origin && mail.verdict.is_none())?;
+        let mail = self.edit(hash);
+        mail.verdict = Some(verdict);
+        Some(mail)
+    }
+
+    /// Gives the letter unless it is another's, or its payee has revealed and awaits the verdict.
+    pub fn dismiss(&mut self, payee: PhoneId, hash: &PaymentHash) -> Option<&Mail> {
+        self.get(hash)
+            .filter(|it| it.payee == payee && (it.is_waiting() || it.verdict.is_some()))?;
+        let mail = self.edit(hash);
+        mail.payee_done = true;
+        Some(mail)
+    }
+
+    /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
+    pub fn remove_if_over(
+        &mut self,
+        hash: &PaymentHash,
+        height: Height,
+        margins: Margins,
+    ) -> Option<Mail> {
+        let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
+        let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff(margins).0;
+        (mail.payee_done || has_lapsed).then(|| self.remove(hash))?
+    }
+
+    pub fn rivals(&self) -> &Rivals {
+        &self.rivals
+    }
+
+    pub fn rivals_mut(&mut self) -> &mut Rivals {
+        &mut self.rivals
+    }
+
+    pub fn refunded(&self) -> &RefundedLetters {
+        &self.refunded
+    }
+
+    pub fn refunded_mut(&mut self) -> &mut RefundedLetters {
+        &mut self.refunded
+    }
+
+    /// The letter with this hash, if there is one, gives up its place and waits among the rivals.
+    pub fn make_rival(&mut self, hash: &PaymentHash) {
+        self.remove(hash).into_iter().for_each(|mail| self.rivals.add(mail));
+    }
+
+    fn remove(&mut self, hash: &PaymentHash) -> Option<Mail> {
+        let mail = self.table.remove(hash)?;
+        let sender = (mail.payee, mail.origin);
+        let left = self.counts.remove(&sender).expect("each letter is counted") - 1;
+        self.counts.extend((left > 0).then_some((sender, left)));
+        let (payee, place) = place_of(&mail);
+        self.by_payee.set(payee, place, false);
+        Some(mail)
+    }
+
+    fn edit(&mut self, hash: &PaymentHash) -> &mut Mail {
+        self.table.edit(hash).expect("the caller has seen the letter, or a lock that keeps it")
+    }
+
+    pub fn inspect(
+        &self,
+        check: impl FnMut(&PaymentHash, &Mail) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.table.inspect(check)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let mut places = Vec::new();
+        self.inspect(|hash, mail| {
+            places.push(place_of(mail));
+            holds(mail.letter.face.hash == *hash, "a letter lies under its hash")?;
+            holds(mail.preimage.is_none_or(|it| it.hash() == *hash), "a letter's preimage fits")?;
+            holds(
+                mail.preimage.is_none() || mail.upstream != Some(Upstream::Hold),
+                "a revealed letter has let its hold go",
+            )
+        })?;
+        holds(self.counts.values().all(|&it| it <= MAX_MAILBOX), "a mailbox is within its limit")?;
+        holds(self.counts.values().sum::<usize>() == places.len(), "each letter is counted")?;
+        holds(self.by_payee == places.into(), "each mailbox lists just its payee's letters")
+    }
+
+    pub fn waiting_for(&self, phone: PhoneId) -> Amount {
+        let waiting = self.of(phone).filter(|mail| mail.is_waiting());
+        waiting.map(|mail| mail.letter.face.amount).fold(0, Amount::saturating_add)
+    }
+
+    /// A state's claim locks are revealed together.
+    pub fn is_revealed(&self, state: &State) -> bool {
+        let first = state.claimed_hashes().next().and_then(|hash| self.get(hash));
+        first.is_some_and(|mail| mail.preimage.is_some())
+    }
+
+    pub fn true_verdict(&self, hash: &PaymentHash) -> Option<Verdict> {
+        self.get(hash)?.verdict
+    }
+}
+
+fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
+    (mail.payee, (mail.letter.face.expiry, mail.letter.face.hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_replica::store::MemoryStore;
+
+    use tallyfern_wire::codec;
+
+    use tallyfern_wire::crypto::digest;
+
+    use tallyfern_wire::payment::Face;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
+        let (mut mailboxes, _) =
+            Mailboxes::load(&StateView::of(&MemoryStore::default()), Margins::LONG).unwrap();
+        let mut fill_from = |origin: u16| {
+            let letters = (0u32..).map(|number| {
+                let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));
+                let letter =
+                    codec::encode(&(Face { hash, amount: 1, expiry: 100 }, [9u8; 32], 0u8));
+                let payee = codec::decode(&[7; 32]).unwrap();
+                Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), false)
+            });
+            letters.map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it))).count()
+        };
+        assert_eq!([1, 2].map(&mut fill_from), [MAX_MAILBOX, ASSURED_LETTERS]);
+    }
+}

@@ -1,0 +1,92 @@
+//! What the payee's relay stores of one payment.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::payment::{Face, Letter};
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
+
+use crate::effects::Due;
+use crate::timing::REVEAL_BLOCKS;
+
+/// The last height at which a claim lock for this payment leaves its payee time to reveal.
+pub(crate) fn last_chance(face: Face, margins: Margins) -> Height {
+    margins.last_deadline(face.expiry).saturating_sub(REVEAL_BLOCKS)
+}
+
+/// All may read it, and only `Mailboxes` can change it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Mail {
+    pub payee: PhoneId,
+    pub origin: RelayId,
+    pub letter: Letter,
+    /// Its payer has many payments held, so it goes behind the others.
+    pub crowded: bool,
+    /// An irrevocable lock that the relay has not given up.
+    pub upstream: Option<Upstream>,
+    /// The channel in which a live state, or the chain, has it in a claim lock.
+    pub claim: Option<Tag>,
+    pub preimage: Option<Preimage>,
+    pub verdict: Option<Verdict>,
+    /// The payee needs to hear no more of it.
+    pub(super) payee_done: bool,
+}
+
+/// The order in which letters are shown: crowded ones last, and then nearest expiry first.
+pub(crate) type LetterRank = (bool, Height, PaymentHash);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Upstream {
+    /// The payer is this relay's own phone.
+    Hold,
+    Trunk(Tag),
+}
+
+impl Mail {
+    pub fn new(payee: PhoneId, origin: RelayId, letter: Letter, crowded: bool) -> Self {
+        let (upstream, claim, preimage, verdict, payee_done) = (None, None, None, None, false);
+        Self { payee, origin, letter, crowded, upstream, claim, preimage, verdict, payee_done }
+    }
+
+    /// Whether the payee has yet to reveal, and could.
+    pub fn is_waiting(&self) -> bool {
+        self.preimage.is_none() && !self.payee_done
+    }
+
+    /// Whether it waits, and no lock rests on it.
+    pub fn is_idle(&self) -> bool {
+        self.is_waiting() && self.claim.is_none() && self.upstream.is_none()
+    }
+
+    /// Whether a new claim lock could still be made for it. A lock on chain outlasts the cutoff.
+    pub fn is_claimable(&self, height: Height, margins: Margins) -> bool {
+        self.is_waiting() && self.claim.is_none() && height < self.past_cutoff(margins).0
+    }
+
+    /// Whether the payee has revealed, and has yet to store the verdict.
+    pub fn is_pending(&self) -> bool {
+        self.preimage.is_some() && !self.payee_done
+    }
+
+    pub fn rank(&self) -> LetterRank {
+        // The phone must have the letters of a claim lock to reveal.
+        let expiry = if self.claim.is_some() { 0 } else { self.letter.face.expiry };
+        (self.crowded && self.claim.is_none(), expiry, self.letter.face.hash)
+    }
+
+    /// A refund matters to the payee only if it has been paid. While the claim lock stands it is in
+    /// the backup, and so a restored wallet may need to hear it.
+    pub fn untold_verdict(&self) -> Option<Verdict> {
+        self.verdict
+            .filter(|_| self.preimage.is_some() && (!self.payee_done || self.claim.is_some()))
+    }
+
+    /// Whether it only waits for its payee.
+    pub fn is_resting(&self) -> bool {
+        self.upstream.is_none() && (self.preimage.is_none() || self.verdict.is_some())
+    }
+
+    pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {
+        (margins.cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
+    }
+}

@@ -1,0 +1,164 @@
+//! Every phone that has ever had a channel here, with its last hello and its latest restore.
+
+use std::thread;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_net::TakeoverToken;
+use tallyfern_replica::StateView;
+use tallyfern_wire::backup::Generation;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::phone::Hello;
+use tallyfern_wire::{PhoneId, Tag};
+
+use crate::store::{LoadError, Prefix, Table, joined, stored};
+
+/// The latest restore of a phone's words that this relay has heard of.
+#[derive(Serialize, Deserialize)]
+struct Restore {
+    generation: Generation,
+    /// The channels and fundings that were there before it.
+    earlier: Vec<Tag>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Member {
+    /// The highest index of its channels, by which it finds what they paid out.
+    last_index: u32,
+    /// Known once it has moved here.
+    identity: Option<VerifyKey>,
+}
+
+/// A restored wallet counts its attempts afresh.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct HelloRank {
+    generation: Option<u64>,
+    attempt: u64,
+}
+
+impl HelloRank {
+    fn of(hello: &Hello) -> Self {
+        Self { generation: hello.generation.map(|it| it.number), attempt: hello.attempt }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LastHello {
+    rank: HelloRank,
+    /// By which the next leader can call the phone, if that connection still stands.
+    token: TakeoverToken,
+}
+
+/// Strangers leave no record.
+pub(crate) struct Members {
+    table: Table<PhoneId, Member>,
+    /// The last that each member has had taken.
+    hellos: Table<PhoneId, LastHello>,
+    restores: Table<PhoneId, Restore>,
+}
+
+stored!(Members: table, hellos, restores);
+
+impl LastHello {
+    pub fn new(hello: &Hello, token: TakeoverToken) -> Self {
+        Self { rank: HelloRank::of(hello), token }
+    }
+}
+
+impl Members {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let (table, hellos) = thread::scope(|scope| {
+            let hellos = scope.spawn(|| Table::load(state, Prefix::Hellos));
+            (Table::load(state, Prefix::Members), joined(hellos))
+        });
+        Ok(Self { table: table?, hellos: hellos?, restores: Table::load(state, Prefix::Restores)? })
+    }
+
+    pub fn has(&self, phone: &PhoneId) -> bool {
+        self.table.get(phone).is_some()
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.table.len() > 0
+    }
+
+    /// The phone's channel number `index` has been signed. `hello` is that of its session.
+    pub fn enrol(&mut self, phone: PhoneId, index: u32, hello: Option<LastHello>) {
+        match self.table.edit(&phone) {
+            Some(member) => member.last_index = member.last_index.max(index),
+            None => {
+                self.table.insert(phone, Member { last_index: index, identity: None });
+                hello.into_iter().for_each(|hello| self.hellos.insert(phone, hello));
+            }
+        }
+    }
+
+    pub fn last_index(&self, phone: &PhoneId) -> Option<u32> {
+        self.table.get(phone).map(|member| member.last_index)
+    }
+
+    pub fn identity(&self, phone: &PhoneId) -> Option<VerifyKey> {
+        self.table.get(phone)?.identity
+    }
+
+    /// Gives the first identity that the member has named, or `None` for a stranger.
+    pub fn fix_identity(&mut self, phone: &PhoneId, named: VerifyKey) -> Option<VerifyKey> {
+        Some(*self.table.edit(phone)?.identity.get_or_insert(named))
+    }
+
+    /// The attempt of a hello that was taken, and is no older than this one. `awake` is the session's.
+    pub fn later_attempt(
+        &self,
+        phone: &PhoneId,
+        hello: &Hello,
+        awake: Option<LastHello>,
+    ) -> Option<u64> {
+        let last = self.hellos.get(phone).map(|it| it.rank).max(awake.map(|it| it.rank))?;
+        (last >= HelloRank::of(hello)).then_some(last.attempt)
+    }
+
+    pub fn on_hello_taken(&mut self, phone: PhoneId, hello: LastHello) {
+        if self.has(&phone) {
+            self.hellos.insert(phone, hello);
+        }
+    }
+
+    pub fn takeover_token(&self, phone: &PhoneId) -> Option<TakeoverToken> {
+        self.hellos.get(phone).map(|it| it.token)
+    }
+
+    pub fn takeover_tokens(&self) -> impl Iterator<Item = (&PhoneId, TakeoverToken)> {
+        self.hellos.iter().map(|(phone, it)| (phone, it.token))
+    }
+
+    /// The generation that has replaced `own`, if any has. Only a session knows a stranger's: `awake`.
+    pub fn later_generation(
+        &self,
+        phone: &PhoneId,
+        own: Option<Generation>,
+        awake: Option<Generation>,
+    ) -> Option<Generation> {
+        let recorded = self.restores.get(phone).map(|it| it.generation);
+        let latest = recorded.into_iter().chain(awake).max_by_key(|it| it.number)?;
+        own.is_none_or(|own| own.number < latest.number).then_some(latest)
+    }
+
+    pub fn is_new_generation(&self, phone: &PhoneId, generation: Generation) -> bool {
+        self.restores.get(phone).is_none_or(|it| it.generation.number < generation.number)
+    }
+
+    pub fn on_restore(&mut self, phone: PhoneId, generation: Generation, earlier: Vec<Tag>) {
+        self.restores.insert(phone, Restore { generation, earlier });
+    }
+
+    /// The channels and fundings that the phone had before its latest restore.
+    pub fn earlier_channels(&self, phone: &PhoneId) -> Vec<Tag> {
+        self.restores.get(phone).map(|it| it.earlier.clone()).unwrap_or_default()
+    }
+
+    /// For a phone whose first channel here is about to be signed.
+    pub fn enrol_generation(&mut self, phone: PhoneId, generation: Option<Generation>) {
+        if let Some(generation) = generation.filter(|_| !self.has(&phone)) {
+            self.on_restore(phone, generation, Vec::new());
+        }
+    }
+}

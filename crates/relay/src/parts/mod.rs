@@ -1,0 +1,206 @@
+//! The relay's state. Each part has private fields, and only its own methods change them.
+//!
+//! A part knows no handler. If it needs to read another part, its method takes that as an argument.
+
+pub(crate) mod amends;
+pub(crate) mod chain;
+pub(crate) mod channels;
+pub(crate) mod closes;
+pub(crate) mod forwardings;
+pub(crate) mod gauges;
+pub(crate) mod liquidity;
+pub(crate) mod loans;
+pub(crate) mod mail;
+pub(crate) mod members;
+pub(crate) mod pace;
+pub(crate) mod payments;
+pub(crate) mod peers;
+pub(crate) mod receipts;
+pub(crate) mod recent;
+pub(crate) mod releases;
+pub(crate) mod rollback;
+pub(crate) mod seeds;
+pub(crate) mod servers;
+pub(crate) mod sessions;
+pub(crate) mod signatures;
+pub(crate) mod silence;
+#[cfg(test)]
+mod tests;
+pub(crate) mod towers;
+pub(crate) mod utxos;
+
+use std::thread;
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{PaymentHash, Tag};
+
+use crate::config::Settings;
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::parts::amends::Amends;
+use crate::parts::chain::Chain;
+use crate::parts::channels::Channels;
+use crate::parts::closes::Closes;
+use crate::parts::forwardings::Forwardings;
+use crate::parts::gauges::Gauges;
+use crate::parts::liquidity::Liquidity;
+use crate::parts::loans::Loans;
+use crate::parts::mail::Mailboxes;
+use crate::parts::members::Members;
+use crate::parts::pace::Pace;
+use crate::parts::payments::Payments;
+use crate::parts::peers::Peers;
+use crate::parts::receipts::PhoneReceipts;
+use crate::parts::recent::Recent;
+use crate::parts::releases::Releases;
+use crate::parts::rollback::Rollback;
+use crate::parts::seeds::Seeds;
+use crate::parts::servers::Servers;
+use crate::parts::sessions::Sessions;
+use crate::parts::signatures::Signatures;
+use crate::parts::towers::Towers;
+use crate::parts::utxos::UtxoPool;
+use crate::store::{LoadError, Paging, Prefix, Stored, Table, joined, stored};
+use crate::upgrade::Sunset;
+
+/// Only the root has them all. A handler borrows those that it needs.
+pub(crate) struct Parts {
+    pub settings: Settings,
+    pub context: Context,
+    pub effects: Effects,
+
+    // Phones.
+    pub members: Members,
+    pub sessions: Sessions,
+    pub pace: Pace,
+    pub forwardings: Forwardings,
+
+    // Payments.
+    pub payments: Payments,
+    pub releases: Releases,
+    pub mail: Mailboxes,
+    pub receipts: PhoneReceipts,
+
+    // Channels.
+    pub channels: Channels,
+    pub seeds: Seeds,
+    pub signatures: Signatures,
+    pub closes: Closes,
+    pub sunset: Sunset,
+
+    // The relay's own money.
+    pub utxos: UtxoPool,
+    pub liquidity: Liquidity,
+    pub loans: Loans,
+
+    // The chain.
+    pub chain: Chain,
+    pub recent: Recent,
+    pub amends: Amends,
+
+    // Other servers.
+    pub servers: Servers,
+    pub peers: Peers,
+    pub towers: Towers,
+
+    // The relay itself.
+    pub rollback: Rollback,
+    pub gauges: Gauges,
+    paging: Paging,
+}
+
+stored! {
+    Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
+    chain, recent, amends, rollback, paging
+}
+
+/// The records that do more than wait, so that a new leader must take up their work.
+pub(crate) struct Unfinished {
+    pub channels: Vec<Tag>,
+    pub payments: Vec<PaymentHash>,
+    pub mail: Vec<PaymentHash>,
+}
+
+impl Parts {
+    pub fn load(
+        settings: Settings,
+        state: &StateView,
+        now_ms: u64,
+    ) -> Result<(Self, Unfinished), LoadError> {
+        let margins = settings.margins();
+        // Nobody is served while a leader loads, so the large tables are read side by side.
+        let (channels, payments, mail, members) = thread::scope(|scope| {
+            let payments = scope.spawn(|| Payments::load(state, margins));
+            let mail = scope.spawn(|| Mailboxes::load(state, margins));
+            let members = scope.spawn(|| Members::load(state));
+            (Channels::load(state), joined(payments), joined(mail), joined(members))
+        });
+        let ((mut channels, hosted), (payments, mut sent), (mail, mut received)) =
+            (channels?, payments?, mail?);
+        let last = hosted.last_relay.max(sent.last_relay).max(received.last_relay);
+        if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
+            return Err(LoadError::MissingRelay(missing));
+        }
+        sent.due.append(&mut received.due);
+        let mut utxos = UtxoPool::new(settings.seed.coin_key(), Table::load(state, Prefix::Coins)?);
+        let recent = Recent::load(state)?;
+        recent.reserve_inputs(&mut utxos);
+        let parts = Self {
+            context: Context::new(&settings, now_ms),
+            effects: Effects::new(now_ms, sent.due),
+            members: members?,
+            sessions: Sessions::default(),
+            pace: Pace::default(),
+            forwardings: Forwardings::load(state)?,
+            payments,
+            releases: Releases::default(),
+            mail,
+            receipts: PhoneReceipts::load(state)?,
+            sunset: Sunset::load(state, channels.take_obsolete())?,
+            channels,
+            seeds: Seeds::new(Secret([0; 32])),
+            signatures: Signatures::default(),
+            closes: Closes::load(state)?,
+            utxos,
+            liquidity: Liquidity::default(),
+            loans: Loans::load(state)?,
+            chain: Chain::load(state)?,
+            recent,
+            amends: Amends::load(state)?,
+            servers: Servers::default(),
+            peers: Peers::new(settings.id, settings.directory.relays.len()),
+            towers: Towers::new(settings.directory.towers.len(), now_ms),
+            rollback: Rollback::load(state)?,
+            gauges: Gauges::default(),
+            paging: Paging::load(state)?,
+            settings,
+        };
+        Ok((
+            parts,
+            Unfinished { channels: hosted.active, payments: sent.active, mail: received.active },
+        ))
+    }
+
+    pub fn set_time(&mut self, now_ms: u64) {
+        self.context.now_ms = now_ms;
+        self.effects.set_time(now_ms);
+    }
+
+    /// Lets the records that `state` holds leave memory.
+    pub fn page_out(&mut self, state: &StateView) {
+        let Some(stored) = self.paging.mark_of(state) else { return };
+        let (most, mut has_excess) = (self.settings.resident_records, false);
+        self.visit_tables(&mut |table| {
+            let most = match table.prefix() {
+                Prefix::Channels => most / 2,
+                Prefix::Addresses => most / 4,
+                _ => most,
+            };
+            has_excess |= table.page_out(state, stored, most);
+        });
+        if has_excess && let Some(mark) = self.paging.raise_mark(stored) {
+            self.visit_tables(&mut |table| table.set_mark(mark));
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! Every payment of this relay's phones. A record changes only through the steps here (R1).
+
+mod addresses;
+mod doubts;
+mod expiries;
+mod record;
+mod totals;
+
+use std::ops::RangeBounds;
+
+use tallyfern_admin::HeldBand;
+use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::payment::Notice;
+use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
+
+pub(crate) use self::addresses::Address;
+use self::addresses::Addresses;
+use self::doubts::Doubts;
+pub(crate) use self::record::{Payment, PaymentStatus};
+use self::totals::{Summand, Totals};
+use crate::invariants::{Broken, holds};
+use crate::parts::channels::Channels;
+use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
+
+pub(crate) struct Payments {
+    table: PagedTable<PaymentHash, Payment>,
+    by_payer: Groups<PhoneId, PaymentHash>,
+    totals: Totals,
+    addresses: Addresses,
+    doubts: Doubts,
+}
+
+stored!(Payments: table, addresses, doubts);
+
+impl Payments {
+    pub fn load(
+        state: &StateView,
+        margins: Margins,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let (mut survey, mut payers, mut totals) = (Survey::new(), Vec::new(), Totals::default());
+        let mut due = Vec::new();
+        let table = PagedTable::load(state, Prefix::Payments, |hash, payment: &Payment| {
+            payers.push((payment.payer, hash));
+            totals.add(Summand::of(payment));
+            due.push(payment.past_cutoff(margins));
+            survey.note(hash, Some(payment.payee_relay), payment.is_resting())
+        })?;
+        survey.due = sorted(due);
+        let (addresses, doubts) = (Addresses::load(state)?, Doubts::load(state)?);
+        Ok((Self { table, by_payer: payers.into(), totals, addresses, doubts }, survey))
+    }
+
+    pub fn get(&self, hash: &PaymentHash) -> Option<&Payment> {
+        self.table.get(hash)
+    }
+
+    /// The payment, if its payee is at `relay`.
+    pub fn to(&self, relay: RelayId, hash: &PaymentHash) -> Option<&Payment> {
+        self.get(hash).filter(|payment| payment.payee_relay == relay)
+    }
+
+    pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Payment> {
+        self.table.range(hashes)
+    }
+
+    pub fn of(&self, payer: PhoneId) -> impl Iterator<Item = &Payment> {
+        self.by_payer.of(&payer).filter_map(|hash| self.table.get(hash))
+    }
+
+    pub fn count_of(&self, payer: &PhoneId) -> usize {
+        self.by_payer.count(payer)
+    }
+
+    /// What the undecided payments to `relay` add up to.
+    pub fn held_for(&self, relay: RelayId) -> Amount {
+        self.totals.held.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// What must be repaid to `relay`, and is on no trunk yet (R3).
+    pub fn debts_to(&self, relay: RelayId) -> impl Iterator<Item = PaymentHash> {
+        self.totals.debts.of(&relay).copied()
+    }
+
+    /// Forwarded to a peer, with locks that went with a void or breached trunk.
+    pub fn lockless_to(&self, relay: RelayId) -> impl Iterator<Item = PaymentHash> {
+        self.totals.lockless.of(&relay).copied()
+    }
+
+    pub fn held_bands(&self, tip: Height) -> Vec<HeldBand> {
+        self.totals.expiries.bands(tip)
+    }
+
+    pub fn first_forwarded_expiry(&self) -> Option<Height> {
+        self.totals.forwarded.first().map(|&(expiry, _)| expiry)
+    }
+
+    pub fn addresses(&self) -> &Addresses {
+        &self.addresses
+    }
+
+    pub fn addresses_mut(&mut self) -> &mut Addresses {
+        &mut self.addresses
+    }
+
+    pub fn doubts_mut(&mut self) -> &mut Doubts {
+        &mut self.doubts
+    }
+
+    /// The first step: its hold is about to be proposed.
+    pub fn add(&mut self, payment: Payment) {
+        self.by_payer.set(payment.payer, payment.face.hash, true);
+        self.totals.add(Summand::of(&payment));
+        self.table.insert(payment.face.hash, payment);
+    }
+
+    /// Its hold is irrevocable. Gives the payment unless it has been refused meanwhile.
+    pub fn hold(&mut self, hash: &PaymentHash) -> Option<&Payment> {
+        let is_proposed = self.get(hash).is_some_and(Payment::is_proposed);
+        let held = self.change(hash, |it| {
+            it.status = if is_proposed { PaymentStatus::Held } else { it.status };
+        });
+        is_proposed.then_some(held)
+    }
+
+    /// The payer showed a delivery as it signed the hold away. A refund it shows only once towers
+    /// have made that safe (R5), and then it says so.
+    pub fn sign_hold_away(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| {
+            it.has_hold = false;
+            it.payer_done |= it.preimage().is_some();
+        });
+    }
+
+    pub fn end_hold_on_chain(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.has_hold = false);
+    }
+
+    pub fn revive_hold(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.has_hold = true);
+    }
+
+    pub fn move_to_channel(&mut self, hash: &PaymentHash, channel: Tag) {
+        self.change(hash, |it| it.channel = channel);
+    }
+
+    pub fn on_notice_taken(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.notice = None);
+    }
+
+    /// For a payment that is held, with no lock downstream (R2).
+    pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
+        self.change(hash, |it| (it.payee_relay, it.notice) = (to, Some(notice)))
+    }
+
+    /// For a payment that is held. One between two of this relay's phones takes no trunk.
+    pub fn forward(&mut self, hash: &PaymentHash, trunk: Option<Tag>) {
+        self.change(hash, |it| {
+            (it.status, it.trunk, it.notice) =
+                (PaymentStatus::Forwarded { sighted: None }, trunk, None)
+        });
+    }
+
+    /// Gives the payment if it was forwarded.
+    pub fn hold_again(&mut self, hash: &PaymentHash) -> Option<&Payment> {
+        let is_forwarded = self.get(hash)?.is_forwarded();
+        let held = self.change(hash, |it| {
+            it.status = if is_forwarded { PaymentStatus::Held } else { it.status };
+        });
+        is_forwarded.then_some(held)
+    }
+
+    /// Tells whether this is the first block to show a forwarded payment's preimage.
+    pub fn sight(&mut self, preimage: Preimage, height: Height) -> bool {
+        let (hash, sighted) = (preimage.hash(), Some((preimage, height)));
+        let is_first =
+            self.get(&hash).is_some_and(|it| it.is_forwarded() && it.sighted_at().is_none());
+        is_first
+            .then(|| self.change(&hash, |it| it.status = PaymentStatus::Forwarded { sighted }))
+            .is_some()
+    }
+
+    /// Forgets what blocks above `tip` showed. Gives all that were sighted.
+    pub fn rewind(&mut self, tip: Height) -> Vec<PaymentHash> {
+        let hashes = Vec::from_iter(self.totals.sighted.iter().copied());
+        for hash in &hashes {
+            self.change(hash, |it| {
+                if it.sighted_at().is_some_and(|height| height > tip) {
+                    it.status = PaymentStatus::Forwarded { sighted: None };
+                }
+            });
+        }
+        hashes
+    }
+
+    pub fn end(&mut self, outcome: Outcome) -> &Payment {
+        self.change(&outcome.ending.hash(), |it| {
+            (it.status, it.notice) = (PaymentStatus::Ended(outcome), None);
+            it.owes_peer = it.is_debt();
+        })
+    }
+
+    /// For a payment that has been refunded in doubt.
+    pub fn send_token_to(&mut self, hash: &PaymentHash, relay: RelayId) {
+        self.change(hash, |it| it.payee_relay = relay);
+    }
+
+    /// No lock pays the payee's relay, so that must be repaid unless the payment is refunded (R3).
+    pub fn owe_peer(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.owes_peer = it.outcome().is_none() || it.preimage().is_some());
+    }
+
+    pub fn place_debt(&mut self, hash: &PaymentHash, trunk: Tag) {
+        self.change(hash, |it| it.trunk = Some(trunk));
+    }
+
+    pub fn on_repaid(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.owes_peer = false);
+    }
+
+    /// Gives the trunk that had its lock or its repayment.
+    pub fn leave_trunk(&mut self, hash: &PaymentHash) -> Option<Tag> {
+        let trunk = self.get(hash)?.trunk;
+        self.change(hash, |it| it.trunk = None);
+        trunk
+    }
+
+    /// Tells whether `payer` had an outcome to show. One in doubt ends only with its token.
+    pub fn on_outcome_shown(&mut self, payer: PhoneId, hash: &PaymentHash) -> bool {
+        let is_told =
+            |it: &Payment| it.payer == payer && it.outcome().is_some() && !it.is_in_doubt();
+        let is_told = self.get(hash).is_some_and(is_told);
+        is_told.then(|| self.change(hash, |it| it.payer_done = true)).is_some()
+    }
+
+    /// Gives the payment if it was waiting for this payer's token.
+    pub fn keep_token(
+        &mut self,
+        payer: PhoneId,
+        hash: &PaymentHash,
+        token: RefundToken,
+    ) -> Option<&Payment> {
+        self.get(hash).filter(|it| it.payer == payer && it.is_in_doubt() && !it.payer_done)?;
+        Some(self.change(hash, |it| (it.payer_done, it.refund_token) = (true, Some(token.into()))))
+    }
+
+    pub fn on_token_taken(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.refund_token = None);
+    }
+
+    pub fn set_stale_letter(&mut self, hash: &PaymentHash, is_stale: bool) {
+        self.change(hash, |it| it.has_stale_letter = is_stale);
+    }
+
+    /// A record goes once nobody needs it.
+    pub fn remove_if_over(&mut self, hash: &PaymentHash) -> Option<Payment> {
+        let is_needed = |it: &Payment| {
+            !it.payer_done
+                || it.has_hold
+                || it.trunk.is_some()
+                || it.owes_peer
+                || it.refund_token.is_some()
+                || it.has_stale_letter
+        };
+        self.get(hash).filter(|payment| !is_needed(payment))?;
+        self.remove(hash)
+    }
+
+    pub fn remove_proposed(&mut self, hash: &PaymentHash) -> Payment {
+        self.remove(hash).filter(Payment::is_proposed).expect("no signed state has had its hold")
+    }
+
+    fn remove(&mut self, hash: &PaymentHash) -> Option<Payment> {
+        let payment = self.table.remove(hash)?;
+        self.by_payer.set(payment.payer, *hash, false);
+        self.totals.remove(Summand::of(&payment));
+        Some(payment)
+    }
+
+    fn change(&mut self, hash: &PaymentHash, change: impl FnOnce(&mut Payment)) -> &Payment {
+        let payment = self
+            .table
+            .edit(hash)
+            .expect("the caller has seen the payment, or a lock that keeps it");
+        let before = Summand::of(payment);
+        change(payment);
+        if Summand::of(payment) != before {
+            self.totals.remove(before);
+            self.totals.add(Summand::of(payment));
+        }
+        payment
+    }
+
+    pub fn inspect(
+        &self,
+        check: impl FnMut(&PaymentHash, &Payment) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.table.inspect(check)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let (mut payers, mut totals) = (Vec::new(), Totals::default());
+        self.inspect(|hash, it| {
+            payers.push((it.payer, *hash));
+            totals.add(Summand::of(it));
+            let (is_early, has_ended) = (it.is_proposed() || it.is_held(), it.outcome().is_some());
+            holds(it.face.hash == *hash, "a payment lies under its hash")?;
+            holds(it.outcome().is_none_or(|it| it.ending.hash() == *hash), "an outcome fits")?;
+            holds(!is_early || it.has_hold, "a payment is held only behind a hold")?;
+            holds(!is_early || it.trunk.is_none(), "a held payment has no lock downstream")?;
+            holds(is_early || it.notice.is_none(), "a notice goes with the first release")?;
+            holds(has_ended || !it.payer_done, "a payer is done only after the outcome")?;
+            holds(it.refund_token.is_none() || it.is_in_doubt(), "only a doubt has a token")?;
+            holds(!it.owes_peer || !has_ended || it.is_debt(), "a refund leaves no debt")
+        })?;
+        holds(self.by_payer == payers.into(), "each payer has just its own payments")?;
+        holds(self.totals == totals, "the totals are those of the payments")
+    }
+
+    pub fn in_channel(&self, tag: Tag, channels: &Channels) -> impl Iterator<Item = &Payment> {
+        let sent = channels.phone_of(&tag).into_iter().flat_map(|phone| self.of(phone));
+        sent.filter(move |it| it.channel == tag)
+    }
+}

@@ -1,0 +1,170 @@
+//! What the payer's relay stores of one payment.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Lock, Repayment, Side};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::payment::{Face, Notice};
+use tallyfern_wire::peer::Wish;
+use tallyfern_wire::phone::{Ending, Offer, Outcome};
+use tallyfern_wire::{
+    Amount, Height, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag, upgrade,
+};
+
+use crate::effects::Due;
+use crate::parts::peers::Errand;
+
+/// All may read it, and only `Payments` can change it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Payment {
+    pub payer: PhoneId,
+    pub channel: Tag,
+    pub face: Face,
+    pub fee: Amount,
+    /// Sealed by the payer, for its backup.
+    pub label: Box<[u8]>,
+    /// Its payer had many payments held.
+    pub crowded: bool,
+    pub release_hash: ReleaseHash,
+    pub payee_relay: RelayId,
+    /// Until the payee's relay has it.
+    pub notice: Option<Box<Notice>>,
+    pub status: PaymentStatus,
+    /// Where a lock for it stands, or has been offered.
+    pub trunk: Option<Tag>,
+    /// The hold is in a live state, or on chain.
+    pub has_hold: bool,
+    /// The payer has shown the outcome and, if that is in doubt, has handed out its token.
+    pub(super) payer_done: bool,
+    /// Until the payee's relay has it.
+    pub refund_token: Option<Box<RefundToken>>,
+    /// Its trunk lock timed out, so if it is delivered the payee's relay must be repaid (R3).
+    pub owes_peer: bool,
+    /// It was refunded before its cutoff, and its payee's relay has yet to say that it knows.
+    #[serde(with = "upgrade::added")]
+    pub has_stale_letter: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum PaymentStatus {
+    /// The hold is not yet irrevocable.
+    Proposed,
+    Held,
+    /// `sighted` is its preimage, in a block that is not yet final.
+    Forwarded {
+        sighted: Option<(Preimage, Height)>,
+    },
+    Ended(Outcome),
+}
+
+impl Payment {
+    pub fn proposed(payer: PhoneId, channel: Tag, offer: Offer, crowded: bool) -> Self {
+        Self {
+            payer,
+            channel,
+            face: offer.face,
+            fee: offer.fee,
+            label: offer.label.into(),
+            crowded,
+            release_hash: offer.release_hash,
+            payee_relay: offer.payee_relay,
+            notice: Some(Box::new(offer.notice)),
+            status: PaymentStatus::Proposed,
+            trunk: None,
+            has_hold: true,
+            payer_done: false,
+            refund_token: None,
+            owes_peer: false,
+            has_stale_letter: false,
+        }
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match self.status {
+            PaymentStatus::Ended(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    /// A wallet that was restored while the hold stood may need to hear it too.
+    pub fn untold_outcome(&self) -> Option<Outcome> {
+        self.outcome().filter(|_| !self.payer_done || self.has_hold)
+    }
+
+    pub fn is_unshown(&self) -> bool {
+        !self.payer_done
+    }
+
+    pub fn preimage(&self) -> Option<Preimage> {
+        match self.outcome()?.ending {
+            Ending::Delivered(preimage) => Some(preimage),
+            _ => None,
+        }
+    }
+
+    /// What this relay, as `side`, asks of the payment's trunk.
+    pub fn wish(&self, side: Side) -> Wish {
+        let Face { hash, amount, expiry } = self.face;
+        match self.owes_peer {
+            true => Wish::Repay(Repayment { hash, amount, by: side }),
+            false => Wish::Add(Lock { hash, amount, expiry, offered_by: side }),
+        }
+    }
+
+    pub fn is_debt(&self) -> bool {
+        self.owes_peer && self.preimage().is_some()
+    }
+
+    pub fn notice_errand(&self) -> Errand {
+        Errand::Notice { crowded: self.crowded }
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.outcome().is_some_and(|outcome| matches!(outcome.ending, Ending::RefundedInDoubt(_)))
+    }
+
+    pub fn is_proposed(&self) -> bool {
+        matches!(self.status, PaymentStatus::Proposed)
+    }
+
+    pub fn was_saved(&self) -> bool {
+        !self.is_proposed()
+            && !self.outcome().is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.status, PaymentStatus::Held)
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        matches!(self.status, PaymentStatus::Forwarded { .. })
+    }
+
+    /// The block, not yet final, that shows its preimage.
+    pub(super) fn sighted_at(&self) -> Option<Height> {
+        match self.status {
+            PaymentStatus::Forwarded { sighted } => sighted.map(|(_, height)| height),
+            _ => None,
+        }
+    }
+
+    /// Whether it is forwarded, with nothing to show for that on any trunk or on chain.
+    pub fn is_forwarded_without_lock(&self) -> bool {
+        matches!(self.status, PaymentStatus::Forwarded { sighted: None })
+            && self.trunk.is_none()
+            && !self.owes_peer
+    }
+
+    /// Whether it only waits for its payee or its payer.
+    pub fn is_resting(&self) -> bool {
+        matches!(self.status, PaymentStatus::Held | PaymentStatus::Ended(_))
+            && self.notice.is_none()
+            && self.trunk.is_none()
+            && self.refund_token.is_none()
+            && !self.owes_peer
+            && !self.has_stale_letter
+    }
+
+    pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {
+        (margins.cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
+    }
+}

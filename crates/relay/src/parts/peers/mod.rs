@@ -1,0 +1,180 @@
+//! What a leader has for each other relay: a link, an outbox, trunks, and one trunk being opened.
+
+mod opening;
+mod outbox;
+mod trunk;
+mod wishes;
+
+use std::collections::VecDeque;
+
+use tallyfern_channel::Channel;
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::{ConnectionId, RelayId, Tag};
+
+pub(crate) use self::opening::Applying;
+use self::opening::TrunkOpening;
+pub(crate) use self::outbox::Errand;
+use self::outbox::Outbox;
+use self::trunk::Trunks;
+pub(crate) use self::trunk::{ANY_TRUNK, TRUNK_RESERVE, Trunk, cap_for, in_flight_cap};
+pub(crate) use self::wishes::{is_new, is_proposed, wish_hash};
+use crate::parts::channels::Channels;
+use crate::parts::silence::Silence;
+
+/// One for each relay of the directory. This relay's own loops back.
+pub(crate) struct Peers {
+    own: RelayId,
+    all: Vec<PeerState>,
+    /// What this relay says to itself.
+    loopback: VecDeque<ToPeer>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    link: Option<(ConnectionId, Frames)>,
+    /// An older connection is a deposed leader's, or a replay, and what it says is out of date.
+    newest: Option<ConnectionId>,
+    silence: Silence,
+    outbox: Outbox,
+    trunks: Trunks,
+    opening: TrunkOpening,
+}
+
+impl Peers {
+    pub fn new(own: RelayId, count: usize) -> Self {
+        let all = std::iter::repeat_with(PeerState::default).take(count).collect();
+        Self { own, all, loopback: VecDeque::new() }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = RelayId> + use<> {
+        (0..self.all.len() as u16).map(RelayId)
+    }
+
+    fn peer(&self, relay: RelayId) -> &PeerState {
+        &self.all[usize::from(relay.0)]
+    }
+
+    fn peer_mut(&mut self, relay: RelayId) -> &mut PeerState {
+        &mut self.all[usize::from(relay.0)]
+    }
+
+    pub fn outbox(&self, relay: RelayId) -> &Outbox {
+        &self.peer(relay).outbox
+    }
+
+    pub fn outbox_mut(&mut self, relay: RelayId) -> &mut Outbox {
+        &mut self.peer_mut(relay).outbox
+    }
+
+    pub fn trunks(&self, relay: RelayId) -> &Trunks {
+        &self.peer(relay).trunks
+    }
+
+    pub fn trunks_mut(&mut self, relay: RelayId) -> &mut Trunks {
+        &mut self.peer_mut(relay).trunks
+    }
+
+    pub fn opening(&self, relay: RelayId) -> &TrunkOpening {
+        &self.peer(relay).opening
+    }
+
+    pub fn opening_mut(&mut self, relay: RelayId) -> &mut TrunkOpening {
+        &mut self.peer_mut(relay).opening
+    }
+
+    /// `Some(None)` is the loopback, which is always up.
+    pub fn link_to(&self, relay: RelayId) -> Option<Option<ConnectionId>> {
+        let link = self.peer(relay).link.as_ref().map(|(connection, _)| *connection);
+        (link.is_some() || relay == self.own).then_some(link)
+    }
+
+    /// It has a link, on which it does not keep silent.
+    pub fn reaches(&self, relay: RelayId, now_ms: u64) -> bool {
+        self.link_to(relay).is_some() && !self.peer(relay).silence.is_long(now_ms)
+    }
+
+    /// Whether `connection` was made after every link that the peer has had.
+    pub fn is_newer(&self, relay: RelayId, connection: ConnectionId) -> bool {
+        self.peer(relay).newest < Some(connection)
+    }
+
+    pub fn on_linked(&mut self, relay: RelayId, connection: ConnectionId, now_ms: u64) {
+        let peer = self.peer_mut(relay);
+        // Each side begins a link with its `Witness`.
+        peer.silence.end();
+        peer.silence.expect_answer(now_ms);
+        (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
+        tracing::info!(%relay, "the link is up");
+    }
+
+    /// Tells whether `connection` was the peer's link.
+    pub fn on_lost(&mut self, relay: RelayId, connection: ConnectionId) -> bool {
+        let peer = self.peer_mut(relay);
+        let was_link = peer.link.take_if(|(current, _)| *current == connection).is_some();
+        if was_link {
+            tracing::info!(%relay, "the link is down");
+            peer.outbox.on_link_lost();
+            peer.trunks.on_link_lost();
+            peer.opening.forget_given_up();
+        }
+        was_link
+    }
+
+    pub fn on_heard(&mut self, relay: RelayId) {
+        self.peer_mut(relay).silence.end();
+    }
+
+    /// From now on the peer's silence counts, if an errand awaits its answer.
+    pub fn expect_answers(&mut self, relay: RelayId, now_ms: u64) {
+        let peer = self.peer_mut(relay);
+        if peer.outbox.is_owed_an_answer() {
+            peer.silence.expect_answer(now_ms);
+        }
+    }
+
+    /// With no link the message is dropped: each link starts afresh from the records.
+    pub fn tell(&mut self, relay: RelayId, message: ToPeer) {
+        if relay == self.own {
+            self.loopback.push_back(message);
+        } else if let Some((_, frames)) = &mut self.peer_mut(relay).link {
+            frames.push(&message);
+        }
+    }
+
+    pub fn next_looped_back(&mut self) -> Option<ToPeer> {
+        self.loopback.pop_front()
+    }
+
+    pub fn take_frames(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, impl Iterator<Item = Vec<u8>>)> {
+        let links = self.all.iter_mut().filter_map(|peer| peer.link.as_mut());
+        links.map(|(connection, frames)| (*connection, frames.take()))
+    }
+
+    pub fn open_trunks<'a>(
+        &'a self,
+        relay: RelayId,
+        channels: &'a Channels,
+    ) -> impl Iterator<Item = (Tag, &'a Trunk, &'a Channel)> {
+        self.trunks(relay)
+            .iter()
+            .filter_map(|(tag, trunk)| Some((*tag, trunk, channels.open(tag)?)))
+    }
+
+    pub fn open_trunk<'a>(
+        &'a self,
+        relay: RelayId,
+        tag: Tag,
+        channels: &'a Channels,
+    ) -> Option<&'a Channel> {
+        self.open_trunks(relay, channels).find(|(open, ..)| *open == tag).map(|(.., it)| it)
+    }
+
+    /// Whether the peer has stopped using every trunk that is closing here. What it says from then
+    /// on is later than any lock that it took on them.
+    pub fn has_left_closed_trunks(&self, relay: RelayId, channels: &Channels) -> bool {
+        self.trunks(relay).called_open().all(|tag| channels.open(tag).is_some())
+    }
+}

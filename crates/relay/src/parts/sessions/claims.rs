@@ -1,0 +1,123 @@
+//! Showing a payee its letters, and taking its releases.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::Amount;
+use tallyfern_wire::phone::{Release, ToPhone};
+
+use super::Session;
+use super::letters::Letters;
+use super::splice::Splice;
+use crate::config::Settings;
+use crate::effects::{Effects, Timer};
+use crate::parts::chain::Chain;
+use crate::parts::channels::Channels;
+use crate::parts::mail::{Mail, Mailboxes};
+use crate::parts::peers::Peers;
+use crate::parts::recent::Recent;
+
+impl Session {
+    pub fn show_letters(
+        &mut self,
+        chain: &Chain,
+        channels: &Channels,
+        mail: &Mailboxes,
+        settings: &Settings,
+        now_ms: u64,
+    ) {
+        let (height, margins) = (chain.height(), settings.margins());
+        if self.tag.and_then(|tag| channels.get(&tag)).is_none_or(|record| !record.is_alive()) {
+            return;
+        }
+        let mut may_have_likelier = true;
+        loop {
+            let Letters { shown, obstacles, .. } = &mut self.letters;
+            if !obstacles.is_empty() {
+                shown.pass_over(|hash| mail.get(hash).is_some_and(|it| obstacles.hold_up(it)));
+            }
+            if let Some(hash) = shown.show_next() {
+                // The chain decides a claim lock of an earlier channel, and may take a day over it.
+                let is_free =
+                    |mail: &Mail| mail.is_claimable(height, margins) || mail.claim == self.tag;
+                match mail.get(&hash).filter(|mail| mail.is_waiting() && is_free(mail)) {
+                    Some(mail) if mail.claim.is_none() && !self.is_greeted() => {
+                        self.letters.unsent.push(hash)
+                    }
+                    Some(mail) => self.tell(&ToPhone::Letter(Box::new(mail.letter.clone()))),
+                    None => drop(self.letters.shown.withdraw(&hash)),
+                }
+            } else if let Some(hash) = self.letters.free_a_place(now_ms) {
+                self.tell(&ToPhone::LetterWithdrawn(hash));
+                // Its place goes to a relay that has refused nothing or has no place, if one waits.
+                let Letters { shown, obstacles, doubted, .. } = &mut self.letters;
+                may_have_likelier = may_have_likelier && {
+                    let placed = shown.in_places().chain([&hash]);
+                    let had_turn: BTreeSet<_> = (placed.filter_map(|it| mail.get(it)))
+                        .map(|mail| mail.origin)
+                        .filter(|origin| doubted.contains(origin))
+                        .collect();
+                    let is_likely =
+                        |it: &Mail| !had_turn.contains(&it.origin) && !obstacles.hold_up(it);
+                    shown.favour(|hash| mail.get(hash).is_some_and(is_likely))
+                };
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn on_phone_release(&mut self, Release { hash, token }: Release, mail: &Mailboxes) {
+        if self.letters.shown.take_token(hash, token) {
+            self.presence.on_release();
+            self.letters.want_letter(hash, mail);
+        }
+    }
+
+    /// The greeting can offer a top-up, though no letter has been released yet.
+    pub fn note_lack_of_room(
+        &mut self,
+        channels: &Channels,
+        mail: &Mailboxes,
+        peers: &Peers,
+        recent: &Recent,
+    ) {
+        let Some(mut room) = self.room_to_claim(channels, recent) else { return };
+        let shown = self.letters.unsent.iter().filter(|it| self.letters.shown.has(it));
+        let payable = shown
+            .filter_map(|hash| mail.get(hash))
+            .filter(|mail| self.presence.has_towers() && peers.link_to(mail.origin).is_some());
+        let blocked = payable
+            .map(|mail| mail.letter.face.amount)
+            .filter(|&amount| room.checked_sub(amount).map(|left| room = left).is_none())
+            .min();
+        self.letters.blocked = blocked;
+    }
+
+    /// `None` while the session's channel can take no claim lock.
+    pub fn room_to_claim(&self, channels: &Channels, recent: &Recent) -> Option<Amount> {
+        let funded = self.tag.filter(|tag| !channels.is_unfunded(tag, recent));
+        let channel = funded.and_then(|tag| channels.open(&tag));
+        let moving = channel.filter(|_| matches!(self.splice, Splice::NotBefore(_)));
+        moving.map(|channel| channel.newest_state().balances.host)
+    }
+
+    pub fn is_gathering(&mut self, effects: &mut Effects) -> bool {
+        let letters = &self.letters;
+        let (awaits, until_ms) = (!letters.awaited.is_empty(), letters.gather_until_ms);
+        let is_gathering = awaits && !effects.is_due(until_ms, Timer::Session(self.connection));
+        if !is_gathering {
+            self.letters.awaited.clear();
+        }
+        is_gathering
+    }
+
+    /// A phone that is shown no letter must still know whether its sync is done.
+    pub fn tell_of_more_letters(&mut self, chain: &Chain, mail: &Mailboxes, settings: &Settings) {
+        let (height, margins) = (chain.height(), settings.margins());
+        let is_free = |mail: &Mail| mail.is_claimable(height, margins);
+        let more = self.letters.shown.in_line().any(|it| mail.get(it).is_some_and(is_free));
+        if std::mem::replace(&mut self.letters.has_told_of_more, more) != more {
+            self.tell(&ToPhone::MoreLetters(more));
+        }
+    }
+}

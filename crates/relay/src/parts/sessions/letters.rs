@@ -1,0 +1,278 @@
+//! How far each letter that an awake payee is shown has got on its way into a claim lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, ReleaseToken};
+
+use super::obstacles::Obstacles;
+use super::showing::{Appetite, Showing};
+use crate::config::Settings;
+use crate::parts::chain::Chain;
+use crate::parts::mail::{LetterRank, Mailboxes};
+use crate::parts::peers::Peers;
+use crate::timing::{GATHER_MS, RELEASE_OVERDUE_MS, SLOW_GATHER_MS};
+
+/// A released letter, its token, and its payer's relay.
+type DueRelease = (Face, ReleaseToken, RelayId);
+
+/// Letters that have a lock upstream, and are in no claim lock.
+#[derive(Default)]
+pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>);
+
+impl Locked {
+    pub fn into_hashes(self) -> impl Iterator<Item = PaymentHash> {
+        self.0.into_iter().map(|(_, hash)| hash)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Letters {
+    pub(super) shown: Showing,
+    pub(super) has_told_of_more: bool,
+    /// The smallest released payment that the channel has no room for.
+    pub(super) blocked: Option<Amount>,
+    /// Shown in the greeting, which has yet to place them.
+    pub(super) unsent: Vec<PaymentHash>,
+    /// Released, and with no lock upstream yet.
+    pub(super) attempts: BTreeMap<PaymentHash, Attempt>,
+    /// Announced, and failed at least once.
+    failed: BTreeSet<PaymentHash>,
+    /// Payers' relays that have refused a release, or sat on one. They can keep no room from others.
+    pub(super) doubted: BTreeSet<RelayId>,
+    pub(super) obstacles: Obstacles,
+    /// Those that an obstacle holds up, and that have more than their share of the places.
+    pub(super) stuck: Vec<LetterRank>,
+    next_look_ms: u64,
+    /// Locked upstream and in no claim lock yet, nearest expiry first.
+    ready: BTreeSet<(Height, PaymentHash)>,
+    /// The releases that the next batch waits for, and until when.
+    pub(super) awaited: BTreeSet<PaymentHash>,
+    pub(super) gather_until_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Attempt {
+    NotBefore(u64),
+    /// On this link to the payer's relay. It is lost if the link is.
+    Sent {
+        link: Option<ConnectionId>,
+        at_ms: u64,
+    },
+}
+
+impl Attempt {
+    pub fn is_overdue(&self, now_ms: u64) -> bool {
+        matches!(self, Self::Sent { at_ms, .. } if at_ms + RELEASE_OVERDUE_MS <= now_ms)
+    }
+}
+
+impl Letters {
+    pub fn inheriting(Locked(ready): Locked) -> Self {
+        Self { ready, ..Self::default() }
+    }
+
+    pub fn take_locked(&mut self) -> Locked {
+        Locked(std::mem::take(&mut self.ready))
+    }
+
+    pub(super) fn want(&mut self, face: Face) {
+        if !self.is_ready(face) && !self.attempts.contains_key(&face.hash) {
+            self.attempts.insert(face.hash, Attempt::NotBefore(0));
+        }
+        self.next_look_ms = 0;
+    }
+
+    /// Tells whether the phone wants the payment.
+    pub fn on_locked(&mut self, face: Face) -> bool {
+        self.awaited.remove(&face.hash);
+        self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
+    }
+
+    /// The next batch waits for a first attempt, unless it could be made already.
+    pub fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
+        let sent = Attempt::Sent { link, at_ms: now_ms };
+        let is_first = self.attempts.insert(hash, sent) == Some(Attempt::NotBefore(0));
+        if is_first && self.ready.is_empty() {
+            if self.awaited.is_empty() {
+                let quarter_ms = self.shown.round_trip_ms.unwrap_or(0) / 4;
+                self.gather_until_ms = now_ms + quarter_ms.clamp(GATHER_MS, SLOW_GATHER_MS);
+            }
+            self.awaited.insert(hash);
+        }
+    }
+
+    pub fn look_again(&mut self) {
+        (self.blocked, self.next_look_ms) = (None, 0);
+    }
+
+    pub fn is_ready(&self, face: Face) -> bool {
+        self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    /// The first expiry among those that are ready.
+    pub fn nearest_ready(&self) -> Option<Height> {
+        self.ready.first().map(|&(expiry, _)| expiry)
+    }
+
+    pub fn unready(&mut self, expiry: Height, hash: PaymentHash) {
+        self.ready.remove(&(expiry, hash));
+    }
+
+    /// One that this session has not released waits for its release.
+    pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
+        self.awaited.remove(&hash);
+        self.attempts.remove(&hash);
+        if self.shown.token(&hash).is_some() {
+            self.attempts.insert(hash, Attempt::NotBefore(at_ms));
+            self.failed.insert(hash);
+            self.next_look_ms = self.next_look_ms.min(at_ms);
+        }
+    }
+
+    /// Gives up a letter, so that those which cannot be claimed do not hide others.
+    pub(super) fn free_a_place(&mut self, now_ms: u64) -> Option<PaymentHash> {
+        self.shown.hides_any().then_some(())?;
+        let Some(turn @ (.., hash)) = self.stuck.pop() else { return self.set_one_aside(now_ms) };
+        self.attempts.remove(&hash);
+        self.awaited.remove(&hash);
+        self.failed.remove(&hash);
+        self.shown.give_way(turn);
+        Some(hash)
+    }
+
+    fn set_one_aside(&mut self, now_ms: u64) -> Option<PaymentHash> {
+        (self.shown.hides_untried() || self.shown.may_rotate(now_ms)).then_some(())?;
+        let is_idle = |hash: &_| {
+            matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)))
+                && self.shown.is_in_the_way(hash)
+        };
+        let hash = self.failed.extract_if(.., is_idle).next()?;
+        self.attempts.remove(&hash);
+        self.shown.set_aside(hash);
+        Some(hash)
+    }
+
+    /// Tells whether the phone had been shown the letter.
+    pub fn forget(&mut self, face @ Face { hash, expiry, .. }: Face) -> bool {
+        self.failed.remove(&hash);
+        self.ready.remove(&(expiry, hash));
+        self.attempts.remove(&hash);
+        self.awaited.remove(&hash);
+        self.shown.forget(face)
+    }
+
+    /// Starts again with the letters that are `waiting`. Gives those that had a lock upstream.
+    pub fn start_afresh(
+        &mut self,
+        waiting: BTreeSet<LetterRank>,
+        appetite: Appetite,
+        in_claims: usize,
+    ) -> Locked {
+        let (shown, locked) = (self.shown.afresh(waiting, appetite, in_claims), self.take_locked());
+        *self = Self { shown, has_told_of_more: self.has_told_of_more, ..Self::default() };
+        locked
+    }
+
+    /// The letter has kept its lock upstream from an earlier draft or session.
+    pub fn keep_ready(&mut self, face: Face) {
+        self.ready.insert((face.expiry, face.hash));
+    }
+
+    /// The first that is ready from `start` on, with its expiry.
+    pub fn next_ready(&self, start: Bound<(Height, PaymentHash)>) -> Option<(Height, PaymentHash)> {
+        self.ready.range((start, Bound::Unbounded)).next().copied()
+    }
+
+    pub fn blocked(&self) -> Option<Amount> {
+        self.blocked
+    }
+
+    pub fn set_blocked(&mut self, smallest: Option<Amount>) {
+        self.blocked = smallest;
+    }
+
+    /// Whether any released letter has yet to get its lock upstream.
+    pub fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    /// When those are next looked over.
+    pub fn next_look_ms(&self) -> u64 {
+        self.next_look_ms
+    }
+
+    pub fn on_looked_over(&mut self, blocked: Option<Amount>, next_look_ms: u64) {
+        (self.blocked, self.next_look_ms) = (blocked, next_look_ms);
+    }
+
+    pub fn doubt(&mut self, origin: RelayId) {
+        self.doubted.insert(origin);
+    }
+
+    pub(super) fn take_greetings_letters(&mut self, mail: &Mailboxes) -> Vec<ToPhone> {
+        let shown = std::mem::take(&mut self.unsent).into_iter();
+        let mail = shown.filter(|it| self.shown.has(it)).filter_map(|it| mail.get(&it));
+        mail.map(|mail| ToPhone::Letter(Box::new(mail.letter.clone()))).collect()
+    }
+
+    pub(super) fn want_letter(&mut self, hash: PaymentHash, mail: &Mailboxes) {
+        let free = mail.get(&hash).filter(|it| it.claim.is_none() && self.shown.has(&hash));
+        let Some(mail) = free else { return };
+        self.want(mail.letter.face);
+        if mail.upstream.is_some() {
+            self.on_locked(mail.letter.face);
+        }
+    }
+
+    /// Whether the next batch waits for the lock of a payment that a splice would outlast.
+    pub fn gathers_urgent_letter(
+        &self,
+        chain: &Chain,
+        mail: &Mailboxes,
+        settings: &Settings,
+        now_ms: u64,
+    ) -> bool {
+        let ready = self.ready.first().map(|(_, hash)| hash);
+        let mut batch = self.awaited.iter().chain(ready).filter_map(|hash| mail.get(hash));
+        (!self.awaited.is_empty() && now_ms < self.gather_until_ms)
+            && batch.any(|mail| chain.cannot_await_top_up(mail.letter.face, settings))
+    }
+
+    pub fn doubt_slow_peers(&mut self, mail: &Mailboxes, now_ms: u64) {
+        let Letters { attempts, doubted, .. } = self;
+        let overdue = attempts.iter().filter(|(_, attempt)| attempt.is_overdue(now_ms));
+        doubted.extend(overdue.filter_map(|(hash, _)| Some(mail.get(hash)?.origin)));
+    }
+
+    /// The releases to send now, nearest expiry first and doubted relays' last, and the room that
+    /// earlier ones will take.
+    pub fn due_releases(
+        &self,
+        mail: &Mailboxes,
+        peers: &Peers,
+        now_ms: u64,
+    ) -> (Vec<DueRelease>, Amount) {
+        let amount = |hash| mail.get(hash).map_or(0, |mail| mail.letter.face.amount);
+        let (mut due, mut promised) =
+            (Vec::new(), self.ready.iter().map(|(_, hash)| amount(hash)).sum());
+        for (&hash, &attempt) in &self.attempts {
+            let Some((mail, token)) = mail.get(&hash).zip(self.shown.token(&hash)) else {
+                continue;
+            };
+            match attempt {
+                Attempt::NotBefore(at_ms) if at_ms > now_ms => {}
+                Attempt::Sent { link, .. } if peers.link_to(mail.origin) == Some(link) => {
+                    let counts = !self.doubted.contains(&mail.origin);
+                    promised += if counts { mail.letter.face.amount } else { 0 }
+                }
+                _ if peers.link_to(mail.origin).is_none() => {}
+                _ => due.push((mail.letter.face, token, mail.origin)),
+            }
+        }
+        due.sort_by_key(|(face, _, origin)| (self.doubted.contains(origin), face.expiry));
+        (due, promised)
+    }
+}

@@ -1,0 +1,166 @@
+//! The phones that are awake: one session for each, and which of them the turn must look over.
+
+mod agenda;
+mod claims;
+mod letters;
+mod lookups;
+mod obstacles;
+mod outcomes;
+mod pages;
+mod presence;
+mod session;
+mod showing;
+mod splice;
+mod switch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use tallyfern_wire::backup::Generation;
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
+
+use self::agenda::Agenda;
+use self::letters::Letters;
+use self::outcomes::Untold;
+use self::pages::Pages;
+use self::presence::Presence;
+use self::session::Stage;
+use self::showing::Appetite;
+pub(crate) use self::splice::Splice;
+use self::switch::Switch;
+use crate::invariants::{Broken, holds};
+use crate::parts::channels::Offered;
+use crate::parts::members::LastHello;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    by_connection: BTreeMap<ConnectionId, Session>,
+    by_phone: BTreeMap<PhoneId, ConnectionId>,
+    /// Those that may have something to propose or send.
+    touched: BTreeSet<ConnectionId>,
+    /// What phones have earned for their next wake.
+    appetites: BTreeMap<PhoneId, Appetite>,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.by_connection.len()
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.by_connection.keys().copied()
+    }
+
+    pub fn get(&self, connection: &ConnectionId) -> Option<&Session> {
+        self.by_connection.get(connection)
+    }
+
+    pub fn get_mut(&mut self, connection: &ConnectionId) -> Option<&mut Session> {
+        self.by_connection.get_mut(connection)
+    }
+
+    pub fn connection_of(&self, phone: &PhoneId) -> Option<ConnectionId> {
+        self.by_phone.get(phone).copied()
+    }
+
+    /// The phone's older session must have ended.
+    pub fn begin(&mut self, connection: ConnectionId, session: Session) {
+        self.by_phone.insert(session.phone, connection);
+        self.by_connection.insert(connection, session);
+        self.touched.insert(connection);
+    }
+
+    pub fn end(&mut self, connection: ConnectionId) -> Option<Session> {
+        let session = self.by_connection.remove(&connection)?;
+        self.by_phone.remove(&session.phone);
+        Some(session)
+    }
+
+    pub fn of(&self, phone: &PhoneId) -> Option<&Session> {
+        self.get(self.by_phone.get(phone)?)
+    }
+
+    /// The phone's session, if it is awake. It is looked over before the turn ends.
+    pub fn touch_phone(&mut self, phone: &PhoneId) -> Option<&mut Session> {
+        self.touch(self.connection_of(phone)?)
+    }
+
+    /// The session is looked over before the turn ends.
+    pub fn touch(&mut self, connection: ConnectionId) -> Option<&mut Session> {
+        self.touched.insert(connection);
+        self.by_connection.get_mut(&connection)
+    }
+
+    pub fn next_touched(&mut self) -> Option<ConnectionId> {
+        self.touched.pop_first()
+    }
+
+    pub fn has_touched(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
+    pub fn leave_untouched(&mut self) {
+        self.touched.clear();
+    }
+
+    pub fn keep_appetite(&mut self, phone: PhoneId, appetite: Appetite) {
+        match appetite.is_worth_keeping() {
+            true => self.appetites.insert(phone, appetite),
+            false => self.appetites.remove(&phone),
+        };
+    }
+
+    pub fn take_appetite(&mut self, phone: &PhoneId) -> Appetite {
+        self.appetites.remove(phone).unwrap_or_default()
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let is_listed = |(at, it): (_, &Session)| self.by_phone.get(&it.phone) == Some(at);
+        let is_paired = self.by_connection.iter().all(is_listed);
+        holds(is_paired && self.by_phone.len() == self.len(), "an awake phone has one session")
+    }
+}
+
+impl Index<&ConnectionId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, connection: &ConnectionId) -> &Session {
+        self.get(connection).expect("the caller has seen the session")
+    }
+}
+
+impl IndexMut<&ConnectionId> for Sessions {
+    fn index_mut(&mut self, connection: &ConnectionId) -> &mut Session {
+        self.get_mut(connection).expect("the caller has seen the session")
+    }
+}
+
+/// One phone's connection.
+pub(crate) struct Session {
+    connection: ConnectionId,
+    phone: PhoneId,
+    generation: Option<Generation>,
+    taken: LastHello,
+    stage: Stage,
+    presence: Presence,
+    unpaid_efforts: u32,
+    /// The phone's channel, if this relay has the one that the hello named.
+    tag: Option<Tag>,
+    /// The hello named a channel that has been spliced or forgotten.
+    names_gone_channel: bool,
+    frames: Frames,
+    agenda: Agenda,
+    untold: Untold,
+    letters: Letters,
+    splice: Splice,
+    /// Its link is slow, and it has had no top-up yet.
+    splices_first: bool,
+    /// The phone has asked for one.
+    wants_splice: bool,
+    offered: Option<Box<Offered>>,
+    switch: Switch,
+    pages: Pages,
+    /// When it was last given waivers.
+    waived_at: Option<Height>,
+}

@@ -1,0 +1,278 @@
+//! One phone's connection, and its stages.
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::backup::Generation;
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::limits::SLOW_LINK_MS;
+use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
+
+use super::Session;
+use super::agenda::Agenda;
+use super::letters::{Letters, Locked};
+use super::outcomes::Untold;
+use super::pages::Pages;
+use super::presence::Presence;
+use super::showing::Showing;
+use super::splice::Splice;
+use super::switch::Switch;
+use crate::parts::channels::{Channels, Phase};
+use crate::parts::mail::Mailboxes;
+use crate::parts::members::LastHello;
+use crate::parts::recent::Recent;
+use crate::timing::GREETING_WAIT_MS;
+
+/// A phone on a narrow link waits for a frame of this size unasked.
+const LONG_FRAME_BYTES: usize = 2500;
+/// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
+const MAX_UNPAID_EFFORTS: u32 = 32;
+/// The first answer to a datagram is short. More letters than these could push the draft out of it.
+const LETTERS_BEFORE_WELCOME: usize = 4;
+
+pub(super) enum Stage {
+    /// Its greeting has yet to begin.
+    Called {
+        hello: Box<Hello>,
+        welcome_at_ms: u64,
+    },
+    /// Its frames are held, in the hope that its towers' answers can join them.
+    Greeting {
+        welcome_at_ms: u64,
+    },
+    /// The phone has yet to say what it wants.
+    Welcomed {
+        at_ms: u64,
+    },
+    Ready,
+}
+
+impl Session {
+    pub fn new(
+        (connection, phone): (ConnectionId, PhoneId),
+        (hello, taken): (Hello, LastHello),
+        (tag, names_gone_channel): (Option<Tag>, bool),
+        locked: Locked,
+        now_ms: u64,
+    ) -> Self {
+        Self {
+            connection,
+            phone,
+            names_gone_channel,
+            generation: hello.generation,
+            taken,
+            presence: Presence::new(now_ms),
+            tag,
+            stage: Stage::Called {
+                hello: Box::new(hello),
+                welcome_at_ms: now_ms + GREETING_WAIT_MS,
+            },
+            splices_first: false,
+            unpaid_efforts: 0,
+            frames: Frames::small(),
+            agenda: Agenda::default(),
+            untold: Untold::default(),
+            letters: Letters::inheriting(locked),
+            splice: Splice::NotBefore(0),
+            switch: Switch::None,
+            pages: Pages::default(),
+            wants_splice: false,
+            offered: None,
+            waived_at: None,
+        }
+    }
+
+    pub fn phone(&self) -> PhoneId {
+        self.phone
+    }
+
+    pub fn tag(&self) -> Option<Tag> {
+        self.tag
+    }
+
+    pub fn generation(&self) -> Option<Generation> {
+        self.generation
+    }
+
+    /// The hello that began it.
+    pub fn taken(&self) -> LastHello {
+        self.taken
+    }
+
+    pub fn presence(&self) -> &Presence {
+        &self.presence
+    }
+
+    pub fn presence_mut(&mut self) -> &mut Presence {
+        &mut self.presence
+    }
+
+    pub fn agenda(&self) -> &Agenda {
+        &self.agenda
+    }
+
+    pub fn agenda_mut(&mut self) -> &mut Agenda {
+        &mut self.agenda
+    }
+
+    pub fn letters(&self) -> &Letters {
+        &self.letters
+    }
+
+    pub fn letters_mut(&mut self) -> &mut Letters {
+        &mut self.letters
+    }
+
+    pub fn shown(&self) -> &Showing {
+        &self.letters.shown
+    }
+
+    pub fn shown_mut(&mut self) -> &mut Showing {
+        &mut self.letters.shown
+    }
+
+    pub fn switch(&self) -> &Switch {
+        &self.switch
+    }
+
+    pub fn switch_mut(&mut self) -> &mut Switch {
+        &mut self.switch
+    }
+
+    pub fn pages_mut(&mut self) -> &mut Pages {
+        &mut self.pages
+    }
+
+    /// Gives the hello, the first time.
+    pub fn begin_greeting(&mut self) -> Option<Hello> {
+        match std::mem::replace(&mut self.stage, Stage::Ready) {
+            Stage::Called { hello, welcome_at_ms } => {
+                self.stage = Stage::Greeting { welcome_at_ms };
+                Some(*hello)
+            }
+            later => {
+                self.stage = later;
+                None
+            }
+        }
+    }
+
+    /// `None` once it has been welcomed.
+    pub fn welcome_at_ms(&self) -> Option<u64> {
+        match self.stage {
+            Stage::Called { welcome_at_ms, .. } | Stage::Greeting { welcome_at_ms } => {
+                Some(welcome_at_ms)
+            }
+            Stage::Welcomed { .. } | Stage::Ready => None,
+        }
+    }
+
+    /// The phone has answered its greeting, which shows the round trip.
+    pub fn on_ready(&mut self, now_ms: u64) {
+        self.end_greetings_invitation();
+        if let Stage::Welcomed { at_ms } = self.stage {
+            let round_trip_ms = now_ms - at_ms;
+            self.splices_first = round_trip_ms >= SLOW_LINK_MS;
+            self.letters.shown.round_trip_ms = Some(round_trip_ms);
+            self.presence.set_round_trip(round_trip_ms);
+        }
+        self.stage = Stage::Ready;
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.stage, Stage::Ready)
+    }
+
+    /// A phone is given waivers once a block. Tells whether it may have them now.
+    pub fn take_turn_for_waivers(&mut self, tip: Height) -> bool {
+        self.waived_at.replace(tip) != Some(tip)
+    }
+
+    pub fn is_greeted(&self) -> bool {
+        self.welcome_at_ms().is_none()
+    }
+
+    /// News before the greeting is dropped, as the greeting is made from the records.
+    pub fn tell(&mut self, message: &ToPhone) {
+        self.switch.on_told(message);
+        if !matches!(self.stage, Stage::Called { .. })
+            || matches!(message, ToPhone::Attestation { .. } | ToPhone::Unreached(_))
+        {
+            self.frames.push(message);
+        }
+    }
+
+    pub fn tell_outcome(&mut self, outcome: Outcome) {
+        self.tell(&ToPhone::Outcome(outcome));
+        self.agenda.ended.insert(outcome.ending.hash());
+    }
+
+    /// Counts a message that makes the relay sign, or copy a channel, and may move nothing.
+    pub fn count_unpaid_effort(&mut self) -> Result<(), Violation> {
+        self.unpaid_efforts += 1;
+        require(self.unpaid_efforts <= MAX_UNPAID_EFFORTS, "too many messages that lead nowhere")
+    }
+
+    /// Letters and their releases carry over a splice. Offers are made again.
+    pub fn switch_channel(&mut self, tag: Tag) {
+        (self.tag, self.splice, self.wants_splice) = (Some(tag), Splice::NotBefore(0), false);
+        (self.unpaid_efforts, self.splices_first) = (0, false);
+        self.names_gone_channel = false;
+        self.letters.look_again();
+        self.agenda = Agenda::default();
+    }
+
+    pub fn greet_now(&mut self) {
+        if let Stage::Called { welcome_at_ms, .. } | Stage::Greeting { welcome_at_ms } =
+            &mut self.stage
+        {
+            *welcome_at_ms = 0;
+        }
+    }
+
+    pub fn take_frames(&mut self) -> Option<impl Iterator<Item = Vec<u8>> + use<>> {
+        // Only a channel's updates are long, and backups, which have a patience of their own.
+        let has_channel = self.tag.is_some();
+        let announced = move |frame: Vec<u8>| {
+            let notice = ToPhone::LongFrame(frame.len() as u32);
+            let notice =
+                (has_channel && frame.len() > LONG_FRAME_BYTES).then(|| codec::encode(&notice));
+            notice.into_iter().chain([frame])
+        };
+        self.is_greeted().then(|| self.frames.take().flat_map(announced))
+    }
+
+    /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.
+    pub fn is_newest_copy(&self, channels: &Channels, recent: &Recent) -> bool {
+        let channel = channels.current(&self.phone);
+        // The phone may see before the relay that a funding is void.
+        match channel.filter(|tag| !channels.is_unfunded(tag, recent)) {
+            Some(tag) => self.tag == Some(tag),
+            None => !self.names_gone_channel,
+        }
+    }
+
+    /// The phone acts on the whole greeting at the welcome. It can sign a draft without the letters,
+    /// which then have another round trip to arrive.
+    pub fn welcome(&mut self, channels: &Channels, mail: &Mailboxes, now_ms: u64) {
+        let record = self.tag.and_then(|tag| channels.get(&tag));
+        let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
+            Phase::Funding(_) => ChannelStatus::Funding,
+            Phase::Open => ChannelStatus::Open(record.channel.state().number),
+            Phase::Splicing | Phase::Replaced { .. } => ChannelStatus::Splicing,
+            Phase::Closing(_) => ChannelStatus::Closing,
+        });
+        let draft = record.and_then(|record| record.channel.draft_changes());
+        let has_claims = draft.is_some_and(|changes| !changes.claims.is_empty());
+        let mut rest = self.letters.take_greetings_letters(mail);
+        let goes_first = has_claims && rest.len() > LETTERS_BEFORE_WELCOME;
+        self.stage = Stage::Welcomed { at_ms: now_ms };
+        if !goes_first {
+            rest.drain(..).for_each(|letter| self.tell(&letter));
+        }
+        self.tell(&ToPhone::Welcome(status));
+        if goes_first {
+            self.frames.end_frame();
+        }
+        rest.iter().for_each(|letter| self.tell(letter));
+    }
+}

@@ -1,0 +1,5 @@
+mod channels;
+mod layers;
+mod payments;
+mod phones;
+mod servers;

@@ -1,0 +1,193 @@
+//! The links to towers, and the phones' requests that are under way on them.
+
+mod allowances;
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId};
+
+use self::allowances::Allowances;
+pub(crate) use self::allowances::{Cargo, PaidFrom};
+use crate::parts::silence::{Lateness, Silence};
+use crate::timing::TOWER_DOWN_MS;
+
+/// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
+pub(crate) const MAX_REQUESTS: usize = 8;
+
+pub(crate) struct Towers {
+    /// By tower id.
+    links: Vec<TowerLink>,
+    /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
+    requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
+    allowances: Allowances,
+}
+
+enum TowerLink {
+    Down { since_ms: u64 },
+    Up { connection: ConnectionId, frames: Frames, silence: Silence, lateness: Lateness },
+}
+
+/// Where a phone's request stands after one tower's answer.
+pub(crate) struct Answered {
+    pub tag: Tag,
+    pub group: GroupId,
+    pub has_quorum: bool,
+    pub is_over: bool,
+    /// Those of its reveal, once the towers' shares open that.
+    pub preimages: Option<Vec<Preimage>>,
+}
+
+struct TowerRequest {
+    tag: Tag,
+    group: GroupId,
+    reveal: Option<GatedReveal>,
+    /// These have a place for each tower of the group.
+    awaited: Vec<bool>,
+    shares: Vec<Option<Share>>,
+    good: usize,
+}
+
+impl Towers {
+    pub fn new(count: usize, now_ms: u64) -> Self {
+        let links = (0..count).map(|_| TowerLink::Down { since_ms: now_ms }).collect();
+        Self { links, requests: BTreeMap::new(), allowances: Allowances::default() }
+    }
+
+    fn link(&self, tower: TowerId) -> &TowerLink {
+        &self.links[usize::from(tower.0)]
+    }
+
+    fn link_mut(&mut self, tower: TowerId) -> &mut TowerLink {
+        &mut self.links[usize::from(tower.0)]
+    }
+
+    pub fn allowances_mut(&mut self) -> &mut Allowances {
+        &mut self.allowances
+    }
+
+    pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
+        let (frames, silence, lateness) = Default::default();
+        *self.link_mut(tower) = TowerLink::Up { connection, frames, silence, lateness };
+    }
+
+    pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
+        if self.is_linked(tower) {
+            *self.link_mut(tower) = TowerLink::Down { since_ms: now_ms };
+        }
+    }
+
+    /// Also a group that this relay has not heard of.
+    pub fn is_down(&self, group: GroupId, directory: &Directory, now_ms: u64) -> bool {
+        let may_answer = |tower| match self.link(tower) {
+            TowerLink::Down { since_ms } => now_ms < since_ms + TOWER_DOWN_MS,
+            TowerLink::Up { .. } => true,
+        };
+        let hopes = directory.group(group).filter(|tower| may_answer(tower.id)).count();
+        hopes < directory.quorum(group).max(1) || directory.group_status(group).is_retired()
+    }
+
+    pub fn is_linked(&self, tower: TowerId) -> bool {
+        matches!(self.link(tower), TowerLink::Up { .. })
+    }
+
+    /// It has a link, on which it neither keeps silent nor keeps answering too late.
+    pub fn reaches(&self, tower: TowerId, now_ms: u64) -> bool {
+        let TowerLink::Up { silence, lateness, .. } = self.link(tower) else { return false };
+        !silence.is_long(now_ms) && !lateness.is_long(now_ms)
+    }
+
+    /// For a message whose answer nothing here waits for. With no link it is dropped.
+    pub fn tell(&mut self, tower: TowerId, message: &ToTower) {
+        if let TowerLink::Up { frames, .. } = self.link_mut(tower) {
+            frames.push(message);
+        }
+    }
+
+    /// Sends each tower of `group` the `message` for its place there. Gives how many it has reached.
+    pub fn ask(
+        &mut self,
+        key @ (connection, _): (ConnectionId, u32),
+        (tag, group): (Tag, GroupId),
+        reveal: Option<GatedReveal>,
+        message: impl Fn(usize) -> ToTower,
+        directory: &Directory,
+        now_ms: u64,
+    ) -> usize {
+        let own = self.requests.range((connection, 0)..=(connection, u32::MAX));
+        if own.count() >= MAX_REQUESTS || self.requests.contains_key(&key) {
+            return 0;
+        }
+        let mut awaited = Vec::new();
+        for (place, tower) in directory.group(group).enumerate() {
+            awaited.push(self.is_linked(tower.id));
+            if let TowerLink::Up { frames, silence, .. } = self.link_mut(tower.id) {
+                frames.push(&message(place));
+                silence.expect_answer(now_ms);
+            }
+        }
+        let reached = awaited.iter().filter(|&&reached| reached).count();
+        // Counted even with no quorum, or one tower's link could be flooded.
+        if reached > 0 {
+            let shares = vec![None; awaited.len()];
+            self.requests
+                .insert(key, TowerRequest { tag, group, reveal, awaited, shares, good: 0 });
+        }
+        reached
+    }
+
+    /// The request's time is up.
+    pub fn give_up(&mut self, key: (ConnectionId, u32), directory: &Directory, now_ms: u64) {
+        let Some(request) = self.requests.remove(&key) else { return };
+        for (tower, is_awaited) in directory.group(request.group).zip(request.awaited) {
+            if is_awaited && let TowerLink::Up { lateness, .. } = self.link_mut(tower.id) {
+                lateness.miss_answer(now_ms);
+            }
+        }
+    }
+
+    /// `None` if no request waits for this answer.
+    pub fn on_answer(
+        &mut self,
+        tower: TowerId,
+        answer: FromTower,
+        directory: &Directory,
+    ) -> Option<Answered> {
+        if let TowerLink::Up { silence, .. } = self.link_mut(tower) {
+            silence.end();
+        }
+        let key = (ConnectionId(answer.request.session), answer.request.number);
+        let request = self.requests.get_mut(&key)?;
+        let TowerRequest { tag, group, .. } = *request;
+        let place = directory.group(group).position(|member| member.id == tower);
+        let place = place.filter(|&place| std::mem::take(&mut request.awaited[place]))?;
+        request.shares[place] = answer.share;
+        request.good += usize::from(answer.attestation.finding == Finding::Good);
+        let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
+        let has_quorum = request.good >= directory.quorum(group)
+            && request.reveal.is_some() == preimages.is_some();
+        let is_over = has_quorum || !request.awaited.contains(&true);
+        // An answer that follows the quorum's cannot be timed, and has the benefit of the doubt.
+        for member in directory.group(group).filter(|it| is_over || it.id == tower) {
+            if let TowerLink::Up { lateness, .. } = self.link_mut(member.id) {
+                lateness.end();
+            }
+        }
+        if is_over {
+            self.requests.remove(&key);
+        }
+        Some(Answered { tag, group, has_quorum, is_over, preimages })
+    }
+
+    pub fn take_frames(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, impl Iterator<Item = Vec<u8>>)> {
+        self.links.iter_mut().filter_map(|link| match link {
+            TowerLink::Up { connection, frames, .. } => Some((*connection, frames.take())),
+            TowerLink::Down { .. } => None,
+        })
+    }
+}

@@ -1,0 +1,68 @@
+//! How much of its funds a relay lends to phones, and what it stops giving once its losses are past
+//! their bound.
+
+use tallyfern_wire::{Amount, Height, PhoneId, Tag};
+
+use crate::borrows::BudgetQuery;
+use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
+use crate::timing::IDLE_WAIT_BLOCKS;
+use crate::upgrade::is_outdated;
+
+/// Room is given ahead of need only while the funds are this many times all that is lent.
+const ROOM_COVER: Amount = 2;
+/// The default bound is this part of the funds and the loans. Closing every channel costs far less.
+const LOSS_PART: Amount = 32;
+const LEAST_BOUND: Amount = 100_000;
+/// In a day, with no wait. One phone in a loop must not use up the bound of all.
+const MOST_IDLE_CLOSES: u32 = 4;
+/// In a day. Each further one needs twice as much waiting as the last, from the least top-up on.
+const MOST_LATE_SPLICES: u32 = 3;
+
+impl BudgetQuery<'_> {
+    /// The most room that one phone gets with nothing to receive, once `beside` is lent too.
+    pub fn lendable(&self, beside: Amount) -> Amount {
+        let (lent, funds) = (self.loans.total() + beside, self.utxos.funds());
+        if self.is_past_loss_bound() {
+            return 0;
+        }
+        (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART)
+    }
+
+    pub fn loss_bound(&self) -> Amount {
+        let usual = || ((self.utxos.funds() + self.loans.total()) / LOSS_PART).max(LEAST_BOUND);
+        self.settings.max_daily_loss.unwrap_or_else(usual)
+    }
+
+    pub fn is_past_loss_bound(&self) -> bool {
+        let has_strangers = self.settings.assured_room.is_none();
+        (has_strangers || self.settings.max_daily_loss.is_some())
+            && self.loans.losses().of_last_day(self.chain.height()) > self.loss_bound()
+    }
+
+    pub fn check_opening(&self, phone: PhoneId) -> Result<(), &'static str> {
+        let (account, height) = (self.loans.account(phone, self.members), self.chain.height());
+        let must_wait = |doublings| {
+            let blocks = IDLE_WAIT_BLOCKS.saturating_mul(Height::saturating_pow(2, doublings));
+            account.idle_closes.age(height) < blocks
+        };
+        if account.idle_closes.at(height).checked_sub(MOST_IDLE_CLOSES).is_some_and(must_wait) {
+            Err("this phone has closed too many unused channels here today, and must wait")
+        } else if self.is_past_loss_bound() && !account.tenure.is_established(height) {
+            Err("the relay takes no new phones today")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the relay would pay for another splice of `old`. One that is under way must be ended.
+    pub fn pays_for_splice(&self, phone: PhoneId, old: &Tag) -> bool {
+        let count = self.loans.account(phone, self.members).late_splices.at(self.chain.height());
+        let is_needed = |doublings| {
+            let waiting = self.mail.waiting_for(phone).min(self.utxos.funds());
+            waiting.checked_shr(doublings).is_some_and(|it| it >= MIN_TOP_UP)
+        };
+        count.checked_sub(MOST_LATE_SPLICES).is_none_or(is_needed)
+            || self.channels.open(old).is_none_or(is_outdated)
+            || !self.is_past_loss_bound()
+    }
+}

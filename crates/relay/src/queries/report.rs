@@ -1,0 +1,132 @@
+//! The leader's answers. Their cost grows with the directory, and not with channels or payments.
+
+use std::collections::BTreeSet;
+
+use tallyfern_admin::{Incoming, LeaderStatus, Liquidity, Outgoing, Peer, Sighting, Trace};
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{GroupId, Reference, RelayId};
+
+use crate::borrows::ReportQuery;
+use crate::parts::gauges::ended;
+use crate::parts::mail::Mail;
+use crate::parts::payments::Payment;
+use crate::parts::utxos::FEE_RESERVE;
+
+impl ReportQuery<'_> {
+    fn groups_unreached(&self) -> Vec<GroupId> {
+        let directory = &self.settings.directory;
+        let is_unreached = |&group: &GroupId| {
+            let reached =
+                directory.group(group).filter(|it| self.towers.reaches(it.id, self.context.now_ms));
+            reached.count() < directory.quorum(group)
+        };
+        let groups = BTreeSet::from_iter(directory.running_towers().map(|it| it.group));
+        groups.into_iter().filter(is_unreached).collect()
+    }
+
+    fn peer_status(&self, relay: RelayId) -> Peer {
+        Peer {
+            relay,
+            is_linked: self.peers.reaches(relay, self.context.now_ms),
+            should_serve: !self.settings.directory.status(relay).has_ended(),
+            open_trunks: self
+                .peers
+                .trunks(relay)
+                .tags()
+                .filter_map(|tag| self.channels.open(tag))
+                .count() as u64,
+            spare: self.capacity().spare_on_trunks(relay),
+            owed: self.payments.held_for(relay),
+        }
+    }
+
+    /// Without what only the driver knows.
+    pub fn status(&self) -> LeaderStatus {
+        let tip = self.chain.height();
+        let peers: Vec<_> =
+            self.settings.other_relays().map(|relay| self.peer_status(relay)).collect();
+        let towers = || self.settings.directory.running_towers().map(|tower| tower.id);
+        let groups_unreached = self.groups_unreached();
+        let mut serving = self.settings.directory.serving_groups();
+        let reaches_no_group =
+            !groups_unreached.is_empty() && serving.all(|it| groups_unreached.contains(&it));
+        let first_expiry = self.payments.first_forwarded_expiry();
+        LeaderStatus {
+            groups_unreached,
+            reaches_no_group,
+            groups_emptied: self.rollback.groups_emptied(),
+            is_fresh: self.chain.is_fresh(self.context.now_ms),
+            phones_online: self.sessions.len() as u64,
+            channels: self.channels.len() as u64,
+            closing_channels: self.channels.ended() as u64,
+            old_channels_close_at: self.sunset.height(),
+            held: self.payments.held_bands(tip),
+            lock_blocks_left: first_expiry.map(|it| it.saturating_sub(tip)),
+            has_overdue_lock: first_expiry
+                .is_some_and(|it| tip > self.settings.margins().claim_timeout(it)),
+            mailbox_letters: self.mail.len() as u64,
+            liquidity: Liquidity {
+                coins: self.utxos.total(),
+                fee_reserve: FEE_RESERVE,
+                trunk_spare: peers.iter().map(|peer| peer.spare).sum(),
+                owed: peers.iter().map(|peer| peer.owed).sum(),
+                is_short: self.liquidity.is_short(self.chain.height()),
+                daily_loss: self.loans.losses().of_last_day(tip),
+                loss_bound: self.budget().loss_bound(),
+                is_past_loss_bound: self.budget().is_past_loss_bound(),
+            },
+            peers,
+            towers: towers().collect(),
+            towers_unreached: towers()
+                .filter(|&it| !self.towers.reaches(it, self.context.now_ms))
+                .collect(),
+            old_disks: self.rollback.proof().map(String::from),
+            is_unconfirmed: self.rollback.is_unconfirmed(),
+            ..self.gauges.totals()
+        }
+    }
+
+    pub fn trace(&self, reference: Reference) -> Trace {
+        if !self.rollback.is_serving() {
+            return Trace::default();
+        }
+        let outgoing = self.payments.range(reference.hashes()).next().map(|payment| Sighting {
+            stage: outgoing_stage(payment),
+            amount: payment.face.amount,
+            cutoff: self.settings.margins().cutoff(payment.face.expiry),
+            expiry: payment.face.expiry,
+            other_relay: payment.payee_relay,
+            is_online: self.sessions.connection_of(&payment.payer).is_some(),
+        });
+        let incoming = self.mail.range(reference.hashes()).next().map(|mail| Sighting {
+            stage: incoming_stage(mail),
+            amount: mail.letter.face.amount,
+            cutoff: self.settings.margins().cutoff(mail.letter.face.expiry),
+            expiry: mail.letter.face.expiry,
+            other_relay: mail.origin,
+            is_online: self.sessions.connection_of(&mail.payee).is_some(),
+        });
+        Trace { height: Some(self.chain.height()), outgoing, incoming, ended: None }
+    }
+}
+
+fn outgoing_stage(payment: &Payment) -> Outgoing {
+    match payment.outcome() {
+        Some(outcome) => Outgoing::Ended(ended(outcome)),
+        None if payment.is_proposed() => Outgoing::Offered,
+        None if payment.is_forwarded() => Outgoing::Forwarded,
+        None if payment.notice.is_some() => Outgoing::Unannounced,
+        None => Outgoing::Held,
+    }
+}
+
+fn incoming_stage(mail: &Mail) -> Incoming {
+    match mail.verdict {
+        Some(Verdict::Delivered) => Incoming::Delivered,
+        Some(Verdict::Refunded(_)) => Incoming::Refunded,
+        None if mail.preimage.is_some() => Incoming::Claimed,
+        None if !mail.is_waiting() => Incoming::Declined,
+        None if mail.upstream.is_some() || mail.claim.is_some() => Incoming::Claiming,
+        None => Incoming::Waiting,
+    }
+}

@@ -1,0 +1,141 @@
+//! How much room to receive a phone's channel should have: for the letters that wait, and ahead of
+//! need.
+
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
+use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
+
+use crate::borrows::RoomQuery;
+use crate::parts::channels::ChannelRecord;
+use crate::parts::liquidity::{EXTRA_PART, MIN_TAKE_BACK, MIN_TOP_UP};
+use crate::timing::IDLE_ROOM_BLOCKS;
+
+/// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
+const TILL_BLOCKS: Height = 300;
+/// but at most this many times what it has used, and at least twice that.
+const MOST_FORESIGHT: Amount = 32;
+/// Top-ups that a payment waits for have these to themselves.
+const KEPT_COINS: usize = 8;
+
+impl RoomQuery<'_> {
+    /// The room to have left after a top-up for `needed`, as far as it can be lent.
+    fn spare_room(&self, connection: ConnectionId, needed: Amount) -> Amount {
+        let Some(record) = self.record_of(connection) else { return 0 };
+        let drawn = record.first_room.saturating_sub(record.channel.state().balances.host);
+        let blocks = self.chain.height().saturating_sub(record.signed_at).max(1);
+        let at_its_pace = drawn * Amount::from(TILL_BLOCKS / blocks).clamp(2, MOST_FORESIGHT);
+        self.ample_room(connection).max(at_its_pace).min(self.most_ahead(needed))
+    }
+
+    fn most_ahead(&self, beside: Amount) -> Amount {
+        if self.liquidity.is_short(self.chain.height()) {
+            0
+        } else {
+            self.budget().lendable(beside).min(self.utxos.reach() / 4)
+        }
+    }
+
+    /// For a phone that has just been paid all that waited, and may run out the next time.
+    pub fn room_ahead(&self, connection: ConnectionId) -> Option<Amount> {
+        let (session, record) = (&self.sessions[&connection], self.record_of(connection)?);
+        let (room, enough) = (record.channel.state().balances.host, self.enough_room(connection));
+        let is_worth = session.shown().has_claimed()
+            && room < enough.min(record.first_room)
+            && self.may_splice_unasked();
+        is_worth.then_some(())?;
+        let wanted = self.spare_room(connection, 0).max(room + MIN_TOP_UP);
+        let wanted = wanted.min(self.most_ahead(0)).min(self.settings.max_room);
+        (wanted >= enough.max(room + MIN_TOP_UP)).then_some(wanted)
+    }
+
+    /// Whether the phone's channel is of an earlier kind, and can be spliced with no payment waiting.
+    pub fn may_renew(&self, connection: ConnectionId) -> bool {
+        let is_earlier = |it: &ChannelRecord| it.channel.terms().kind != ChannelKind::Phone;
+        let session = &self.sessions[&connection];
+        // In a greeting it is not known, and the phone judges.
+        let round_trip_ms = session.shown().round_trip_ms();
+        self.record_of(connection).is_some_and(is_earlier)
+            && round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
+            && self.mail.of(session.phone()).all(|mail| mail.preimage.is_some())
+            && self.chain.is_steady(self.settings, self.context.now_ms)
+            && !self.liquidity.is_short(self.chain.height())
+            && self.may_splice_unasked()
+    }
+
+    /// A splice that blocks leave out would hold the channel up for nothing.
+    fn may_splice_unasked(&self) -> bool {
+        self.chain.fee_rate() <= USUAL_FEE_RATE
+            && self.settings.own_status() == RelayStatus::Serving
+            && self.utxos.free_coins_over(MIN_TOP_UP, KEPT_COINS + 1) > KEPT_COINS
+    }
+
+    fn enough_room(&self, connection: ConnectionId) -> Amount {
+        let backlog = self.sessions[&connection].shown().backlog();
+        self.liquidity.usual_payment().enough_room(backlog)
+    }
+
+    fn ample_room(&self, connection: ConnectionId) -> Amount {
+        let backlog = self.sessions[&connection].shown().backlog();
+        self.liquidity.usual_payment().ample_room(backlog)
+    }
+
+    fn record_of(&self, connection: ConnectionId) -> Option<&ChannelRecord> {
+        self.channels.get(&self.sessions[&connection].tag()?)
+    }
+
+    /// The room that the phone's channel should have, if that is worth a splice.
+    pub fn wanted_room(&self, connection: ConnectionId) -> Option<Amount> {
+        let session = &self.sessions[&connection];
+        let tag =
+            session.tag().filter(|tag| self.budget().pays_for_splice(session.phone(), tag))?;
+        let record = self.channels.get(&tag)?;
+        let room = record.channel.state().balances.host;
+        if let Some(smallest) = session.letters().blocked() {
+            let waiting = self.mail.of(session.phone());
+            let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
+            let waiting =
+                waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
+            let at_hand = self.utxos.funds().min(self.utxos.reach()) / 2;
+            let waiting = waiting.min(room + at_hand).max(smallest);
+            let drawn = record.first_room.saturating_sub(room);
+            // Short of funds, only a payee that has used its room up is likely to use more.
+            let most_extra =
+                if self.liquidity.is_short(self.chain.height()) { drawn } else { Amount::MAX };
+            let most_extra = most_extra.min(self.utxos.funds() / EXTRA_PART).min(at_hand / 2);
+            let ample = waiting + self.spare_room(connection, waiting);
+            let wanted = topped_up_room(waiting, drawn, most_extra).max(ample);
+            let wanted = wanted.min(self.settings.max_room);
+            return (wanted >= smallest && wanted > room && self.utxos.can_spare(wanted - room))
+                .then_some(wanted);
+        }
+        let is_idle =
+            self.chain.height() >= record.signed_at + IDLE_ROOM_BLOCKS && room >= record.first_room;
+        let before = self.loans.room_before_unused_top_up(session.phone(), self.chain);
+        let kept = before.unwrap_or(record.first_room.min(room / 4)).min(room);
+        let is_worth = !self.mail.has_any_for(&session.phone()) && room - kept >= MIN_TAKE_BACK;
+        // Room that the relay has only just given is not idle, however short the relay is.
+        let is_earned = room >= record.first_room + MIN_TAKE_BACK;
+        (is_worth
+            && (is_idle
+                || before.is_some()
+                || (self.liquidity.is_short(self.chain.height()) && is_earned)))
+            .then_some(kept)
+    }
+
+    /// The room of a top-up that was cut short, while letters still need it. None is shown or
+    /// released until the channel is free again.
+    pub fn room_of_lost_top_up(&self, phone: PhoneId, old: Tag) -> Option<Amount> {
+        let room = |tag| Some(self.channels.get(&tag)?.channel.state().balances.host);
+        let (now, signed) =
+            (room(old)?, self.channels.splices_of(phone, old, self.chain).filter_map(room).max()?);
+        let is_needed = signed > now && self.mail.waiting_for(phone) > now;
+        (is_needed && self.utxos.can_spare(signed - now)).then_some(signed)
+    }
+}
+
+/// Twice what the payee has needed so far, so that a busy one is topped up ever more rarely.
+fn topped_up_room(waiting: Amount, drawn: Amount, most_extra: Amount) -> Amount {
+    waiting + (waiting + 2 * drawn).max(MIN_TOP_UP).min(most_extra)
+}

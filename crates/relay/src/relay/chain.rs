@@ -1,0 +1,106 @@
+//! Routes the chain's events, and the deadlines that its height brings.
+
+use std::collections::BTreeSet;
+
+use tallyfern_chain::{Block, ChainEvent, Cursor};
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::shown_preimages;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+
+use super::Relay;
+use crate::effects::Due;
+
+/// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
+const DEADLINES_PER_TURN: usize = 2000;
+const CLOSES_PER_TURN: usize = 16;
+
+impl Relay {
+    pub(super) fn on_chain_event(&mut self, event: ChainEvent) {
+        let (was_ready, old_tip) = (self.is_ready(), self.parts.chain.height());
+        self.parts.chain.on_event(&event, self.parts.context.now_ms);
+        match event {
+            ChainEvent::Connected(block) => self.on_block(&block),
+            ChainEvent::Rewound { to } => self.rewind(old_tip, to),
+            ChainEvent::AtTip { .. } if !was_ready => {
+                self.parts.pace.on_ready(self.parts.context.now_ms)
+            }
+            ChainEvent::AtTip { .. } | ChainEvent::WasTip | ChainEvent::Lost => {}
+        }
+        self.parts.chain.after_event();
+    }
+
+    fn on_block(&mut self, block: &Block) {
+        for tx in &block.txs {
+            self.parts.halting().look_for_lost_records(tx);
+            self.parts.closing().hear_summons(tx);
+            let mut concerned = BTreeSet::new();
+            for input in &tx.input {
+                concerned.extend(self.parts.channels.watchers(input.previous_output));
+                concerned.extend(self.parts.closes.followers(input.previous_output.txid));
+            }
+            // R22: the payee's own relay may have missed the claim that its payer is charged for.
+            let (height, payments) = (self.parts.chain.height(), &mut self.parts.payments);
+            let delivered = shown_preimages(tx).filter(|&it| payments.sight(it, height)).count();
+            self.parts.undoing().note_transaction(tx, delivered > 0 || !concerned.is_empty());
+            for tag in concerned {
+                self.parts.funding().on_funding_input_spent(tag, tx);
+                self.parts.closing().on_channel_spend(tag, tx);
+            }
+        }
+        self.parts.undoing().give_up_beaten();
+        self.parts.undoing().forget_buried();
+    }
+
+    fn rewind(&mut self, old_tip: Height, to: Cursor) {
+        self.parts.recent.rewind(old_tip, to.height, &mut self.parts.utxos);
+        for tag in self.parts.channels.unsettled().collect::<Vec<_>>() {
+            self.parts.funding().rewind_funding(tag);
+            self.parts.closing().rewind_close(tag);
+        }
+        for hash in self.parts.payments.rewind(to.height) {
+            self.parts.paying().take_up_payment(hash);
+        }
+    }
+
+    /// Does a bounded share of what is due, nearest deadline first. Tells whether more is left.
+    pub(super) fn meet_deadlines(&mut self) -> bool {
+        // A later block may show that a payment was claimed, so nothing is refunded on the way.
+        if self.parts.chain.is_catching_up() {
+            return false;
+        }
+        // A relay that still waits for its witnesses decides on time, and tells nobody yet (R24).
+        let (height, is_old) = (self.parts.chain.height(), self.parts.rollback.is_old());
+        if self.parts.rollback.is_serving() && self.parts.chain.begin_tending() {
+            self.parts.bidding().keep_fee_coins();
+            self.parts.undoing().tend_undone();
+            self.parts
+                .settings
+                .other_relays()
+                .for_each(|relay| self.parts.trunking().tend_trunks(relay));
+            self.parts.tending().tend_coins();
+            self.parts.tending().close_if_retired();
+            self.parts.tending().close_obsolete_channels();
+        }
+        for _ in 0..DEADLINES_PER_TURN {
+            let Some(due) = self.parts.effects.next_deadline_by(height) else { break };
+            match due {
+                // R24: what has become of them is in the records that are lost.
+                Due::Claims(_) | Due::Payment(_) | Due::Mail(_) if is_old => {}
+                Due::Claims(tag) => self.parts.updating().on_claim_deadline(tag),
+                Due::Funding(tag) => self.parts.funding().on_funding_due(tag),
+                Due::Close(tag) => self.parts.closes.resolve_again(tag, &self.parts.channels),
+                Due::Replaced(tag) if self.parts.undoing().has_recent_splice(&tag) => {
+                    self.parts.effects.watch((height + BURIED_BLOCKS / 10, due));
+                }
+                Due::Replaced(tag) => self.parts.deleting().on_replaced_due(tag),
+                Due::Payment(hash) => self.parts.paying().on_payment_due(hash),
+                Due::Mail(hash) => self.parts.mailing().on_mail_due(hash),
+            }
+        }
+        for _ in 0..CLOSES_PER_TURN {
+            let Some(tag) = self.parts.closes.next_unresolved() else { break };
+            self.parts.resolving().resolve(tag);
+        }
+        self.parts.effects.has_deadline_by(height) || self.parts.closes.has_unresolved()
+    }
+}

@@ -1,0 +1,47 @@
+//! The start of a term: loading the parts, and taking up the work that their records call for.
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::Secret;
+
+use super::Relay;
+use crate::config::Settings;
+use crate::parts::seeds::Seeds;
+use crate::parts::{Parts, Unfinished};
+use crate::store::LoadError;
+
+impl Relay {
+    /// The relay then needs the chain from its `cursor` on before it `is_ready`. It goes on reading
+    /// from `state`, until `Input::Applied` gives it a later one.
+    pub fn load(settings: Settings, state: &StateView, now_ms: u64) -> Result<Self, LoadError> {
+        let (parts, unfinished) = Parts::load(settings, state, now_ms)?;
+        let mut relay = Self { parts };
+        relay.take_up(unfinished);
+        Ok(relay)
+    }
+
+    /// Comes right after `load`. `first_term` is the first that had a leader in this replica's
+    /// process. If the relay has served since then, this is a failover, and nobody is waited for.
+    /// `chance` must never have been given before, by any replica.
+    pub fn take_over(&mut self, first_term: Option<u64>, chance: Secret) {
+        self.parts.seeds = Seeds::new(chance);
+        if self.parts.settings.is_abandoned() {
+            self.parts.halting().halt("its operator has abandoned it".into());
+        }
+        self.parts.rollback.take_over(first_term, self.parts.chain.height());
+    }
+
+    fn take_up(&mut self, unfinished: Unfinished) {
+        unfinished.channels.into_iter().for_each(|tag| self.parts.phasing().take_up_channel(tag));
+        unfinished.payments.into_iter().for_each(|hash| self.parts.paying().take_up_payment(hash));
+        unfinished.mail.into_iter().for_each(|hash| self.parts.mailing().take_up_mail(hash));
+        for peer in self.parts.settings.other_relays() {
+            self.parts.paying().recall_unproposed_locks(peer);
+        }
+        self.parts.mailing().summon_payees();
+    }
+
+    pub(crate) fn into_sentry(mut self) -> Self {
+        self.parts.context.is_sentry = true;
+        self
+    }
+}

@@ -1,0 +1,265 @@
+//! The root. It routes each input to a part or a handler, and fixes the order of a turn.
+
+mod chain;
+mod load;
+mod peers;
+mod phones;
+mod screening;
+
+use std::collections::BTreeSet;
+
+use tallyfern_admin::{LeaderStatus, Trace};
+use tallyfern_chain::Cursor;
+use tallyfern_channel::Violation;
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{ConnectionId, Height, Reference, frame};
+
+use crate::effects::Timer;
+use crate::gate::Gate;
+use crate::invariants::Broken;
+use crate::io::{Input, Node, Turn};
+use crate::parts::Parts;
+use crate::parts::rollback::WITNESSED_TABLES;
+use crate::parts::sessions::Session;
+use crate::parts::signatures::MIN_SHARED_JOBS;
+use crate::store::{has_changes_in, take_changes};
+
+/// One term of one leader. The tables are replicated; all else is rebuilt from them.
+pub struct Relay {
+    parts: Parts,
+}
+
+impl Relay {
+    /// Without what only the driver knows.
+    pub fn status(&self) -> LeaderStatus {
+        self.parts.report().status()
+    }
+
+    /// It serves, and has not lately been overloaded.
+    pub fn has_time(&self, now_ms: u64) -> bool {
+        self.is_ready()
+            && !self.parts.rollback.is_unconfirmed()
+            && !self.parts.pace.was_strained(now_ms)
+    }
+
+    pub(crate) fn hears_chain(&self, now_ms: u64) -> bool {
+        self.parts.chain.hears_chain(now_ms)
+    }
+
+    /// Where one payment stands, for the operator's support.
+    pub fn trace(&self, reference: Reference) -> Trace {
+        self.parts.report().trace(reference)
+    }
+
+    /// The last block that the relay has read.
+    pub fn cursor(&self) -> Cursor {
+        self.parts.chain.cursor()
+    }
+
+    /// Whether the relay has read the chain to the tip, as it must before it acts (R6).
+    pub fn is_ready(&self) -> bool {
+        self.parts.chain.has_reached_tip()
+    }
+
+    /// The same as `handle` for each, but quicker for many.
+    pub fn handle_all(&mut self, now_ms: u64, inputs: Vec<Input>) {
+        if inputs.len() >= MIN_SHARED_JOBS {
+            self.parts.signing().examine_steps(&inputs);
+        }
+        inputs.into_iter().for_each(|input| self.handle(now_ms, input));
+        self.parts.signatures.keep_examined([]);
+    }
+
+    /// For simulators and fuzzers: it reads every record, and changes nothing that the relay does.
+    pub fn check(&self) -> Result<(), Broken> {
+        self.parts.invariants().check()
+    }
+
+    /// Call it as a commit comes, before `gate` hears of it.
+    pub fn time_commit(&mut self, now_ms: u64, gate: &Gate) {
+        if let Some(turn_ms) = gate.waits_since_ms() {
+            self.parts.pace.on_committed(turn_ms, now_ms);
+        }
+    }
+
+    /// The servers to keep a link to, with an empty hello.
+    pub fn nodes_to_dial(&self) -> Vec<(Node, Vec<String>, DhPublic)> {
+        let directory = &self.parts.settings.directory;
+        let relays = directory.relays.iter().filter(|relay| relay.id > self.parts.settings.id);
+        let relays =
+            relays.map(|relay| (Node::Relay(relay.id), relay.addresses.clone(), relay.link_key));
+        let towers = directory.running_towers();
+        let towers = towers
+            .map(|tower| (Node::Tower(tower.id), vec![tower.address.clone()], tower.link_key));
+        relays.chain(towers).collect()
+    }
+
+    /// `now_ms` counts from any fixed moment. Call `poll` after one input or many.
+    pub fn handle(&mut self, now_ms: u64, input: Input) {
+        self.parts.set_time(now_ms);
+        let Some(input) = self.screen(input) else { return };
+        match input {
+            Input::Accepted { connection, peer, hello } => {
+                match self.parts.settings.directory.relay_with_key(&peer) {
+                    Some(relay) => self.parts.linking().on_peer_accepted(connection, relay),
+                    None => self.parts.calling().on_caller(connection, peer, hello),
+                }
+            }
+            Input::Dialled { connection, node } => {
+                self.parts.servers.insert(connection, node);
+                match node {
+                    Node::Relay(relay) => self.adopt_link(relay, connection),
+                    Node::Tower(tower) => self.parts.towers.on_linked(tower, connection),
+                }
+            }
+            Input::Frame { connection, bytes } => {
+                if let Err(violation) = self.on_frame(connection, &bytes) {
+                    self.expel(connection, violation);
+                }
+            }
+            Input::Closed { connection } => self.forget(connection),
+            Input::Chain(event) => self.on_chain_event(event),
+            Input::Tip { asked_ms, height } => self.parts.releasing().on_tip(asked_ms, height),
+            Input::FeeRate(rate) => self.parts.chain.set_fee_rate(rate),
+            Input::Outbid(all) => self.parts.bidding().on_outbid(all),
+            Input::Shown(all) => {
+                all.into_iter().for_each(|(lock, it)| self.parts.resolving().on_shown(lock, it))
+            }
+            Input::Applied(state) => self.parts.page_out(&state),
+            Input::Overloaded => self.parts.pace.on_overload(now_ms),
+        }
+    }
+
+    fn on_frame(&mut self, connection: ConnectionId, bytes: &[u8]) -> Result<(), Violation> {
+        fn read<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, Violation> {
+            frame::messages(bytes).or(Err(Violation("a frame cannot be read")))
+        }
+        match self.parts.servers.get(&connection) {
+            Some(Node::Relay(relay)) => self.on_peer_frame(relay, connection, read(bytes)?),
+            Some(Node::Tower(tower)) => {
+                read(bytes)?
+                    .into_iter()
+                    .for_each(|answer| self.parts.carrying().on_tower_answer(tower, answer));
+                Ok(())
+            }
+            None if self.parts.sessions.get(&connection).is_some() => {
+                self.parts.sessions.touch(connection);
+                read(bytes)?
+                    .into_iter()
+                    .try_for_each(|message| self.on_phone_message(connection, message))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn expel(&mut self, connection: ConnectionId, violation: Violation) {
+        match self.parts.servers.get(&connection) {
+            Some(node) => tracing::warn!(?node, %violation, "a server broke the protocol"),
+            None => tracing::debug!(%violation, "a phone broke the protocol"),
+        }
+        self.hang_up(connection);
+    }
+
+    fn hang_up(&mut self, connection: ConnectionId) {
+        self.forget(connection);
+        self.parts.effects.close(connection);
+    }
+
+    fn forget(&mut self, connection: ConnectionId) {
+        match self.parts.servers.remove(connection) {
+            Some(Node::Relay(relay)) => self.on_link_lost(relay, connection),
+            Some(Node::Tower(tower)) => self.parts.towers.on_lost(tower, self.parts.context.now_ms),
+            None => self.parts.parting().end_session(connection),
+        }
+    }
+
+    /// Does all that is due, and hands over the turn's writes and outputs. The order is:
+    ///
+    /// 1. Timers, which mostly mark sessions to be looked over.
+    /// 2. Whether the relay may serve (R24). If not, steps 4 to 6 are left out.
+    /// 3. The chain's deadlines, so that no later step works on a payment whose time is up.
+    /// 4. Sessions: those with news, and then those in line, for as long as the pace allows.
+    /// 5. Peers, so that one update of a trunk carries what all the sessions asked for.
+    /// 6. The signatures on all of the turn's proposals, together.
+    /// 7. One read of the tip for all of the turn's releases (R21).
+    pub fn poll(&mut self, now_ms: u64) -> Turn {
+        self.parts.set_time(now_ms);
+        self.fire_timers();
+        self.review_standing();
+        let has_backlog = self.meet_deadlines();
+        let mut talkers = BTreeSet::new();
+        if !self.parts.rollback.is_serving() {
+            self.parts.sessions.leave_untouched();
+            self.parts.releasing().read_tip_if_wanted();
+            let untold = self.parts.effects.take_receipts();
+            let turn = self.finish_turn(&talkers, has_backlog);
+            if !self.parts.rollback.is_old() {
+                untold.into_iter().for_each(|receipt| self.parts.effects.file_receipt(receipt));
+            }
+            return turn;
+        }
+        // A payment between two of this relay's own phones goes round within the turn.
+        loop {
+            self.run_loopback();
+            let Some(connection) = self.parts.calling().next_session() else { break };
+            self.advance_session(connection);
+            talkers.insert(connection);
+        }
+        for relay in self.parts.settings.other_relays() {
+            self.advance_peer(relay);
+        }
+        self.parts.signing().sign_plans();
+        let has_line = self.parts.pace.rest(self.parts.context.now_ms, &mut self.parts.effects);
+        self.parts.releasing().read_tip_if_wanted();
+        self.finish_turn(&talkers, has_backlog || has_line)
+    }
+
+    fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {
+        let Parts { effects, recent, sessions, peers, towers, .. } = &mut self.parts;
+        effects.send_broadcasts(|tx| recent.would_displace(tx));
+        for &connection in talkers {
+            let frames = sessions.get_mut(&connection).and_then(Session::take_frames);
+            frames.into_iter().flatten().for_each(|bytes| effects.send(connection, bytes));
+        }
+        for (connection, frames) in peers.take_frames() {
+            frames.for_each(|bytes| effects.send(connection, bytes));
+        }
+        for (connection, frames) in towers.take_frames() {
+            frames.for_each(|bytes| effects.send_at_once(connection, bytes));
+        }
+        if has_changes_in(&mut self.parts, &WITNESSED_TABLES) {
+            self.parts.rollback.begin_edition(self.parts.context.now_ms, &mut self.parts.effects);
+        }
+        let batch = take_changes(&mut self.parts);
+        self.parts.effects.end_turn(batch, has_backlog || self.parts.sessions.has_touched())
+    }
+
+    pub(crate) fn own_status(&self) -> RelayStatus {
+        self.parts.settings.own_status()
+    }
+
+    fn fire_timers(&mut self) {
+        while let Some(timer) = self.parts.effects.next_fired_timer() {
+            match timer {
+                Timer::Session(connection) => drop(self.parts.sessions.touch(connection)),
+                Timer::TowerRequest(connection, number) => {
+                    let Parts { towers, settings, context, .. } = &mut self.parts;
+                    towers.give_up((connection, number), &settings.directory, context.now_ms);
+                }
+                Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Tip => {}
+            }
+        }
+        self.parts.releasing().give_up_late_read();
+    }
+
+    /// How the relay knows that its disks are old, if it does.
+    pub(crate) fn old_disks_proof(&self) -> Option<&str> {
+        self.parts.rollback.proof()
+    }
+
+    /// Until the nearest exit of a phone that has summoned the relay.
+    pub(crate) fn summons_blocks_left(&self) -> Option<Height> {
+        self.parts.gauges.summons_blocks_left(self.parts.chain.height())
+    }
+}

@@ -1,0 +1,117 @@
+//! Routes another relay's messages, and the coming and going of its link.
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::{ConnectionId, RelayId};
+
+use super::Relay;
+use crate::parts::peers::Errand;
+
+impl Relay {
+    pub(super) fn adopt_link(&mut self, relay: RelayId, connection: ConnectionId) {
+        if let Some(Some(old)) = self.parts.peers.link_to(relay) {
+            self.hang_up(old);
+        }
+        self.parts.peers.on_linked(relay, connection, self.parts.context.now_ms);
+        self.parts.witnessing().bear_witness(relay);
+        self.parts.wishing().send_sync(relay);
+        self.parts.peers.tell(relay, ToPeer::WantForwardings(self.parts.forwardings.read(relay)));
+    }
+
+    pub(super) fn on_link_lost(&mut self, relay: RelayId, connection: ConnectionId) {
+        if self.parts.peers.on_lost(relay, connection) {
+            self.parts.planning().drop_opening(relay);
+            self.parts.paying().recall_unproposed_locks(relay);
+        }
+    }
+
+    pub(super) fn on_peer_frame(
+        &mut self,
+        relay: RelayId,
+        connection: ConnectionId,
+        messages: Vec<ToPeer>,
+    ) -> Result<(), Violation> {
+        if self.parts.peers.is_newer(relay, connection) {
+            self.adopt_link(relay, connection);
+        } else if self.parts.peers.link_to(relay) != Some(Some(connection)) {
+            self.hang_up(connection);
+            return Ok(());
+        }
+        if !messages.is_empty() {
+            self.parts.peers.on_heard(relay);
+        }
+        messages
+            .into_iter()
+            .try_for_each(|message| self.screen_peer_message((relay, connection), message))
+    }
+
+    pub(super) fn on_peer_message(
+        &mut self,
+        relay: RelayId,
+        message: ToPeer,
+    ) -> Result<(), Violation> {
+        match message {
+            ToPeer::Sync(trunks) => self.parts.trunking().on_sync(relay, &trunks),
+            ToPeer::Open(message) => return self.parts.planning().on_trunk_open(relay, *message),
+            ToPeer::OpenRefused => self.parts.planning().on_trunk_refused(relay),
+            ToPeer::WantTrunk(cap) => self.parts.planning().on_want_trunk(relay, cap),
+            ToPeer::Retire(tag) => self.parts.planning().on_retire(relay, tag),
+            ToPeer::Farewell(tag, signature) => {
+                return self.parts.planning().on_mutual_close(relay, tag, signature);
+            }
+            ToPeer::WantForwardings(from) => self.parts.moving().send_forwardings(relay, from),
+            ToPeer::Forwardings(page, next) => {
+                return self.parts.moving().on_forwardings(relay, &page, next);
+            }
+            ToPeer::Step(tag, step) => {
+                return self.parts.trunking().on_trunk_step(relay, tag, *step);
+            }
+            ToPeer::Wish(tag, wish) => return self.parts.wishing().on_guest_wish(relay, tag, wish),
+            ToPeer::Notice { face, notice, crowded, key } => {
+                self.parts.mailing().on_notice(relay, face, (&notice, key), crowded)
+            }
+            ToPeer::Withdrawn(hash) => self.parts.mailing().on_withdrawn(relay, hash),
+            ToPeer::Refunded(hash) => self.parts.mailing().on_refunded(relay, hash),
+            ToPeer::RefundTaken(hash) => self.parts.paying().on_refund_taken(relay, hash),
+            ToPeer::Recall(hash) => self.parts.trunking().on_recall(relay, hash),
+            ToPeer::Waiver(tag, hash, signature) => {
+                self.parts.trunking().on_waiver(relay, tag, hash, signature)
+            }
+            ToPeer::Unclaimed(hash) => self.parts.releasing().on_unclaimed(relay, hash),
+            ToPeer::NoticeTaken(hash) => self.parts.paying().on_notice_answer(relay, hash, true),
+            ToPeer::NoticeRefused(hash) => self.parts.paying().on_notice_answer(relay, hash, false),
+            ToPeer::Release(release) => self.parts.releasing().on_release(relay, release),
+            ToPeer::ReleaseRefused(hash) => self.parts.mailing().retry_release(hash),
+            ToPeer::Claimed(preimage) => self.parts.releasing().on_claimed(relay, preimage),
+            ToPeer::Verdict(hash, verdict) => self.parts.mailing().on_verdict(relay, hash, verdict),
+            ToPeer::AwaitToken(hash) => {
+                self.parts.peers.outbox_mut(relay).done(Errand::Claimed, hash)
+            }
+            ToPeer::VerdictTaken(hash) => self.parts.paying().on_verdict_taken(relay, hash),
+            ToPeer::Keep(edition) => self.parts.rollback.keep_edition(relay, edition),
+            ToPeer::WantLetters(from) => self.parts.abandoning().report_letters(relay, from),
+            // `screen_peer_message` takes those that are of use.
+            ToPeer::Witness(..) | ToPeer::Letters(..) => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_loopback(&mut self) {
+        let own = self.parts.settings.id;
+        loop {
+            self.parts.linking().run_errands(own);
+            let Some(message) = self.parts.peers.next_looped_back() else { break };
+            self.on_peer_message(own, message).expect("a relay has no trunk with itself");
+        }
+    }
+
+    pub(super) fn advance_peer(&mut self, relay: RelayId) {
+        if let Some(Some(connection)) = self.parts.peers.link_to(relay) {
+            self.parts.linking().run_errands(relay);
+            self.parts.peers.expect_answers(relay, self.parts.context.now_ms);
+            if let Err(violation) = self.parts.trunking().propose_on_trunks(relay) {
+                self.expel(connection, violation);
+            }
+        }
+    }
+}

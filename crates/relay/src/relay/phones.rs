@@ -1,0 +1,139 @@
+//! Routes a phone's messages, and fixes the order in which its session is looked over.
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::ConnectionId;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use super::Relay;
+use crate::effects::Timer;
+
+impl Relay {
+    /// Sends all that the session has to send. Releases go before the proposal, whose batch waits
+    /// for their locks. An invitation goes after it, as only a channel at rest can be spliced.
+    pub(super) fn advance_session(&mut self, connection: ConnectionId) {
+        let Some(session) = self.parts.sessions.get_mut(&connection) else { return };
+        let until_ms = session.offer_lapses_at_ms();
+        let hello = session.begin_greeting();
+        if until_ms
+            .is_some_and(|at_ms| self.parts.effects.is_due(at_ms, Timer::Session(connection)))
+        {
+            return self.hang_up(connection);
+        }
+        let outcome = match hello {
+            Some(hello) => self.parts.greeting().begin_greeting(connection, hello),
+            None => self.parts.updating().resume_draft(connection),
+        };
+        if let Err(violation) = outcome.and_then(|()| {
+            self.parts.sessions[&connection].answer_lookups(
+                &self.parts.forwardings,
+                self.parts.context.now_ms,
+                &mut self.parts.effects,
+            )
+        }) {
+            return self.expel(connection, violation);
+        }
+        self.parts.switching().switch_if_covered(connection);
+        self.parts.claiming().announce_letters(connection);
+        self.parts.claiming().pass_releases_on(connection);
+        if let Some(at_ms) = self.parts.sessions[&connection].welcome_at_ms() {
+            if self.parts.effects.is_due(at_ms, Timer::Session(connection)) {
+                self.parts.greeting().finish_greeting(connection);
+            }
+            return;
+        }
+        self.parts.inviting().consider_splice(connection);
+        self.parts.sessions[&connection]
+            .tell_more_outcomes(&self.parts.channels, &self.parts.payments);
+        self.parts.updating().propose_to_phone(connection);
+        self.parts.sessions[&connection]
+            .tell_more_outcomes(&self.parts.channels, &self.parts.payments);
+        self.parts.inviting().invite_to_splice(connection);
+    }
+
+    pub(super) fn on_phone_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ToRelay,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.parts.sessions.get_mut(&connection) else { return Ok(()) };
+        require(session.is_greeted(), "a message before the welcome")?;
+        session.presence_mut().on_heard(self.parts.context.now_ms);
+        let (phone, tag) = (session.phone(), session.tag());
+        match message {
+            ToRelay::Ready => session.on_ready(self.parts.context.now_ms),
+            ToRelay::Switch(new) => self.parts.switching().on_switch(connection, new),
+            ToRelay::SwitchAhead(new) => session.switch_mut().on_asked(new),
+            ToRelay::ShowAtMost(letters) => session.shown_mut().show_at_most(letters),
+            // Only a phone that is given no session is asked for it.
+            ToRelay::Revoked(_) => {}
+            // No greeting has offered that feature.
+            ToRelay::WakeToken(_) => {}
+            ToRelay::Ping => session.tell(&ToPhone::Pong),
+            ToRelay::Request { request, uploader, index } => {
+                session.count_unpaid_effort()?;
+                return self.parts.opening().on_phone_request(
+                    connection,
+                    *request,
+                    (uploader, index),
+                );
+            }
+            ToRelay::Open(message) => {
+                session.count_unpaid_effort()?;
+                return self.parts.opening().on_phone_open(connection, *message);
+            }
+            ToRelay::WantSplice => session.on_splice_asked(),
+            ToRelay::LastSecret(secret) => return self.parts.funding().on_last_secret(tag, secret),
+            ToRelay::Leave(payout) => return self.parts.closing().on_leave(connection, payout),
+            ToRelay::Moved(record) => {
+                session.count_unpaid_effort()?;
+                return self.parts.moving().on_moved(connection, *record);
+            }
+            ToRelay::Step(step) => return self.parts.updating().on_phone_step(connection, *step),
+            ToRelay::Offer(offer) => return self.parts.updating().on_offer(connection, *offer),
+            ToRelay::Presigned(presigned) => session.agenda_mut().set_presigned(Some(presigned)),
+            ToRelay::HashAhead(state, hash) => session.agenda_mut().on_hash_ahead(state, hash),
+            ToRelay::Refuse(state) => self.parts.updating().on_draft_refused(connection, state),
+            ToRelay::CancelClaims(state) => {
+                self.parts.updating().on_claims_cancelled(connection, state)
+            }
+            ToRelay::Repay(hash) => session.on_repay(hash, &self.parts.mail),
+            ToRelay::Release(release) => session.on_phone_release(release, &self.parts.mail),
+            ToRelay::Ask(question) => drop(self.parts.carrying().ask_towers(connection, question)),
+            ToRelay::Upload(upload) => {
+                self.parts.switching().note_upload(connection, &upload);
+                return self.parts.carrying().upload(connection, *upload);
+            }
+            ToRelay::Page { request, group, upload } => {
+                return self.parts.carrying().carry_page(connection, (request, group), *upload);
+            }
+            ToRelay::Reveal(preimages) => {
+                tag.into_iter().for_each(|tag| self.parts.revealing().on_reveal(tag, &preimages))
+            }
+            ToRelay::AskVerdict(hash) => self.parts.answering().answer_verdict(connection, hash),
+            ToRelay::Closing => {
+                tag.into_iter().for_each(|tag| self.parts.closing().await_close(tag))
+            }
+            ToRelay::ClaimReceipts(state, macs) => tag.into_iter().for_each(|tag| {
+                self.parts.answering().on_claim_receipts(phone, (tag, state), &macs)
+            }),
+            ToRelay::AskLetter(hash) => self.parts.answering().answer_letter(connection, hash),
+            ToRelay::AskOutcome(hash) => self.parts.answering().answer_outcome(connection, hash),
+            ToRelay::AskWaivers(hashes) => {
+                return self.parts.answering().answer_waivers(connection, &hashes);
+            }
+            ToRelay::Receipt(hash, receipt) => {
+                self.parts.answering().on_receipt(phone, hash, receipt)
+            }
+            ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)
+                if !session.is_newest_copy(&self.parts.channels, &self.parts.recent) => {}
+            ToRelay::Decline(hash) | ToRelay::VerdictStored(hash) => {
+                self.parts.mailing().on_payee_done(phone, hash)
+            }
+            ToRelay::OutcomeStored(hash) => self.parts.paying().on_outcome_stored(phone, hash),
+            ToRelay::RefundToken(hash, token) => {
+                self.parts.paying().on_refund_token(phone, hash, token)
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Keeps inputs from the rest of the relay while its disks are old, or may be (R24).
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::{ConnectionId, RelayId};
+
+use super::Relay;
+use crate::io::{Input, Node};
+use crate::parts::Parts;
+
+impl Relay {
+    /// Takes the inputs that must not reach the rest of the relay, and hands back the others.
+    pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
+        match &input {
+            Input::Accepted { connection, peer, hello }
+                if self.parts.settings.directory.relay_with_key(peer).is_none()
+                    && self.parts.refusing().turn_away(*connection, *peer, hello) =>
+            {
+                return None;
+            }
+            Input::Dialled { connection, node: Node::Tower(_) } => {
+                self.parts.rollback.expect_greeting(*connection);
+            }
+            Input::Frame { connection, bytes } => {
+                if self.parts.rollback.take_caller(*connection) {
+                    self.parts.refusing().answer_caller(*connection, bytes);
+                    return None;
+                } else if self.parts.rollback.take_greeting(*connection) {
+                    for link in self.parts.witnessing().on_towers_greeting(*connection, bytes) {
+                        self.hang_up(link);
+                    }
+                    return None;
+                }
+            }
+            Input::Closed { connection } => self.parts.rollback.on_closed(*connection),
+            _ => {}
+        }
+        Some(input)
+    }
+
+    pub(super) fn screen_peer_message(
+        &mut self,
+        (relay, connection): (RelayId, ConnectionId),
+        message: ToPeer,
+    ) -> Result<(), Violation> {
+        match message {
+            ToPeer::Witness(edition, secrets) => {
+                self.parts.witnessing().on_peers_greeting((relay, connection), edition, &secrets)
+            }
+            message if self.parts.rollback.is_old() => {
+                self.parts.abandoning().answer_peer_when_old(relay, message);
+                Ok(())
+            }
+            message if !self.parts.rollback.is_serving() => {
+                self.parts.rollback.put_off((relay, connection), message)
+            }
+            message => self.on_peer_message(relay, message),
+        }
+    }
+
+    /// The start of every turn.
+    pub(super) fn review_standing(&mut self) {
+        if !self.is_ready() {
+            return;
+        }
+        self.parts.rollback.on_tip(self.parts.chain.height());
+        self.serve_if_due();
+        self.parts.witnessing().hand_out_edition();
+    }
+
+    /// Takes up what has waited for the witnesses, once they have answered.
+    fn serve_if_due(&mut self) {
+        let Parts { rollback, settings, context, effects, .. } = &mut self.parts;
+        let Some(put_off) = rollback.end_wait_if_due(settings, context.now_ms, effects) else {
+            return;
+        };
+        // Their commitments have been held back.
+        for tag in Vec::from_iter(self.parts.channels.unsettled()) {
+            self.parts.closes.resolve_again(tag, &self.parts.channels);
+        }
+        for (link, messages) in put_off {
+            if self.parts.peers.link_to(link.0) == Some(Some(link.1))
+                && let Err(violation) =
+                    messages.into_iter().try_for_each(|it| self.on_peer_message(link.0, it))
+            {
+                self.expel(link.1, violation);
+            }
+        }
+    }
+}

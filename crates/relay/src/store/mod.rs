@@ -1,0 +1,104 @@
+//! The replicated tables: how they are read, written and paged out.
+
+mod groups;
+mod paged;
+mod paging;
+mod prefix;
+mod survey;
+mod table;
+
+use std::thread;
+
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::codec::DecodeError;
+use tallyfern_wire::{Height, RelayId};
+
+pub(crate) use self::groups::{Groups, tags_at};
+pub(crate) use self::paged::PagedTable;
+pub(crate) use self::paging::Paging;
+pub use self::prefix::Prefix;
+pub(crate) use self::survey::{Survey, sorted};
+pub(crate) use self::table::{Table, read_all, read_one, read_record};
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error(transparent)]
+    Store(#[from] tallyfern_replica::Error),
+    #[error("the relay's records cannot be read: {0}")]
+    Decode(DecodeError),
+    #[error("the relay has unfinished business with {0}, which is not in the directory")]
+    MissingRelay(RelayId),
+    #[error("the relay's records end at block {0}, which no chain reaches")]
+    Tip(Height),
+}
+
+// Not `#[from]`: the message has the cause, and a chain of sources would print it again.
+impl From<DecodeError> for LoadError {
+    fn from(cause: DecodeError) -> Self {
+        Self::Decode(cause)
+    }
+}
+
+pub(crate) fn joined<T>(reader: thread::ScopedJoinHandle<T>) -> T {
+    reader.join().expect("bad records are errors")
+}
+
+/// A table, or a part that has tables. `stored!` implements it for a part.
+pub(crate) trait Stored {
+    fn visit_tables<'a>(&'a mut self, visit: &mut impl FnMut(&'a mut dyn AnyTable));
+}
+
+/// How a table's records reach the disk and leave memory. It can change none of them.
+pub(crate) trait AnyTable {
+    fn prefix(&self) -> Prefix;
+
+    fn has_changes(&self) -> bool;
+
+    fn write_changes(&mut self, batch: &mut Batch);
+
+    /// Reads from `state` from now on. Past `most` records it forgets the stalest that `state` holds,
+    /// and some more so that this is rare. Tells whether too many are left.
+    fn page_out(&mut self, _state: &StateView, _its_mark: u64, _most: usize) -> bool {
+        false
+    }
+
+    /// The relay writes this mark together with all changes so far, or after them.
+    fn set_mark(&mut self, _mark: u64) {}
+}
+
+impl<T: AnyTable> Stored for T {
+    fn visit_tables<'a>(&'a mut self, visit: &mut impl FnMut(&'a mut dyn AnyTable)) {
+        visit(self);
+    }
+}
+
+/// Names the fields of a part that are stored.
+macro_rules! stored {
+    ($Part:ty: $($field:tt),+) => {
+        impl $crate::store::Stored for $Part {
+            fn visit_tables<'a>(
+                &'a mut self,
+                visit: &mut impl FnMut(&'a mut dyn $crate::store::AnyTable),
+            ) {
+                $($crate::store::Stored::visit_tables(&mut self.$field, visit);)+
+            }
+        }
+    };
+}
+
+pub(crate) use stored;
+
+/// All that has changed since the last call, in the order of the tables' prefixes.
+pub(crate) fn take_changes(parts: &mut impl Stored) -> Batch {
+    let (mut changed, mut batch) = (Vec::new(), Batch::default());
+    parts.visit_tables(&mut |table| changed.extend(table.has_changes().then_some(table)));
+    changed.sort_by_key(|table| table.prefix() as u8);
+    changed.into_iter().for_each(|table| table.write_changes(&mut batch));
+    batch
+}
+
+pub(crate) fn has_changes_in(parts: &mut impl Stored, prefixes: &[Prefix]) -> bool {
+    let mut has_any = false;
+    parts.visit_tables(&mut |it| has_any |= it.has_changes() && prefixes.contains(&it.prefix()));
+    has_any
+}

@@ -1,0 +1,116 @@
+//! Records that live in memory and are replicated whenever they change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::{codec, upgrade};
+
+use super::prefix::Prefix;
+use super::{AnyTable, LoadError};
+
+/// The first byte of every stored value.
+const RECORD_VERSION: u8 = 2;
+
+pub(crate) struct Table<K, V> {
+    prefix: Prefix,
+    records: BTreeMap<K, V>,
+    changed: BTreeSet<K>,
+}
+
+impl<K, V> Table<K, V>
+where
+    K: Copy + Ord + Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    pub fn load(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
+        let records = read_all(state, prefix).collect::<Result<_, LoadError>>()?;
+        Ok(Self { prefix, records, changed: BTreeSet::new() })
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.records.get(key)
+    }
+
+    pub fn edit(&mut self, key: &K) -> Option<&mut V> {
+        let record = self.records.get_mut(key)?;
+        self.changed.insert(*key);
+        Some(record)
+    }
+
+    pub fn insert(&mut self, key: K, record: V) {
+        self.records.insert(key, record);
+        self.changed.insert(key);
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let record = self.records.remove(key)?;
+        self.changed.insert(*key);
+        Some(record)
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.records.iter()
+    }
+
+    pub fn range(&self, keys: impl std::ops::RangeBounds<K>) -> impl Iterator<Item = &V> {
+        self.records.range(keys).map(|(_, record)| record)
+    }
+}
+
+impl<K: Ord + Serialize, V: Serialize> AnyTable for Table<K, V> {
+    fn prefix(&self) -> Prefix {
+        self.prefix
+    }
+
+    fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    fn write_changes(&mut self, batch: &mut Batch) {
+        for key in std::mem::take(&mut self.changed) {
+            write_one(batch, self.prefix, &key, self.records.get(&key));
+        }
+    }
+}
+
+pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
+    state: &StateView,
+    prefix: Prefix,
+) -> impl Iterator<Item = Result<(K, V), LoadError>> {
+    state.scan(&[prefix as u8]).map(|entry| {
+        let (key, value) = entry?;
+        Ok((codec::decode(&key[1..])?, read_record(&value)?))
+    })
+}
+
+pub(crate) fn read_one<V: DeserializeOwned>(
+    state: &StateView,
+    prefix: Prefix,
+    key: &impl Serialize,
+) -> Result<Option<V>, LoadError> {
+    let value = state.get(&codec::encode_versioned(prefix as u8, key))?;
+    value.map(|value| read_record(&value)).transpose()
+}
+
+pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
+    Ok(upgrade::decode_versioned(RECORD_VERSION, value)?)
+}
+
+pub(crate) fn write_one(
+    batch: &mut Batch,
+    prefix: Prefix,
+    key: &impl Serialize,
+    record: Option<&impl Serialize>,
+) {
+    let stored_key = codec::encode_versioned(prefix as u8, key);
+    match record {
+        Some(record) => batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record)),
+        None => batch.delete(stored_key),
+    }
+}

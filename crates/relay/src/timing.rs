@@ -1,0 +1,174 @@
+//! How long the relay waits for each thing, and which waits must be shorter than which.
+//!
+//! The deadlines that phones and relays must agree on are in `tallyfern_wire::deadlines`.
+
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::{
+    BURIED_BLOCKS, DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS, SETTLE_BLOCKS,
+};
+
+// Sessions.
+
+/// How long the greeting waits for a quorum of towers, so that the height can ride on it.
+pub(crate) const GREETING_WAIT_MS: u64 = 150;
+/// What a phone may take over an answer, besides the round trip.
+pub(crate) const PHONE_ANSWER_MS: u64 = 250;
+/// How long a phone gets no draft after it has refused one. Otherwise a stream of letters that do
+/// not open could spoil every draft.
+pub(crate) const WARY_MS: u64 = 10_000;
+/// On a busy relay, how long a delivered hold waits for an update that it can ride on.
+pub(crate) const SETTLE_WAIT_MS: u64 = 60_000;
+/// The pace at which a session gets forwarding records: about 55 kB a second.
+pub(crate) const LOOKUP_RECORD_MS: u64 = 2;
+/// How far it can run ahead of that pace.
+pub(crate) const LOOKUP_BURST_MS: u64 = 1000;
+
+// The line for the relay's time.
+
+/// How long a hello waits in line. By then its phone may have lost coverage, or else dials again.
+pub(crate) const LOBBY_WAIT_MS: u64 = 3000;
+/// A phone that is still awake has dialled again within this of its last hello.
+pub(crate) const REDIAL_MS: u64 = 15_000;
+/// A claim that has waited this long is next, or a stream of older letters would keep a merchant's
+/// fresh ones waiting for ever (promise 3).
+pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
+/// A start counts twice as much for each such time of overload, and half for each without. Otherwise
+/// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
+pub(crate) const DOUBLING_MS: u64 = 250;
+/// Overload that has lasted this long is no single stall.
+pub(crate) const STRAINED_MS: u64 = 2 * DOUBLING_MS;
+/// For this long after such an overload, another wave may follow.
+pub(crate) const WAVE_MS: u64 = 12_000;
+/// Nothing starts for this long after inputs have been queueing.
+pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
+/// A new leader's links to towers and relays are up by then. A greeting without them would lack the
+/// height and the draft, which costs its phone two round trips.
+pub(crate) const TAKEOVER_PAUSE_US: u64 = 60_000;
+/// A slower commit counts as this slow, as phones have dialled again by then.
+pub(crate) const LONGEST_COMMIT_MS: u64 = 3000;
+/// Every short claim is of a payment that expires within this.
+pub(crate) const SHORT_CLAIM_BLOCKS: Height = 150;
+
+// Letters and claims.
+
+/// A phone gets twice as many places as it has claimed payments in this long.
+pub(crate) const APPETITE_MS: u64 = 5000;
+/// It keeps them over a nap this long. After a longer one it may be on another link.
+pub(crate) const NAP_MS: u64 = 60_000;
+/// This often, refused letters change places with those that were set aside.
+pub(crate) const ROTATION_MS: u64 = 4000;
+/// How often releases are looked over for a payer's relay that has come back.
+pub(crate) const RELEASE_POLL_MS: u64 = 100;
+/// The pause before a release that failed is tried again.
+pub(crate) const RELEASE_RETRY_MS: u64 = 500;
+/// A payer's relay that works has locked a payment or refused it by then.
+pub(crate) const RELEASE_OVERDUE_MS: u64 = 2000;
+/// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
+pub(crate) const GATHER_MS: u64 = 120;
+/// On a slow link a second batch costs whole round trips, so it waits a quarter of one, up to this.
+pub(crate) const SLOW_GATHER_MS: u64 = 750;
+/// A claim's own margin has room for quicker commits than this, unless the relay is overloaded.
+pub(crate) const SLOW_COMMIT_MS: u64 = 800;
+/// Blocks that the payee gets to sign and reveal.
+pub(crate) const REVEAL_BLOCKS: Height = 2;
+/// And on the slowest link. It is less than the cutoff leaves, as one late answer can mislead.
+pub(crate) const SLOW_REVEAL_BLOCKS: Height = 5;
+/// Expiries this close to the first in line count as just as urgent.
+pub(crate) const SAME_URGENCY_BLOCKS: Height = 100;
+/// Further than this from its cutoff, a release need not wait for a read of the tip.
+pub(crate) const NEAR_CUTOFF_BLOCKS: Height = 100;
+
+// The chain.
+
+/// A read of the tip with no answer by then has failed.
+pub(crate) const TIP_READ_MS: u64 = 2000;
+/// The tip is read about each second. Past this, the relay's height may be old.
+pub(crate) const TIP_FRESH_MS: u64 = 4000;
+/// The rush after a takeover is over once this many blocks have come.
+pub(crate) const STEADY_BLOCKS: Height = 30;
+/// For this many blocks the relay sends no rival of a transaction that was final.
+pub(crate) const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
+
+// Towers, peers and witnesses.
+
+/// A tower with no link for this long is down. A new leader has its links by then, and sending all
+/// its phones to the towers directly would swamp them.
+pub(crate) const TOWER_DOWN_MS: u64 = 1000;
+/// How long a phone's request waits for its towers' answers.
+pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
+/// A server that owes an answer for this long does not work. Even in a storm it takes far less.
+pub(crate) const SILENT_MS: u64 = 20_000;
+/// Witnesses are handed an edition at most this often.
+pub(crate) const EDITION_MS: u64 = 1000;
+/// How long a start waits for the rest once a witness has answered. A peer dials again within 300 ms.
+pub(crate) const STRAGGLER_MS: u64 = 1000;
+
+// Fundings and room.
+
+/// How long a phone has to answer for a channel that the relay has set coins aside for.
+pub(crate) const OFFER_LIFETIME_MS: u64 = 30_000;
+/// The pause after a splice that was refused. Coins come free at the next block or two.
+pub(crate) const SPLICE_RETRY_MS: u64 = 1000;
+/// If the guest has not signed a funding by then, the relay's coins may fund something else.
+pub(crate) const UNSIGNED_FUNDING_BLOCKS: Height = 30;
+/// A top-up on the slowest link takes less.
+pub(crate) const TOP_UP_BLOCKS: Height = 15;
+/// A top-up confirms and is used well within this.
+pub(crate) const FRESH_TOP_UP_BLOCKS: Height = 30;
+/// Unused room may be taken back after this. Its payee has had two more of its hourly wakes.
+pub(crate) const UNUSED_TOP_UP_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 12;
+/// Room that has not been drawn on for this long is idle.
+pub(crate) const IDLE_ROOM_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+/// How long a phone that closes unused channels waits for the next. Each further close doubles it.
+pub(crate) const IDLE_WAIT_BLOCKS: Height = 30;
+/// How long the relay goes on gathering funds after it has lacked some.
+pub(crate) const SHORTAGE_BLOCKS: Height = 15;
+/// How long a coin is kept for the transaction that splits it.
+pub(crate) const COIN_SPLIT_BLOCKS: Height = 3;
+
+// Trunks.
+
+/// An opening may keep its coins for this long. They are then free for as long.
+pub(crate) const TRUNK_OPENING_BLOCKS: Height = 10;
+/// A trunk that has not confirmed in this long is asked for again.
+pub(crate) const TRUNK_RETRY_BLOCKS: Height = 10;
+/// A retiring trunk carries on for this long, while its successor opens.
+pub(crate) const TRUNK_HANDOVER_BLOCKS: Height = 3;
+/// A younger trunk is not retired: its funds were wanted there a moment ago.
+pub(crate) const YOUNG_TRUNK_BLOCKS: Height = 5;
+
+// Closes.
+
+/// How long a mutual close may take: with a peer, which finishes it at once, and with a phone,
+/// which may sleep first.
+pub(crate) const MUTUAL_CLOSE_BLOCKS: (Height, Height) =
+    (DEFAULT_EXPIRY_BLOCKS / 24, DEFAULT_EXPIRY_BLOCKS);
+/// How long a leader waits for the other side's commitment.
+pub(crate) const AWAIT_COMMITMENT_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 24;
+/// For this long a package that is no longer offered is still known as the close's own.
+pub(crate) const OWN_PACKAGE_BLOCKS: Height = 8;
+/// How long an ended channel is kept for a phone that may be lost and still needs it.
+pub(crate) const BACKUP_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
+
+const _: () = {
+    // A batch looks at its releases again before it stops waiting, and does not wait for a retry.
+    assert!(RELEASE_POLL_MS < GATHER_MS && GATHER_MS < RELEASE_RETRY_MS);
+    // No batch waits for a relay that is doubted for sitting on a release.
+    assert!(GATHER_MS <= SLOW_GATHER_MS && SLOW_GATHER_MS < RELEASE_OVERDUE_MS);
+    // A letter has had its answer, or its relay is doubted, before it loses its place.
+    assert!(RELEASE_RETRY_MS < RELEASE_OVERDUE_MS && RELEASE_OVERDUE_MS < ROTATION_MS);
+    assert!(APPETITE_MS < NAP_MS);
+    assert!(REVEAL_BLOCKS <= SLOW_REVEAL_BLOCKS);
+    // A caller that is dismissed can dial again and take up its old wait.
+    assert!(LOBBY_WAIT_MS < REDIAL_MS);
+    // A read that is answered in time gives a fresh height.
+    assert!(TIP_READ_MS < TIP_FRESH_MS);
+    // A greeting does not outwait its question, and one missed answer condemns no tower.
+    assert!(GREETING_WAIT_MS < TOWER_REQUEST_MS && TOWER_REQUEST_MS < SILENT_MS);
+    // A new leader's first greetings send no phone to its towers.
+    assert!(TAKEOVER_PAUSE_US / 1000 + GREETING_WAIT_MS < TOWER_DOWN_MS);
+    // Unused room is taken back only after it could have been used, and by a splice before a close.
+    assert!(TOP_UP_BLOCKS < FRESH_TOP_UP_BLOCKS && FRESH_TOP_UP_BLOCKS <= UNUSED_TOP_UP_BLOCKS / 2);
+    // An ended channel is kept for its phone at least until no reorg can bring it back.
+    assert!(BURIED_BLOCKS <= BACKUP_BLOCKS);
+};

@@ -1,0 +1,67 @@
+//! The end of the channels from before 0.6.0. Their old signatures cannot be recalled, so only a
+//! splice or a close ends what either side can do with them.
+
+use tallyfern_channel::Channel;
+use tallyfern_replica::StateView;
+use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::{Height, Tag};
+
+use crate::store::{LoadError, Prefix, Table, stored};
+
+/// Thirty days, in which a phone that wakes has its channel spliced and a trunk is replaced.
+const NOTICE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+/// A tenth of a block.
+const CLOSES_PER_BLOCK: usize = 200;
+pub(crate) const SUNSET_CAUSE: &str = "it is from before 0.6.0, and its time is up";
+
+/// Its splice to today's kind is the relay's own wish.
+pub(crate) fn is_outdated(channel: &Channel) -> bool {
+    channel.terms().kind != ChannelKind::Phone
+}
+
+pub(crate) struct Sunset {
+    /// Fixed at the first block that the relay serves in with such a channel.
+    height: Table<(), Height>,
+    /// None is opened any more. Some of these may have ended since.
+    channels: Vec<Tag>,
+}
+
+impl Sunset {
+    pub fn load(state: &StateView, channels: Vec<Tag>) -> Result<Self, LoadError> {
+        Ok(Self { height: Table::load(state, Prefix::Sunset)?, channels })
+    }
+
+    /// From which the channels are closed. `None` if there are none.
+    pub fn height(&self) -> Option<Height> {
+        self.height.get(&()).copied().filter(|_| !self.channels.is_empty())
+    }
+
+    /// Call it once at each tip. Gives the channels to close now.
+    pub fn take_due(&mut self, tip: Height, stands: impl Fn(&Tag) -> bool) -> Vec<Tag> {
+        let ended = self.channels.iter().rev().take(CLOSES_PER_BLOCK).take_while(|it| !stands(it));
+        self.channels.truncate(self.channels.len() - ended.count());
+        if !self.channels.is_empty() && self.height().is_none() {
+            let height = tip + NOTICE_BLOCKS;
+            tracing::warn!(height, "channels from before 0.6.0 will be closed at this height");
+            self.height.insert((), height);
+        }
+        if self.height().is_none_or(|height| tip < height) {
+            return Vec::new();
+        }
+        let due = self.channels.split_off(self.channels.len().saturating_sub(CLOSES_PER_BLOCK));
+        due.into_iter().filter(stands).collect()
+    }
+}
+
+stored!(Sunset: height);
+
+pub(crate) fn is_obsolete(kind: ChannelKind) -> bool {
+    matches!(
+        kind,
+        ChannelKind::UnsealedPhone
+            | ChannelKind::SoloClaimPhone
+            | ChannelKind::UnwaivableTrunk { .. }
+            | ChannelKind::HostPaidTrunk { .. }
+    )
+}
