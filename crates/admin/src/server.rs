@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tallyfern_wire::Reference;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::features::Features;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -50,6 +51,10 @@ impl Config {
 
 /// A node, as its admin interface sees it.
 pub trait Source: Send + Sync + 'static {
+    fn features(&self) -> Features {
+        Features::KNOWN
+    }
+
     fn status(&self) -> impl Future<Output = Result<Role>> + Send;
 
     /// Only relays know of payments.
@@ -184,6 +189,7 @@ impl<S: Source> Desk<S> {
         let (disk, damaged_stores) = disk.await?.context("cannot look at the data folder")?;
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
+            features: self.source.features(),
             run: self.run,
             uptime_ms: self.started.elapsed().as_millis() as u64,
             disk,

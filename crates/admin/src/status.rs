@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId, directory};
 
 use crate::{Breaches, Latencies};
@@ -15,6 +16,9 @@ pub const EXPIRY_BANDS: [Height; 5] = [300, 1800, 10_800, DEFAULT_EXPIRY_BLOCKS,
 pub struct Status {
     /// The release.
     pub version: String,
+    /// The optional features that it runs with, whether or not they are on.
+    #[serde(default)]
+    pub features: Features,
     /// A random number that is drawn at each start.
     pub run: u32,
     pub uptime_ms: u64,

@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::rotation::Server;
+use tallyfern_wire::secrets::ServerSecrets;
 
 use crate::Node;
+use crate::deployment::make_folder;
 use crate::plan::Plan;
 
 /// The data of the chain, or of its first replica, in a cluster's folder.
@@ -65,11 +68,12 @@ impl Folder {
     }
 
     /// All that a cluster may put in its folder.
-    pub const CONTENTS: [&str; 11] = [
+    pub const CONTENTS: [&str; 12] = [
         UNFINISHED,
         "applied",
         "directory.toml",
         "config",
+        "secrets",
         "logs",
         "data",
         "snapshots",
@@ -117,6 +121,7 @@ impl Folder {
                 let path = self.config(node).with_file_name(&directory_path);
                 replace_file(&path, &seen.signed_toml(&authority), PUBLIC)?;
             }
+            self.write_first_secrets(plan, node)?;
             replace_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
         }
         replace_file(&unfinished, &toml::to_string(plan)?, SECRET)?;
@@ -125,9 +130,27 @@ impl Folder {
 
     pub(crate) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
         nodes.iter().try_for_each(|&node| {
+            self.write_first_secrets(plan, node)?;
             let text = config(plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
             replace_file(&self.config(node), &text, SECRET)
         })
+    }
+
+    fn write_first_secrets(&self, plan: &Plan, node: Node) -> anyhow::Result<()> {
+        let first =
+            |server| ServerSecrets { seed: plan.shape.seed_of(server), link_keys: Vec::new() };
+        self.write_secrets(node, first)
+    }
+
+    pub(crate) fn write_secrets(
+        &self,
+        node: Node,
+        secrets_of: impl FnOnce(Server) -> ServerSecrets,
+    ) -> anyhow::Result<()> {
+        let Some(server) = node.server() else { return Ok(()) };
+        let path = self.0.join(secrets_name(node));
+        make_folder(&path.with_file_name(""))?;
+        replace_file(&path, &toml::to_string(&secrets_of(server))?, SECRET)
     }
 
     pub(crate) fn replace_plan(&self, plan: &Plan) -> anyhow::Result<()> {
@@ -146,6 +169,10 @@ impl Folder {
     pub fn write_applied(&self, changes: usize) -> anyhow::Result<()> {
         replace_file(&self.applied(), &format!("{changes}\n"), PUBLIC)
     }
+}
+
+pub(crate) fn secrets_name(node: impl std::fmt::Display) -> String {
+    format!("secrets/{node}.secrets")
 }
 
 fn data_name(node: Node) -> String {
@@ -181,6 +208,7 @@ pub(crate) fn config(
         true => plan.private(node).to_string(),
         false => route(&plan.reach_private(peer)),
     };
+    let secrets = format!("../{}", secrets_name(node));
     Ok(match node {
         Node::Chain(replica) => toml::to_string(&tallyfern_simchain::Config {
             control: plan.control(node).map(|at| at.to_string()),
@@ -200,8 +228,7 @@ pub(crate) fn config(
             ..tallyfern_simchain::Config::new(listen, data_dir)
         })?,
         Node::Tower(id) => {
-            let seed = shape.tower_seed(id);
-            let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, seed);
+            let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, secrets);
             toml::to_string(&tallyfern_tower::Config { admin, ..usual })?
         }
         Node::Replica(id, replica) => toml::to_string(&tallyfern_relay::Config {
@@ -211,7 +238,8 @@ pub(crate) fn config(
             raft_addresses: shape.replicas_of(id).map(raft).collect(),
             directory,
             data_dir: data_dir.into(),
-            seed: shape.relay_seed(id),
+            secrets: Some(secrets.into()),
+            seed: None,
             trunk_balance: None,
             max_room: shape.max_room,
             assured_room: shape.assured_room,

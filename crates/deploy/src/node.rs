@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tallyfern_wire::rotation::Server;
 use tallyfern_wire::{RelayId, TowerId};
 
 /// One process.
@@ -11,6 +12,17 @@ pub enum Node {
     Chain(Option<u8>),
     Tower(TowerId),
     Replica(RelayId, u8),
+}
+
+impl Node {
+    /// Whose keys it has. The chain has none.
+    pub fn server(self) -> Option<Server> {
+        match self {
+            Self::Chain(_) => None,
+            Self::Tower(tower) => Some(Server::Tower(tower)),
+            Self::Replica(relay, _) => Some(Server::Relay(relay)),
+        }
+    }
 }
 
 impl Node {

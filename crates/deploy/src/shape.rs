@@ -7,6 +7,7 @@ use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::rotation::Server;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
 use crate::Node;
@@ -114,12 +115,14 @@ impl Shape {
 
     /// The node's own money is what is paid to this key.
     pub fn coin_key(&self, node: Node) -> Option<VerifyKey> {
-        let seed = match node {
-            Node::Chain(_) => return None,
-            Node::Tower(tower) => self.tower_seed(tower),
-            Node::Replica(relay, _) => self.relay_seed(relay),
-        };
-        Some(seed.coin_key().public())
+        Some(self.seed_of(node.server()?).coin_key().public())
+    }
+
+    pub fn seed_of(&self, server: Server) -> Secret {
+        match server {
+            Server::Relay(relay) => self.relay_seed(relay),
+            Server::Tower(tower) => self.tower_seed(tower),
+        }
     }
 
     pub fn authority(&self) -> SignKey {

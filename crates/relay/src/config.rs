@@ -37,7 +37,10 @@ pub struct Config {
     /// The signed directory file.
     pub directory: PathBuf,
     pub data_dir: PathBuf,
-    pub seed: Secret,
+    /// The file of its secrets, which are the same on every replica of the relay.
+    pub secrets: Option<PathBuf>,
+    /// In place of `secrets`, in a config from before 0.7.0.
+    pub seed: Option<Secret>,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
     // Off, as strangers could then borrow all of the relay's funds, and the default loss meter goes
@@ -104,6 +107,7 @@ impl Config {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path.as_ref())?;
         anchor_paths(path.as_ref(), [&mut config.directory, &mut config.data_dir]);
+        anchor_paths(path.as_ref(), &mut config.secrets);
         Ok(config)
     }
 
@@ -121,7 +125,7 @@ impl Config {
     /// Checks the config against its directory.
     pub fn settings(&self) -> Result<Settings> {
         let id = self.id;
-        let secrets = ServerSecrets::load(None, Some(self.seed))?;
+        let secrets = ServerSecrets::load(self.secrets.as_deref(), self.seed)?;
         let own = OwnDirectory::read(&self.directory, Server::Relay(id), &secrets)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         self.check()?;

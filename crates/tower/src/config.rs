@@ -32,7 +32,10 @@ pub struct Config {
     /// The signed directory file.
     pub directory: PathBuf,
     pub data_dir: PathBuf,
-    pub seed: Secret,
+    /// The file of its secrets.
+    pub secrets: Option<PathBuf>,
+    /// In place of `secrets`, in a config from before 0.7.0.
+    pub seed: Option<Secret>,
     /// All records together. By default half of the file system.
     pub max_disk_mib: Option<NonZeroU32>,
     pub max_relay_mib: Option<NonZeroU32>,
@@ -58,14 +61,15 @@ impl Config {
         listen: impl Into<String>,
         directory: impl Into<PathBuf>,
         data_dir: impl Into<PathBuf>,
-        seed: Secret,
+        secrets: impl Into<PathBuf>,
     ) -> Self {
         Self {
             id,
             listen: listen.into(),
             directory: directory.into(),
             data_dir: data_dir.into(),
-            seed,
+            secrets: Some(secrets.into()),
+            seed: None,
             max_disk_mib: None,
             max_relay_mib: None,
             max_ticket_mib: None,
@@ -79,6 +83,7 @@ impl Config {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path.as_ref())?;
         anchor_paths(path.as_ref(), [&mut config.directory, &mut config.data_dir]);
+        anchor_paths(path.as_ref(), &mut config.secrets);
         Ok(config)
     }
 
@@ -100,7 +105,7 @@ impl Config {
     /// Checks the config against its directory, and makes the data folder.
     pub(crate) fn settings(&self) -> Result<Settings> {
         let id = self.id;
-        let secrets = ServerSecrets::load(None, Some(self.seed))?;
+        let secrets = ServerSecrets::load(self.secrets.as_deref(), self.seed)?;
         let own = OwnDirectory::read(&self.directory, Server::Tower(id), &secrets)?;
         let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         self.check(&directory)?;
@@ -117,6 +122,14 @@ impl Config {
             relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
-        Ok(Settings { id, seed: secrets.seed, directory, signed_directory, quotas, bury_blocks })
+        Ok(Settings {
+            id,
+            seed: secrets.seed,
+            link_keys: own.link_keys,
+            directory,
+            signed_directory,
+            quotas,
+            bury_blocks,
+        })
     }
 }

@@ -64,7 +64,7 @@ impl Successor {
 
 impl Directory {
     /// Every key that has had the right to sign, oldest first.
-    pub(crate) fn signers(&self) -> impl Iterator<Item = VerifyKey> {
+    pub fn signers(&self) -> impl Iterator<Item = VerifyKey> {
         [self.authority].into_iter().chain(self.rotations.successors.iter().map(|it| it.key))
     }
 

@@ -21,13 +21,13 @@ use crate::theft::PENALTY_WINDOW;
 
 const BALANCE: u64 = 1_000_000;
 
-struct Phones<'a> {
+pub struct Phones<'a> {
     shell: &'a Shell,
     invoices: Vec<String>,
 }
 
 impl<'a> Phones<'a> {
-    fn new(shell: &'a Shell) -> Self {
+    pub fn new(shell: &'a Shell) -> Self {
         let count = std::env::var("PHONES").map_or(4, |text| text.parse().unwrap());
         shell.ok("wallet new -w p0 --relay 0 --wait 90");
         let mut phones = Self { shell, invoices: vec![String::new(); count] };
@@ -49,7 +49,7 @@ impl<'a> Phones<'a> {
     }
 
     /// Each phone pays the others in turn, and collects, while `work` runs.
-    fn pay_during(&self, work: impl FnOnce() + Send) {
+    pub fn pay_during(&self, work: impl FnOnce() + Send) {
         let (is_over, count) = (AtomicBool::new(false), self.invoices.len());
         std::thread::scope(|scope| {
             let paying = scope.spawn(|| {
@@ -90,7 +90,7 @@ impl<'a> Phones<'a> {
     }
 
     /// Every payment is delivered once or refunded, and every balance is right. Gives those refunded.
-    fn settle(&self) -> usize {
+    pub fn settle(&self) -> usize {
         self.each(|n| {
             drop(self.shell.sync_until(&format!("p{n}"), |it| {
                 it["sending"] == 0

@@ -66,7 +66,7 @@ async fn a_wallet_whose_funding_a_reorg_replaces_gets_all_its_money_into_a_new_c
     control.set_block_ms(None).await.unwrap();
     control.reorg(chain.tip().await.unwrap().height - before).await.unwrap();
     let relay = tallyfern_relay::Config::read(shell.path("tallyfern-data/config/relay-1.0.toml"));
-    let key = relay.unwrap().seed.coin_key();
+    let key = relay.unwrap().settings().unwrap().seed.coin_key();
     let respend = |chain::Coin { outpoint, amount }| {
         recoin(&Coin { outpoint, amount, key: key.public() }, &key, &[], 1, 0)
     };

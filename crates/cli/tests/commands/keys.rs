@@ -73,7 +73,6 @@ fn the_most_detailed_log_shows_no_secret() {
 }
 
 #[test]
-#[should_panic(expected = "holds its seed in the clear")]
 fn configs_hold_no_seed_in_the_clear() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -33,6 +33,7 @@ mod requests;
 mod restoring;
 mod retries;
 mod rig;
+mod rotating;
 mod scenarios;
 mod scripts;
 mod sites;

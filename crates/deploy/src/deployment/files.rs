@@ -13,7 +13,7 @@ use super::outdated::EVIDENCE;
 use super::{Deployment, PlanCopy, make_folder};
 use crate::Folder;
 use crate::Node;
-use crate::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
+use crate::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file, secrets_name};
 use crate::process::{remove, role};
 
 /// The file in a host's folder that says which host it is for.
@@ -93,20 +93,21 @@ impl Deployment {
         let folder = self.host_folder(host);
         ["config", "systemd"].iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
         replace_file(&folder.0.join(EVIDENCE[1]), sealed, SECRET)?;
-        replace_file(&folder.directory(), signed_directory, PUBLIC)?;
         replace_file(&folder.0.join(HOST_NAME), &format!("{host}\n"), PUBLIC)?;
         self.remove_unknown_nodes(&folder)?;
         for node in self.shape().nodes() {
             if self.host(node) != host || self.is_removed(node) {
-                [folder.config(node), unit_path(&folder, node)]
+                [folder.config(node), folder.0.join(secrets_name(node)), unit_path(&folder, node)]
                     .iter()
                     .try_for_each(|it| remove(it))?;
                 continue;
             }
+            folder.write_secrets(node, |server| self.secrets_of(server))?;
             replace_file(&folder.config(node), &self.config_of(node)?, SECRET)?;
             replace_file(&unit_path(&folder, node), &self.unit(node), PUBLIC)?;
         }
-        Ok(())
+        // Last, as a node that starts now must have every key that it lists.
+        replace_file(&folder.directory(), signed_directory, PUBLIC)
     }
 
     /// Those of a plan that `fetch` has discarded. `apply` installs every unit that it finds.
@@ -118,6 +119,7 @@ impl Deployment {
             let node = name.and_then(|it| it.strip_suffix(".service"));
             if let Some(node) = node.filter(|&node| !known.iter().any(|it| it == node)) {
                 remove(&host.0.join(format!("config/{node}.toml")))?;
+                remove(&host.0.join(secrets_name(node)))?;
                 remove(&unit)?;
             }
         }
@@ -140,6 +142,10 @@ impl Deployment {
             FIRST_UNPRIVILEGED_PORT.. => "",
             _ => "CAP_NET_BIND_SERVICE",
         };
+        // Only root can read that file, so no node can read another's.
+        let credential = node.server().map_or(String::new(), |_| {
+            format!("LoadCredential={node}.secrets:{root}/{}\n", secrets_name(node))
+        });
         format!(
             "[Unit]
 Description=Tallyfern {node}
@@ -152,7 +158,7 @@ StartLimitIntervalSec=0
 [Service]
 User=tallyfern
 ExecStart={root}/bin/tallyfern {role} --config {root}/config/{node}.toml --log-format json
-Restart=always
+{credential}Restart=always
 RestartSec=1
 LimitNOFILE=65536
 LimitCORE=0

@@ -10,21 +10,25 @@ chown -R tallyfern incoming/config
 find bin/next incoming -type f | while read -r file; do sync "$file"; done
 mv incoming/deployment.sealed incoming/host-name .
 
-mkdir -p config systemd data chain
+mkdir -p config secrets systemd data chain
 chown tallyfern data chain
 # A disk that was put back has another owner. A running node's files come and go, which is no failure.
 chown -fR tallyfern data/ data/*/ chain/ || true
-chmod 700 data chain
+chmod 700 secrets data chain
 
 for unit in systemd/*.service; do
     [ -e "$unit" ] && [ ! -e "incoming/$unit" ] || continue
     node=${unit#systemd/tallyfern-}
     systemctl stop "${unit#systemd/}"
     systemctl disable "${unit#systemd/}"
-    rm -f "$units/${unit#systemd/}" "$unit" "config/${node%.service}.toml"
+    rm -f "$units/${unit#systemd/}" "$unit" "config/${node%.service}.toml" \
+        "secrets/${node%.service}.secrets"
 done
 
 mv bin/next bin/tallyfern
+# A node must have every key that the directory lists for it.
+[ ! -d incoming/secrets ] || find incoming/secrets -type f -exec mv {} secrets \;
+sync secrets
 chmod 644 incoming/directory.toml
 mv incoming/directory.toml .
 for unit in incoming/systemd/*.service; do

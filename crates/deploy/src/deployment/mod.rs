@@ -4,8 +4,10 @@
 //! elsewhere, and each host gets a folder with only its own nodes' secrets.
 
 mod changes;
+mod features;
 mod files;
 mod installing;
+mod key_file;
 mod machines;
 mod node_config;
 mod outdated;
@@ -13,6 +15,7 @@ mod preflight;
 mod rehearsal;
 mod remote;
 mod replacing;
+mod rotation;
 mod running;
 mod sealed;
 mod settings;
@@ -33,17 +36,17 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::features::FeatureRules;
 
+use self::rotation::NewKeys;
 use self::settings::Settings;
 use super::admin::NodeList;
-use super::folder::{SECRET, replace_file};
 use super::plan::Plan;
 use super::{Folder, Shape, Stage};
 use crate::Node;
 
 /// Version 2 has no `settings` and no sites, and version 1 no `edits` either.
 const VERSION: u8 = 3;
-const KEY_VERSION: u8 = 1;
 const STATE_FILE: &str = "deployment.toml";
 
 /// What is chosen once, besides the shape.
@@ -71,6 +74,10 @@ struct State {
     edits: Vec<u32>,
     /// What `settings.toml` had at the last change. `None` if the plan does not know.
     settings: Option<Settings>,
+    #[serde(default)]
+    features: FeatureRules,
+    #[serde(default)]
+    new_keys: NewKeys,
     #[serde(rename = "site")]
     hosting: Hosting,
     plan: Plan,
@@ -79,20 +86,15 @@ struct State {
 impl State {
     fn directory(&self) -> Directory {
         let listed = self.plan.directory();
-        Directory {
+        let mut directory = Directory {
             authority: self.authority,
             serial: listed.serial + self.tower_changes,
+            features: self.features.clone(),
             ..listed
-        }
+        };
+        self.new_keys.list_in(&mut directory);
+        directory
     }
-}
-
-/// The file of the key that signs the directory.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct KeyFile {
-    version: u8,
-    seed: Secret,
 }
 
 /// One process at a time has it.
@@ -116,21 +118,7 @@ impl Deployment {
         ensure!(shape.towers >= 3, "--towers must be 3 or more, so that one can be restarted");
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
         ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
-        ensure!(
-            !key_path.exists(),
-            "{} exists already, and a key is never replaced",
-            key_path.display()
-        );
-        ensure!(
-            !std::path::absolute(key_path)?.starts_with(std::path::absolute(dir)?),
-            "keep the signing key outside {}",
-            dir.display()
-        );
-        ensure!(
-            key_path.with_file_name(".").is_dir(),
-            "there is no folder for {}",
-            key_path.display()
-        );
+        key_file::check_place(key_path, dir)?;
         hosting.check_sites_are_known()?;
         let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
         let shape = Shape { secret: Secret::random(), tower_groups, assured_room: None, ..shape };
@@ -142,12 +130,14 @@ impl Deployment {
             tower_changes: 0,
             edits: Vec::new(),
             settings: None,
+            features: FeatureRules::default(),
+            new_keys: NewKeys::default(),
             hosting,
             plan,
         };
         state.plan.shape.nodes().into_iter().try_for_each(|node| state.settle(node))?;
 
-        replace_file(key_path, &toml::to_string(&KeyFile { version: KEY_VERSION, seed })?, SECRET)?;
+        key_file::write(key_path, seed)?;
         make_folder(dir)?;
         let mut deployment = Self { folder: Folder(dir.into()), state, _lock: lock(dir)? };
         deployment.save(Some(&authority)).map(|()| deployment)
@@ -183,13 +173,12 @@ impl Deployment {
 
     /// The key in that file, if it is this network's.
     pub fn signing_key(&self, path: &Path) -> anyhow::Result<SignKey> {
-        let KeyFile { version, seed } =
-            read_toml(path).context("--key must name the file that `deploy init` made")?;
-        ensure!(version == KEY_VERSION, "{}: version {version} is not supported", path.display());
-        let key = seed.identity_key();
+        let (key, directory) = (key_file::read(path)?, self.directory());
+        let is_ours = directory.signers().any(|it| it == key.public());
+        ensure!(is_ours, "{} is the key of another network", path.display());
         ensure!(
-            key.public() == self.state.authority,
-            "{} is the key of another network",
+            key.public() == directory.signer(),
+            "{} has been replaced by `deploy rotate`",
             path.display()
         );
         Ok(key)
@@ -281,7 +270,7 @@ impl Deployment {
 }
 
 /// Only its owner can enter it.
-fn make_folder(path: &Path) -> anyhow::Result<()> {
+pub(crate) fn make_folder(path: &Path) -> anyhow::Result<()> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
     made.with_context(|| format!("cannot create {}", path.display()))
 }

@@ -71,6 +71,8 @@ impl Operation<'_> {
             missing.iter().copied().partition(is_replica);
         let (old_replicas, mut old_towers): (Vec<_>, Vec<_>) =
             old.into_iter().partition(is_replica);
+        // Phones have its new key by then, so until its restart its group has no slack.
+        old_towers.sort_by_key(|&tower| !deployment.is_changing_key(tower));
         self.launch(&new_others).await?;
         // Towers must know a new relay before it has phones, so it starts after them.
         let is_all_new =

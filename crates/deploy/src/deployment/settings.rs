@@ -76,7 +76,11 @@ impl Deployment {
         let (mut config, is_planned): (Table, _) = (planned.parse()?, own.is_empty());
         for (key, value) in own {
             let is_free = config.insert(key.clone(), value).is_none() || key == PLANNED_SETTING;
-            ensure!(is_free && key != "control", "{}: `{key}` cannot be set", path.display());
+            ensure!(
+                is_free && !["control", "seed"].contains(&&*key),
+                "{}: `{key}` cannot be set",
+                path.display()
+            );
         }
         if is_planned {
             return Ok(planned.into());
@@ -157,6 +161,8 @@ impl Deployment {
         let planned: Table = self.planned_config(node)?.parse()?;
         let config = text.parse::<Table>().ok().filter(|it| !it.is_empty());
         Ok(config.map(|mut config| {
+            // Configs from before 0.7.0 have it, and it is no setting.
+            config.remove("seed");
             config.retain(|key, value| {
                 planned.get(key).is_none_or(|usual| key == PLANNED_SETTING && usual != value)
             });

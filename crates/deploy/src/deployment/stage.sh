@@ -9,6 +9,12 @@ rm -rf incoming
 mkdir -m 700 incoming
 tar -xo -C incoming
 
+systemd=$(env systemctl --version 2>/dev/null | sed -n '1s/^systemd \([0-9]*\).*/\1/p')
+if [ "${systemd:-247}" -lt 247 ]; then
+    echo "systemd $systemd cannot hand nodes their secrets; that takes version 247" >&2
+    exit 1
+fi
+
 set --
 for unit in systemd/*.service; do
     if [ -e "$unit" ] && systemctl is-active --quiet "${unit#systemd/}"; then

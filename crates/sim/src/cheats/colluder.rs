@@ -108,7 +108,8 @@ impl Hoard {
         // Its honest logic must get no record, or it would claim.
         if self.asking.contains(&frame.connection) {
             let Ok(ToMate::Offer(offers)) = codec::decode(&frame.bytes) else { return };
-            for Offer { name, ticket, run, share } in offers {
+            for Offer { name, ticket, run, shares } in offers {
+                let share = shares[0];
                 self.keep(name, ticket, run, Some(share));
             }
             frame.bytes = codec::encode(&ToMate::Offer(Vec::new()));
@@ -159,7 +160,7 @@ impl Hoard {
         let slot = Slot { stamp_key, state: record.state };
         let share = claim.share(&pair_key, Binding { slot, before: run.before });
         let key = claim.key(share, mates_share.unwrap_or(share));
-        self.shut.insert(name.tag, Offer { name, ticket, run, share });
+        self.shut.insert(name.tag, Offer { name, ticket, run, shares: vec![share] });
         key.inspect(|&key| self.open(&name.tag, key));
     }
 

@@ -29,6 +29,7 @@ impl TowerNode {
         let settings = Settings {
             id: TowerId(id),
             seed: env.shape.seed_of(Party::Tower(id)),
+            link_keys: env.shape.seed_of(Party::Tower(id)).into(),
             directory: env.directory.clone(),
             signed_directory: env.signed_directory(),
             quotas: env.shape.tower_quotas,

@@ -11,13 +11,13 @@ mod upkeep;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use shift::{Ending, Shift};
-use tallyfern_net::{Dial, Event, Limits, Switchboard, event_loop};
+use tallyfern_net::{Dial, Event, Limits, OwnKeys, Switchboard, event_loop};
+use tallyfern_wire::codec;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -123,7 +123,9 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
         Role::Phone => Some(Limits::phones()),
         Role::Relay(_) | Role::Mate(_) | Role::Heir => Some(Limits::towers()),
     };
-    Ok(board.listen_for_phones(address, Arc::new(settings.seed.link_key()), limits_for).await?)
+    let redirection = settings.signed_directory.as_deref().map(codec::encode).unwrap_or_default();
+    let keys = OwnKeys { keys: settings.link_keys.clone(), redirection };
+    Ok(board.listen_for_phones(address, keys, limits_for).await?)
 }
 
 impl Post {
@@ -166,7 +168,7 @@ impl Post {
     }
 
     fn dial_mates(&self, tower: &mut Tower<DiskStore>) {
-        let own_key = Arc::new(self.settings.seed.link_key());
+        let own_key = self.settings.link_keys.current().clone();
         for mate in self.settings.sources() {
             let link = self.switchboard.keep_dialling(Dial {
                 addresses: vec![mate.address.clone()],

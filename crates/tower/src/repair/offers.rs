@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{PairKey, Share};
 use tallyfern_wire::gate::{Binding, GatedClaim};
+use tallyfern_wire::secrets::{LinkKeys, MAX_LINK_KEYS};
 use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
@@ -33,7 +34,8 @@ pub struct Offer {
     pub ticket: Ticket,
     /// As the phone sent it, with the penalty records that it owed.
     pub run: Run,
-    pub share: Share,
+    /// One for each link key that the offerer has had, as it cannot tell which the phone knew.
+    pub shares: Vec<Share>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -96,7 +98,7 @@ impl Offerer {
     pub fn next_offers<S: Store>(
         &mut self,
         archive: &Archive<S>,
-        link_key: &DhKey,
+        link_keys: &LinkKeys,
         now_ms: u64,
         ripe: u64,
     ) -> Result<Option<Vec<Offer>>> {
@@ -121,10 +123,12 @@ impl Offerer {
             {
                 pass.from = number + 1;
                 let (ticket, run) = archive.keyless_run(&name)?;
-                let Some((_, share)) = own_share(link_key, &name, &ticket, &run) else { continue };
+                let Some((_, shares)) = own_shares(link_keys, &name, &ticket, &run) else {
+                    continue;
+                };
                 names.extend(run.claim.record().map(|record| (name, record.state)));
                 bytes += run.records().map(|record| record.bytes.len()).sum::<usize>();
-                offers.push(Offer { name, ticket, run, share });
+                offers.push(Offer { name, ticket, run, shares });
             }
             if !offers.is_empty() {
                 self.unanswered.push_back((line, names));
@@ -172,16 +176,18 @@ impl Offerer {
 /// time to claim, or has given its share already. The reply must wait until the key is on disk.
 pub(crate) fn take_offer<S: Store>(
     archive: &mut Archive<S>,
-    (directory, link_key): (&Directory, &DhKey),
+    (directory, link_keys): (&Directory, &LinkKeys),
     is_following: bool,
-    Offer { name, ticket: given, run, share }: Offer,
+    Offer { name, ticket: given, run, shares }: Offer,
 ) -> Result<Reply> {
     let Some(ticket) = archive.ticket_for(directory, &name, &given)? else {
         // This tower's directory may be the older.
         return Ok(Reply::NotNow);
     };
-    let opened = own_share(link_key, &name, &ticket, &run)
-        .and_then(|(claim, own)| Some((claim.term(), claim.key(own, share)?)));
+    let opened = own_shares(link_keys, &name, &ticket, &run).and_then(|(claim, own)| {
+        let open = |&theirs: &Share| own.iter().find_map(|&own| claim.key(own, theirs));
+        Some((claim.term(), shares.iter().take(MAX_LINK_KEYS).find_map(open)?))
+    });
     let slot = run.claim.record().and_then(|record| name.slot(record.state));
     // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
     let is_stamped = slot.is_some_and(|slot| {
@@ -222,16 +228,17 @@ pub(crate) fn take_offer<S: Store>(
     })
 }
 
-fn own_share<'a>(
-    link_key: &DhKey,
+fn own_shares<'a>(
+    link_keys: &LinkKeys,
     name: &ShelfName,
     ticket: &Ticket,
     run: &'a Run,
-) -> Option<(GatedClaim<'a>, Share)> {
+) -> Option<(GatedClaim<'a>, Vec<Share>)> {
     let record = run.claim.record().filter(|_| run.is_well_formed())?;
     let (claim, slot) = (GatedClaim::read(&record.bytes)?, name.slot(record.state)?);
-    let pair_key = PairKey::new(link_key, &ticket.uploader, &name.tag)?;
-    Some((claim, claim.share(&pair_key, Binding { slot, before: run.before })))
+    let pair_keys = link_keys.all().map(|key| PairKey::new(key, &ticket.uploader, &name.tag));
+    let shares = pair_keys.map(|it| Some(claim.share(&it?, Binding { slot, before: run.before })));
+    Some((claim, shares.collect::<Option<_>>()?))
 }
 
 fn file_opened<S: Store>(

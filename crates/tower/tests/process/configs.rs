@@ -6,6 +6,7 @@ use tallyfern_wire::envelope::Finding::{Full, Good};
 use tallyfern_wire::envelope::Record;
 
 use crate::site;
+use crate::support::network::seed;
 use crate::support::phone::junk;
 
 #[tokio::test]
@@ -15,7 +16,12 @@ async fn a_tower_that_cannot_start_names_the_cause() {
     let running = Server::start(good.clone()).await.unwrap();
     for (config, cause) in [
         (Config { id: TowerId(7), ..other.clone() }, "has no tower-7"),
-        (Config { seed: good.seed, ..other.clone() }, "the seed is not that of tower-1"),
+        (Config { secrets: None, ..other.clone() }, "must have either `secrets`"),
+        (Config { secrets: Some("absent".into()), ..other.clone() }, "absent: No such file"),
+        (
+            Config { secrets: good.secrets.clone(), ..other.clone() },
+            "the seed is not that of tower-1",
+        ),
         (Config { bury_blocks: Some(9), ..other.clone() }, "below the penalty window of 150"),
         (
             Config { data_dir: good.directory.clone(), ..other.clone() },
@@ -35,7 +41,7 @@ async fn a_tower_that_cannot_start_names_the_cause() {
 #[tokio::test]
 async fn a_config_file_takes_relative_paths_and_its_limits_hold() {
     let mut site = site(1).await;
-    let (file, seed) = (site.data_dir(0).with_extension("toml"), site.configs[0].seed);
+    let (file, seed) = (site.data_dir(0).with_extension("toml"), seed("tower", 0));
     let (listen, seed) = (&site.configs[0].listen, serde_json::to_string(&seed).unwrap());
     let text = format!(
         "\u{feff}id = 0\r\nlisten = {listen:?}\r\ndirectory = 'directory.toml'\r\n\

@@ -10,6 +10,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
 use tallyfern_wire::gate::{GatedClaim, Term};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::stamp::{Claim, RecordHash};
 use tallyfern_wire::{GroupId, Height, codec};
 
@@ -45,7 +46,7 @@ fn offer_by(writer: &Uploader, channel: &Channel) -> ToMate {
     let share = GatedClaim::read(&record.bytes).unwrap().share(&own.pair_key, binding(channel));
     let parcel = writer.stamp(RecordHash::START, &[channel.penalty(0), record]);
     let name = ShelfName { tag: own.ticket.tag, writer: Writer::Stamp(parcel.stamp_key) };
-    ToMate::Offer(vec![Offer { name, ticket: writer.ticket, run: parcel.run, share }])
+    ToMate::Offer(vec![Offer { name, ticket: writer.ticket, run: parcel.run, shares: vec![share] }])
 }
 
 fn gives_key(rig: &mut Rig, tower: usize, offer: &ToMate) -> bool {
@@ -101,6 +102,20 @@ fn a_record_that_stands_gets_its_key_and_then_any_one_tower_claims() {
         rig.publish(channel.commitment(1));
         assert!(is_paid(&mut rig, &channel));
     }
+}
+
+#[test]
+fn a_stored_record_still_opens_once_every_towers_key_is_replaced() {
+    let (mut rig, channel) = with_colluder(Quotas::UNLIMITED);
+    rig.kill(2);
+    assert_eq!(rig.upload(1, &channel, &[gated(&channel)]), Finding::Good);
+    rig.kill(1);
+    rig.link_keys = |seed| {
+        LinkKeys::new(seed.derive("new", &[]).link_key().into(), None, vec![seed.link_key().into()])
+    };
+    (1..3).for_each(|tower| rig.start(tower));
+    rig.publish(channel.commitment(1));
+    assert!(is_paid(&mut rig, &channel));
 }
 
 #[test]

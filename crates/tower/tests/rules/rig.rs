@@ -12,9 +12,10 @@ use tallyfern_tower::{
     Store, Survey, Tower, Writes,
 };
 use tallyfern_wire::channel::ChannelKind;
-use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
+use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::tower::{FromTower, Greeting};
 use tallyfern_wire::{Amount, Height, TowerId, codec, frame};
 
@@ -44,6 +45,8 @@ pub struct Rig {
     /// For towers that start from now on.
     /// Likewise. It may put them into groups of their own.
     pub regroup: fn(&mut Directory),
+    /// Likewise, from a tower's seed.
+    pub link_keys: fn(Secret) -> LinkKeys,
     pub now_ms: u64,
     /// Of the channels that it opens.
     pub kind: ChannelKind,
@@ -84,6 +87,7 @@ impl Rig {
             nodes: (0..towers).map(node).collect(),
             quotas,
             regroup: |_| {},
+            link_keys: LinkKeys::from,
             now_ms: 0,
             kind: ChannelKind::Phone,
             offers: Vec::new(),
@@ -125,6 +129,7 @@ impl Rig {
         Settings {
             id,
             seed: own_seed,
+            link_keys: (self.link_keys)(own_seed),
             directory: Arc::new(directory),
             signed_directory: None,
             quotas,

@@ -83,7 +83,10 @@ impl Site {
         std::fs::write(&file, signed).unwrap();
         let config = |(id, address): (usize, &String)| {
             let data_dir = folder.path().join(format!("tower-{id}"));
-            Config::new(TowerId(id as u16), address, &file, data_dir, seed("tower", id))
+            let path = folder.path().join(format!("tower-{id}.secrets"));
+            let seed = serde_json::to_string(&seed("tower", id)).unwrap();
+            std::fs::write(&path, format!("seed = {seed}")).unwrap();
+            Config::new(TowerId(id as u16), address, &file, data_dir, path)
         };
         Self {
             chain: ChainClient::new(chain),

@@ -70,6 +70,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
     let status = |role| {
         let version = "1".into();
         serde_json::to_string(&Status {
+            features: Default::default(),
             version,
             run: 1,
             uptime_ms: 1,

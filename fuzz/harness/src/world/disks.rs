@@ -171,6 +171,7 @@ impl Disks {
         tallyfern_tower::Settings {
             id: TowerId(tower as u16),
             seed: Who::Tower(tower).seed(),
+            link_keys: Who::Tower(tower).seed().into(),
             directory: DIRECTORY.clone(),
             quotas: Quotas { ticket_bytes: 200_000, ..Quotas::UNLIMITED },
             signed_directory: Some(Arc::new(DIRECTORY.signed(&Secret([0; 32]).identity_key()))),

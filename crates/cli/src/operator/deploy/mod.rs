@@ -1,6 +1,7 @@
 //! `deploy`: a network on the operator's own machines.
 
 mod options;
+mod rotate;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -28,6 +29,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Init(wishes) => init(&options.data, wishes)?,
         Command::List => say(list(&open()?))?,
         Command::Fetch => say(fetch(options)?)?,
+        Command::Rotate(rotate) => say(rotate.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
@@ -137,14 +139,24 @@ fn fetch(options: &Options) -> anyhow::Result<String> {
     })
 }
 
-async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {
-    let operation = Operation {
+fn operation<'a>(
+    deployment: &'a Deployment,
+    options: &Options,
+    program: &'a Path,
+) -> anyhow::Result<Operation<'a>> {
+    let patience = Duration::from_secs(options.wait.into());
+    Ok(Operation {
         deployment,
         shell: shell(options)?,
-        program: &local::this_program()?,
-        patience: Duration::from_secs(options.wait.into()),
+        program,
+        patience,
         tell: &|line| drop(say(line)),
-    };
+    })
+}
+
+async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {
+    let program = local::this_program()?;
+    let operation = operation(deployment, options, &program)?;
     let select = |nodes: &Nodes| deployment.select(&nodes.names);
     match &options.command {
         Command::Apply(nodes) => operation.apply(&select(nodes)?).await?,
@@ -178,6 +190,13 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         Command::ForgetHost { name } => {
             deployment.forget_host(name, &shell(options)?)?;
             format!("{name} is no longer a host.")
+        }
+        Command::Feature { name, require_from, key } => {
+            let key = deployment.signing_key(&key.path)?;
+            block_on(deployment.set_feature(*name, *require_from, &key))?;
+            let rule =
+                require_from.map_or("optional".into(), |it| format!("required from block {it}"));
+            format!("The feature {name} is now listed as on, and {rule}.")
         }
         Command::AddRelay { on, key } => {
             let key = deployment.signing_key(&key.path)?;

@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use tallyfern_wire::Amount;
+use tallyfern_wire::features::Features;
+use tallyfern_wire::{Amount, Height};
 
+use super::rotate::Rotate;
 use crate::arguments::{self, number, relay};
 use crate::groups::Group;
 use crate::up::{DEFAULT_DATA_DIR, Wishes};
@@ -77,6 +79,18 @@ pub enum Command {
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
     CheckHost { root: PathBuf, running_units: Vec<String> },
+    /// Replace the link keys of relays or towers, or the key that signs the directory.
+    Rotate(Rotate),
+    /// Turn an optional feature on, once every node has it.
+    Feature {
+        /// Such as wake.
+        name: Features,
+        /// From this block on, phones without it can make no payment [default: never]
+        #[arg(long, value_name = "HEIGHT")]
+        require_from: Option<Height>,
+        #[command(flatten)]
+        key: Key,
+    },
     /// Add a host, or give one a new private address or site.
     Host {
         /// Its DNS name or IP address.
