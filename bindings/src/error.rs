@@ -45,6 +45,9 @@ pub enum WalletError {
     /// The disk failed, or the file is damaged or too new. Open the wallet again.
     #[error("{0}")]
     Storage(String),
+    /// The network takes no more payments from this app until it is updated.
+    #[error("{0}")]
+    UpdateNeeded(String),
 }
 
 impl WalletError {
@@ -84,6 +87,7 @@ impl From<Error> for WalletError {
             | Error::IdsUnread
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,
+            Error::Pay(PayError::UpdateNeeded(_)) => Self::UpdateNeeded,
             Error::Chain(_) => Self::Chain,
             Error::Pay(_)
             | Error::Funds(_)

@@ -6,6 +6,7 @@ mod keystore;
 mod making;
 mod online;
 mod records;
+mod upkeep;
 mod wallet;
 
 uniffi::setup_scaffolding!("tallyfern");

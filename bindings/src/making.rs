@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use tallyfern_wallet::phone::{Key, Phone, Store};
-use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::directory::{Directory, RelayStatus, SignedDirectory};
 
 use crate::error::WalletError;
@@ -25,14 +25,21 @@ impl Network {
     fn verified(&self) -> Result<Directory, WalletError> {
         let authority = serde_json::from_value(self.authority.trim().into())
             .map_err(|_| WalletError::bad_input("the authority is 64 hex digits"))?;
-        let signed: SignedDirectory = toml::from_str(&self.directory).map_err(|error| {
-            WalletError::BadInput(format!(
-                "the directory cannot be read as the text of a directory.toml: {}",
-                error.message()
-            ))
-        })?;
-        signed.verified(Some(&authority)).cloned().map_err(WalletError::BadInput)
+        verified_directory(&self.directory, Some(&authority))
     }
+}
+
+pub fn verified_directory(
+    text: &str,
+    authority: Option<&VerifyKey>,
+) -> Result<Directory, WalletError> {
+    let signed: SignedDirectory = toml::from_str(text).map_err(|error| {
+        WalletError::BadInput(format!(
+            "the directory cannot be read as the text of a directory.toml: {}",
+            error.message()
+        ))
+    })?;
+    signed.verified(authority).cloned().map_err(WalletError::BadInput)
 }
 
 fn read_key(bytes: Vec<u8>) -> Result<Key, WalletError> {

@@ -11,6 +11,7 @@ mod closing;
 mod custody;
 mod diary;
 mod drafts;
+mod features;
 mod foresight;
 mod funds;
 mod halted;
@@ -41,10 +42,12 @@ mod update;
 #[cfg(test)]
 mod vectors;
 mod visits;
+mod waking;
 mod wallet;
 
 pub use closing::{CloseError, CloseReport};
 pub use custody::ReadOnly;
+pub use features::Update;
 pub use funds::FundsError;
 pub use handover::{HandoverError, Heir};
 pub use ids::{IdSet, OrderId};
@@ -57,4 +60,5 @@ pub use paying::{
 };
 pub use payment::{Direction, Payment};
 pub use receiving::{Incoming, IncomingStage};
+pub use waking::{WakeToken, WakeTokenTooLong};
 pub use wallet::{Balance, Setup, Wallet};

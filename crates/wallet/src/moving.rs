@@ -105,8 +105,8 @@ impl Wallet {
         Ok(is_later)
     }
 
-    /// One that is no later changes nothing.
-    pub(crate) fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
+    /// It must have been verified. One that is no later changes nothing.
+    pub fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
         if self.check_directory(newer)? {
             let known = &self.setup.directory;
             let is_regrouped = newer.group_changes != known.group_changes;

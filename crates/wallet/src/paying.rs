@@ -31,7 +31,7 @@ pub use self::record::{Expiry, Outgoing, OutgoingStage};
 pub(crate) use self::record::{Origin, PayeeMark};
 use crate::account::{Custody, Home, Line, Wish};
 use crate::invariants::{Broken, holds};
-use crate::{ReadOnly, Wallet};
+use crate::{ReadOnly, Update, Wallet};
 
 #[derive(Clone, Debug)]
 pub struct Order {
@@ -70,6 +70,8 @@ pub enum PayError {
     TooManySmall,
     #[error("this wallet has no open channel")]
     NoChannel,
+    #[error(transparent)]
+    UpdateNeeded(Update),
 }
 
 fn first_failure<const N: usize>(checks: [(bool, PayError); N]) -> Result<(), PayError> {
@@ -129,6 +131,9 @@ impl Wallet {
     /// Gives the channel that can hold all of these new orders.
     pub(crate) fn check_orders(&self, orders: &[Order]) -> Result<Line, PayError> {
         self.check_writer()?;
+        if let Some(update @ Update::Needed { .. }) = self.update() {
+            return Err(PayError::UpdateNeeded(update));
+        }
         orders.iter().try_for_each(|order| self.check_terms(order))?;
         let is_leaving = matches!(self.account.wish, Some(Wish::Leave { .. } | Wish::Close));
         let home = self.account.usable_home().filter(|_| !is_leaving).ok_or(PayError::NoChannel)?;

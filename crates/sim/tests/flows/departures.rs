@@ -413,7 +413,6 @@ fn a_wallet_that_has_left_does_not_wait_to_move_from_a_draining_relay_that_is_do
 }
 
 #[test]
-#[should_panic(expected = "the payee is stranded")]
 fn a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced() {
     let mut world = World::new(Shape::default());
     let (old, new) = (tallyfern_wire::GroupId(0), world.add_group());
@@ -428,5 +427,8 @@ fn a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced() {
     spread(&mut world);
     replace_both_relays(&mut world, RelayStatus::Retired);
     world.remove_group(old, true).unwrap();
+    // No server that it knows is left to tell it, so its app does.
+    let directory = world.env.directory.clone();
+    world.with_wallet(1, |it| it.take_directory(&directory)).unwrap();
     assert_is_paid(&mut world, 60_000, 2);
 }

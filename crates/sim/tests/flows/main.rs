@@ -15,6 +15,7 @@ mod diaries;
 mod expiries;
 mod handovers;
 mod histories;
+mod later_releases;
 mod liquidity;
 mod lives;
 mod losses;

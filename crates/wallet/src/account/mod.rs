@@ -32,6 +32,7 @@ use crate::paying::LastHeight;
 use crate::recovery::Recovery;
 use crate::reorgs::Unburied;
 use crate::towers::Silences;
+use crate::waking::KeptWakeToken;
 use crate::{CloseReport, Opening};
 
 const ACCOUNT_VERSION: u8 = 7;
@@ -89,6 +90,8 @@ pub(crate) struct Account {
     pub diary: Diary,
     #[serde(with = "upgrade::added")]
     pub backup_starts: BackupStarts,
+    #[serde(with = "upgrade::added")]
+    pub wake_token: KeptWakeToken,
     /// The last line whose close the user has ordered.
     #[serde(with = "upgrade::added")]
     pub last_closed: Option<Line>,
@@ -130,6 +133,7 @@ impl Account {
             waited_ms: 0,
             diary: Diary::default(),
             backup_starts: BackupStarts::default(),
+            wake_token: KeptWakeToken::default(),
             last_closed: None,
         }
     }

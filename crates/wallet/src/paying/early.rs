@@ -28,6 +28,10 @@ pub(crate) struct LastHeight {
 pub(crate) struct OfferedEarly(Vec<PaymentHash>);
 
 impl LastHeight {
+    pub fn height(self) -> Height {
+        self.height
+    }
+
     fn blocks_since(self, now_ms: u64, block_ms: u64) -> Option<Height> {
         (now_ms.checked_sub(self.at_ms)? / block_ms.max(1)).try_into().ok()
     }
@@ -39,9 +43,11 @@ impl Wallet {
         let first = self.covered_tip().filter(|_| self.account.last_height.is_none());
         let Some(height) = self.height().map(|it| it.low).or(first) else { return };
         let (at_ms, block_ms) = (self.now_ms, self.setup.directory.block_ms);
+        let may_pay = |at| self.setup.directory.features.let_pay(self.features(), at);
         let serves = |last: LastHeight| {
             let guess = last.blocks_since(at_ms, block_ms).map(|it| last.height.saturating_add(it));
             at_ms < last.at_ms.saturating_add(KEPT_MS)
+                && may_pay(last.height) == may_pay(height)
                 && guess.is_some_and(|it| it.abs_diff(height) <= DRIFT_BLOCKS)
         };
         if !self.account.last_height.is_some_and(serves) {

@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use bitcoin::OutPoint;
 use tallyfern_chain::ChainClient;
+use tallyfern_channel::Violation;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -56,7 +57,7 @@ use self::leaving::Errands;
 use self::radio::Radio;
 use self::standstill::Standstill;
 use self::store::{Booked, Extras};
-use crate::{Direction, Event, Input, Opening, Order, OrderId, Outgoing, Setup, Wallet};
+use crate::{Direction, Event, Input, Opening, Order, OrderId, Outgoing, Setup, WakeToken, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
 const MAX_TURN_INPUTS: usize = 64;
@@ -201,9 +202,13 @@ impl Phone {
         self.wallet.directory()
     }
 
-    /// Whether [`Self::take_directory`] would say yes. A read-only wallet can tell too.
     pub fn fits_directory(&self, directory: &Directory) -> bool {
-        self.wallet.check_directory(directory).is_ok()
+        self.check_directory(directory).is_ok()
+    }
+
+    /// Why [`Self::take_directory`] would say no. A read-only wallet can tell too.
+    pub fn check_directory(&self, directory: &Directory) -> Result<(), Violation> {
+        self.wallet.check_directory(directory).map(drop)
     }
 
     /// Takes a later directory, for a phone that knows no server that still runs. It must have been
@@ -211,7 +216,14 @@ impl Phone {
     pub fn take_directory(&mut self, directory: &Directory) -> Result<bool, Error> {
         self.wallet.check_writer()?;
         let is_ours = self.wallet.take_directory(directory).is_ok();
+        self.chain = ChainClient::on_phone(&self.directory().chain);
         self.finish_turn().map(|()| is_ours)
+    }
+
+    /// See [`Wallet::set_wake_token`].
+    pub fn set_wake_token(&mut self, token: WakeToken) -> Result<(), Error> {
+        self.wallet.set_wake_token(token)?;
+        self.finish_turn()
     }
 
     /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.

@@ -11,6 +11,7 @@ use crate::moving::{Announcement, Lookups};
 use crate::opening::Application;
 use crate::paying::Offers;
 use crate::receiving::{ClaimAnswers, Inbox};
+use crate::waking::Waking;
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -32,6 +33,7 @@ pub(crate) struct Session {
     pub application: Application,
     pub announcement: Announcement,
     pub inquiries: Inquiries,
+    pub waking: Waking,
 }
 
 impl Session {
@@ -91,6 +93,11 @@ impl Session {
 
     pub fn say(&mut self, message: &ToRelay) {
         self.frames.push(message);
+    }
+
+    /// For a message of an optional feature.
+    pub fn say_wrapped(&mut self, message: &ToRelay) {
+        self.frames.push_wrapped(message);
     }
 
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.

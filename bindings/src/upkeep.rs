@@ -1,0 +1,46 @@
+//! Keeping a wallet in step with its network: a new directory, a wake token, and news of updates.
+
+use tallyfern_wallet::{self as wallet, WakeToken};
+
+use crate::error::WalletError;
+use crate::making::verified_directory;
+use crate::wallet::Wallet;
+
+/// The network requires a feature that this app lacks. `lacking` is its name.
+#[derive(uniffi::Enum)]
+pub enum Update {
+    /// Everything works until that block.
+    Soon { lacking: String, from_height: u32 },
+    /// The wallet makes no new payment. It still collects, withdraws and leaves.
+    Needed { lacking: String },
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Whether the app should be updated, as of the last sync.
+    fn update(&self) -> Option<Update> {
+        Some(match self.phone.interrupt(|phone| phone.wallet().update())? {
+            wallet::Update::Soon { lacking, from } => {
+                Update::Soon { lacking: lacking.to_string(), from_height: from }
+            }
+            wallet::Update::Needed { lacking } => Update::Needed { lacking: lacking.to_string() },
+        })
+    }
+
+    /// Up to 512 bytes, which the relay posts to the operator's push gateway when a payment waits.
+    /// The next sync takes it there. An empty token asks for no pushes.
+    fn set_wake_token(&self, token: Vec<u8>) -> Result<(), WalletError> {
+        let token = WakeToken::new(token).map_err(WalletError::bad_input)?;
+        Ok(self.phone.interrupt(|phone| phone.set_wake_token(token))?)
+    }
+
+    /// Takes the text of a `directory.toml`, for a wallet that knows no server that still runs.
+    /// One that is no later than the wallet's own changes nothing.
+    fn take_directory(&self, directory: String) -> Result<(), WalletError> {
+        let directory = verified_directory(&directory, None)?;
+        self.phone.interrupt(|phone| {
+            phone.check_directory(&directory).map_err(WalletError::bad_input)?;
+            Ok(phone.take_directory(&directory).map(drop)?)
+        })
+    }
+}
