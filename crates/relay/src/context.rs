@@ -1,7 +1,7 @@
 //! What every handler may read, and none may change.
 
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::crypto::{DhKey, SignKey};
+use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
@@ -14,14 +14,12 @@ pub(crate) struct Context {
     pub now_ms: u64,
     /// The relay runs on one replica's own copy of the records, and writes nothing.
     pub is_sentry: bool,
-    pub link_key: DhKey,
     pub identity_key: SignKey,
 }
 
 impl Context {
     pub fn new(settings: &Settings, now_ms: u64) -> Self {
-        let (link_key, identity_key) = (settings.seed.link_key(), settings.seed.identity_key());
-        Self { now_ms, is_sentry: false, link_key, identity_key }
+        Self { now_ms, is_sentry: false, identity_key: settings.seed.identity_key() }
     }
 }
 

@@ -23,7 +23,7 @@ impl AdmittingHandler<'_> {
     fn can_make_room(&mut self, offer: &Offer) -> bool {
         let face = offer.face;
         let room = || {
-            let (payee, _) = offer.notice.open(&self.context.link_key, face)?;
+            let (payee, _) = offer.notice.open_for(&self.settings.link_keys, face)?;
             let record = self.channels.get(&self.channels.current(&payee)?)?;
             Some(record.channel.newest_state().balances.host)
         };

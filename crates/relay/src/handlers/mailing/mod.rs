@@ -103,7 +103,7 @@ impl MailingHandler<'_> {
         self.may_have_mail(origin, &face.hash).then_some(())?;
         let (payee, letter) = match key {
             Some(key) => notice.open_with(key, face)?,
-            None => notice.open(&self.context.link_key, face)?,
+            None => notice.open_for(&self.settings.link_keys, face)?,
         };
         self.members.has(&payee).then_some(())?;
         self.could_fit(&payee, origin, face).then_some(())?;
