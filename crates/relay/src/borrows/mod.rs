@@ -27,7 +27,8 @@ impl<Part> Deref for Lent<'_, Part> {
     }
 }
 
-/// It is private, so no handler can turn a `Lent` into a `&mut`.
+/// It is private, so a `Lent` becomes a `&mut` only in a callee. A test keeps callers out of their
+/// callees' fields.
 trait Lend<Part> {
     fn lend_on(&mut self) -> &mut Part;
 }

@@ -54,3 +54,14 @@ fn each_prefix_is_written_by_one_table() {
     written.sort();
     assert_eq!(written, declared);
 }
+
+#[test]
+fn no_handler_reaches_a_part_through_a_callees_field() {
+    let code = String::from_iter(source(Path::new("src/handlers")).split_whitespace());
+    let calls = Vec::from_iter(code.split("ing().").skip(1));
+    assert!(calls.len() > 100);
+    for rest in calls {
+        let end = rest.find(|it: char| !it.is_alphanumeric() && it != '_').unwrap();
+        assert!(rest[end..].starts_with('('), "`{}` is a callee's field", &rest[..end]);
+    }
+}
