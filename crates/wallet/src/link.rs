@@ -45,8 +45,14 @@ impl Wallet {
     /// What the transport should expect of a dial.
     pub fn outlook(&self) -> Outlook {
         let round_trip = Duration::from_millis(self.round_trip_ms());
-        let is_shared = self.link().is_some_and(RelayLink::is_narrow) && self.has_tower_links();
+        let is_shared = self.is_link_unmeasured()
+            || (self.link().is_some_and(RelayLink::is_narrow) && self.has_tower_links());
         Outlook { round_trip, long_answer: self.account.bustle.expects_many(), is_shared }
+    }
+
+    /// A restore calls many servers at once, and has no session that could tell how wide its link is.
+    fn is_link_unmeasured(&self) -> bool {
+        self.account.recovery.is_some()
     }
 
     fn link(&self) -> Option<&RelayLink> {
@@ -95,7 +101,7 @@ impl Wallet {
 
     /// How long the phone's link may take over sending `bytes`.
     pub(crate) fn transfer_ms(&self, bytes: u64) -> u64 {
-        let was_narrow = self.link().is_some_and(RelayLink::is_narrow);
+        let was_narrow = self.is_link_unmeasured() || self.link().is_some_and(RelayLink::is_narrow);
         transfer_ms(bytes, was_narrow || self.connection().is_some_and(Connection::may_be_narrow))
     }
 
