@@ -464,9 +464,8 @@ fn a_diary_that_comes_late_strands_no_hold_in_a_channel_that_was_spliced() {
     assert!(history(&world)[0].1.starts_with("Refunded"), "{:?}", history(&world));
 }
 
-/// Each short wake leaves the relay an attempt that the phone could not sign without its page.
+/// The phone cannot sign without its page, and its relay keeps only 32 unfinished attempts.
 #[test]
-#[should_panic(expected = "the deposit still waits")]
 fn a_top_up_that_waited_for_dead_towers_is_made_soon_after_they_are_back() {
     let mut world = world();
     (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));

@@ -73,6 +73,11 @@ impl Diary {
         self.writer.has_stored_channel((home.line, home.index))
     }
 
+    /// How many entries about channels two towers have yet to get.
+    pub fn unstored_channels(&self) -> usize {
+        self.writer.unstored_channels()
+    }
+
     /// Whether a restore has yet to take in what towers have.
     pub fn is_unread(&self) -> bool {
         self.reading.as_ref().is_some_and(|it| !it.is_recalled())

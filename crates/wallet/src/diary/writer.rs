@@ -204,6 +204,11 @@ impl Writer {
             && self.unstored.iter().all(|(_, channels)| !channels.contains(&name))
     }
 
+    pub fn unstored_channels(&self) -> usize {
+        let on_pages: usize = self.unstored.iter().map(|(_, channels)| channels.len()).sum();
+        on_pages + self.unwritten.range(CHANNELS).count()
+    }
+
     /// On a slow link one page goes at a time, unless a funding waits for the next.
     pub fn is_page_due(&self, is_slow: bool) -> bool {
         let has_channel = self.unwritten.range(CHANNELS).next().is_some();

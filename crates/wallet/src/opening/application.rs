@@ -20,6 +20,8 @@ pub(super) struct Applying {
     pub ticket: Option<Ticket>,
     pub index: u32,
     pub custody: Custody,
+    /// A `Commit` that waits for the channel's page.
+    pub unsent: Option<Box<Open>>,
 }
 
 pub(super) enum Stage {
@@ -69,6 +71,10 @@ impl Application {
             Stage::Requested(_) => None,
             Stage::Committed(.., answer) => answer.take().map(|it| *it),
         }
+    }
+
+    pub(super) fn take_unsent(&mut self) -> Option<Box<Open>> {
+        self.applying.as_mut()?.unsent.take()
     }
 
     /// Tells whether this is the first time for the channel.

@@ -71,21 +71,21 @@ impl Radio {
                 self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
             }
             Output::Send { link, bytes } => {
-tracing::trace!(?link, bytes = bytes.len(), "sending");
+                tracing::trace!(?link, bytes = bytes.len(), "sending");
                 if let Some(connection) = self.connection_of(link) {
                     self.switchboard.send(connection, bytes);
                 }
             }
             Output::Close { link } => {
-tracing::trace!(?link, "hanging up");
+                tracing::trace!(?link, "hanging up");
                 if let Some(connection) = self.connection_of(link) {
                     self.links.remove(&connection);
                     self.switchboard.close(connection);
                 }
             }
             Output::AskChain(query) => {
-let (outputs, keys) = (query.outputs.len(), query.keys.len());
-tracing::trace!(outputs, keys, "asking the chain");
+                let (outputs, keys) = (query.outputs.len(), query.keys.len());
+                tracing::trace!(outputs, keys, "asking the chain");
                 let chain = self.chain.clone();
                 self.chain_query.spawn(async move { ask_chain(&chain, query).await });
             }
@@ -156,7 +156,7 @@ tracing::trace!(outputs, keys, "asking the chain");
             Event::Frame { connection, bytes } => {
                 let link = self.links.get_mut(&connection)?;
                 link.is_answered = true;
-tracing::trace!(link = ?link.id, bytes = bytes.len(), "received");
+                tracing::trace!(link = ?link.id, bytes = bytes.len(), "received");
                 self.relay_outage.take_if(|_| link.relay.is_some());
                 Some(Input::Frame { link: link.id, bytes })
             }
