@@ -2,8 +2,94 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+
+use crate::deploying::Phones;
 use crate::old_disks::on_some_host;
-use crate::rig::Rehearsal;
+use crate::rig::{Rehearsal, Shell};
+
+fn link_keys(directory: &Directory) -> Vec<String> {
+    let relays = directory.relays.iter().map(|it| it.link_key);
+    relays.chain(directory.towers.iter().map(|it| it.link_key)).map(|it| it.to_string()).collect()
+}
+
+/// Two phones that sleep from now on: one has been paid 300, and the other has queued 500 for it.
+/// Gives the payee's invoice.
+fn put_to_sleep(shell: &Shell) -> String {
+    shell.ok("wallet new -w payee --relay 1 --balance 0 --wait 90");
+    shell.ok("wallet new -w payer --relay 0 --wait 90");
+    let printed = shell.invoice("payee");
+    shell.ok(&format!("wallet pay -w payer {printed} 300 --wait 90"));
+    shell.ok(&format!("wallet pay -w payer {printed} 500 --offline"));
+    printed
+}
+
+fn wake_up(shell: &Shell) {
+    shell.sync_until("payer", |_| true);
+    shell.sync_until("payee", |it| it["spendable"] == 800);
+    shell.sync_until("payer", |it| it["sending"] == 0);
+    assert_eq!(shell.statuses("payer"), ["delivered"; 2]);
+}
+
+#[tokio::test]
+async fn a_relays_key_is_replaced_under_load_though_the_command_and_the_relay_are_killed() {
+    let shell = Rehearsal::start("--block-ms 300");
+    let (phones, before) = (Phones::new(&shell), link_keys(&shell.directory()));
+    put_to_sleep(&shell);
+    phones.pay_during(|| {
+        let line = "deploy rotate relay-1 tower-2 --key signing.key";
+        let mut rotating = shell.start(line);
+        rotating.read_until("Taking directory 2");
+        rotating.read_until("Restarting relay-1");
+        rotating.stop(Signal::KILL);
+        shell.ok("deploy stop --force relay-1");
+        shell.ok(line);
+    });
+    let directory = shell.directory();
+    let is_new = before.iter().zip(link_keys(&directory)).map(|(old, new)| *old != new);
+    assert_eq!(Vec::from_iter(is_new), [false, true, false, false, true]);
+    assert_eq!((directory.serial, directory.rotations), (3, Default::default()));
+    wake_up(&shell);
+    assert_eq!(phones.settle(), 0);
+    assert_eq!(shell.force_closes().await, 0);
+}
+
+#[tokio::test]
+async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_the_old_authority() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let (printed, old) = (put_to_sleep(&shell), shell.directory());
+    for (line, cause) in [
+        ("chain --key signing.key", "the chain has no key"),
+        ("authority --key signing.key", "needs --new-key"),
+        ("authority --key signing.key --new-key signing.key", "a new file"),
+        ("authority --key signing.key --new-key hosts.txt", "exists already"),
+        ("relay-0 --key signing.key --new-key next.key", "`authority` alone"),
+    ] {
+        shell.fails(&format!("deploy rotate {line}"), 1, cause);
+    }
+    let line = "deploy rotate authority --key signing.key --new-key next.key";
+    let mut rotating = shell.start(line);
+    rotating.read_until("Restarting relay-1");
+    rotating.stop(Signal::KILL);
+    shell.ok(line);
+    shell.fails("deploy rotate relay-0 --key signing.key", 1, "has been replaced");
+    shell.ok("deploy rotate relay-0 relay-1 group-0 --key next.key");
+    assert!(link_keys(&shell.directory()).iter().all(|it| !link_keys(&old).contains(it)));
+
+    wake_up(&shell);
+    assert_eq!(shell.invoice("payee"), printed);
+    assert_eq!(shell.force_closes().await, 0);
+
+    let stolen: serde_json::Value = read_toml(&shell.path("signing.key")).unwrap();
+    let stolen = serde_json::from_value::<Secret>(stolen["seed"].clone()).unwrap().identity_key();
+    fs::write(shell.path("forged.toml"), Directory { serial: 99, ..old }.signed_toml(&stolen))
+        .unwrap();
+    let signer = shell.directory().signer();
+    shell.fails(&format!("wallet new --directory forged.toml --authority {signer}"), 1, "replaced");
+}
 
 #[test]
 fn a_node_takes_its_secrets_from_the_credential_that_its_unit_names() {
