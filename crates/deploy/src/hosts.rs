@@ -5,10 +5,10 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
 use tallyfern_net::Reservations;
-use tallyfern_wire::RelayId;
 
 use crate::Node;
 use crate::Shape;
+use crate::lineup::Lineup;
 use crate::plan::Addresses;
 
 #[derive(Default)]
@@ -68,16 +68,13 @@ impl Hosts {
     }
 
     /// The first of the least loaded hosts that fail together with none of `mates`.
-    pub(crate) fn choose(&self, mates: &[String], load: impl Fn(&str) -> usize) -> Option<&String> {
+    pub(crate) fn choose<L: Ord>(
+        &self,
+        mates: &[String],
+        load: impl Fn(&str) -> L,
+    ) -> Option<&String> {
         let is_apart = |name: &&String| !mates.iter().any(|mate| self.fail_together(name, mate));
         self.names.iter().filter(is_apart).min_by_key(|name| load(name))
-    }
-
-    /// Replica 0 wins a relay's first election, and no site should have every leader.
-    pub(crate) fn spread_leaders(&self, relay: RelayId, hosts: &mut [String]) {
-        if !self.sites.is_empty() {
-            hosts.rotate_left(usize::from(relay.0) % hosts.len().max(1));
-        }
     }
 
     /// The host of each replica and tower. A relay's replicas, and a group's towers, fail apart.
@@ -88,10 +85,14 @@ impl Hosts {
         let needed = families.iter().map(Vec::len).max().unwrap_or(0);
         let places = if self.sites.is_empty() { "hosts" } else { "sites" };
         let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
+        let mut relays = Vec::new();
         for family in families {
+            let is_relay = matches!(family[..], [Node::Replica(..), ..]);
             let mut hosts = Vec::new();
             for _ in &family {
-                let host = self.choose(&hosts, |name| loads.get(name).copied().unwrap_or(0));
+                let load = |name: &str| loads.get(name).copied().unwrap_or(0);
+                let rivals = if is_relay { &relays[..] } else { &[] };
+                let host = Lineup { hosts: self, relays: rivals }.choose(&hosts, load);
                 let host = host.with_context(|| {
                     format!(
                         "{needed} {places} are needed to keep a relay's replicas and a group's \
@@ -101,9 +102,7 @@ impl Hosts {
                 *loads.entry(host).or_default() += 1;
                 hosts.push(host.clone());
             }
-            if let Some(&Node::Replica(relay, _)) = family.first() {
-                self.spread_leaders(relay, &mut hosts);
-            }
+            relays.extend(is_relay.then(|| hosts.clone()));
             dealt.extend(family.into_iter().zip(hosts));
         }
         // Last, so that the other nodes' hosts do not depend on how many replicas it has.
@@ -170,6 +169,37 @@ mod tests {
             }
         }
         assert!(hosts(3).place(&shape).err().unwrap().to_string().contains("4 hosts are needed"));
+    }
+
+    #[test]
+    fn leaders_are_spread_and_stay_so_whichever_host_or_site_is_lost() {
+        let shape = Shape { relays: 40, towers: 60, ..Shape::sample() };
+        for (count, listing) in
+            [(6, ""), (11, ""), (12, ""), (12, "aaaabbbbcccc"), (9, "abcabcabc")]
+        {
+            let mut hosts = hosts(count);
+            hosts.sites =
+                hosts.names.iter().cloned().zip(listing.chars().map(String::from)).collect();
+            let dealt = hosts.deal(&shape).unwrap();
+            let assert_even = |is_lost: &dyn Fn(&str) -> bool, slack| {
+                let leader =
+                    |relay| shape.replicas_of(relay).map(|it| &dealt[&it]).find(|it| !is_lost(it));
+                let led_from =
+                    |host| shape.relay_ids().filter(|&it| leader(it) == Some(host)).count();
+                let counts =
+                    Vec::from_iter(hosts.names.iter().filter(|it| !is_lost(it)).map(led_from));
+                assert!(
+                    counts.iter().all(|&it| it <= 40usize.div_ceil(counts.len()) + slack),
+                    "{counts:?}"
+                );
+            };
+            assert_even(&|_| false, 0);
+            for lost in &hosts.names {
+                assert_even(&|host| host == lost, 1);
+                assert_even(&|host| hosts.fail_together(host, lost), 1);
+                assert!(dealt.values().filter(|it| *it == lost).count() <= dealt.len() / count + 2);
+            }
+        }
     }
 
     #[test]

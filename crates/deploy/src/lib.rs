@@ -7,6 +7,7 @@ pub mod deployment;
 mod folder;
 mod groups;
 mod hosts;
+mod lineup;
 mod node;
 mod plan;
 pub mod process;

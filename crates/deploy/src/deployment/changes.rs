@@ -9,6 +9,7 @@ use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{Deployment, Machine, Shell};
 use crate::Node;
+use crate::lineup::Lineup;
 use crate::plan::Addresses;
 use crate::roster::Change;
 use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
@@ -95,12 +96,12 @@ impl Deployment {
         let (relay, replicas) = (RelayId(self.shape().relays), usize::from(self.shape().replicas));
         check_count("relays", relay.0 + 1, MAX_RELAYS)?;
         ensure!([0, replicas].contains(&wanted.len()), "name {replicas} hosts, or none");
-        let mut hosts = Vec::new();
+        let hosts_of =
+            |relay| self.shape().replicas_of(relay).map(|it| self.host(it).to_owned()).collect();
+        let (relays, mut hosts) =
+            (Vec::from_iter(self.shape().relay_ids().map(hosts_of)), Vec::new());
         for place in 0..replicas {
-            hosts.push(self.choose_host(wanted.get(place), &hosts, relay)?);
-        }
-        if wanted.is_empty() {
-            self.state.hosting.hosts().spread_leaders(relay, &mut hosts);
+            hosts.push(self.choose_host(wanted.get(place), &hosts, &relays, relay)?);
         }
         self.state.plan.shape.relays += 1;
         for (node, host) in self.shape().replicas_of(relay).zip(hosts) {
@@ -116,7 +117,7 @@ impl Deployment {
         ensure!([0, towers].contains(&wanted.len()), "name {towers} hosts, or none");
         let mut hosts = Vec::new();
         for place in 0..towers {
-            hosts.push(self.choose_host(wanted.get(place), &hosts, "the new group")?);
+            hosts.push(self.choose_host(wanted.get(place), &hosts, &[], "the new group")?);
         }
         let (group, towers) = self.state.plan.add_group()?;
         for (tower, host) in towers.into_iter().zip(hosts) {
@@ -150,7 +151,7 @@ impl Deployment {
             mates.len() < MAX_GROUP_TOWERS,
             "{group} has {MAX_GROUP_TOWERS} towers, which is the most"
         );
-        let host = self.choose_host(wanted, &mates, group)?;
+        let host = self.choose_host(wanted, &mates, &[], group)?;
         self.state.plan.shape.towers += 1;
         self.state.plan.shape.tower_groups.push(group);
         self.insert(Node::Tower(tower), &host)?;
@@ -171,7 +172,7 @@ impl Deployment {
         let mut mates = self.hosts_of(group);
         // It may move within its site, but not to the host that it is on.
         mates.retain(|it| it != self.host(node) || *it == Hosts::plain_name(wanted.trim()));
-        let host = self.choose_host(Some(wanted), &mates, group)?;
+        let host = self.choose_host(Some(wanted), &mates, &[], group)?;
         // It starts empty, so its mates must have everything. One that has just moved does not.
         self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
         self.check_mates_have_moved(tower).await?;
@@ -228,10 +229,12 @@ impl Deployment {
     }
 
     /// By default, the one with the fewest nodes whose site has none of `family` yet.
+    /// `relays` is for a [`Lineup`], and empty for a tower.
     fn choose_host(
         &self,
         wanted: Option<&String>,
         taken: &[String],
+        relays: &[Vec<String>],
         family: impl std::fmt::Display,
     ) -> anyhow::Result<String> {
         let (hosting, nodes) = (&self.state.hosting, self.nodes());
@@ -240,12 +243,17 @@ impl Deployment {
         let load = |name: &str| nodes.iter().filter(|&&node| self.host(node) == name).count();
         let host = match wanted {
             Some(name) => &hosting.machine(name)?.name,
-            None => hosts.choose(taken, load).with_context(|| match hosts.sites.is_empty() {
-                true => format!("every host has a node of {family}; `deploy host` adds one"),
-                false => {
-                    format!("every site has a node of {family}; `deploy host --site` adds one")
-                }
-            })?,
+            None => {
+                Lineup { hosts: &hosts, relays }.choose(taken, load).with_context(|| match hosts
+                    .sites
+                    .is_empty()
+                {
+                    true => format!("every host has a node of {family}; `deploy host` adds one"),
+                    false => {
+                        format!("every site has a node of {family}; `deploy host --site` adds one")
+                    }
+                })?
+            }
         };
         ensure!(!taken.contains(host), "{host} would have two nodes of {family}");
         if taken.iter().any(|mate| hosts.fail_together(host, mate)) {
