@@ -1,5 +1,6 @@
 //! Named, seeded scripts, each with figures of its own and targets for them. See `docs/scenarios.md`.
 
+mod bad_links;
 mod breach;
 mod bursts;
 mod draft;
@@ -73,6 +74,8 @@ pub enum Name {
     LeaderPaused,
     /// A leader is cut off from every other server.
     LeaderCutOff,
+    /// A leader alone becomes slow to its towers, to two peers, and to the chain.
+    BadLinks,
     /// 3,000 payments a second and no fault: nobody may call an election.
     FullLoad,
     /// Replicas return with old and empty disks, under load.
@@ -224,6 +227,7 @@ impl Options {
             Name::LeaderKilled => failover::leader(self, Blow::Kill),
             Name::LeaderPaused => failover::leader(self, Blow::Pause),
             Name::LeaderCutOff => failover::leader(self, Blow::CutOff),
+            Name::BadLinks => bad_links::bad_links(self),
             Name::FullLoad => failover::full_load(self),
             Name::Disks => failover::disks(self),
             Name::Amnesiac => failover::amnesiac(self),
