@@ -8,6 +8,7 @@ use tallyfern_wire::channel::{
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::{Amount, RevocationHash, StateNumber};
 
+use crate::tx::late::has_late_claim;
 use crate::tx::path::Tweaks;
 use crate::tx::success::{has_dear_stage, success_count};
 
@@ -57,16 +58,38 @@ impl LiveState {
         Self { state, their_splits: None, their_successes: Vec::new(), their_commitment: None }
     }
 
-    /// The host's signatures for claim lock `at`: on its successes, and on its dear second stage.
-    pub(crate) fn successes(&self, at: usize) -> Option<(&[Signature], Option<Signature>)> {
+    /// For claim lock `at`, in a channel of `kind`.
+    pub(crate) fn claim_signatures(
+        &self,
+        kind: ChannelKind,
+        at: usize,
+    ) -> Option<ClaimSignatures<'_>> {
+        if !kind.has_joint_successes() {
+            return Some(ClaimSignatures::default());
+        }
         let (mut rest, mut last) = (&self.their_successes[..], None);
         for claim in self.state.claims.get(..=at)? {
             let successes = rest.split_off(..success_count(claim.hashes.len()))?;
             let dear = rest.split_off(..usize::from(has_dear_stage(claim)))?;
-            last = Some((successes, dear.first().copied()));
+            let late = match has_late_claim(kind, claim) {
+                true => {
+                    Some(Sides { host: *rest.split_off_first()?, guest: *rest.split_off_first()? })
+                }
+                false => None,
+            };
+            last = Some(ClaimSignatures { successes, dear_stage: dear.first().copied(), late });
         }
         last
     }
+}
+
+/// The host's signatures on the phone's spends of one claim lock.
+#[derive(Default)]
+pub(crate) struct ClaimSignatures<'a> {
+    pub successes: &'a [Signature],
+    pub dear_stage: Option<Signature>,
+    /// By the commitment's publisher.
+    pub late: Option<Sides<Signature>>,
 }
 
 type Stored = (State, FirstSignatures<Vec<Signature>>, Option<CommitmentSignatures>);

@@ -23,8 +23,7 @@ impl Resolver<'_> {
         at: usize,
         secrets: &[[u8; 32]],
     ) -> Option<Ladder> {
-        let is_joint = self.closing.terms.kind.has_joint_successes();
-        let theirs = if is_joint { current.live.successes(at)?.0 } else { &[] };
+        let theirs = current.live.claim_signatures(self.closing.terms.kind, at)?.successes;
         let rungs = self.placed(current, at).successes();
         let sign = |(at, rung): (_, &Joint)| {
             rung.signed_by(&self.closing.key.sign(rung.digest()), theirs.get(at), secrets)
@@ -39,7 +38,7 @@ impl Resolver<'_> {
         at: usize,
         secrets: &[[u8; 32]],
     ) -> Option<(Transaction, Amount)> {
-        let theirs = current.live.successes(at)?.1?;
+        let theirs = current.live.claim_signatures(self.closing.terms.kind, at)?.dear_stage?;
         let first_tip = Wait { until: 0, blocks: DEAR_DELAY }.first_tip(current.height);
         self.reached(first_tip).then_some(())?;
         let stage = self.placed(current, at).dear_stage()?;

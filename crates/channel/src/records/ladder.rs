@@ -3,6 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
 
+use super::penalty::TOP_RATES;
 use crate::tx::ChainView;
 use crate::tx::bidding::{PATIENT_FEE_RATE, Urgency};
 use crate::tx::sweep::child_shortfall;
@@ -16,6 +17,8 @@ pub(crate) struct Ladder {
     /// Of the output.
     value: Amount,
     rungs: Vec<Transaction>,
+    /// Above the top, and valid only at the end of the window.
+    late: Option<Transaction>,
 }
 
 impl Ladder {
@@ -25,7 +28,16 @@ impl Ladder {
     /// If there is none.
     pub fn new(value: Amount, rungs: Vec<Transaction>) -> Self {
         assert!(!rungs.is_empty(), "a ladder has a top rung");
-        Self { value, rungs }
+        Self { value, rungs, late: None }
+    }
+
+    pub fn with_late(self, rung: Transaction) -> Self {
+        Self { late: Some(rung), ..self }
+    }
+
+    /// With its fee rate.
+    pub fn late(&self) -> Option<(&Transaction, Amount)> {
+        self.late.as_ref().map(|rung| (rung, self.rate(rung)))
     }
 
     pub fn value(&self) -> Amount {
@@ -41,10 +53,22 @@ impl Ladder {
     }
 
     pub fn top_rate(&self) -> Amount {
-        self.fee(self.top()) / self.top().vsize() as u64
+        self.rate(self.top())
     }
 
-    /// The cheapest rung that meets the bid, or else the top, and what a child must add to it.
+    /// A revoked claim lock's middle rung, while it takes the place of the top: it meets the quote, or
+    /// that quote may come from the vaults' top rungs, which a lock can wait for.
+    fn middle(&self, urgency: Urgency, chain: &ChainView) -> Option<&Transaction> {
+        let ([_, middle, _], Urgency::Patient(window)) = (&self.rungs[..], urgency) else {
+            return None;
+        };
+        // The quote is one above the last in a full block.
+        let last = chain.fee_rate.saturating_sub(1);
+        let serves = last <= self.rate(middle) || TOP_RATES.contains(&last);
+        (serves && !window.is_in_last(8, chain.tip)).then_some(middle)
+    }
+
+    /// The first rung if it meets the bid, or else the middle or the top, and what a child must add to it.
     pub fn offer(&self, urgency: Urgency, chain: &ChainView) -> (&Transaction, Amount) {
         let (rate, top) = (urgency.bid(1, Amount::MAX, chain).fee, self.top());
         let is_patient = matches!(urgency, Urgency::Patient(_));
@@ -52,7 +76,8 @@ impl Ladder {
         let meets = |rung: &&Transaction| {
             is_patient && rate <= PATIENT_FEE_RATE || self.fee(rung) >= rate * rung.vsize() as u64
         };
-        if let Some(rung) = self.rungs[..self.rungs.len() - 1].iter().find(meets) {
+        let first = self.rungs[..self.rungs.len() - 1].first().filter(meets);
+        if let Some(rung) = first.or_else(|| self.middle(urgency, chain)) {
             return (rung, 0);
         }
         let waits =
@@ -64,6 +89,10 @@ impl Ladder {
         let shortfall = if waits || is_level { 0 } else { child_shortfall(top, self.value, chain) };
         // At one going rate, a claim's child outranks a penalty's.
         (top, if is_patient { shortfall } else { shortfall + shortfall / 16 })
+    }
+
+    fn rate(&self, rung: &Transaction) -> Amount {
+        self.fee(rung) / rung.vsize() as u64
     }
 
     fn fee(&self, rung: &Transaction) -> Amount {

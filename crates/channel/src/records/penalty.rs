@@ -3,8 +3,11 @@
 //! The secret and the signatures for the vault. Then, for each claim lock: its second stage's lock
 //! time (4 bytes), delay (2) and fee (2), and the signatures for that stage's output and for the lock.
 //!
-//! Each output has two signatures, for the rungs of a [`Ladder`]. In version 1 it has one, which
-//! fixes only the payout.
+//! Each output has three signatures, for the rungs of a [`Ladder`]: the first, the top, and a claim
+//! lock's middle rung or another output's late one. Channels from before 0.7.0 get version 2, which
+//! lacks the third. In version 1 an output has one, which fixes only the payout.
+
+use std::ops::RangeInclusive;
 
 use bitcoin::{ScriptBuf, Transaction, TxOut};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
@@ -16,6 +19,7 @@ use super::ladder::Ladder;
 use super::remedy::{Part, Work};
 use super::{apply_cipher, cipher_key, field};
 use crate::tx::commitment::{claim_index, second_stage};
+use crate::tx::late::{has_late_rungs, late_fee, late_wait};
 use crate::tx::path::output;
 use crate::tx::published::Outline;
 use crate::tx::scripts::{Wait, anchor};
@@ -23,7 +27,8 @@ use crate::tx::sweep::{Presigned, Take};
 use crate::tx::{BUDGET, Commitment};
 use crate::{State, Terms};
 
-const PURPOSE: &str = "penalty record 2";
+const PURPOSE: &str = "penalty record 3";
+const PURPOSE_2: &str = "penalty record 2";
 const PURPOSE_1: &str = "penalty record 1";
 
 /// Twice the usual rate.
@@ -33,9 +38,15 @@ const FIRST_FEE: Amount = 320 * USUAL_FEE_RATE;
 const FIRST_LOCK_FEE: Amount = 160 * USUAL_FEE_RATE;
 /// Over 51 times the usual rate, and under what a claim can bid. A mass of penalties then keeps no claim out.
 const TOP_FEE: Amount = 8_700 * USUAL_FEE_RATE;
+/// What that comes to, by the size of the output's script.
+pub(super) const TOP_RATES: RangeInclusive<Amount> = 52..=54;
+/// Over 32 times the usual rate.
+const MIDDLE_LOCK_FEE: Amount = 5_200 * USUAL_FEE_RATE;
+/// An upper bound on the size of a rung with no anchor.
+const RUNG_VBYTES: u64 = 160;
 
 pub const fn penalty_record_bytes(claim_locks: usize) -> usize {
-    record_bytes(claim_locks, 2)
+    record_bytes(claim_locks, 3)
 }
 
 const fn record_bytes(claim_locks: usize, signatures_each: usize) -> usize {
@@ -53,9 +64,13 @@ pub fn penalty_record(
     victim: Side,
     secret: &RevocationSecret,
 ) -> Vec<u8> {
-    write(terms, state, victim, secret, PURPOSE, |penalty| {
-        penalty.rungs().map(|outputs| penalty.take.sign_whole(outputs, victim_key))
-    })
+    let sign = |(take, outputs): Rung| take.sign_whole(outputs, victim_key);
+    if !has_late_rungs(terms.kind) {
+        return write(terms, state, victim, secret, PURPOSE_2, |it| {
+            [it.first(), it.top()].map(sign)
+        });
+    }
+    write(terms, state, victim, secret, PURPOSE, |it| [it.first(), it.top(), it.third()].map(sign))
 }
 
 /// As releases before 0.6.0 wrote it, for tests of the towers that still hold such records.
@@ -101,11 +116,22 @@ fn write<const N: usize>(
 pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Work> {
     let (key, locks) = (&outline.scripts.keys[outline.publisher.other()], outline.claim_count());
     let mut work = Work::default();
+    let signed = |(take, outputs): Rung, record: &mut &[u8]| {
+        take.whole(outputs, &Signature(field(record)?), key)
+    };
     if record.len() == penalty_record_bytes(locks) {
-        work.wholes = read(outline, record, PURPOSE, |penalty, record| {
-            let rung = |outputs| penalty.take.whole(outputs, &Signature(field(record)?), key);
-            let rungs = penalty.rungs().into_iter().map(rung).collect::<Option<_>>()?;
-            Some(Ladder::new(penalty.take.value, rungs))
+        work.wholes = read(outline, record, PURPOSE, |it, record| {
+            let (first, top) = (signed(it.first(), record)?, signed(it.top(), record)?);
+            let third = signed(it.third(), record)?;
+            Some(match it.cheats_wait {
+                Some(_) => Ladder::new(it.take.value, vec![first, top]).with_late(third),
+                None => Ladder::new(it.take.value, vec![first, third, top]),
+            })
+        })?;
+    } else if record.len() == record_bytes(locks, 2) {
+        work.wholes = read(outline, record, PURPOSE_2, |it, record| {
+            let rungs = vec![signed(it.first(), record)?, signed(it.top(), record)?];
+            Some(Ladder::new(it.take.value, rungs))
         })?;
     } else if record.len() == record_bytes(locks, 1) {
         work.parts = read(outline, record, PURPOSE_1, |penalty, record| {
@@ -145,27 +171,45 @@ fn read<S>(
     Some(parts)
 }
 
+/// An input and its outputs.
+type Rung = (Take, Vec<TxOut>);
+
 /// A revocable output, and what its signatures secure for the victim.
 struct Penalty {
     take: Take,
     victim: ScriptBuf,
-    first_fee: Amount,
+    /// Until the cheater can take it. A claim lock it can only move.
+    cheats_wait: Option<Wait>,
     /// What version 1 leaves for fees.
     budget: Amount,
 }
 
 impl Penalty {
     fn new(outline: &Outline, take: Take) -> Self {
-        Self { take, victim: outline.pay_to_other(), first_fee: FIRST_FEE, budget: BUDGET }
+        let cheats_wait = Some(outline.scripts.penalty_wait());
+        Self { take, victim: outline.pay_to_other(), cheats_wait, budget: BUDGET }
     }
 
     fn payout(&self, fee: Amount) -> TxOut {
         output(self.take.value.saturating_sub(fee), self.victim.clone())
     }
 
-    /// The outputs of each.
-    fn rungs(&self) -> [Vec<TxOut>; 2] {
-        [vec![self.payout(self.first_fee)], vec![self.payout(TOP_FEE), anchor()]]
+    fn first(&self) -> Rung {
+        let fee = if self.cheats_wait.is_some() { FIRST_FEE } else { FIRST_LOCK_FEE };
+        (self.take.clone(), vec![self.payout(fee)])
+    }
+
+    fn top(&self) -> Rung {
+        (self.take.clone(), vec![self.payout(TOP_FEE), anchor()])
+    }
+
+    /// The late rung, or a claim lock's middle one.
+    fn third(&self) -> Rung {
+        let (wait, fee) = match self.cheats_wait {
+            Some(wait) => (late_wait(wait), late_fee(self.take.value, RUNG_VBYTES)),
+            None => (Wait::default(), MIDDLE_LOCK_FEE),
+        };
+        (Take { wait, ..self.take.clone() }, vec![self.payout(fee)])
     }
 }
 
@@ -186,6 +230,6 @@ fn claim_penalties(
     let budget = BUDGET.saturating_sub(claim.value - staged.value);
     Some([
         Penalty { budget, ..Penalty::new(outline, staged) },
-        Penalty { first_fee: FIRST_LOCK_FEE, ..Penalty::new(outline, claim) },
+        Penalty { cheats_wait: None, ..Penalty::new(outline, claim) },
     ])
 }

@@ -13,6 +13,7 @@ use super::{claim, penalty};
 use crate::tx::ChainView;
 use crate::tx::bidding::{Urgency, Window, together_or_apart};
 use crate::tx::fees::LOCK_SPEND_FEE;
+use crate::tx::late::late_wait;
 use crate::tx::path::output;
 use crate::tx::published::{Outline, secrets_shown};
 use crate::tx::scripts::Wait;
@@ -103,7 +104,7 @@ pub struct Plan {
 pub struct Task<'a>(Spending<'a>);
 
 enum Spending<'a> {
-    Whole { ladder: &'a Ladder, urgency: Urgency },
+    Whole { ladder: &'a Ladder, urgency: Urgency, late_from: Height },
     Parts { parts: Vec<&'a Presigned>, urgency: Urgency, change: &'a ScriptBuf },
 }
 
@@ -162,7 +163,8 @@ impl Remedy {
     pub fn tasks(&self, published: Height, chain: &ChainView) -> (Plan, Vec<Task<'_>>) {
         let mut plan = Plan { finished: Some(published), ..Plan::default() };
         let commitment = (self.publisher, published);
-        let mut open = follow(&self.work.parts, commitment, chain, &mut plan);
+        let open = follow(&self.work.parts, commitment, chain, &mut plan);
+        let mut open = Vec::from_iter(open.into_iter().map(|(part, window, _)| (part, window)));
         let mut wholes = follow(&self.work.wholes, commitment, chain, &mut plan);
         let windows = open.iter().map(|it| it.1).chain(wholes.iter().map(|it| it.1));
         plan.deadline = windows.map(|window| window.deadline).min();
@@ -170,8 +172,10 @@ impl Remedy {
 
         let is_penalty = self.kind == RecordKind::Penalty;
         let urgency = if is_penalty { Urgency::Patient } else { Urgency::Race };
-        wholes.sort_by_key(|(_, window)| window.deadline);
-        let whole = |(ladder, window)| Task(Spending::Whole { ladder, urgency: urgency(window) });
+        wholes.sort_by_key(|(_, window, _)| window.deadline);
+        let whole = |(ladder, window, late_from)| {
+            Task(Spending::Whole { ladder, urgency: urgency(window), late_from })
+        };
         let mut tasks = Vec::from_iter(wholes.into_iter().map(whole));
         let task = |parts, urgency| Task(Spending::Parts { parts, urgency, change: &self.change });
         if is_penalty {
@@ -194,13 +198,14 @@ fn outpoints<S: Means>(parts: &[Part<S>]) -> impl Iterator<Item = OutPoint> {
     parts.iter().chain(staged).map(|part| part.spend.outpoint())
 }
 
-/// Gives what is left to take, and notes in `plan` what has become of the rest.
+/// Gives what is left to take, each with its window and its late rung's first tip. Notes in `plan`
+/// what has become of the rest.
 fn follow<'a, S: Means>(
     parts: &'a [Part<S>],
     (publisher, published): (Side, Height),
     chain: &ChainView,
     plan: &mut Plan,
-) -> Vec<(&'a S, Window)> {
+) -> Vec<(&'a S, Window, Height)> {
     let mut outputs = Vec::from_iter(parts.iter().rev().map(|part| (part, published)));
     let mut open = Vec::new();
     while let Some((part, confirmed)) = outputs.pop() {
@@ -208,7 +213,8 @@ fn follow<'a, S: Means>(
         let Some(spend) = chain.spends.spend(&outpoint) else {
             // Only a sham has a smaller output, and its fee would be the tower's to pay.
             if part.spend.value() >= LOCK_SPEND_FEE {
-                open.push((&part.spend, part.wait.window(confirmed)));
+                let late_from = late_wait(part.wait).first_tip(confirmed);
+                open.push((&part.spend, part.wait.window(confirmed), late_from));
             }
             continue;
         };
@@ -236,7 +242,16 @@ impl Task<'_> {
         }
     }
 
-    /// The highest fee rate that it pays with no coin.
+    /// Its last resort and that one's fee rate, once it is valid. No plan has it, as its fee can
+    /// be the phone's money.
+    pub fn late_rung(&self, tip: Height) -> Option<(&Transaction, Amount)> {
+        match self.0 {
+            Spending::Whole { ladder, late_from, .. } if tip >= late_from => ladder.late(),
+            _ => None,
+        }
+    }
+
+    /// The highest fee rate that it pays with no coin and no late rung.
     pub fn own_rate(&self) -> Amount {
         match &self.0 {
             Spending::Whole { ladder, .. } => ladder.top_rate(),
@@ -267,7 +282,7 @@ impl Task<'_> {
         top_up: impl FnOnce(Amount) -> Option<TopUp<'c>>,
     ) -> Vec<Transaction> {
         match self.0 {
-            Spending::Whole { ladder, urgency } => {
+            Spending::Whole { ladder, urgency, .. } => {
                 let (rung, shortfall) = ladder.offer(urgency, &chain);
                 let child = top_up(shortfall).map(|top_up| child(rung, top_up));
                 [rung.clone()].into_iter().chain(child).collect()

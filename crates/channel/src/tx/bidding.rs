@@ -25,7 +25,7 @@ const LEISURE_BLOCKS: Height = 64;
 
 /// The blocks in which a transaction must confirm.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Window {
+pub struct Window {
     /// The tip at which it could first be offered.
     pub from: Height,
     /// The last block in which nobody else can take the output.
@@ -86,6 +86,12 @@ impl Window {
     pub fn can_wait(self, tip: Height) -> bool {
         let patience = self.from.saturating_add(PATIENCE_BLOCKS);
         tip < patience.max(self.from.midpoint(self.deadline)) && tip + SETTLE_BLOCKS < self.deadline
+    }
+
+    /// Whether it is in the last of so many `parts`, or in its last few blocks.
+    pub fn is_in_last(self, parts: Height, tip: Height) -> bool {
+        let part = self.deadline.saturating_sub(self.from) / parts;
+        self.deadline.saturating_sub(tip) <= part.max(PRESSING_BLOCKS)
     }
 
     /// For a timeout, which races a late preimage from its first block.

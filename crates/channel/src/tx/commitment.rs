@@ -175,7 +175,10 @@ impl Commitment {
                 let revocation = &state.revocation_hashes[side];
                 PlacedLock { scripts, kind, revocation, claim, outpoint }
             };
-            placed(Side::Host).successes().into_iter().chain(placed(Side::Guest).dear_stage())
+            let (host, guest) = (placed(Side::Host), placed(Side::Guest));
+            let dear =
+                [guest.dear_stage(), host.late_rung(Side::Host), guest.late_rung(Side::Guest)];
+            host.successes().into_iter().chain(dear.into_iter().flatten())
         };
         let claims = state.claims.iter().enumerate().filter(|_| kind.has_joint_successes());
         claims.flat_map(spends).map(|spend| spend.digest()).collect()

@@ -7,6 +7,7 @@ mod exit;
 mod farewell;
 pub(crate) mod fees;
 mod funding;
+pub(crate) mod late;
 pub(crate) mod path;
 pub(crate) mod published;
 pub(crate) mod scripts;
@@ -15,6 +16,7 @@ pub(crate) mod sweep;
 mod view;
 mod waiving;
 
+pub use bidding::Window;
 pub use coins::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 pub use commitment::Commitment;
 pub use exit::Exit;

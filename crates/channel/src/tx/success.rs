@@ -11,8 +11,9 @@ use tallyfern_wire::{Amount, RevocationHash};
 use super::bidding::RACE_FEE_RATE;
 use super::commitment::Joint;
 use super::fees::BUDGET;
+use super::late::{has_late_claim, late_fee, late_wait};
 use super::path::{input, output, transaction};
-use super::scripts::{Scripts, anchor};
+use super::scripts::{Scripts, anchor, claim_wait};
 
 /// Where a success in the host's commitment pays the phone.
 pub(crate) const PAYOUT: u32 = 0;
@@ -71,6 +72,21 @@ impl PlacedLock<'_> {
         let tx = transaction(0, vec![input(outpoint, DEAR_DELAY)], vec![staged, anchor()]);
         Some(Joint::new(tx, leaves.path_of(Side::Guest), claim.amount + BUDGET))
     }
+
+    /// A success or a second stage, by the commitment's `publisher`.
+    pub fn late_rung(self, publisher: Side) -> Option<Joint> {
+        let Self { scripts, kind, revocation, claim, outpoint } = self;
+        let value = has_late_claim(kind, claim).then_some(claim.amount + BUDGET)?;
+        let rest = value - late_fee(value, success_vbytes(claim.hashes.len()));
+        let payout = match publisher {
+            Side::Host => output(rest, scripts.pay_to(Side::Guest)),
+            Side::Guest => scripts.revocable(Side::Guest, revocation).output(rest),
+        };
+        let wait = late_wait(claim_wait(claim));
+        let tx = transaction(wait.until, vec![input(outpoint, wait.blocks)], vec![payout]);
+        let path = scripts.claim(kind, publisher, revocation, claim).path_of(Side::Guest);
+        Some(Joint::new(tx, path, value))
+    }
 }
 
 /// How many successes a lock of `hashes` payments has in the host's commitment.
@@ -84,6 +100,10 @@ pub(crate) fn has_dear_stage(claim: &ClaimLock) -> bool {
 
 /// The deadline fee, if that leaves half of the budget.
 fn thrifty_fee(hashes: usize) -> Option<Amount> {
-    let fee = (THRIFTY_VBYTES + HASH_VBYTES * hashes as u64) * RACE_FEE_RATE;
+    let fee = success_vbytes(hashes) * RACE_FEE_RATE;
     (fee <= BUDGET / 2).then_some(fee)
+}
+
+fn success_vbytes(hashes: usize) -> u64 {
+    THRIFTY_VBYTES + HASH_VBYTES * hashes as u64
 }

@@ -133,7 +133,7 @@ fn a_guest_signs_no_claim_lock_without_the_hosts_successes_and_keeps_them() {
     let [mut host, mut guest] = make(Phone, None, 1);
     let claims = vec![claim(0..1, 100), claim(1..2, 50_000), claim(2..400, 100)];
     let step = host.draft(Changes { claims, ..Changes::default() }, None).unwrap();
-    assert_eq!(step.successes.len(), 2 + 3 + 1);
+    assert_eq!(step.successes.len(), 2 + 5 + 1);
     for at in 0..step.successes.len() {
         let (mut lacking, mut wrong) = (step.clone(), step.clone());
         lacking.successes.remove(at);

@@ -18,11 +18,11 @@ use crate::world::*;
 fn one_block_gives_a_sleeping_victim_the_whole_channel_less_fees() {
     let claims: Vec<_> = (0..4).map(|it| claim(it..it + 1, 5000)).collect();
     let cases = [
-        (0, vec![], vec![], [160, 96]),
-        (BALANCES, vec![], vec![], [160, 96]),
-        (10, vec![hold(8, 90), hold(9, 1)], vec![], [160, 96]),
-        (10, vec![], vec![claim(0..500, 5000)], [424, 232]),
-        (10, vec![hold(9, 1)], claims, [1216, 640]),
+        (0, vec![], vec![], [224, 96]),
+        (BALANCES, vec![], vec![], [224, 96]),
+        (10, vec![hold(8, 90), hold(9, 1)], vec![], [224, 96]),
+        (10, vec![], vec![claim(0..500, 5000)], [616, 232]),
+        (10, vec![hold(9, 1)], claims, [1792, 640]),
     ];
     for ((guest, holds, claims, record_bytes), is_old) in
         cases.into_iter().flat_map(|case| [(case.clone(), false), (case, true)])
@@ -109,10 +109,11 @@ fn a_tower_that_comes_too_late_says_so() {
 fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
     for (claims, payments, record_bytes) in [
         (vec![claim(0..1, 1)], 1, 520),
-        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1520),
+        (vec![claim(0..1, 24_000)], 1, 776),
+        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1160),
         (vec![claim(0..500, 5000)], 500, 17_664),
         (
-            (0..4).map(|at| claim(at * 500..(at + 1) * 500, 5000)).collect(),
+            (0..4).map(|at| claim(at * 500..(at + 1) * 500, 50_000)).collect(),
             2000,
             MAX_CLAIM_RECORD_BYTES,
         ),

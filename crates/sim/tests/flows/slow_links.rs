@@ -133,13 +133,17 @@ fn a_payee_that_misses_the_switch_signs_nothing_uncovered_and_is_paid_all_the_sa
     }
 }
 
-fn with_backlog(payments: usize, (rtt_ms, kbit_s): (u64, Option<u64>)) -> World {
+fn with_backlog(payments: usize, link: (u64, Option<u64>)) -> World {
+    with_backlog_of(100, payments, link)
+}
+
+fn with_backlog_of(amount: u64, payments: usize, (rtt_ms, kbit_s): (u64, Option<u64>)) -> World {
     // Each payer has few enough payments to be no flood.
     let payers = 2..2 + payments.div_ceil(60);
     let mut world =
         World::new(Shape { phones: payers.end, penalty_window: 1800, ..Shape::default() });
     for payer in payers.clone().cycle().take(payments) {
-        world.pay(payer, PAYEE, 100, Expiry::After(43_200)).unwrap();
+        world.pay(payer, PAYEE, amount, Expiry::After(43_200)).unwrap();
     }
     payers.for_each(|payer| visit(&mut world, payer));
     (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (rtt_ms, kbit_s);
@@ -172,6 +176,14 @@ fn each_link_carries_its_backlog_within_30_seconds_on_one_connection() {
 #[test]
 fn the_slowest_and_narrowest_link_carries_30_payments_within_30_seconds() {
     assert_carries((3000, Some(8)), 30);
+}
+
+/// Their claim locks are large enough to have late rungs.
+#[test]
+#[should_panic(expected = "takes over 30 s")]
+fn the_narrowest_link_carries_60_larger_payments_within_30_seconds() {
+    let wait_ms = wait_ms(&mut with_backlog_of(10_000, 60, (100, Some(8))), 60);
+    assert!(wait_ms <= 30_000, "it takes over 30 s: {wait_ms} ms");
 }
 
 fn assert_each_wake_collects(wake_ms: u64) {

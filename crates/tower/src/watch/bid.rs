@@ -6,7 +6,7 @@ use std::mem::take;
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::Rejection;
 use tallyfern_channel::records::{Plan, Task};
-use tallyfern_channel::tx::ChainView;
+use tallyfern_channel::tx::{ChainView, Window};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::{Amount, Height};
@@ -15,9 +15,6 @@ use super::purse::{Loan, Purse};
 
 /// What a mate's coin and its change add to an offer.
 const COIN_VBYTES: u64 = 101;
-/// With this few blocks left, or a quarter of the window, any rival that lingers is outbid,
-/// and an offer that misses a block is raised.
-pub(super) const LAST_BLOCKS: Height = 8;
 /// How much each missed block raises a bid, and so the most by which it overpays.
 const RAISE: Amount = 4;
 
@@ -89,8 +86,9 @@ impl Funded {
     }
 }
 
-pub(super) fn is_late((published, deadline): (Height, Height), tip: Height) -> bool {
-    deadline.saturating_sub(tip) <= (deadline.saturating_sub(published) / 4).max(LAST_BLOCKS)
+/// From then on any rival that lingers is outbid, and an offer that misses a block is raised.
+pub(super) fn is_late(window: Window, tip: Height) -> bool {
+    window.is_in_last(4, tip)
 }
 
 impl Bid {
@@ -113,7 +111,7 @@ impl Bid {
         if self.offered_at.replace(chain.tip).is_some_and(|earlier| earlier < chain.tip) {
             self.missed_rate = Some(self.tried_rate);
         }
-        let may_raise = haste == Haste::Last;
+        let (may_raise, quote) = (haste == Haste::Last, chain.fee_rate);
         let raised = self.raised_rate(task).filter(|&rate| may_raise && rate > chain.fee_rate);
         let raised =
             raised.map(|fee_rate| self.fund(task, ChainView { fee_rate, ..chain }, haste, purse));
@@ -134,6 +132,13 @@ impl Bid {
         } else if let Some((pool, fee)) = pool {
             (plan.offers, coins) = (task.offers_with(chain, &pool, purse.key(), fee), pool);
         }
+        // It follows the others, so it replaces no child that pays more.
+        let late = task.late_rung(chain.tip).filter(|&(_, rate)| {
+            let coins_have_failed =
+                |missed| is_short || (rate >= quote && (lacks_coin || missed >= rate));
+            may_raise && self.missed_rate.is_some_and(coins_have_failed)
+        });
+        plan.offers.extend(late.map(|(rung, _)| rung.clone()));
         let coin = coins.first().copied();
         if coins != self.coins {
             self.new_coins = coins;
@@ -215,19 +220,14 @@ impl Bid {
     /// that is dearer than that to replace, and yet lingers, is not a tower's: it is a large
     /// transaction at a low rate, made to keep the remedy out. A cheaper one keeps it out as well,
     /// so late in the window even a mate's, or this tower's own, is outbid.
-    pub fn rate_to_unpin(
-        &self,
-        (published, deadline): (Height, Height),
-        tip: Height,
-        going_rate: Amount,
-    ) -> Option<Amount> {
+    pub fn rate_to_unpin(&self, window: Window, tip: Height, going_rate: Amount) -> Option<Amount> {
         let Rival { offer, since, fee_to_replace } = self.rival?;
-        let left = deadline.saturating_sub(tip);
+        let left = window.deadline.saturating_sub(tip);
         // At the very end, the bid that replaces it needs those blocks itself.
         let patience = if left <= CONFIRM_BLOCKS { 1 } else { CONFIRM_BLOCKS };
         let lingers = tip >= since.saturating_add(patience);
         let is_dear = fee_to_replace / (offer.vbytes + COIN_VBYTES) / 2 > going_rate;
         let rate = fee_to_replace.div_ceil(offer.vbytes).max(going_rate);
-        (lingers && (is_dear || is_late((published, deadline), tip))).then_some(rate)
+        (lingers && (is_dear || is_late(window, tip))).then_some(rate)
     }
 }

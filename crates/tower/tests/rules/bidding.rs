@@ -113,7 +113,6 @@ fn breach_of_most_of_a_window() -> (Rig, Vec<Channel>) {
 }
 
 #[test]
-#[should_panic(expected = "victims pay over 15,000")]
 fn with_no_flood_a_mass_breach_costs_no_victim_two_dear_rungs() {
     let (mut rig, channels) = breach_of_most_of_a_window();
     rig.mine(120);

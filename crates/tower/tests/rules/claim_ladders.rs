@@ -82,12 +82,13 @@ fn a_flood_just_above_a_claims_own_rate_is_outbid() {
     }
 }
 
-/// The relay replaces whatever is on the anchor, a miner undoes its child, and it offers the cheap rung.
+/// The relay replaces any child or late rung, a miner undoes its child, and it offers the cheap rung.
 fn is_claimed_though_children_are_cycled(payments: usize, flood: f64) -> bool {
     are_all_claimed(rig_that_forgets(4), (1, payments), flood, |rig, [cheap, full], _| {
         rig.follow();
         let elsewhere = burn(rig, 2_000_000, 1);
-        rig.ledger.submit(on_anchor(elsewhere.clone(), &full[0])).ok();
+        let child = on_anchor(elsewhere.clone(), &full[0]);
+        rig.ledger.submit_package(vec![full[0].clone(), child]).ok();
         rig.ledger.force(elsewhere).unwrap();
         rig.ledger.submit(cheap[0].clone()).ok();
     })

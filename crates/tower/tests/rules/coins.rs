@@ -108,9 +108,9 @@ fn a_claim_that_the_chain_calls_invalid_is_offered_after_the_penalties() {
     rig.cover(&channel, &[channel.penalty(0)]);
     rig.offers.clear();
     rig.publish(channel.commitment(0));
-    // The penalty, and then the sham and its child.
+    // The penalty, and then the sham, its child and its late rung.
     let are_taken = Vec::from_iter(rig.offers.iter().map(|(_, result)| result.is_ok()));
-    assert_eq!(are_taken, [true, false, false]);
+    assert_eq!(are_taken, [true, false, false, false]);
 }
 
 /// The relay closes so many channels with itself in the same block, each over a full, valid lock.
@@ -173,6 +173,7 @@ fn claim_beside_a_pinned_sham(mut rig: Rig) {
 }
 
 /// Each sham costs the towers what a true claim does, so enough of them use up any funds.
+/// These locks are worth under a fifth of the flood's fee, so their late rungs cannot meet it.
 #[test]
 #[should_panic(expected = "the relay can take the lock")]
 fn shams_that_cost_more_than_the_towers_have_do_not_keep_a_true_claim_out() {

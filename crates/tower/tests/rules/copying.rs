@@ -79,7 +79,7 @@ fn a_tower_that_once_lacked_room_for_a_copy_says_so_when_it_has_caught_up() {
     let (closed, open) = (rig.open_channel(), rig.open_channel());
     rig.cover(&closed, &[closed.penalty(0)]);
     rig.cover(&open, &[open.penalty(0)]);
-    rig.quotas.disk_bytes = 600;
+    rig.quotas.disk_bytes = 664;
     rig.start(1);
     assert_eq!(rig.records(1), 1);
     // The burial of one channel makes room for the other.

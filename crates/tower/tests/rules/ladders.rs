@@ -104,13 +104,20 @@ fn in_a_dearer_flood_a_pin_on_the_anchor_is_bought_out() {
     }
 }
 
-/// Late in each block the cheat replaces whatever is on the anchor, and a miner undoes its own child.
+/// The late rung pays too little to replace it.
+#[test]
+#[should_panic(expected = "the window has passed")]
+fn on_a_ledger_that_forgets_a_pin_too_dear_to_buy_out_keeps_no_penalty_out() {
+    assert!(is_punished_under_a_pin(4, 100.0, 8_000_000), "the window has passed");
+}
+
+/// Late in each block the cheat replaces any child or late rung, and a miner undoes its own child.
 fn is_punished_though_children_are_cycled(flood: f64) -> bool {
     let (mut rig, channel) = breach_in_a_flood(4, flood);
     let [first, top] = rungs(&channel);
     for _ in 1..WINDOW {
         let elsewhere = burn(&mut rig, 2_000_000, 1);
-        rig.ledger.submit(on_anchor(elsewhere.clone(), &top)).ok();
+        rig.ledger.submit_package(vec![top.clone(), on_anchor(elsewhere.clone(), &top)]).ok();
         rig.ledger.force(elsewhere).unwrap();
         rig.ledger.submit(first.clone()).ok();
         rig.mine(1);

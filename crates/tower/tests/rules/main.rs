@@ -14,6 +14,7 @@ mod diaries;
 mod doors;
 mod gates;
 mod ladders;
+mod late_rungs;
 mod lookups;
 mod pins;
 mod quotas;

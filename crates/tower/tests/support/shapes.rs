@@ -53,9 +53,24 @@ impl<'a> Locked<'a> {
         self
     }
 
+    pub fn with_timeout(mut self, timeout: Height) -> Self {
+        self.state.claims.iter_mut().for_each(|lock| lock.timeout = timeout);
+        self
+    }
+
+    pub fn with_amount(mut self, each: u64) -> Self {
+        self.state.claims.iter_mut().for_each(|lock| lock.amount = each);
+        self.state.balances.host = BALANCES - self.state.claims.len() as u64 * each;
+        self
+    }
+
     /// The relay's.
     pub fn commitment(&self) -> Transaction {
-        let commitment = Commitment::new(&self.channel.terms, &self.state, Side::Host);
+        self.commitment_of(Side::Host)
+    }
+
+    pub fn commitment_of(&self, publisher: Side) -> Transaction {
+        let commitment = Commitment::new(&self.channel.terms, &self.state, publisher);
         let keys = keys(self.channel);
         commitment.signed(Sides::from_fn(|side| keys[side].sign(commitment.digest())))
     }

@@ -1,0 +1,18 @@
+# Ten seeds that cycle a commitment
+
+Not fixed. Eight of 1,000 `phone` seeds from 243000000 and two of 1,000 `peer` seeds from 244000000 cost a relay money. They end in 047, 048, 086, 238, 247, 658, 850 and 869, and in 345 and 746.
+
+All have the cause of [1083](1083-the-seeds-that-fail-where-the-ledger-forgets.md). The ledger forgets, a flood at 8 times the usual fee lasts from the relay's close to the expiry, and the cheat cycles the commitment's child out in every block.
+
+| Run, with a patched simulator | Fail |
+| --- | --- |
+| As it is | 10 |
+| The cheat cycles all but commitments | 0 |
+| The flood is at 1.5, which a commitment's own fee meets | 0 |
+| A commitment with a lock prepays 12,000 more | 0 |
+| The same, with the flood at 64 | 10 |
+
+Prepaying would pass these seeds, and only move the limit from 2 times the usual fee to about 40. It would double what a stranger burns of a relay's reserve at each close in mid-claim, on this chain, where the theft does not work. So it was not kept.
+
+The long margins have made the theft a loss. The cheats paid 1.3 to 68 million for their cycles, beside the flood, and took 35,000 to 281,000. Each paid at least six times its gain.
+These runs break the first [assumption](../docs/promises.md#assumed-throughout), and no phone loses in them. The judge still reports them.
