@@ -16,3 +16,9 @@ Prepaying would pass these seeds, and only move the limit from 2 times the usual
 
 The long margins have made the theft a loss. The cheats paid 1.3 to 68 million for their cycles, beside the flood, and took 35,000 to 281,000. Each paid at least six times its gain.
 These runs break the first [assumption](../docs/promises.md#assumed-throughout), and no phone loses in them. The judge still reports them.
+
+## A payee's wait in seed 240001513
+
+Its payee signed a lock of eight payments and vanished. Its relay closed at the first one's deadline, and the others waited for that lock's timeout.
+That is the known issue of `a_payment_does_not_wait_for_a_lapsed_neighbour`. The seed takes another course since [late rungs](2460-late-rungs.md), and the bug stays.
+So its expected failure, `a_payee_whose_claim_was_closed_over_is_paid_in_time_in_its_next_channel`, is deleted, and the scripted test guards the case.

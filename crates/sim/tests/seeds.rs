@@ -42,13 +42,6 @@ fn a_reveal_that_leaves_after_its_lock_is_settled_breaks_no_rule() {
     pass([98_107_806]);
 }
 
-/// A payee whose channel has closed in mid-claim, while towers were dead, waits in its next one.
-#[test]
-#[should_panic(expected = "has waited for 30 s")]
-fn a_payee_whose_claim_was_closed_over_is_paid_in_time_in_its_next_channel() {
-    assert_eq!(random::run_with(Margins::LONG, 240_001_513, false).findings, []);
-}
-
 /// The relay has just published the channel that it would turn into one of an older kind.
 #[test]
 fn a_cheat_ages_no_channel_that_it_has_published() {
