@@ -44,6 +44,7 @@ pub(crate) struct Seeking {
     /// The phone's relay, and since when it has been dialled in vain.
     silent: Option<(RelayId, u64)>,
     has_heard_relay: bool,
+    has_heard_tower: bool,
     /// An earlier wake has waited in vain, and this one has had no word from the relay yet.
     follows_silence: bool,
     /// Set once a silent relay of the phone's has turned out to take no more phones: how it was listed.
@@ -68,6 +69,10 @@ impl Seeking {
     pub fn after(was_silent: bool) -> Self {
         Self { follows_silence: was_silent, ..Self::default() }
     }
+
+    pub fn note_towers_greeting(&mut self) {
+        self.has_heard_tower = true;
+    }
 }
 
 impl Wallet {
@@ -78,7 +83,9 @@ impl Wallet {
         self.note_silent_wake();
         let (relay, now_ms) = (self.account.relay, self.now_ms);
         let is_heard = self.session().is_some() && !self.is_visiting();
-        let is_dialled = self.session().is_none() && !self.is_visiting();
+        // A restore's own calls to towers bring any later directory, and more would clog a narrow link.
+        let is_told = self.account.recovery.is_some() && self.covered().seeking.has_heard_tower;
+        let is_dialled = self.session().is_none() && !self.is_visiting() && !is_told;
         let seeking = &mut self.covered().seeking;
         let since = seeking.silent.filter(|it| it.0 == relay).unwrap_or((relay, now_ms));
         seeking.silent = is_dialled.then_some(since);

@@ -171,7 +171,6 @@ fn a_restore_finishes_at_8_kbit_s_with_100_open_payments() {
 }
 
 #[test]
-#[should_panic(expected = "the restored wallet gets no channel")]
 fn a_restore_finishes_at_8_kbit_s_with_one_open_payment() {
     assert_restored_before_the_drain(1, 8);
 }

@@ -151,7 +151,7 @@ impl<'a> Call<'a> {
     fn hello(&self, mark: u8, least_bytes: usize) -> Hello<'_> {
         Hello {
             stamp: self.began.elapsed().as_millis() as u16,
-            round_trip_ms: self.round_trip.smoothed().as_millis() as u16,
+            round_trip_ms: self.round_trip.to_hello(),
             mark,
             message: &self.message,
             padding_bytes: least_bytes.saturating_sub(Hello::OVERHEAD_BYTES + self.message.len()),

@@ -85,6 +85,10 @@ impl Outgoing {
         !self.flights.is_empty()
     }
 
+    pub fn flying_bytes(&self) -> u64 {
+        self.flights.iter().map(|it| it.range.end - it.range.start).sum()
+    }
+
     /// What is still in a pipe counts too.
     pub fn is_bulk(&self, width: &Width) -> bool {
         self.end() - self.acknowledged > width.window_bytes() as u64
@@ -246,8 +250,7 @@ impl Outgoing {
     ) -> Option<Piece> {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
-        let flights_bytes = self.flights.iter().map(|it| it.range.end - it.range.start);
-        let with_copy = width.is_wide() || flights_bytes.sum::<u64>() <= MAX_COPIED_BYTES as u64;
+        let with_copy = width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64;
         let Flight { range, tries, .. } = &self.flights[index];
         let room = room((range.end - range.start) as usize, tries.round() + 1 >= STALLED_ROUND);
         let range = self.cut(index, room);

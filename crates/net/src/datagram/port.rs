@@ -43,7 +43,7 @@ struct Caller {
     id: Id,
     source: crate::Source,
     message: Vec<u8>,
-    round_trip: Duration,
+    round_trip_ms: u16,
     began: Instant,
     inbox: Inbox,
     place: OwnedSemaphorePermit,
@@ -175,8 +175,7 @@ impl Port {
         let inbox = self.routes.inbox(id);
         self.routes.deliver(arrival);
         let Some(inbox) = inbox else { return };
-        let round_trip = Duration::from_millis(round_trip_ms.into());
-        let caller = Caller { id, source, message, round_trip, began, inbox, place, unproven };
+        let caller = Caller { id, source, message, round_trip_ms, began, inbox, place, unproven };
         let greeted = Box::pin(self.clone().greet(caller));
         tokio::spawn(async move {
             match greeted.await {
@@ -192,7 +191,7 @@ impl Port {
         self: Arc<Self>,
         caller: Caller,
     ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, Arc<Seat>)> {
-        let Caller { id, source, message, round_trip, began, inbox, place, unproven } = caller;
+        let Caller { id, source, message, round_trip_ms, began, inbox, place, unproven } = caller;
         if !self.switchboard().accepts_soon().await {
             return None;
         }
@@ -214,7 +213,7 @@ impl Port {
         let first = patiently(limits.handshake_timeout, connection.outbox.take(WINDOW_BYTES)).await;
         let carrier = match first {
             Some(Ok(frames)) => {
-                let (courier, seal) = (Courier::listener(round_trip), Seal::new(id, handshake));
+                let (courier, seal) = (Courier::answering(round_trip_ms), Seal::new(id, handshake));
                 let socket = self.socket.get().cloned();
                 let mut carrier = Carrier::new(courier, seal, inbox, socket, began);
                 carrier.welcome_with(Welcome { message_2, mark: 0, _unproven: unproven }, frames);

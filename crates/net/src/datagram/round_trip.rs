@@ -19,6 +19,8 @@ const LONGEST_HELLO_PAUSE: Duration = Duration::from_secs(2);
 pub const SLOW_BYTE: Duration = Duration::from_millis(1);
 /// A relay and three towers.
 const SHARERS: u32 = 4;
+/// Above the longest round trip, in milliseconds.
+const SHARED_BIT: u16 = 1 << 15;
 /// Headers, and the answer that an acknowledgement rides with.
 const ANSWER_BYTES: usize = 600;
 /// The first try and the next come with a copy, and at the same pace. Then the pauses double.
@@ -44,6 +46,20 @@ impl RoundTrip {
 
     pub fn expected(outlook: Outlook) -> Self {
         Self { is_shared: outlook.is_shared, ..Self::guess(outlook.round_trip) }
+    }
+
+    /// As a hello tells it. The listener's own samples would show a shared link only once it is jammed.
+    pub fn to_hello(self) -> u16 {
+        self.smoothed.as_millis() as u16 | if self.is_shared { SHARED_BIT } else { 0 }
+    }
+
+    pub fn from_hello(field: u16) -> Self {
+        let guess = Self::guess(Duration::from_millis((field & !SHARED_BIT).into()));
+        Self { is_shared: field & SHARED_BIT != 0, ..guess }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
     }
 
     pub fn measure(&mut self, sample: Duration) {

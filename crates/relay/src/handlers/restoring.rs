@@ -12,7 +12,8 @@ use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
 use crate::borrows::RestoringHandler;
 use crate::parts::channels::Party;
 
-const BACKUP_PART_BYTES: usize = 8000;
+/// Each is a frame. A phone on a narrow link sees the backup come, and keeps it, only by whole frames.
+const BACKUP_PART_BYTES: usize = tallyfern_wire::limits::SMALL_FRAME_BYTES;
 /// What the lengths of its lists can grow by.
 const LENGTHS_BYTES: usize = 8 * MAX_BACKUP_CHANNELS;
 

@@ -2,9 +2,8 @@
 
 use tallyfern_sim::cheats::{Forger, Job, say};
 use tallyfern_sim::{Party, World};
-use tallyfern_wire::backup::{Backup, Receipt};
+use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock};
-use tallyfern_wire::codec;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{Release, ToPhone, ToRelay, Verdict};
 
@@ -192,12 +191,9 @@ fn a_payer_cannot_push_its_payees_receipts_out() {
     world.restore_from_seed(PAYEE);
     world.wake(PAYEE);
     world.run_for(10_000);
-    let macs = heard.take().into_iter().find_map(|it| {
-        let ToPhone::BackupPart(part) = it else { return None };
-        let backup: Backup = codec::decode(&part).unwrap();
-        Some(Vec::from_iter(backup.channels.iter().flat_map(|it| &it.receipts).map(|it| it.1.mac)))
-    });
-    let macs = macs.expect("it asks for its backup");
+    let backup = first_backup(&heard.take()).expect("it asks for its backup");
+    let macs =
+        Vec::from_iter(backup.channels.iter().flat_map(|it| &it.receipts).map(|it| it.1.mac));
     assert!(!macs.is_empty() && !macs.contains(&[7; 8]), "{macs:?}");
 }
 

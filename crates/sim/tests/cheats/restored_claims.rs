@@ -7,12 +7,12 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Colluder, Job, Miner};
 use tallyfern_sim::{Party, World};
-use tallyfern_wire::backup::{Backup, ChannelBackup};
+use tallyfern_wire::backup::ChannelBackup;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::{Ticket, ToTower};
-use tallyfern_wire::{Height, RelayId, codec};
+use tallyfern_wire::{Height, RelayId};
 
 use crate::scene::*;
 
@@ -113,12 +113,8 @@ fn a_record_that_is_stamped_for_another_relays_ticket_robs_nobody() {
     let told = overhear(world, (host, PHONE));
     world.partition(&[&[PHONE], &TOWERS]);
     world.wake(PAYEE);
-    let part = |it: &ToPhone| match it {
-        ToPhone::BackupPart(part) => Some(part.clone()),
-        _ => None,
-    };
-    wait(world, |_| told.borrow().iter().any(|it| part(it).is_some()));
-    let mut backup: Backup = codec::decode(&told.borrow().iter().find_map(part).unwrap()).unwrap();
+    wait(world, |_| first_backup(&told.borrow()).is_some());
+    let mut backup = first_backup(&told.borrow()).unwrap();
     let identity = world.env.shape.seed_of(RELAY).identity_key();
     for ChannelBackup { ticket, .. } in &mut backup.channels {
         *ticket = Ticket::new(RelayId(0), &identity, ticket.tag, ticket.uploader);

@@ -273,10 +273,12 @@ pub fn edit_backups(
     phone: usize,
     mut change: impl FnMut(&mut Backup) + 'static,
 ) {
+    let mut parts = BackupParts::default();
     world.rewrite((RELAY, Party::Phone(phone)), move |all| {
         for message in all {
-            if let ToPhone::BackupPart(part) = message {
-                let mut backup = codec::decode(part).unwrap();
+            if let ToPhone::BackupPart(part) = message
+                && let Some(mut backup) = parts.take(part)
+            {
                 change(&mut backup);
                 *part = codec::encode(&backup);
             }
@@ -294,4 +296,23 @@ pub fn say_farewell(
     let farewell = Farewell::new(channel.terms(), channel.state(), &signed).unwrap();
     let signature = channel.keys().signer().sign(farewell.digest());
     assert!(say(&mut world.env, RELAY, Party::Phone(phone), &ToPhone::Farewell(named, signature)));
+}
+
+#[derive(Default)]
+pub struct BackupParts(Vec<u8>);
+
+impl BackupParts {
+    /// Leaves the part empty, and gives the backup at its last one.
+    pub fn take(&mut self, part: &mut Vec<u8>) -> Option<Backup> {
+        self.0.append(part);
+        codec::decode(&self.0).ok().inspect(|_| self.0.clear())
+    }
+}
+
+pub fn first_backup(messages: &[ToPhone]) -> Option<Backup> {
+    let mut parts = BackupParts::default();
+    messages.iter().find_map(|message| match message {
+        ToPhone::BackupPart(part) => parts.take(&mut part.clone()),
+        _ => None,
+    })
 }

@@ -8,9 +8,8 @@ use bitcoin::hex::DisplayHex;
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Party, World};
 use tallyfern_wallet::{Direction, Expiry, Order};
-use tallyfern_wire::backup::Backup;
 use tallyfern_wire::envelope::{PairKey, Subject};
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Amount, codec};
 
@@ -264,10 +263,7 @@ fn labels_backups_and_a_restore_give_away_no_secret_and_no_key_of_a_phone() {
     assert!(
         payments.any(|it| matches!(&it.direction, Direction::Outgoing(sent) if sent.memo == MEMO))
     );
-    let backup = told.borrow().iter().find_map(|message| match message {
-        ToPhone::BackupPart(part) => codec::decode::<Backup>(part).ok(),
-        _ => None,
-    });
+    let backup = first_backup(&told.borrow());
     let label = bytes("the label", &backup.unwrap().channels[0].sent[0].label);
     let expected = ["relay-0.0 receives the label", "relay-0.0 stores the label"];
     assert_eq!(search.find(&servers, &[label]), expected.map(String::from).into());

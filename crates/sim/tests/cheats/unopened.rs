@@ -2,7 +2,6 @@
 
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Party, World};
-use tallyfern_wire::backup::Backup;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::payment::Letter;
@@ -16,11 +15,12 @@ fn published(shave: impl Fn(&mut ClaimLock, &World)) -> World {
     let mut world = world();
     hold(&mut world, FAR);
     let mut letter: Option<Box<Letter>> = None;
+    let mut parts = BackupParts::default();
     world.rewrite((RELAY, Party::Phone(PAYEE)), move |all| {
         for message in all {
             match message {
                 ToPhone::BackupPart(part) => {
-                    let mut backup: Backup = codec::decode(part).unwrap();
+                    let Some(mut backup) = parts.take(part) else { continue };
                     backup.channels[0].claimed = letter.iter().map(|it| *it.clone()).collect();
                     *part = codec::encode(&backup);
                 }

@@ -210,6 +210,7 @@ impl Wallet {
         if !std::mem::replace(&mut call.is_greeted, true) {
             reader.heard_ms =
                 if reader.pauses.contains_key(&call.tower) { reader.heard_ms } else { now_ms };
+            self.covered().seeking.note_towers_greeting();
             return self.on_towers_greeting(bytes);
         }
         let (tower, stage, is_quick) = (call.tower, call.stage, now_ms < call.asked_ms + QUICK_MS);
