@@ -61,7 +61,16 @@ impl IdSet {
     }
 
     pub fn contains(&self, id: OrderId) -> bool {
-        self.ranges().any(|(start, end)| (start..end).contains(&id.place()))
+        self.finder()(id)
+    }
+
+    /// As [`Self::contains`], for many ids.
+    pub fn finder(&self) -> impl Fn(OrderId) -> bool + use<> {
+        let ranges: Vec<_> = self.ranges().collect();
+        move |id| {
+            let at = ranges.partition_point(|(_, end)| *end <= id.place());
+            ranges.get(at).is_some_and(|(start, _)| *start <= id.place())
+        }
     }
 
     /// Up to `count` of its runs, from the one at `first` on.

@@ -70,19 +70,36 @@ impl Phone {
 
     /// The same id and amount always get the same coin. It calls a leave off, as any deposit does.
     pub async fn ask_faucet_as(&mut self, id: u64, amount: Amount) -> Result<(), Error> {
+        self.order_from_faucet(id, amount)?.await
+    }
+
+    /// As [`Self::ask_faucet_as`], with a wait that leaves the phone free.
+    pub fn order_from_faucet(
+        &mut self,
+        id: u64,
+        amount: Amount,
+    ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
         self.call_off_leave()?;
         let order = [id, amount].map(u64::to_le_bytes);
         let id = self.wallet.setup.seed.derive("faucet order", &[order.as_flattened()]);
-        self.draw_coin(id, amount).await.map(drop)
+        let coin = self.draw_coin(id, amount);
+        Ok(async { coin.await.map(drop) })
     }
 
-    async fn draw_coin(&self, id: Secret, amount: Amount) -> Result<Vec<Coin>, Error> {
-        let coins = self.chain.faucet_once(id.0, vec![(self.wallet.address().0, amount)]).await?;
-        let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
-        while self.chain.outputs(&outpoints).await?.contains(&OutputStatus::Unknown) {
-            sleep(FAUCET_PAUSE).await;
+    fn draw_coin(
+        &self,
+        id: Secret,
+        amount: Amount,
+    ) -> impl Future<Output = Result<Vec<Coin>, Error>> + use<> {
+        let (chain, address) = (self.chain.clone(), self.wallet.address());
+        async move {
+            let coins = chain.faucet_once(id.0, vec![(address.0, amount)]).await?;
+            let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
+            while chain.outputs(&outpoints).await?.contains(&OutputStatus::Unknown) {
+                sleep(FAUCET_PAUSE).await;
+            }
+            Ok(coins)
         }
-        Ok(coins)
     }
 
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go

@@ -151,6 +151,6 @@ impl Phone {
         self.chain = ChainClient::on_phone(&wallet.directory().chain);
         (self.wallet, self.books, self.exit, self.radio) = (wallet, books, exit, None);
         let inheritance = Some((will.heir, papers.with_books(&self.books, void)));
-        self.finish_turn_of(None, Extras { inheritance, ..Extras::default() })
+        self.finish_turn_with(Extras { inheritance, ..Extras::default() })
     }
 }

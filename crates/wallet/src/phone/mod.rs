@@ -12,6 +12,7 @@ mod keystore;
 mod leaving;
 mod orders;
 mod qr;
+mod queueing;
 mod radio;
 mod standstill;
 mod status;
@@ -46,7 +47,7 @@ pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
-pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Store};
+pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
 pub use summary::{Holdings, PaymentStatus, PaymentSummary};
 pub use transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
@@ -57,7 +58,7 @@ use self::leaving::Errands;
 use self::radio::Radio;
 use self::standstill::Standstill;
 use self::store::{Booked, Extras};
-use crate::{Direction, Event, Input, Opening, Order, OrderId, Outgoing, Setup, WakeToken, Wallet};
+use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, WakeToken, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
 const MAX_TURN_INPUTS: usize = 64;
@@ -77,6 +78,8 @@ pub struct Phone {
     exit: Option<Address>,
     /// Coins that [`Self::find_coins`] has met since. They wait for the leave to end.
     deposits: Vec<OutPoint>,
+    /// The id of a withdrawal that the next turn begins.
+    queued_withdrawal: Option<u64>,
     errands: Errands,
     standstill: Standstill,
     chain: ChainClient,
@@ -172,6 +175,7 @@ impl Phone {
             books,
             exit,
             deposits,
+            queued_withdrawal: None,
             errands,
             standstill: Standstill::new(),
             chain,
@@ -237,17 +241,8 @@ impl Phone {
     /// An order whose id was used before, however long ago, pays nothing more.
     pub fn pay(&mut self, order: Order) -> Result<Outgoing, Error> {
         let id = order.id;
-        if let Some(sent) = self.sent(id)? {
-            let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
-            return match sent.is_to(&order.invoice.payee) {
-                Some(true) if has_same_terms => Ok(sent),
-                None if has_same_terms => Err(Error::IdUnchecked(id)),
-                _ => Err(Error::IdTaken(id)),
-            };
-        }
-        self.check_id(OrderId::Payment(id))?;
-        self.wallet.pay(order)?;
-        self.finish_turn()?;
+        self.queue(vec![order])?;
+        self.store_queued()?;
         let lost = || self.store.error(Problem::Damaged("a payment cannot be found".into()));
         self.sent(id)?.ok_or_else(lost)
     }
@@ -372,7 +367,7 @@ impl Phone {
     }
 
     fn finish_turn(&mut self) -> Result<(), Error> {
-        self.finish_turn_of(None, Extras::default())
+        self.finish_turn_with(Extras::default())
     }
 
     /// For a caller that outlives a panic in one of the phone's calls. As after a failed write,
@@ -386,8 +381,8 @@ impl Phone {
         if self.write_failed { Err(self.store.error(Problem::WriteFailedEarlier)) } else { Ok(()) }
     }
 
-    /// Save, then send (R7, R8). `withdrawal` is the id of one that the turn begins.
-    fn finish_turn_of(&mut self, withdrawal: Option<u64>, extras: Extras) -> Result<(), Error> {
+    /// Save, then send (R7, R8).
+    fn finish_turn_with(&mut self, extras: Extras) -> Result<(), Error> {
         self.check_disk()?;
         // R4: after a suspension every height and answer is older than it looks, so all are dropped.
         if self.clock.has_slipped() {
@@ -410,7 +405,7 @@ impl Phone {
             .inspect_err(|_| self.write_failed = true)?;
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
-        let transfers = &books.follow(&mut self.wallet, &mut turn, withdrawal);
+        let transfers = &books.follow(&mut self.wallet, &mut turn, self.queued_withdrawal.take());
         let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
         self.store_turn(&turn, &booked, extras, now_ms)
             .inspect_err(|_| self.write_failed = true)?;

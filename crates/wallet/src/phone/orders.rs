@@ -5,10 +5,9 @@ use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, codec};
 
-use super::store::Extras;
-use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
+use super::{Address, Error, Phone, Problem, Store, Transfer, TransferStatus};
 use crate::account::Line;
-use crate::{OrderId, OutgoingStage};
+use crate::{OrderId, OutgoingStage, Wallet};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -72,6 +71,28 @@ pub(super) fn draw_id() -> u64 {
     own_id(Secret::random())
 }
 
+/// An id that the history lacks is free only once a restore has read the diary, and not found it.
+fn check_ids(
+    store: &Store,
+    wallet: &Wallet,
+    ids: impl IntoIterator<Item = OrderId>,
+) -> Result<(), Error> {
+    let is_past = store.past_ids()?.finder();
+    let is_in_doubt = wallet.read_only().is_none() && wallet.may_lack_ids();
+    ids.into_iter().try_for_each(|id| match is_past(id) {
+        true => Err(Error::IdPast(id.number())),
+        false if is_in_doubt => Err(Error::IdsUnread),
+        false => Ok(()),
+    })
+}
+
+impl Store {
+    /// For an id that the history lacks: an error unless it has never been used.
+    pub fn check_id(&self, id: OrderId) -> Result<(), Error> {
+        check_ids(self, &self.wallet()?, [id])
+    }
+}
+
 impl Phone {
     /// Equal orders get one id until that order has failed, so they are paid once. It follows from
     /// the words and the terms, so any wallet that has the order knows it again.
@@ -116,13 +137,8 @@ impl Phone {
         })
     }
 
-    /// An id that the history lacks is free only once a restore has read the diary, and not found it.
-    pub(super) fn check_id(&self, id: OrderId) -> Result<(), Error> {
-        if self.store.past_ids()?.contains(id) {
-            return Err(Error::IdPast(id.number()));
-        }
-        let is_in_doubt = self.wallet.read_only().is_none() && self.wallet.may_lack_ids();
-        if is_in_doubt { Err(Error::IdsUnread) } else { Ok(()) }
+    pub(super) fn check_ids(&self, ids: impl IntoIterator<Item = OrderId>) -> Result<(), Error> {
+        check_ids(&self.store, &self.wallet, ids)
     }
 
     /// One that no payment or withdrawal has.
@@ -168,16 +184,8 @@ impl Phone {
     /// [`crate::Event::Spliced`] follows under coverage. An id that was used before, however long ago,
     /// pays nothing more.
     pub fn withdraw_as(&mut self, id: u64, amount: Amount, to: Address) -> Result<Transfer, Error> {
-        if let Some(known) = self.store.withdrawal(id)? {
-            let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));
-            return if same { Ok(known) } else { Err(Error::WithdrawalIdTaken(id)) };
-        }
-        self.check_id(OrderId::Withdrawal(id))?;
-        if self.wallet.awaited_withdrawal() > 0 {
-            return Err(crate::FundsError::Busy.into());
-        }
-        self.wallet.withdraw(amount, to.0)?;
-        self.finish_turn_of(Some(id), Extras::default())?;
+        self.queue_withdrawal(id, amount, to)?;
+        self.store_queued()?;
         let lost = || self.store.error(Problem::Damaged("a withdrawal cannot be found".into()));
         self.store.withdrawal(id)?.ok_or_else(lost)
     }

@@ -6,7 +6,7 @@ use rusqlite::{Params, params};
 
 use super::sealing::Place;
 use super::tally::{Table, Writing};
-use super::{Entry, Store, at};
+use super::{Entry, Selection, Store, at};
 use crate::Turn;
 use crate::phone::{Books, Error, Keystore, Problem, Transfer};
 
@@ -91,24 +91,14 @@ impl Booked<'_> {
     }
 }
 
-fn page_end(before: Option<u64>) -> i64 {
+pub(super) fn page_end(before: Option<u64>) -> i64 {
     before.and_then(|number| number.try_into().ok()).unwrap_or(i64::MAX)
 }
 
 impl Store {
     /// Up to `limit` lines, newest first. For the next page, pass the last one's number.
     pub fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<HistoryLine>, Error> {
-        at(&self.path, || {
-            let (_one_moment, page) =
-                (self.connection.unchecked_transaction()?, params![page_end(before), limit]);
-            let payments = self.entries(PAGE, page)?.into_iter().map(HistoryLine::Payment);
-            let transfers = (self.transfers(PAGE, page)?.into_iter())
-                .map(|(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer });
-            let mut lines: Vec<_> = payments.chain(transfers).collect();
-            lines.sort_by_key(|line| Reverse(line.number()));
-            lines.truncate(limit as usize);
-            Ok(lines)
-        })
+        self.select(&Selection { before, limit, created_ms: 0..u64::MAX, is_incoming: None })
     }
 
     /// As [`Self::history`]. A file that does not match `keystore` is never written, so the line
@@ -149,7 +139,7 @@ impl Store {
         at(&self.path, || Ok(Books::decode(&self.part("books")?)?))
     }
 
-    fn transfers(
+    pub(super) fn transfers(
         &self,
         filter: &str,
         values: impl Params,

@@ -1,0 +1,90 @@
+//! For a wallet that stays online: many orders in one write, and one turn at a time.
+//!
+//! What is queued here is on the disk only after [`Phone::store_queued`], or any later turn. Until
+//! then nothing of it is sent, and the caller must tell nobody of it.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::Amount;
+
+use super::{Address, Error, Phone};
+use crate::{FundsError, Order, OrderId, Outgoing, OutgoingStage, Wallet};
+
+impl Wallet {
+    /// The ids of the payments that no relay has saved yet.
+    pub fn outbox(&self) -> impl Iterator<Item = u64> {
+        self.outgoing.iter().filter(|it| it.stage == OutgoingStage::Queued).map(|it| it.id)
+    }
+}
+
+fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
+    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
+    match sent.is_to(&order.invoice.payee) {
+        Some(true) if has_same_terms => Ok(()),
+        None if has_same_terms => Err(Error::IdUnchecked(order.id)),
+        _ => Err(Error::IdTaken(order.id)),
+    }
+}
+
+impl Phone {
+    /// The stored payment with the order's id. An error if that has other terms.
+    pub fn made(&self, order: &Order) -> Result<Option<Outgoing>, Error> {
+        self.sent(order.id)?.map(|sent| check_is_repeat(&sent, order).map(|()| sent)).transpose()
+    }
+
+    /// Whether all of these could be made now. None may be a repeat.
+    pub fn check_orders(&self, orders: &[Order]) -> Result<(), Error> {
+        if !orders.is_empty() {
+            self.check_ids(orders.iter().map(|order| OrderId::Payment(order.id)))?;
+            self.wallet.check_orders(orders)?;
+        }
+        Ok(())
+    }
+
+    /// Queues all that are no repeats, or none.
+    pub fn queue(&mut self, orders: Vec<Order>) -> Result<(), Error> {
+        self.check_disk()?;
+        let (mut new, mut places) = (Vec::new(), BTreeMap::new());
+        for order in orders {
+            if self.made(&order)?.is_none() {
+                if places.insert(order.id, new.len()).is_some() {
+                    return Err(Error::IdTaken(order.id));
+                }
+                new.push(order);
+            }
+        }
+        for sent in self.wallet.outgoing.iter() {
+            places.get(&sent.id).map(|&at| check_is_repeat(sent, &new[at])).transpose()?;
+        }
+        self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
+        Ok(self.wallet.pay_all(new)?)
+    }
+
+    /// As [`Self::withdraw_as`].
+    pub fn queue_withdrawal(&mut self, id: u64, amount: Amount, to: Address) -> Result<(), Error> {
+        if let Some(known) = self.store.withdrawal(id)? {
+            let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));
+            return if same { Ok(()) } else { Err(Error::WithdrawalIdTaken(id)) };
+        }
+        self.check_ids([OrderId::Withdrawal(id)])?;
+        if self.wallet.awaited_withdrawal() > 0 {
+            return Err(FundsError::Busy.into());
+        }
+        self.wallet.withdraw(amount, to.0)?;
+        self.queued_withdrawal = Some(id);
+        Ok(())
+    }
+
+    pub fn store_queued(&mut self) -> Result<(), Error> {
+        if self.wallet.account.is_unsaved() { self.finish_turn() } else { self.check_disk() }
+    }
+
+    /// Goes online, or else waits for the next turn and takes it. [`Self::take_events`] has its events.
+    pub async fn step(&mut self) -> Result<(), Error> {
+        self.check_disk()?;
+        if self.radio.is_none() {
+            return self.go_online();
+        }
+        if self.run_errand().await? { Ok(()) } else { self.next_turn().await }
+    }
+}

@@ -1,0 +1,78 @@
+//! Reading the history by time, by direction and from a given line on.
+
+use std::ops::{Range, RangeInclusive};
+
+use rusqlite::params;
+
+use super::history::page_end;
+use super::{Entry, HistoryLine, Store, at};
+use crate::phone::{Error, Problem};
+
+/// One page of the history.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    /// For the next page, the last line's number.
+    pub before: Option<u64>,
+    pub limit: u32,
+    /// From the Unix epoch.
+    pub created_ms: Range<u64>,
+    /// With a value, only payments that came in, or only those that went out.
+    pub is_incoming: Option<bool>,
+}
+
+impl Store {
+    /// Newest first.
+    pub fn select(&self, selection: &Selection) -> Result<Vec<HistoryLine>, Error> {
+        let &Selection { before, limit, ref created_ms, is_incoming } = selection;
+        let [from, to] = [created_ms.start, created_ms.end].map(|it| page_end(Some(it)));
+        let direction = is_incoming.map(|it| format!("AND (order_id IS NULL) = {it}"));
+        let filter = format!(
+            "WHERE number < ? AND created_ms >= ? AND created_ms < ? {} ORDER BY number DESC LIMIT ?",
+            direction.unwrap_or_default()
+        );
+        at(&self.path, || {
+            let _one_moment = self.connection.unchecked_transaction()?;
+            let page = params![page_end(before), from, to, limit];
+            let mut lines =
+                Vec::from_iter(self.entries(&filter, page)?.into_iter().map(HistoryLine::Payment));
+            if is_incoming.is_none() {
+                let line = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
+                lines.extend(self.transfers(&filter, page)?.into_iter().map(line));
+            }
+            lines.sort_by_key(|line| std::cmp::Reverse(line.number()));
+            lines.truncate(limit as usize);
+            Ok(lines)
+        })
+    }
+
+    /// Up to `limit` payments with this number or a higher one, oldest first. Damaged rows are left out.
+    pub fn payments_from(&self, number: u64, limit: u32) -> Result<Vec<Entry>, Error> {
+        at(&self.path, || {
+            let query =
+                "SELECT number, created_ms, body FROM payments WHERE number >= ? ORDER BY number";
+            let mut statement = self.connection.prepare_cached(query)?;
+            let rows =
+                statement.query_map([page_end(Some(number))], |row| Ok(self.entry(row).ok()))?;
+            let sound = rows.filter_map(Result::transpose).take(limit as usize);
+            sound.map(|row| row.map_err(Problem::from)).collect()
+        })
+    }
+
+    /// As [`Self::order`], for the highest of these ids that has one. They must be below 2^63, or all from it on.
+    pub fn last_order(&self, ids: RangeInclusive<u64>) -> Result<Option<Entry>, Error> {
+        let ids = [*ids.start(), *ids.end()].map(u64::cast_signed);
+        let highest = |index: &str| {
+            let query = format!(
+                "SELECT max(order_id) FROM payments INDEXED BY {index} WHERE order_id BETWEEN ? AND ?"
+            );
+            at(&self.path, || {
+                Ok(self
+                    .connection
+                    .prepare_cached(&query)?
+                    .query_row(ids, |row| row.get::<_, Option<i64>>(0))?)
+            })
+        };
+        let id = highest("sqlite_autoindex_payments_1")?.max(highest("spare_payments")?);
+        id.map_or(Ok(None), |id| self.order(id.cast_unsigned()))
+    }
+}
