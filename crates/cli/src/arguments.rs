@@ -1,29 +1,27 @@
 //! Amounts and names as people type them.
 
 use tallyfern_wire::Amount;
+use tallyfern_wire::currency::TypedAmount;
 use tallyfern_wire::limits::MAX_AMOUNT;
-use tallyfern_wire::text::numeral;
 
 use crate::terminal::money;
 
-pub fn amount(text: &str) -> Result<Amount, String> {
-    at_least(1, text)
+/// For a wallet, which knows its currency.
+pub fn amount(text: &str) -> Result<TypedAmount, String> {
+    let typed = text.parse::<TypedAmount>().map_err(|error| error.to_string())?;
+    if typed.is_zero() { Err("an amount cannot be 0".into()) } else { Ok(typed) }
 }
 
 pub fn amount_or_zero(text: &str) -> Result<Amount, String> {
     at_least(0, text)
 }
 
-/// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
+/// In the smallest unit.
 pub fn at_least(least: Amount, text: &str) -> Result<Amount, String> {
-    let text = numeral(text);
-    let number = text.replace(',', "").parse().ok();
-    number
-        .filter(|&number| !text.contains(',') || money(number) == text)
-        .filter(|number| (least..=MAX_AMOUNT).contains(number))
-        .ok_or_else(|| {
-            format!("an amount is a whole number from {} to {}", money(least), money(MAX_AMOUNT))
-        })
+    let number = text.parse::<TypedAmount>().and_then(|it| it.worth(None));
+    number.ok().filter(|number| *number >= least).ok_or_else(|| {
+        format!("an amount is a whole number from {} to {}", money(least), money(MAX_AMOUNT))
+    })
 }
 
 pub fn relay(text: &str) -> Result<u16, String> {
@@ -52,7 +50,10 @@ mod tests {
 
     #[test]
     fn an_amount_is_read_as_printed_and_never_guessed() {
-        assert_eq!(["2500", " 2,500 ", "\u{200e}2500"].map(amount), [const { Ok(2500) }; 3]);
+        assert_eq!(
+            ["2500", " 2,500 ", "\u{200e}2500"].map(|it| amount(it).unwrap().worth(None)),
+            [const { Ok(2500) }; 3]
+        );
         for doubtful in
             ["12,50", "25\n00", "\u{202e}9001", "2.500", "1e3", "0", "-5", "", "2100000000000001"]
         {

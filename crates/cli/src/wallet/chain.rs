@@ -11,7 +11,6 @@ use tallyfern_wire::channel::SPLICE_FEE;
 use super::equal::EqualOrder;
 use super::line::{Id, Line};
 use super::online::{Needs, Online, is_synced};
-use crate::terminal::{money, warn};
 
 fn unfinished(what: &str) -> impl Fn(String) -> anyhow::Error {
     move |cause| anyhow!("{what} is not finished: {cause}. It is stored, and a sync carries on.")
@@ -29,26 +28,32 @@ pub async fn deposit(
     let mut taken = None;
     if let Some(amount) = faucet {
         let OwnId { id, is_taken } = online.order_id(id, &Intent::faucet(amount))?;
-        online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
+        let coin = online.phone.order_from_faucet(id, amount)?;
+        online.await_chain(coin).await?;
         taken = is_taken.then_some(id);
     }
     online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();
     let is_idle = matches!(wallet.status(), Status::Open | Status::NoChannel);
     if is_idle && wallet.holdings().on_chain == 0 && faucet.is_none() {
-        warn("No coins are waiting. Send some to this address, and run `deposit` again.");
+        online
+            .printer
+            .warn("No coins are waiting. Send some to this address, and run `deposit` again.");
         return Ok(());
     }
     if matches!(online.phone.wallet().status(), Status::NoChannel | Status::Closed) {
         online.phone.open_with_coins()?;
     }
-    let synced = online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?;
+    let is_taken_in = |it: &Phone| {
+        it.wallet().status() == Status::Open && it.wallet().holdings().on_chain <= 2 * SPLICE_FEE
+    };
+    let synced = online.until_idle_or(Phone::is_up_to_date, is_taken_in).await?;
     online.refuse_read_only()?;
     online.finish().await;
     synced.map_err(unfinished("the deposit"))?;
     if (1..=2 * SPLICE_FEE).contains(&online.phone.wallet().balance().on_chain) {
-        let (fee, least) = (money(SPLICE_FEE), money(2 * SPLICE_FEE));
-        warn(format_args!(
+        let [fee, least] = [SPLICE_FEE, 2 * SPLICE_FEE].map(|it| online.printer.money(it));
+        online.printer.warn(format_args!(
             "A deposit costs {fee}, so coins wait until they are worth over {least}."
         ));
     }
@@ -170,9 +175,9 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     }
     let rest = online.phone.wallet().holdings().on_chain;
     if rest > 0 && to != own {
-        warn(format_args!(
+        online.printer.warn(format_args!(
             "{} stays on chain, as it is too little to pay for its sending.",
-            money(rest)
+            online.printer.money(rest)
         ));
     }
     Ok(())

@@ -80,6 +80,7 @@ pub fn inherit(common: &Common, file: &Path, printer: &Printer) -> anyhow::Resul
     let read = File::open(file).and_then(|it| it.take(MAX_ESTATE_BYTES).read_to_end(&mut estate));
     read.with_context(|| format!("cannot read {}", file.display()))?;
     phone.inherit(&estate)?;
+    printer.count_as(phone.directory());
     printer.line(&Line::Custody(Custody::Inherited));
     printer.line(&Line::balance(phone.wallet()));
     Ok(())

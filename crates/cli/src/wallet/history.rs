@@ -6,15 +6,26 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Serialize;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::phone::{HistoryLine, PaymentSummary};
+use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::line::{Id, Line};
-use crate::terminal::money;
 
 /// The end of the year 9999, past which a date cannot be printed.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
-pub const HEADING: &str = "time                  status                  amount      fee         change  id            reference            memo";
+/// Of the columns of amounts and of fees.
+fn widths(currency: Option<&Currency>) -> [usize; 2] {
+    [13, 7].map(|digits| digits + currency.map_or(0, |it| 1 + it.code().len()))
+}
+
+pub fn heading(currency: Option<&Currency>) -> String {
+    let [wide, narrow] = widths(currency);
+    format!(
+        "time                  status           {:>wide$}  {:>narrow$}  {:>wide$}  id            reference            memo",
+        "amount", "fee", "change"
+    )
+}
 
 #[derive(Serialize)]
 pub struct Row {
@@ -93,19 +104,19 @@ impl From<HistoryLine> for Line {
     }
 }
 
-fn signed(is_in: bool, amount: Amount) -> String {
+fn signed(is_in: bool, amount: Amount, currency: Option<&Currency>) -> String {
     match amount {
         0 => "0".into(),
-        _ => format!("{}{}", if is_in { '+' } else { '-' }, money(amount)),
+        _ => format!("{}{}", if is_in { '+' } else { '-' }, shown(amount, currency)),
     }
 }
 
-impl fmt::Display for Row {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Row {
+    pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { time, status, .. } = self;
-        let amount = signed(self.direction == "in", self.amount);
-        let change = signed(self.change > 0, self.change.unsigned_abs());
-        let fee = if self.fee > 0 { money(self.fee) } else { String::new() };
+        let amount = signed(self.direction == "in", self.amount, currency);
+        let change = signed(self.change > 0, self.change.unsigned_abs(), currency);
+        let fee = if self.fee > 0 { shown(self.fee, currency) } else { String::new() };
         let id = self.id.map(|id| id.to_string()).unwrap_or_default();
         let details = match &self.details {
             Details::Payment { reference, memo, reason, .. } => {
@@ -116,8 +127,9 @@ impl fmt::Display for Row {
             }
             Details::Transfer { address } => address.clone().unwrap_or_default(),
         };
+        let [wide, narrow] = widths(currency);
         let row = format!(
-            "{time}  {status:<15}  {amount:>13}  {fee:>7}  {change:>13}  {id:<12}  {details}"
+            "{time}  {status:<15}  {amount:>wide$}  {fee:>narrow$}  {change:>wide$}  {id:<12}  {details}"
         );
         f.write_str(row.trim_end())
     }

@@ -1,24 +1,27 @@
 //! All that the wallet commands print, in words or as JSON.
 
-use std::fmt;
+use std::fmt::{self, Display};
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallyfern_wallet::phone::text::{escape_steering, quoted};
 use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wallet::{Lifetime, Span};
+use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
+use super::batch::BatchLine;
 use super::custody::{Custody, read_only_advice};
 use super::equal::EqualOrder;
 use super::history::Row;
-use crate::terminal::{harmless, money};
+use super::office::OfficeLine;
+use crate::terminal::harmless;
 
 /// In JSON it is a string, as JavaScript and jq round a number above 2^53 to another order's id.
 #[derive(Clone, Copy, Debug)]
 pub struct Id(pub u64);
 
-impl fmt::Display for Id {
+impl Display for Id {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
@@ -27,6 +30,12 @@ impl fmt::Display for Id {
 impl Serialize for Id {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map(Self).map_err(de::Error::custom)
     }
 }
 
@@ -166,6 +175,10 @@ pub enum Line {
     Transfer(Row),
     #[serde(untagged)]
     Custody(Custody),
+    #[serde(untagged)]
+    Batch(BatchLine),
+    #[serde(untagged)]
+    Office(OfficeLine),
 }
 
 #[derive(Serialize)]
@@ -175,7 +188,7 @@ pub struct Times {
     expiry_blocks: Height,
 }
 
-impl fmt::Display for Times {
+impl Display for Times {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [collect, expiry] =
             [self.collect_within_seconds, self.expiry_seconds].map(Span::from_seconds);
@@ -251,12 +264,17 @@ impl Line {
     }
 }
 
-fn with_memo(amount: Amount, memo: &str) -> String {
-    if memo.is_empty() { money(amount) } else { format!("{} {}", money(amount), quoted(memo)) }
+fn with_memo(amount: String, memo: &str) -> String {
+    if memo.is_empty() { amount } else { format!("{amount} {}", quoted(memo)) }
 }
 
-impl fmt::Display for Line {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Line {
+    pub fn in_words(&self, currency: Option<&Currency>) -> String {
+        fmt::from_fn(|f| self.write(currency, f)).to_string()
+    }
+
+    fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let money = |amount| shown(amount, currency);
         match self {
             Self::Opening { wallet, relay, resumed } => {
                 let start = if *resumed { "Carrying on with" } else { "Made" };
@@ -271,7 +289,7 @@ impl fmt::Display for Line {
                 f.write_str(if *as_uri { uri } else { invoice })
             }
             Self::Rekeyed { key } => write!(f, "The wallet is now encrypted under {key}."),
-            Self::Event { number, event } => write!(f, "{number:>6}  {event}"),
+            Self::Event { number, event } => write!(f, "{number:>6}  {}", event.in_words(currency)),
             Self::EqualOrder(equal) => equal.fmt(f),
             Self::Error { message } => f.write_str(message),
             Self::Refused { reason } => {
@@ -308,11 +326,8 @@ impl fmt::Display for Line {
                 write!(f, "{what} {id} was ordered before and is {status}. It is not paid twice.")
             }
             Self::Waiting { id, cause } => {
-                write!(
-                    f,
-                    "Payment {id} is in the outbox, and goes out with the next sync: {}.",
-                    harmless(cause)
-                )
+                let why = harmless(cause);
+                write!(f, "Payment {id} is in the outbox, and goes out with the next sync: {why}.")
             }
             Self::Rejected { id, reason } => {
                 write!(f, "Payment {id} rejected: {reason}. No money moved.")
@@ -325,10 +340,10 @@ impl fmt::Display for Line {
             Self::Delivered { id, .. } => write!(f, "Payment {id} delivered."),
             Self::Refunded { id, .. } => write!(f, "Payment {id} refunded, with its fee."),
             Self::Pending { amount, memo, .. } => {
-                write!(f, "Collecting {}...", with_memo(*amount, memo))
+                write!(f, "Collecting {}...", with_memo(money(*amount), memo))
             }
             Self::Received { amount, memo, .. } => {
-                write!(f, "Received {}.", with_memo(*amount, memo))
+                write!(f, "Received {}.", with_memo(money(*amount), memo))
             }
             Self::Lapsed { amount, .. } => {
                 write!(f, "A pending payment of {} went back to its payer.", money(*amount))
@@ -349,13 +364,20 @@ impl fmt::Display for Line {
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
             Self::Custody(line) => line.fmt(f),
-            Self::Balance(holdings) => write_balance(holdings, f),
-            Self::Payment(row) | Self::Transfer(row) => row.fmt(f),
+            Self::Batch(line) => line.write(currency, f),
+            Self::Office(line) => line.write(currency, f),
+            Self::Balance(holdings) => write_balance(holdings, currency, f),
+            Self::Payment(row) | Self::Transfer(row) => row.write(currency, f),
         }
     }
 }
 
-fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+fn write_balance(
+    holdings: &Holdings,
+    currency: Option<&Currency>,
+    f: &mut fmt::Formatter<'_>,
+) -> fmt::Result {
+    let money = |amount| shown(amount, currency);
     write!(f, "Balance: {} to spend", money(holdings.spendable))?;
     let others = [
         (holdings.sending, "on its way out"),

@@ -15,7 +15,7 @@ use super::line::Line;
 use super::online::{Needs, Online};
 use super::options::{Budget, Common, Network, New};
 use super::{Printer, is_absent, online, open_phone, read_input};
-use crate::terminal::{money, shell_word, warn};
+use crate::terminal::{shell_word, warn};
 
 pub fn existing(common: &Common) -> anyhow::Result<Option<Phone>> {
     match open_phone(common) {
@@ -47,7 +47,7 @@ fn named_directory(phone: &Phone, network: &Network) -> anyhow::Result<Option<Di
     ensure!(is_ours, "{} belongs to another network than this wallet", shell_word(path));
     ensure!(
         phone.fits_directory(&directory),
-        "{} has other tower groups or margins than this wallet",
+        "{} has other tower groups, margins or currency than this wallet",
         shell_word(path)
     );
     Ok(Some(directory))
@@ -86,6 +86,7 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
 
 fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
     let (path, directory) = (common.wallet_path(), read_directory(common, &options.network)?);
+    options.balance.worth(directory.currency.as_ref())?;
     let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
     let any = serving.map(|relay| relay.id).choose(&mut rand::rng());
     let relay = options.relay.map(RelayId).or(any).context("no relay takes new wallets")?;
@@ -99,9 +100,8 @@ fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
 
 async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {
     if online.phone.wallet().status() == Status::NoChannel {
-        online
-            .ask_chain(async |phone| phone.open_from_faucet(options.balance, FIRST_ROOM).await)
-            .await?;
+        let balance = online.printer.worth(&options.balance)?;
+        online.ask_chain(async |phone| phone.open_from_faucet(balance, FIRST_ROOM).await).await?;
     }
     let is_open = |phone: &Phone| phone.wallet().channel().is_some();
     online.until(Needs::RelayAndChain, is_open).await?.map_err(anyhow::Error::msg)
@@ -176,7 +176,10 @@ pub async fn restore(
                 .silent_relay()
                 .map_or(cause, |it| format!("{it} has not answered")),
             stuck => {
-                format!("the relay has yet to close the old channel, which has {}", money(stuck))
+                format!(
+                    "the relay has yet to close the old channel, which has {}",
+                    printer.money(stuck)
+                )
             }
         };
         let exit = online.phone.wallet().exit_height().map(|height| {

@@ -1,91 +1,86 @@
 //! `wallet`: a phone on the command line.
 
+mod batch;
 mod chain;
 mod custody;
 mod equal;
 mod handover;
+mod held;
 mod history;
 mod keys;
 mod line;
 mod making;
+mod office;
 mod offline;
 mod online;
 mod options;
+mod pay;
+mod printer;
+mod serving;
 
-use std::cell::OnceCell;
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, bail};
-use tallyfern_wallet::phone::{
-    Error, Intent, OwnId, PaymentStatus, PaymentSummary, Phone, Problem, Status, Store,
-};
-use tallyfern_wallet::{Event, Order, OutgoingStage};
-use tallyfern_wire::invoice::InvoiceError;
+use anyhow::{Context, anyhow, ensure};
+use tallyfern_serve::Door;
+use tallyfern_wallet::phone::{Error, Phone, Problem, Store};
 use tallyfern_wire::request::PaymentRequest;
-use tokio::time::Instant;
 use tracing::level_filters::LevelFilter;
 
 pub use options::Options;
 
 use self::custody::read_only_advice;
 use self::equal::EqualOrder;
-use self::line::{Id, Line};
-use self::online::{Needs, Online, is_synced};
-use self::options::{Budget, Command, Common, Pay};
+use self::held::Held;
+use self::line::Line;
+use self::online::{Needs, Online, Payments};
+use self::options::{Budget, Command, Common};
+use self::printer::Printer;
 use crate::process;
-use crate::terminal::{say, warn};
+use crate::terminal::warn;
 
 /// More than any invoice, so that the invoice's own check names an oversized one.
 const MAX_INPUT_BYTES: u64 = 64 * 1024;
 
-/// Keeps a failure to print for the end, so that it cuts no payment short.
-struct Printer {
-    json: bool,
-    failure: OnceCell<io::Error>,
-}
-
-impl Printer {
-    fn line(&self, line: &Line) {
-        self.text(&if self.json { line.to_json() } else { line.to_string() });
-    }
-
-    fn event(&self, event: Event) {
-        Line::of_event(event).inspect(|line| self.line(line));
-    }
-
-    fn text(&self, text: &str) {
-        if let Err(error) = say(text) {
-            self.failure.get_or_init(|| error);
-        }
-    }
-}
-
 pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
-    process::start_logging(LevelFilter::WARN);
-    let printer = Printer { json: common.json, failure: OnceCell::new() };
-    let runtime = process::runtime(NonZeroUsize::MIN)?;
-    let outcome = runtime.block_on(carry_out(command, common, &printer)).map_err(advise);
+    let threads = if let Command::Serve(_) = command {
+        serving::prepare_process()?
+    } else {
+        process::start_logging(LevelFilter::WARN);
+        NonZeroUsize::MIN
+    };
+    let (printer, runtime) = (Printer::new(common.json, None), process::runtime(threads)?);
+    let outcome = runtime.block_on(carry_out(command, common, &printer));
     runtime.shutdown_background();
+    conclude(outcome, printer).map(ExitCode::from)
+}
+
+/// Gives the exit code, unless it is that of an error.
+fn conclude(outcome: anyhow::Result<()>, printer: Printer) -> anyhow::Result<u8> {
+    let outcome = outcome.map_err(advise);
     if let Some(equal) = outcome.as_ref().err().and_then(|it| it.downcast_ref::<EqualOrder>()) {
-        if printer.json {
+        if printer.is_json() {
             printer.line(&Line::EqualOrder(equal.clone()));
         }
-        warn(format_args!("note: {equal}"));
-        return Ok(equal::EXIT_CODE.into());
+        printer.warn(format_args!("note: {equal}"));
+        return Ok(equal::EXIT_CODE);
     }
-    if let (Err(error), true) = (&outcome, printer.json) {
+    if let (Err(error), true) = (&outcome, printer.is_json()) {
         printer.line(&Line::Error { message: format!("{error:#}") });
     }
     outcome?;
-    let failure = printer.failure.into_inner();
-    failure.map_or(Ok(ExitCode::SUCCESS), Err).context("it is done, but could not be printed")
+    printer.check().map(|()| 0).context("it is done, but could not be printed")
 }
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
     let path = &common.wallet_path();
-    let open_store = || common.keys.open(path, Store::open_to_read).map_err(explain);
+    let open_store = || {
+        let store = common.keys.open(path, Store::open_to_read).map_err(explain)?;
+        // The words must stay readable whatever else is wrong.
+        _ = store.directory().inspect(|it| printer.count_as(it));
+        anyhow::Ok(store)
+    };
     let store = || open_store().inspect(warn_if_read_only);
     let phone = |budget| open_phone(common).map(|it| online(it, budget, printer)).map_err(explain);
     match command {
@@ -101,41 +96,67 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Inherit { estate } => handover::inherit(common, estate, printer),
         Command::Rekey => making::rekey(common, printer).map_err(explain),
         Command::Invoice(options) => offline::invoice(&store()?, options, printer),
-        Command::Pay(options) => {
-            let request = read_request(&options.invoice)?;
-            if options.quote {
-                let amount = request.amount_to_pay(options.amount)?;
-                return offline::quote(
-                    &store()?,
-                    &request.invoice,
-                    amount,
-                    options.life(),
-                    printer,
-                );
-            }
-            pay(phone(&options.budget)?, request, options).await
+        Command::Pay(options) if options.quote => {
+            let (request, store) = (input_of(command)?.parse::<PaymentRequest>()?, store()?);
+            let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
+            offline::quote(&store, &request.invoice, amount, options.life(), printer)
         }
-        Command::Sync { budget, stay } => sync(phone(budget)?, *stay).await,
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }
         Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
         Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
-        Command::Deposit { faucet, id, budget, .. } => {
-            chain::deposit(phone(budget)?, *faucet, *id).await
-        }
-        Command::Withdraw { amount, address, id, budget } => {
-            chain::withdraw(phone(budget)?, *amount, *address, *id).await
-        }
-        Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
-        Command::Close { unchecked, channel, budget } => {
-            chain::close(phone(budget)?, *unchecked, *channel).await
+        Command::Serve(options) => serving::serve(common, options, printer).await.map_err(explain),
+        Command::Token(command) => office::token(&open_store()?, command, printer),
+        Command::Webhook(command) => office::webhook(&open_store()?, command, printer),
+        _ => {
+            let budget = command.budget().expect("all other commands move money");
+            let input = input_of(command)?;
+            match Door::find(path) {
+                Some(door) => serving::forward(&door, &open_store()?, input, budget, printer),
+                None => move_money(phone(budget)?, command, &input).await,
+            }
         }
     }
 }
 
+/// The commands that run in the daemon if there is one, and else in their own process.
+async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyhow::Result<()> {
+    let printer = online.printer;
+    match command {
+        Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
+        Command::PayBatch(options) => batch::pay(online, input, options).await,
+        Command::Sync { stay, .. } => sync(online, *stay).await,
+        Command::Deposit { faucet, id, .. } => {
+            chain::deposit(online, printer.worth_if_any(faucet)?, *id).await
+        }
+        Command::Withdraw { amount, address, id, .. } => {
+            chain::withdraw(online, printer.worth(amount)?, *address, *id).await
+        }
+        Command::Leave { address, .. } => chain::leave(online, *address).await,
+        Command::Close { unchecked, channel, .. } => {
+            chain::close(online, *unchecked, *channel).await
+        }
+        _ => unreachable!("only these have a budget"),
+    }
+}
+
+/// What only the command's own process can read.
+fn input_of(command: &Command) -> anyhow::Result<String> {
+    match command {
+        Command::Pay(options::Pay { invoice, .. }) => {
+            let text = if invoice == "-" { read_input("the invoice")? } else { invoice.clone() };
+            Ok(text.parse::<PaymentRequest>().map(|_| text)?)
+        }
+        Command::PayBatch(options) => options.read_file(),
+        _ => Ok(String::new()),
+    }
+}
+
 fn open_phone(common: &Common) -> anyhow::Result<Phone> {
+    let is_served = Door::find(&common.wallet_path()).is_some();
+    ensure!(!is_served, "`tallyfern wallet serve` is running on this wallet; stop it first");
     let keystore = keys::keystore()?;
     common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))
 }
@@ -158,7 +179,7 @@ fn advise(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn online<'a>(phone: Phone, budget: &Budget, printer: &'a Printer) -> Online<'a> {
-    Online { phone, printer, deadline: Instant::now() + budget.duration() }
+    Online::new(Held::Alone(phone.into()), budget, printer)
 }
 
 fn is_absent(error: &anyhow::Error) -> bool {
@@ -175,13 +196,6 @@ fn explain(error: anyhow::Error) -> anyhow::Error {
     anyhow!("{error}; name another with --wallet, or make it with `tallyfern wallet new`")
 }
 
-fn read_request(argument: &str) -> anyhow::Result<PaymentRequest> {
-    if argument != "-" {
-        return Ok(argument.parse()?);
-    }
-    Ok(read_input("the invoice")?.parse()?)
-}
-
 fn read_input(what: &str) -> anyhow::Result<String> {
     let read = || {
         let mut bytes = Vec::new();
@@ -194,60 +208,8 @@ fn read_input(what: &str) -> anyhow::Result<String> {
     read().with_context(|| format!("cannot read {what} from standard input"))
 }
 
-async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> anyhow::Result<()> {
-    let amount = request.amount_to_pay(options.amount)?;
-    let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
-    let (wallet, invoice) = (online.phone.wallet(), request.invoice);
-    let lifetime = options.life().on(wallet.directory())?;
-    let is_new_relay = matches!(
-        invoice.payee.check_network(wallet.directory()),
-        Err(InvoiceError::UnknownRelay(_))
-    );
-    let is_between_channels = matches!(wallet.status(), Status::Closing | Status::Reopening);
-    if (is_new_relay || is_between_channels) && !options.offline {
-        online.catch_up().await?;
-    }
-    online.refuse_read_only()?;
-    let OwnId { id, is_taken } =
-        online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
-    let is_repeat = online.phone.sent(id)?.is_some();
-    if !is_repeat {
-        let fee = online.phone.wallet().fee(amount);
-        online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
-    }
-    let expiry = lifetime.expiry();
-    let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
-    online.phone.take_events().for_each(|event| online.printer.event(event));
-    if is_repeat {
-        let status = PaymentStatus::from(sent.stage).name();
-        online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
-    }
-    let mut cause = "--offline was given".into();
-    if sent.stage == OutgoingStage::Queued && !options.offline {
-        let synced = online.until(Needs::RelayAndChain, is_synced).await?;
-        online.phone.go_offline().await;
-        online.refuse_read_only()?;
-        cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
-    }
-    match online.phone.sent(id)?.map(|sent| sent.stage) {
-        Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
-        Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
-        Some(OutgoingStage::Refunded { .. }) => bail!(
-            "the payment was refunded, as its payee could not take it; pay again with a new id"
-        ),
-        Some(OutgoingStage::Saved | OutgoingStage::Delivered { .. }) => {}
-        Some(OutgoingStage::Elsewhere) | None => bail!(
-            "this wallet cannot tell whether the payment was made: ask the payee, and if it was \
-             not, pay with a new --id"
-        ),
-    }
-    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
-    let PaymentSummary { created_ms, status, .. } = entry.into();
-    let (time, status) = (history::time(created_ms), status.name());
-    online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
-}
-
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
+    online.hear_of(Payments::All);
     let is_done = Phone::is_up_to_date;
     let synced = if stay {
         let cause = online.until(Needs::Nobody, |_| false).await?;

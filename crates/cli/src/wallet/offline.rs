@@ -1,6 +1,7 @@
 //! The commands that need no network, and work while another has the wallet open.
 
 use anyhow::{Context, ensure};
+use tallyfern_serve::{Office, follow};
 use tallyfern_wallet::Life;
 use tallyfern_wallet::Wallet;
 use tallyfern_wallet::phone::{KeptEvent, Qr, Status, Store};
@@ -9,7 +10,7 @@ use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::request::PaymentRequest;
 
 use super::Printer;
-use super::history::HEADING;
+use super::history::heading;
 use super::keys;
 use super::line::Line;
 use super::options::{Picture, Request};
@@ -41,7 +42,8 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
     if !matches!(wallet.status(), Status::Open | Status::Closed) {
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
     }
-    let request = PaymentRequest::new(wallet.invoice(), options.amount, options.memo.clone())?;
+    let amount = printer.worth_if_any(&options.amount)?;
+    let request = PaymentRequest::new(wallet.invoice(), amount, options.memo.clone())?;
     printer.line(&Line::Invoice {
         invoice: request.invoice.to_string(),
         uri: request.to_string(),
@@ -94,8 +96,9 @@ pub fn history(
     // The history must stay readable whatever else is wrong, and the user has been warned.
     let checked = keys::keystore().ok().and_then(|it| store.history_on(&*it, before, limit).ok());
     let entries = checked.map_or_else(|| store.history(before, limit), Ok)?;
-    if !printer.json {
-        printer.text(if entries.is_empty() { "Nothing has happened yet." } else { HEADING });
+    if !printer.is_json() {
+        let heading = &heading(printer.currency());
+        printer.text(if entries.is_empty() { "Nothing has happened yet." } else { heading });
     }
     entries.into_iter().rev().for_each(|entry| printer.line(&entry.into()));
     Ok(())
@@ -107,12 +110,16 @@ pub fn events(
     limit: u32,
     printer: &Printer,
 ) -> anyhow::Result<()> {
+    if handled.is_some() && Office::exists(store) {
+        // The daemon's consumers must get what this one forgets.
+        follow(&Office::open(store)?, store)?;
+    }
     handled.map(|number| store.acknowledge(number)).transpose()?;
     let line = |kept: KeptEvent| {
         Line::of_event(kept.event).map(|it| Line::Event { number: kept.number, event: it.into() })
     };
     let lines: Vec<_> = store.events(limit)?.into_iter().filter_map(line).collect();
-    if lines.is_empty() && !printer.json {
+    if lines.is_empty() && !printer.is_json() {
         printer.text("No events.");
     }
     lines.iter().for_each(|line| printer.line(line));

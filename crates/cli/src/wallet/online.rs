@@ -1,17 +1,20 @@
 //! A wallet command's time online.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
+use tallyfern_serve::Seat;
 use tallyfern_wallet::phone::text::quoted;
-use tallyfern_wallet::phone::{Error, Intent, Outage, OwnId, Phone};
+use tallyfern_wallet::phone::{Error, Intent, Outage, OwnId, Phone, Status};
 use tallyfern_wallet::{Event, ReadOnly};
 use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
 use super::equal::EqualOrder;
+use super::held::Held;
 use super::line::Line;
-use crate::terminal::warn;
+use super::options::Budget;
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
@@ -26,17 +29,60 @@ pub enum Needs {
     Nobody,
 }
 
-pub struct Online<'a> {
-    pub phone: Phone,
-    pub printer: &'a Printer,
-    pub deadline: Instant,
+/// Those whose news a command prints.
+#[derive(Clone, Copy)]
+pub enum Payments {
+    All,
+    One(u64),
+    None,
 }
 
-impl Online<'_> {
+impl Payments {
+    fn covers(self, event: &Event) -> bool {
+        let id = match *event {
+            Event::Queued { id, .. }
+            | Event::Rejected { id, .. }
+            | Event::Saved { id, .. }
+            | Event::Delivered { id, .. }
+            | Event::Refunded { id, .. } => Some(id),
+            Event::Elsewhere { id, .. } => id,
+            Event::Pending { .. } | Event::Received { .. } | Event::Lapsed { .. } => None,
+            _ => return true,
+        };
+        matches!(self, Self::All) || matches!(self, Self::One(own) if id == Some(own))
+    }
+}
+
+pub struct Online<'a> {
+    pub phone: Held,
+    pub printer: &'a Printer,
+    deadline: Instant,
+    heard: Payments,
+}
+
+impl<'a> Online<'a> {
+    pub fn new(phone: Held, budget: &Budget, printer: &'a Printer) -> Self {
+        printer.count_as(phone.directory());
+        let heard = if phone.is_shared() { Payments::None } else { Payments::All };
+        Self { phone, printer, deadline: Instant::now() + budget.duration(), heard }
+    }
+
+    /// A command that has the wallet to itself prints all payments' news, as no other will.
+    pub fn hear_of(&mut self, payments: Payments) {
+        if self.phone.is_shared() {
+            self.heard = payments;
+        }
+    }
+
+    /// For a command that makes a report of its own.
+    pub fn hush(&mut self) {
+        self.heard = Payments::None;
+    }
+
     /// Goes offline, and prints the balance.
     pub async fn finish(&mut self) {
         // All is stored on the phone, so a failure here only leaves the page to the next command.
-        if self.phone.wallet().is_writing_diary() {
+        if self.phone.wallet().is_writing_diary() && !self.phone.is_shared() {
             let (printer, is_written) =
                 (self.printer, |it: &Phone| !it.wallet().is_writing_diary());
             _ = self.phone.run_until(LAST_PAGE_WAIT, |it| printer.event(it), is_written).await;
@@ -61,7 +107,8 @@ impl Online<'_> {
     pub async fn catch_up(&mut self) -> anyhow::Result<()> {
         let deadline = self.deadline;
         self.deadline -= (deadline - Instant::now()) / 2;
-        self.until(Needs::RelayAndChain, is_synced).await?.ok();
+        let is_trading = |it: &Phone| it.wallet().status() == Status::Open;
+        self.until_idle_or(is_synced, is_trading).await?.ok();
         self.deadline = deadline;
         self.refuse_read_only()
     }
@@ -71,7 +118,7 @@ impl Online<'_> {
         let relays = self.phone.wallet().unanswered_ended_relays();
         let names: Vec<_> = relays.map(|relay| relay.to_string()).collect();
         if !names.is_empty() {
-            warn(format_args!(
+            self.printer.warn(format_args!(
                 "Out of service, and silent since the restore: {}. If this wallet had a channel \
                  there that is not closed yet, its money comes only once that relay runs again. \
                  Keep the words, and ask the operator.",
@@ -90,11 +137,40 @@ impl Online<'_> {
         &mut self,
         call: impl AsyncFnOnce(&mut Phone) -> Result<(), Error>,
     ) -> anyhow::Result<()> {
-        let Ok(outcome) = timeout_at(self.deadline, call(&mut self.phone)).await else {
-            let cause = self.phone.chains_name_trouble().map(|it| format!(": {it}"));
-            bail!("the chain took longer than --wait{}", cause.unwrap_or_default());
-        };
-        Ok(outcome?)
+        let soon = Instant::now() + Seat::LONGEST_CALL;
+        let deadline = if self.phone.is_shared() { self.deadline.min(soon) } else { self.deadline };
+        let outcome = timeout_at(deadline, call(&mut self.phone)).await;
+        Ok(outcome.map_err(|_| self.slow_chain())??)
+    }
+
+    /// As [`Self::ask_chain`], for a wait that does not need the phone.
+    pub async fn await_chain(
+        &mut self,
+        wait: impl Future<Output = Result<(), Error>>,
+    ) -> anyhow::Result<()> {
+        let outcome = self.phone.meanwhile(timeout_at(self.deadline, wait)).await;
+        Ok(outcome.map_err(|_| self.slow_chain())??)
+    }
+
+    fn slow_chain(&self) -> anyhow::Error {
+        let limit = if Instant::now() < self.deadline { "the daemon can wait" } else { "--wait" };
+        let cause = self.phone.chains_name_trouble().map(|it| format!(": {it}"));
+        anyhow!("the chain took longer than {limit}{}", cause.unwrap_or_default())
+    }
+
+    /// A daemon may never be idle, and carries on by itself. So there a command waits only for `has_its_part`.
+    pub async fn until_idle_or(
+        &mut self,
+        is_idle: impl Fn(&Phone) -> bool,
+        has_its_part: impl Fn(&Phone) -> bool,
+    ) -> anyhow::Result<Result<(), String>> {
+        let is_shared = self.phone.is_shared();
+        self.until(Needs::RelayAndChain, |it| (is_shared && has_its_part(it)) || is_idle(it)).await
+    }
+
+    /// Until these payments have left the outbox.
+    pub async fn until_sent(&mut self, ids: &BTreeSet<u64>) -> anyhow::Result<Result<(), String>> {
+        self.until_idle_or(is_synced, |it| !it.wallet().outbox().any(|id| ids.contains(&id))).await
     }
 
     /// Prints events until `is_done`, or else gives the cause.
@@ -103,10 +179,11 @@ impl Online<'_> {
         needs: Needs,
         is_done: impl Fn(&Phone) -> bool,
     ) -> anyhow::Result<Result<(), String>> {
-        let (refusal, printer) = (std::cell::OnceCell::new(), self.printer);
+        let (refusal, printer, heard) = (std::cell::OnceCell::new(), self.printer, self.heard);
         let on_event = |event| match event {
             Event::OpenRefused(reason) => drop(refusal.set(reason)),
-            event => printer.event(event),
+            event if heard.covers(&event) => printer.event(event),
+            _ => {}
         };
         let is_over = |phone: &Phone| {
             let is_lasting = |outage: &Outage| outage.duration() > NO_COVERAGE_AFTER;

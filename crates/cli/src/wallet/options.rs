@@ -10,11 +10,12 @@ use clap::{Arg, Args, Subcommand, value_parser};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wallet::{Life, Span};
-use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::currency::TypedAmount;
 
 use super::keys::Keys;
-use crate::arguments::{amount, amount_or_zero, relay};
+use super::{batch, office, serving};
+use crate::arguments::{amount, relay};
 use crate::up::DEFAULT_DATA_DIR;
 
 const MAX_WAIT_SECONDS: u64 = 30 * 86_400;
@@ -129,6 +130,18 @@ pub enum Command {
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
+    /// Pay each row of a CSV file once. All rows and the total are checked first.
+    PayBatch(batch::Options),
+    /// Stay online, with an HTTP interface for your programs. The other commands then go through it.
+    Serve(serving::Options),
+    /// Add, list and remove the tokens of that interface.
+    #[command(subcommand)]
+    #[command(after_help = "Example:\n  tallyfern wallet token add till --may receive")]
+    Token(office::TokenCommand),
+    /// Add, list and remove the addresses to which `serve` posts its events.
+    #[command(subcommand)]
+    #[command(after_help = "Example:\n  tallyfern wallet webhook list")]
+    Webhook(office::WebhookCommand),
     /// Go online: send the outbox, collect payments and learn outcomes.
     #[command(after_help = "Examples:
   tallyfern wallet sync
@@ -178,7 +191,7 @@ pub enum Command {
     Deposit {
         /// First have the simulated chain's faucet send this much.
         #[arg(long, value_name = "AMOUNT", value_parser = amount, allow_negative_numbers = true)]
-        faucet: Option<Amount>,
+        faucet: Option<TypedAmount>,
         /// Your own number for the faucet's coin. The same id and amount get one coin.
         #[arg(long, requires = "faucet")]
         id: Option<u64>,
@@ -197,7 +210,7 @@ pub enum Command {
     Withdraw {
         /// What the address gets. The fee comes on top.
         #[arg(value_parser = amount, allow_negative_numbers = true)]
-        amount: Amount,
+        amount: TypedAmount,
         /// A Taproot address: bcrt1p...
         address: Address,
         /// Your own number for the withdrawal. An id is paid once, however often it is given.
@@ -233,6 +246,22 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Only for those that `serve` can run.
+    pub fn budget(&self) -> Option<&Budget> {
+        match self {
+            Self::Pay(Pay { budget, quote: false, .. })
+            | Self::PayBatch(batch::Options { budget, .. })
+            | Self::Sync { budget, .. }
+            | Self::Deposit { budget, offline: false, .. }
+            | Self::Withdraw { budget, .. }
+            | Self::Leave { budget, .. }
+            | Self::Close { budget, .. } => Some(budget),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Args)]
 pub struct Budget {
     /// The longest time to stay online.
@@ -250,8 +279,8 @@ impl Budget {
 #[derive(Args)]
 pub struct New {
     /// What the faucet gives the wallet to spend. It can be 0.
-    #[arg(long, value_name = "AMOUNT", value_parser = amount_or_zero, default_value = "1000000")]
-    pub balance: Amount,
+    #[arg(long, value_name = "AMOUNT", default_value = "1000000")]
+    pub balance: TypedAmount,
     /// The relay, such as relay-1 or 1 [default: any]
     #[arg(long, value_parser = relay)]
     pub relay: Option<u16>,
@@ -275,7 +304,7 @@ pub struct Network {
 pub struct Request {
     /// Ask for this much. It makes the invoice a URI.
     #[arg(long, value_parser = amount, allow_negative_numbers = true)]
-    pub amount: Option<Amount>,
+    pub amount: Option<TypedAmount>,
     /// Suggest a memo to the payer. It makes the invoice a URI.
     #[arg(long, short, default_value = "", hide_default_value = true)]
     #[arg(allow_hyphen_values = true, value_parser = Memo)]
@@ -305,9 +334,9 @@ pub struct Picture {
 pub struct Pay {
     /// The payee's invoice or URI, or - to read it from standard input.
     pub invoice: String,
-    /// What the payee gets. The relay's fee comes on top [default: the URI's]
+    /// What the payee gets: 2550 in the smallest unit, or "25.50 KES". The relay's fee comes on top [default: the URI's]
     #[arg(value_parser = amount_after_invoice, allow_negative_numbers = true)]
-    pub amount: Option<Amount>,
+    pub amount: Option<TypedAmount>,
     #[arg(hide = true, value_name = "MORE", value_parser = stray_word)]
     _stray_words: Vec<String>,
     /// A note that only the payee can read [default: the URI's]
@@ -371,13 +400,15 @@ impl TypedValueParser for Memo {
     }
 }
 
-fn amount_after_invoice(text: &str) -> Result<Amount, String> {
+fn amount_after_invoice(text: &str) -> Result<TypedAmount, String> {
     amount(text)
         .map_err(|rule| format!("{rule}. The invoice comes first, in quotes if it has spaces"))
 }
 
 fn stray_word(_: &str) -> Result<String, &'static str> {
-    Err("nothing follows the amount. Put quotes around an invoice or a memo that has spaces")
+    Err(
+        "nothing follows the amount. Put quotes around an invoice, an amount or a memo that has spaces",
+    )
 }
 
 fn key(text: &str) -> Result<VerifyKey, &'static str> {

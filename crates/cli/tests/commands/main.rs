@@ -2,6 +2,7 @@
 
 mod apple;
 mod bad_input;
+mod business;
 mod collecting;
 mod crashes;
 mod damage;

@@ -1,0 +1,228 @@
+//! `pay-batch`.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use encoding_rs::Encoding;
+use serde::Serialize;
+use tallyfern_serve::batches::{self, Batch, Wishes};
+use tallyfern_serve::payments::Status;
+use tallyfern_serve::sheet::{self, DecimalMark};
+use tallyfern_serve::tokens::Token;
+use tallyfern_serve::{Key, Office, Refusal};
+use tallyfern_wallet::phone::text::quoted;
+use tallyfern_wallet::{Life, Span};
+use tallyfern_wire::Amount;
+use tallyfern_wire::currency::{Currency, TypedAmount, shown};
+use tokio::task::spawn_blocking;
+
+use super::Printer;
+use super::line::Line;
+use super::online::Online;
+use super::options::Budget;
+use crate::arguments::amount;
+use crate::terminal::{count, harmless, shell_word};
+
+#[derive(Args)]
+#[group(id = "paying a batch")]
+#[command(after_help = "The file names its columns, and the unit of its amounts:
+  name,invoice,amount (KES),memo
+  Amina,tally1...,1250.50,Wages for week 1
+
+Examples:
+  tallyfern wallet pay-batch wages.csv --batch 2027-w01 --dry-run
+  tallyfern wallet pay-batch wages.csv --batch 2027-w01 --total '1,250.50 KES' --collect-within 7d")]
+pub struct Options {
+    /// The CSV file, or - to read it from standard input.
+    file: PathBuf,
+    /// Your name for this payroll. A repeat with it pays nobody twice, and reports each row again.
+    #[arg(long, value_name = "KEY")]
+    batch: Key,
+    /// Refuse the file unless its amounts add up to this.
+    #[arg(long, value_name = "AMOUNT", value_parser = amount)]
+    total: Option<TypedAmount>,
+    /// How long the payees have to collect, such as 7d. A row is then refunded [default: a day]
+    #[arg(long, value_name = "TIME")]
+    collect_within: Option<Span>,
+    // Off, as `pay-batch` is meant to pay. It shows what a file says: use it on each new one (journal 2521).
+    /// Only check the file and the balance, and report each row.
+    #[arg(long)]
+    dry_run: bool,
+    // Off, as a refunded payee may have been paid in cash since. Use it once you know that they were
+    // not (journal 2521).
+    /// Also pay the rows again that were refunded or rejected.
+    #[arg(long)]
+    resend: bool,
+    /// What stands before decimals: point or comma [default: as the amounts show]
+    #[arg(long, value_name = "MARK")]
+    decimal_mark: Option<DecimalMark>,
+    /// For a file with no byte order mark, such as windows-1252.
+    #[arg(long, value_name = "NAME", default_value = "utf-8", value_parser = encoding)]
+    encoding: &'static Encoding,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+fn encoding(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes()).ok_or("it is no encoding's name")
+}
+
+impl Options {
+    pub fn read_file(&self) -> anyhow::Result<String> {
+        let read = || {
+            let is_piped = self.file == Path::new("-");
+            let file: Box<dyn Read> =
+                if is_piped { Box::new(io::stdin()) } else { Box::new(File::open(&self.file)?) };
+            let mut bytes = Vec::new();
+            file.take(sheet::MAX_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+            ensure!(bytes.len() <= sheet::MAX_BYTES, "it is over {} bytes", sheet::MAX_BYTES);
+            let (text, encoding, is_malformed) = self.encoding.decode(&bytes);
+            ensure!(
+                !is_malformed && !text.contains('\0'),
+                "it is not text in {}. Save it as \"CSV UTF-8\", or name its encoding, as with \
+                 --encoding windows-1252",
+                encoding.name()
+            );
+            Ok(text.into_owned())
+        };
+        read().with_context(|| format!("cannot read {}", shell_word(&self.file)))
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum BatchLine {
+    Row {
+        row: usize,
+        name: String,
+        amount: Amount,
+        fee: Amount,
+        status: Status,
+        reference: Option<String>,
+        reason: Option<String>,
+    },
+    RowError {
+        row: usize,
+        message: String,
+    },
+    Batch {
+        key: Key,
+        rows: u64,
+        amount: Amount,
+        fee: Amount,
+        /// The rows that this run has paid, or with `dry_run` would pay.
+        new: u64,
+        dry_run: bool,
+    },
+}
+
+impl BatchLine {
+    pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Row { row, name, amount, status, reference, reason, .. } => {
+                let (status, amount) = (status.name(), shown(*amount, currency));
+                let reference = reference.as_deref().unwrap_or_default();
+                let name = if name.is_empty() { String::new() } else { quoted(name) };
+                let reason = reason.as_deref().unwrap_or_default();
+                let line = format!(
+                    "Row {row:>4}  {status:<9}  {amount:>17}  {reference:<19}  {name}  {reason}"
+                );
+                f.write_str(line.trim_end())
+            }
+            Self::RowError { row, message } => write!(f, "Row {row:>4}  {}", harmless(message)),
+            Self::Batch { key, rows, amount, fee, new, dry_run } => {
+                let [amount, fee] = [amount, fee].map(|it| shown(*it, currency));
+                let ([rows, new], verb) = (
+                    [rows, new].map(|it| count(*it, "row")),
+                    if *dry_run { "would order" } else { "has ordered" },
+                );
+                write!(
+                    f,
+                    "Batch {key} has {rows}, for {amount} and fees of {fee}. This run {verb} {new}."
+                )
+            }
+        }
+    }
+}
+
+pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyhow::Result<()> {
+    let (printer, &Options { ref batch, dry_run, resend, decimal_mark, .. }) =
+        (online.printer, options);
+    let list_faults = |refusal: &Refusal| {
+        for fault in refusal.rows().iter().cloned() {
+            printer
+                .line(&Line::Batch(BatchLine::RowError { row: fault.row, message: fault.message }));
+        }
+    };
+    let (text, currency) = (text.to_owned(), printer.currency().cloned());
+    let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), decimal_mark));
+    let rows = online.phone.meanwhile(reading).await?.inspect_err(list_faults)?;
+    if let Some(total) = printer.worth_if_any(&options.total)? {
+        batches::check_total(&rows, total, printer.currency())?;
+    }
+    let life = options.collect_within.map_or(Life::Usual, Life::CollectWithin);
+    let wishes = Wishes { expiry: life.on(online.phone.directory())?.expiry(), resend, dry_run };
+    online.hush();
+    if !dry_run {
+        online.catch_up().await?;
+    }
+    let office = Office::open(online.phone.store())?;
+    let put = |phone: &mut _| batches::put(&office, phone, &Token::owner(), batch, &rows, wishes);
+    let (before, new) = office.transact_with(&mut online.phone, put).inspect_err(list_faults)?;
+    if dry_run {
+        report(&before, new, true, printer);
+        return Ok(());
+    }
+    let queued = batches::get(&office, online.phone.store(), batch)?.queued();
+    let sent = if queued.is_empty() { Ok(()) } else { online.until_sent(&queued).await? };
+    let after = batches::get(&office, online.phone.store(), batch)?;
+    report(&after, new, false, printer);
+    online.finish().await;
+    judge(&after, sent)
+}
+
+fn report(batch: &Batch, new: usize, dry_run: bool, printer: &Printer) {
+    for it in &batch.rows {
+        printer.line(&Line::Batch(BatchLine::Row {
+            row: it.row,
+            name: it.name.clone(),
+            amount: it.amount.0,
+            fee: it.fee.0,
+            status: it.status,
+            reference: it.reference.clone(),
+            reason: it.reason.clone(),
+        }));
+    }
+    let (key, rows, new) = (batch.key.clone(), batch.rows.len() as u64, new as u64);
+    let (amount, fee) = (batch.amount.0, batch.fee.0);
+    printer.line(&Line::Batch(BatchLine::Batch { key, rows, amount, fee, new, dry_run }));
+}
+
+/// It succeeds only if every row is saved or delivered.
+fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
+    let those =
+        |is_so: fn(Status) -> bool| batch.rows.iter().filter(|it| is_so(it.status)).count() as u64;
+    let (queued, failed) = (those(|it| it == Status::Queued), those(Status::has_failed));
+    let cause = sent.err().unwrap_or_else(|| "the channel is not taking payments".into());
+    ensure!(
+        queued == 0,
+        "the outbox still has {}: {cause}. A sync carries on, and so does this command",
+        count(queued, "row")
+    );
+    ensure!(
+        failed == 0,
+        "the money is back for {}, which --resend pays again",
+        count(failed, "row")
+    );
+    let unknown = those(|it| it == Status::Elsewhere);
+    ensure!(
+        unknown == 0,
+        "this wallet cannot tell how {} ended: ask the payees",
+        count(unknown, "row")
+    );
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! `pay`.
+
+use anyhow::bail;
+use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
+use tallyfern_wallet::{Order, OutgoingStage};
+use tallyfern_wire::invoice::InvoiceError;
+use tallyfern_wire::request::PaymentRequest;
+
+use super::history;
+use super::line::{Id, Line};
+use super::online::{Online, Payments};
+use super::options::Pay;
+
+pub async fn pay(
+    mut online: Online<'_>,
+    request: PaymentRequest,
+    options: &Pay,
+) -> anyhow::Result<()> {
+    let amount = request.amount_to_pay(online.printer.worth_if_any(&options.amount)?)?;
+    let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
+    let (wallet, invoice) = (online.phone.wallet(), request.invoice);
+    let lifetime = options.life().on(wallet.directory())?;
+    let is_new_relay = matches!(
+        invoice.payee.check_network(wallet.directory()),
+        Err(InvoiceError::UnknownRelay(_))
+    );
+    let is_between_channels = matches!(wallet.status(), Status::Closing | Status::Reopening);
+    if (is_new_relay || is_between_channels) && !options.offline {
+        online.catch_up().await?;
+    }
+    online.refuse_read_only()?;
+    let OwnId { id, is_taken } =
+        online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
+    online.hear_of(Payments::One(id));
+    let is_repeat = online.phone.sent(id)?.is_some();
+    if !is_repeat {
+        let fee = online.phone.wallet().fee(amount);
+        online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
+    }
+    let expiry = lifetime.expiry();
+    let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
+    online.phone.take_events().for_each(|event| online.printer.event(event));
+    if is_repeat {
+        let status = PaymentStatus::from(sent.stage).name();
+        online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
+    }
+    let mut cause = "--offline was given".into();
+    if sent.stage == OutgoingStage::Queued && !options.offline {
+        let synced = online.until_sent(&[id].into()).await?;
+        online.phone.go_offline().await;
+        online.refuse_read_only()?;
+        cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
+    }
+    match online.phone.sent(id)?.map(|sent| sent.stage) {
+        Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
+        Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
+        Some(OutgoingStage::Refunded { .. }) => bail!(
+            "the payment was refunded, as its payee could not take it; pay again with a new id"
+        ),
+        Some(OutgoingStage::Saved | OutgoingStage::Delivered { .. }) => {}
+        Some(OutgoingStage::Elsewhere) | None => bail!(
+            "this wallet cannot tell whether the payment was made: ask the payee, and if it was \
+             not, pay with a new --id"
+        ),
+    }
+    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
+    let PaymentSummary { created_ms, status, .. } = entry.into();
+    let (time, status) = (history::time(created_ms), status.name());
+    online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
+}

@@ -1,0 +1,87 @@
+//! A wallet command's output, and the currency that it speaks in.
+
+use std::cell::OnceCell;
+use std::fmt::Display;
+use std::io;
+
+use tallyfern_serve::Caller;
+use tallyfern_wallet::Event;
+use tallyfern_wire::Amount;
+use tallyfern_wire::currency::{AmountError, Currency, TypedAmount, shown};
+use tallyfern_wire::directory::Directory;
+
+use super::line::Line;
+use super::serving::Said;
+use crate::terminal::{say, warn};
+
+/// Keeps a failure to print for the end, so that it cuts no payment short.
+#[derive(Default)]
+pub struct Printer {
+    json: bool,
+    /// For a command that runs in the daemon.
+    caller: Option<Caller>,
+    currency: OnceCell<Currency>,
+    failure: OnceCell<io::Error>,
+}
+
+impl Printer {
+    pub fn new(json: bool, caller: Option<Caller>) -> Self {
+        Self { json, caller, ..Self::default() }
+    }
+
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
+    /// Call it once the wallet is open, and before any amount is read or shown.
+    pub fn count_as(&self, directory: &Directory) {
+        directory.currency.clone().map(|it| self.currency.set(it));
+    }
+
+    pub fn currency(&self) -> Option<&Currency> {
+        self.currency.get()
+    }
+
+    pub fn money(&self, amount: Amount) -> String {
+        shown(amount, self.currency())
+    }
+
+    pub fn worth(&self, typed: &TypedAmount) -> Result<Amount, AmountError> {
+        typed.worth(self.currency())
+    }
+
+    pub fn worth_if_any(&self, typed: &Option<TypedAmount>) -> Result<Option<Amount>, AmountError> {
+        typed.as_ref().map(|it| self.worth(it)).transpose()
+    }
+
+    pub fn line(&self, line: &Line) {
+        self.text(&if self.json { line.to_json() } else { line.in_words(self.currency()) });
+    }
+
+    pub fn event(&self, event: Event) {
+        Line::of_event(event).inspect(|line| self.line(line));
+    }
+
+    pub fn text(&self, text: &str) {
+        let said = match &self.caller {
+            Some(caller) => Said::Output(text.into()).tell(caller),
+            None => say(text),
+        };
+        if let Err(error) = said {
+            self.failure.get_or_init(|| error);
+        }
+    }
+
+    /// A line on standard error.
+    pub fn warn(&self, line: impl Display) {
+        match &self.caller {
+            Some(caller) => drop(Said::Warning(line.to_string()).tell(caller)),
+            None => warn(line),
+        }
+    }
+
+    /// Whether all was printed.
+    pub fn check(self) -> io::Result<()> {
+        self.failure.into_inner().map_or(Ok(()), Err)
+    }
+}

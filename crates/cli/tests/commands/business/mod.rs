@@ -1,0 +1,146 @@
+//! `wallet serve` and `wallet pay-batch`.
+
+mod day;
+mod rig;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use self::rig::{Daemon, token};
+use crate::rig::{Running, SMALL_CLUSTER, Shell};
+
+/// With Bob's invoice.
+fn shillings() -> (Shell, Running, String) {
+    let shell = Shell::new();
+    let up = shell.up(&format!("{SMALL_CLUSTER} --currency KES:2"));
+    let bob = shell.alice_and_bob();
+    (shell, up, bob)
+}
+
+#[test]
+fn a_token_does_only_what_it_may_and_spends_only_its_limits() {
+    let (shell, _up, bob) = shillings();
+    let limits = "clerk --may spend --daily-limit '10 KES' --payment-limit 600";
+    let [till, clerk] = ["till --may receive", limits].map(|it| token(&shell, "alice", it));
+    let (daemon, nothing) = (Daemon::start(&shell, "alice"), &Value::Null);
+    let pay = |amount: u64| json!({"to": bob, "amount": amount.to_string()});
+    for line in ["GET /v1/info", "GET /openapi.json", "GET /nowhere", "POST /commands"] {
+        daemon.client("guess").expect(401, line, nothing);
+    }
+    let (seller, payer) = (daemon.client(&till), daemon.client(&clerk));
+    seller.expect(403, "PUT /v1/payments/a", &pay(1));
+    seller.expect(403, "PUT /v1/batches/a", &json!({"rows": [pay(1)]}));
+    for line in ["GET /v1/balance", "GET /v1/history", "GET /v1/events", "PUT /v1/closes/0"] {
+        _ = [&seller, &payer].map(|it| it.expect(403, line, nothing));
+    }
+    payer.expect(401, "POST /commands", nothing);
+    payer.expect(403, "PUT /v1/orders/a", &json!({"amount": "1"}));
+
+    assert_eq!(payer.expect(403, "PUT /v1/payments/a", &pay(600))["code"], "over_limit");
+    payer.expect(
+        422,
+        "PUT /v1/payments/a",
+        &json!({"to": bob, "amount": "599", "memo": "x".repeat(141)}),
+    );
+    payer.expect(201, "PUT /v1/payments/a", &pay(599));
+    payer.expect(200, "PUT /v1/payments/a", &pay(599));
+    payer.expect(403, "PUT /v1/batches/a", &json!({"rows": [pay(200), pay(199)]}));
+    let address = &payer.get("/v1/info")["address"];
+    payer.expect(403, "PUT /v1/withdrawals/a", &json!({"address": address, "amount": "1"}));
+
+    drop(daemon);
+    let daemon = Daemon::start(&shell, "alice");
+    let payer = daemon.client(&clerk);
+    payer.expect(403, "PUT /v1/payments/b", &pay(400));
+    payer.expect(201, "PUT /v1/payments/b", &pay(399));
+    shell.ok("wallet token remove -w alice clerk");
+    payer.expect(401, "GET /v1/payments/b", nothing);
+    assert_eq!(shell.balance("alice")["spendable"], 999_000);
+    shell.fails("wallet token add -w alice x --may spend", 1, "needs --daily-limit");
+}
+
+#[test]
+fn callers_that_race_for_one_key_pay_once() {
+    let (shell, _up, bob) = shillings();
+    let (daemon, all) =
+        (Daemon::start(&shell, "alice"), token(&shell, "alice", "all --may read,spend --no-limit"));
+    let call = |at: usize| {
+        let (client, body) =
+            (daemon.client(&all), json!({"to": bob, "amount": (500 + at % 2).to_string()}));
+        std::thread::spawn(move || client.attempt("PUT /v1/payments/one", &body).unwrap().0)
+    };
+    let mut statuses = std::array::from_fn::<_, 20, _>(call).map(|it| it.join().unwrap());
+    statuses.sort_unstable();
+    assert_eq!(statuses[..], [&[200; 9][..], &[201], &[409; 10]].concat());
+    let client = daemon.client(&all);
+    client.expect(400, "PUT /v1/payments/two", &json!({"to": bob, "amount": 500}));
+    client.expect(
+        400,
+        "PUT /v1/batches/two?dryrun=true",
+        &json!({"rows": [{"to": bob, "amount": "500"}]}),
+    );
+    assert_eq!(client.history("&payments=out").len(), 1);
+}
+
+#[test]
+fn the_other_commands_go_through_the_daemon() {
+    let (shell, _up, bob) = shillings();
+    let daemon = Daemon::start(&shell, "alice");
+    let _listener = shell.start("wallet sync -w alice --stay --wait 90");
+    let pay = format!("wallet pay -w alice {bob} '25.50 KES' --wait 90");
+    let said = shell.ok(&pay);
+    assert!(
+        said.starts_with("25.50 KES and a fee of 0.03 KES") && said.contains("saved"),
+        "{said}"
+    );
+    shell.fails(&pay, 3, "an equal order");
+    shell.fails(&format!("wallet pay -w alice {bob} 25.50"), 2, "currency's code");
+    shell.fails(&format!("wallet pay -w alice {bob} '25 USD'"), 1, "is KES, not USD");
+    let said = shell.feed("wallet pay -w alice - 9,000,000 --json", &bob).unwrap_err();
+    assert_eq!(said.matches(r#"{"kind":"error","message":"too little money"#).count(), 1, "{said}");
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_550);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+
+    shell.ok("wallet deposit -w alice --faucet '100 KES' --wait 90");
+    let address = shell.ok("wallet deposit -w bob --offline");
+    shell.ok(&format!("wallet withdraw -w alice 5000 {address} --wait 90"));
+    assert_eq!(shell.balance("alice")["spendable"], 1_000_000 - 2553 + 10_000 - 5000 - 1400);
+    shell.fails("wallet serve -w alice --listen 127.0.0.1:0", 1, "is running on this wallet");
+    assert!(shell.ok("wallet close -w alice --wait 90").contains("The close confirmed"));
+    assert!(daemon.process.stop(Signal::TERM).success());
+    shell.ok("wallet sync -w alice --wait 90");
+    shell.transfers("alice");
+}
+
+#[test]
+fn a_file_is_checked_whole_and_only_refunded_rows_are_sent_again() {
+    let (shell, _up, bob) = shillings();
+    let save = |rows: &str| {
+        std::fs::write(
+            shell.path("w.csv"),
+            format!("invoice;amount (KES)\n{rows}").replace('@', &bob),
+        )
+        .unwrap()
+    };
+    let run = "wallet pay-batch -w alice w.csv --batch w1 --wait 90";
+    save("@;9000\n@;1000");
+    shell.fails(run, 1, "too little money");
+    save("@;10,50\n@;10,5\n@;20");
+    shell.fails(run, 1, "1 of 3 rows");
+    save("@;10,50\n@;20");
+    shell.fails(&format!("{run} --total '30 KES'"), 1, "add up to 30.50 KES");
+    assert!(shell.ok(&format!("{run} --dry-run")).contains("would order 2 rows"));
+    assert!(shell.payments("alice").is_empty());
+
+    let short = format!("{run} --collect-within 10s");
+    shell.ok(&short);
+    shell.sync_until("alice", |it| it["spendable"] == 1_000_000);
+    shell.fails(&short, 1, "the money is back for 2 rows");
+    for ordered in ["has ordered 2 rows", "has ordered 0 rows"] {
+        assert!(shell.ok(&format!("{run} --resend")).contains(ordered));
+    }
+    shell.sync_until("bob", |it| it["spendable"] == 1_003_050);
+    save("@;10,50\n@;20\n@;30");
+    shell.fails(&format!("{run} --resend"), 1, "1 of 3 rows");
+    assert_eq!(shell.payments("alice").len(), 4);
+}

@@ -1,0 +1,274 @@
+//! Many payments under one key: all are checked before any is made.
+//!
+//! A row's id follows from the batch's key and the row's payee, and not from its place. So a file
+//! that was sorted anew pays nobody twice, even from a restored wallet that has lost its office.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::{Error, PaymentSummary, Phone, Store};
+use tallyfern_wallet::{Expiry, Order, OrderId};
+use tallyfern_wire::Amount;
+use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::limits::MAX_HOLDS;
+use utoipa::ToSchema;
+
+use crate::office::Record;
+use crate::payments::{Names, Status, Terms, Voucher};
+use crate::refusal::Code;
+use crate::tokens::Token;
+use crate::{Key, Office, Refusal, Time, Units};
+
+pub const MAX_ROWS: usize = MAX_HOLDS;
+const MAX_NAME_BYTES: usize = 200;
+/// How often a row can be sent. Each time has the next id.
+const SENDINGS: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// What its author would call it: in a file, the spreadsheet's number for it.
+    pub number: usize,
+    pub name: String,
+    pub terms: Terms,
+}
+
+#[derive(Clone, Copy)]
+pub struct Wishes {
+    pub expiry: Expiry,
+    /// Also pay the rows that were refunded or rejected.
+    pub resend: bool,
+    /// Only check it.
+    pub dry_run: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    expiry: Expiry,
+    rows: Vec<KeptRow>,
+}
+
+impl Record for Kept {
+    const KIND: &'static str = "batch";
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeptRow {
+    first_id: u64,
+    number: usize,
+    name: String,
+    amount: Units,
+    memo: String,
+    /// As quoted.
+    fee: Units,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Batch {
+    pub key: Key,
+    /// What the payees get, if every row is paid.
+    pub amount: Units,
+    pub fee: Units,
+    /// How many rows have each status.
+    pub counts: BTreeMap<String, usize>,
+    pub rows: Vec<RowReport>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct RowReport {
+    /// From 1.
+    pub row: usize,
+    pub name: String,
+    pub amount: Units,
+    pub fee: Units,
+    /// Of its latest sending.
+    pub status: Status,
+    pub reference: Option<String>,
+    /// Why it was rejected.
+    pub reason: Option<String>,
+    #[serde(skip)]
+    id: Option<u64>,
+}
+
+impl Batch {
+    /// The wallet's ids of the rows that are still in its outbox.
+    pub fn queued(&self) -> BTreeSet<u64> {
+        self.rows.iter().filter(|it| it.status == Status::Queued).filter_map(|it| it.id).collect()
+    }
+}
+
+impl Kept {
+    fn report(&self, store: &Store, key: Key) -> Result<Batch, Refusal> {
+        let is_past = store.past_ids()?.finder();
+        let report = |row: &KeptRow| {
+            let ids = row.first_id..=row.first_id + (SENDINGS - 1);
+            let latest = store.last_order(ids.clone())?.map(PaymentSummary::from);
+            let forgotten = ids.rev().find(|id| is_past(OrderId::Payment(*id)));
+            let latest = latest.filter(|it| it.id >= forgotten);
+            let unknown = if forgotten.is_some() { Status::Elsewhere } else { Status::Unsent };
+            Ok(RowReport {
+                row: row.number,
+                name: row.name.clone(),
+                amount: row.amount,
+                fee: latest.as_ref().map_or(row.fee, |it| Units(it.fee)),
+                status: latest.as_ref().map_or(unknown, |it| it.status.into()),
+                reference: latest.as_ref().map(|it| it.hash.reference().to_string()),
+                id: latest.as_ref().and_then(|it| it.id),
+                reason: latest.and_then(|it| it.reason),
+            })
+        };
+        let rows = self.rows.iter().map(report).collect::<Result<Vec<_>, Refusal>>()?;
+        let mut counts = BTreeMap::new();
+        rows.iter().for_each(|row| *counts.entry(row.status.name()).or_default() += 1);
+        let (amount, fee) =
+            (rows.iter().map(|it| it.amount).sum(), rows.iter().map(|it| it.fee).sum());
+        Ok(Batch { key, amount, fee, counts, rows })
+    }
+
+    fn check_is_repeated_by(&self, new: &Self, wishes: Wishes) -> Result<(), Refusal> {
+        let taken = |cause: &str| {
+            Refusal::new(Code::KeyTaken, format!("this key was used before, {cause}"))
+        };
+        let known: BTreeSet<_> = self.rows.iter().map(KeptRow::terms).collect();
+        let check = |row: &KeptRow| {
+            let cause = || taken("for a batch with no row of this payee, amount and memo");
+            (row.number, known.get(&row.terms()).ok_or_else(cause))
+        };
+        Refusal::unless_any(new.rows.iter().map(check))?;
+        if new.rows.len() != self.rows.len() {
+            return Err(taken(&format!("for a batch of {} rows", self.rows.len())));
+        }
+        let is_same = wishes.resend || new.expiry == self.expiry;
+        is_same.then_some(()).ok_or_else(|| taken("with another time to collect"))
+    }
+}
+
+impl KeptRow {
+    fn terms(&self) -> (u64, u64, String) {
+        (self.first_id, self.amount.0, self.memo.clone())
+    }
+}
+
+/// A payee's rows are told apart by their order of amount and memo.
+fn first_ids(office: &Office, key: &Key, rows: &[Row]) -> Vec<Result<u64, Refusal>> {
+    let payee = |row: &Row| row.terms.invoice.payee.payment_key.0;
+    let mut sorted: Vec<_> = rows.iter().enumerate().collect();
+    sorted.sort_by_key(|(_, row)| (payee(row), row.terms.amount, &row.terms.memo));
+    let mut ids = vec![Ok(0); rows.len()];
+    for of_payee in sorted.chunk_by(|a, b| payee(a.1) == payee(b.1)) {
+        let mut before = None::<&Row>;
+        for (rank, &(at, row)) in (0_u64..).zip(of_payee) {
+            let is_twin = |it: &&Row| {
+                (it.terms.amount, &it.terms.memo) == (row.terms.amount, &row.terms.memo)
+            };
+            let id = office.id("batch", &[key.as_ref(), &payee(row), &rank.to_le_bytes()]);
+            ids[at] = match before.replace(row).filter(is_twin) {
+                None => Ok(id - id % SENDINGS),
+                Some(twin) => Err(Refusal::invalid(format!(
+                    "row {} has the same payee, amount and memo. If both are meant, make their \
+                     memos differ",
+                    twin.number
+                ))),
+            };
+        }
+    }
+    ids
+}
+
+fn check(
+    office: &Office,
+    phone: &Phone,
+    key: &Key,
+    rows: &[Row],
+    expiry: Expiry,
+) -> Result<Kept, Refusal> {
+    check_size(rows.len())?;
+    let keep = |row: &Row, first_id| {
+        let Row { number, name, terms } = row.clone();
+        let order = terms.order(first_id, expiry);
+        phone.wallet().check_terms(&order).map_err(Error::from)?;
+        if name.len() > MAX_NAME_BYTES {
+            return Err(Refusal::invalid(format!("the name is over {MAX_NAME_BYTES} bytes")));
+        }
+        let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
+        Ok(KeptRow { first_id, number, name, amount, memo: order.memo, fee })
+    };
+    let rows = rows.iter().zip(first_ids(office, key, rows));
+    let rows = rows.map(|(row, id)| (row.number, id.and_then(|id| keep(row, id))));
+    Ok(Kept { expiry, rows: Refusal::unless_any(rows)? })
+}
+
+pub(crate) fn check_size(rows: usize) -> Result<(), Refusal> {
+    let refusal = || Refusal::invalid(format!("a batch has from 1 to {MAX_ROWS} rows"));
+    (1..=MAX_ROWS).contains(&rows).then_some(()).ok_or_else(refusal)
+}
+
+/// Queues the rows that have not been sent, and tells how many they are. The batch is as it stood
+/// before. Call it within [`Office::transact_with`].
+pub fn put(
+    office: &Office,
+    phone: &mut Phone,
+    token: &Token,
+    key: &Key,
+    rows: &[Row],
+    wishes: Wishes,
+) -> Result<(Batch, usize), Refusal> {
+    let mut kept = check(office, phone, key, rows, wishes.expiry)?;
+    if let Some(known) = office.get::<Kept>(key)? {
+        known.check_is_repeated_by(&kept, wishes)?;
+        kept.expiry = known.expiry;
+    }
+    let before = kept.report(phone.store(), key.clone())?;
+    let next_sending = |row: &Row, kept: &KeptRow, report: &RowReport| {
+        let order = |id| row.terms.clone().order(id, wishes.expiry);
+        let id = match report.id {
+            None if report.status == Status::Unsent => kept.first_id,
+            None => return Ok(None),
+            Some(latest) => {
+                phone.made(&order(latest))?;
+                if !(wishes.resend && report.status.has_failed()) {
+                    return Ok(None);
+                }
+                if latest - kept.first_id == SENDINGS - 1 {
+                    return Err(Refusal::invalid(format!("it has been sent {SENDINGS} times")));
+                }
+                latest + 1
+            }
+        };
+        let total = kept.amount.0.saturating_add(kept.fee.0);
+        token.check_payment(total)?;
+        let names = Names::of_row(key.clone(), row.name.clone());
+        Ok(Some((order(id), Voucher { names, expiry: Some(wishes.expiry), total })))
+    };
+    let all = rows.iter().zip(&kept.rows).zip(&before.rows);
+    let due = all.map(|((row, kept), report)| (row.number, next_sending(row, kept, report)));
+    let (orders, vouchers): (Vec<Order>, Vec<Voucher>) =
+        Refusal::unless_any(due)?.into_iter().flatten().unzip();
+    let count = orders.len();
+    if wishes.dry_run {
+        let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
+        token.check_charge(office, total.0, Time::now())?;
+        return Ok(phone.check_orders(&orders).map(|()| (before, count))?);
+    }
+    let charges =
+        orders.iter().zip(vouchers).map(|(order, it)| it.put(office, order.id).map(Units));
+    token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
+    office.put(key, &kept)?;
+    Ok(phone.queue(orders).map(|()| (before, count))?)
+}
+
+pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {
+    let kept: Kept = office.get(key)?.ok_or_else(|| Refusal::not_found("batch"))?;
+    kept.report(store, key.clone())
+}
+
+/// Whether the rows add up to what their author says.
+pub fn check_total(
+    rows: &[Row],
+    total: Amount,
+    currency: Option<&Currency>,
+) -> Result<(), Refusal> {
+    let Units(sum) = rows.iter().map(|row| Units(row.terms.amount)).sum();
+    let [found, said] = [sum, total].map(|it| shown(it, currency));
+    let cause = format!("nothing was paid, as the rows add up to {found}, and the total is {said}");
+    if sum == total { Ok(()) } else { Err(Refusal::invalid(cause)) }
+}

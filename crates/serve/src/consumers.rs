@@ -1,0 +1,68 @@
+//! Cursors: how far each reader of the events has come. Each token has its own readers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::office::Record;
+use crate::tokens::Token;
+use crate::{Key, Office, Refusal};
+
+const MAX_CONSUMERS: usize = 100;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cursor {
+    /// The number of the last event that has been handled.
+    #[schema(maximum = 9007199254740991_u64)]
+    pub after: u64,
+}
+
+impl Cursor {
+    /// One from an office that was lost would pass over the new one's events.
+    pub fn checked(self, office: &Office) -> Result<Self, Refusal> {
+        let (after, last) = (self.after, office.last_event()?);
+        let cause = || format!("no event has had the number {after} yet: the last is {last}");
+        if after <= last { Ok(self) } else { Err(Refusal::invalid(cause())) }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Consumers {
+    /// By name.
+    consumers: BTreeMap<String, Cursor>,
+}
+
+impl Record for Consumers {
+    const KIND: &'static str = "consumers";
+}
+
+impl Consumers {
+    pub fn of(office: &Office, token: &Token) -> Result<Self, Refusal> {
+        Ok(office.get(&token.name)?.unwrap_or_default())
+    }
+
+    /// A new consumer starts at the oldest event.
+    pub fn cursor(&self, name: &Key) -> Cursor {
+        self.consumers.get(&name.to_string()).copied().unwrap_or_default()
+    }
+}
+
+/// With `None` the consumer is forgotten.
+pub fn set(
+    office: &Office,
+    token: &Token,
+    name: &Key,
+    cursor: Option<Cursor>,
+) -> Result<(), Refusal> {
+    let Consumers { mut consumers } = Consumers::of(office, token)?;
+    match cursor {
+        Some(cursor) => consumers.insert(name.to_string(), cursor.checked(office)?),
+        None => consumers.remove(&name.to_string()),
+    };
+    if consumers.len() > MAX_CONSUMERS {
+        return Err(Refusal::invalid(format!("a token has up to {MAX_CONSUMERS} consumers")));
+    }
+    office.put(&token.name, &Consumers { consumers })
+}

@@ -1,0 +1,158 @@
+//! The wallet's events, with the caller's keys.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::Event as Happened;
+use tallyfern_wallet::phone::{KeptEvent, PaymentSummary, Store};
+use tallyfern_wire::PaymentHash;
+use utoipa::ToSchema;
+
+use crate::orders::{self, Credit, OrderState};
+use crate::payments::{Names, Status};
+use crate::{Key, Office, Refusal, Time, Units};
+
+/// Later releases may add kinds and fields. Pass over those that you do not know.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// From 1, with no gap.
+    pub number: u64,
+    pub time: Time,
+    pub kind: EventKind,
+    #[serde(flatten)]
+    pub subject: Subject,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Events {
+    /// Oldest first.
+    pub events: Vec<Event>,
+}
+
+/// The first nine are a payment's new status.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Queued,
+    Saved,
+    Delivered,
+    Refunded,
+    Rejected,
+    Pending,
+    Received,
+    Lapsed,
+    Elsewhere,
+    Deposited,
+    Withdrawn,
+    Opened,
+    Closing,
+    Closed,
+    Moved,
+    Restored,
+    HandedOver,
+    Warning,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Subject {
+    #[serde(flatten)]
+    names: Names,
+    /// The key of the order that the payment is for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order: Option<Key>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order_state: Option<OrderState>,
+    /// Names the payment on both sides.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hash: Option<String>,
+    /// The start of the hash, which a relay's support asks for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<Units>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fee: Option<Units>,
+    /// A stranger's text, if the payment came in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    memo: Option<String>,
+    /// Of a rejection or a warning.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+}
+
+impl Subject {
+    fn payment(hash: PaymentHash) -> Self {
+        let reference = Some(hash.reference().to_string());
+        Self { hash: Some(hash.to_string()), reference, ..Self::default() }
+    }
+
+    fn sent(office: &Office, store: &Store, id: u64) -> Result<Self, Refusal> {
+        let names = Names::of_payment(office, id)?;
+        // A damaged row must not hold up every later event.
+        let Ok(Some(entry)) = store.order(id) else { return Ok(Self { names, ..Self::default() }) };
+        let PaymentSummary { hash, amount, fee, memo, .. } = entry.into();
+        let (amount, fee) = (Some(Units(amount)), Some(Units(fee)));
+        Ok(Self { names, amount, fee, memo: Some(memo), ..Self::payment(hash) })
+    }
+
+    fn because(self, reason: impl ToString) -> Self {
+        Self { reason: Some(reason.to_string()), ..self }
+    }
+}
+
+/// Also counts a payment that comes in towards its order. `None` for what a caller need not see.
+pub(crate) fn take_in(
+    office: &Office,
+    store: &Store,
+    kept: KeptEvent,
+) -> Result<Option<Event>, Refusal> {
+    let (time, plain) = (Time::from_unix_ms(kept.created_ms), Subject::default());
+    let sent = |id| Subject::sent(office, store, id);
+    let got = |hash, status, amount: Option<_>, memo: Option<String>| {
+        let amount = amount.map(Units);
+        let order = match amount.zip(memo.as_deref()) {
+            Some((amount, memo)) => {
+                orders::credit(office, memo, Credit::new(hash, amount, status, time))
+            }
+            None => orders::revise(office, hash, status),
+        };
+        let (order, order_state) = order?.unzip();
+        Ok::<_, Refusal>(Subject { order, order_state, amount, memo, ..Subject::payment(hash) })
+    };
+    let (kind, subject) = match kept.event {
+        Happened::Queued { id, .. } => (EventKind::Queued, sent(id)?),
+        Happened::Saved { id, .. } => (EventKind::Saved, sent(id)?),
+        Happened::Delivered { id, .. } => (EventKind::Delivered, sent(id)?),
+        Happened::Refunded { id, .. } => (EventKind::Refunded, sent(id)?),
+        Happened::Rejected { id, reason } => (EventKind::Rejected, sent(id)?.because(reason)),
+        Happened::Elsewhere { id: Some(id), .. } => (EventKind::Elsewhere, sent(id)?),
+        Happened::Pending { hash, amount, memo } => {
+            (EventKind::Pending, got(hash, Status::Pending, Some(amount), Some(memo))?)
+        }
+        Happened::Received { hash, amount, memo } => {
+            (EventKind::Received, got(hash, Status::Received, Some(amount), Some(memo))?)
+        }
+        Happened::Lapsed { hash, amount } => {
+            (EventKind::Lapsed, got(hash, Status::Lapsed, Some(amount), None)?)
+        }
+        Happened::Elsewhere { id: None, hash } => {
+            (EventKind::Elsewhere, got(hash, Status::Elsewhere, None, None)?)
+        }
+        Happened::Spliced { fee, withdrawn: 0 } => {
+            (EventKind::Deposited, Subject { fee: Some(Units(fee)), ..plain })
+        }
+        Happened::Spliced { fee, withdrawn } => {
+            let (amount, fee) = (Some(Units(withdrawn)), Some(Units(fee)));
+            (EventKind::Withdrawn, Subject { amount, fee, ..plain })
+        }
+        Happened::Opened => (EventKind::Opened, plain),
+        Happened::Closing => (EventKind::Closing, plain),
+        Happened::Closed => (EventKind::Closed, plain),
+        Happened::Moved { .. } => (EventKind::Moved, plain),
+        Happened::Restored { .. } => (EventKind::Restored, plain),
+        Happened::HandedOver => (EventKind::HandedOver, plain),
+        Happened::OpenRefused(reason) | Happened::Delayed(reason) | Happened::Trouble(reason) => {
+            (EventKind::Warning, plain.because(reason))
+        }
+        Happened::TowerAck { .. } => return Ok(None),
+    };
+    Ok(Some(Event { number: 0, time, kind, subject }))
+}

@@ -1,0 +1,100 @@
+//! The wallet's history, in pages and by reference.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::{self, HistoryLine, PaymentSummary, Selection, Store};
+use tallyfern_wire::{PaymentHash, Reference};
+use utoipa::ToSchema;
+
+use crate::office::Record;
+use crate::payments::{Direction, Names, Payment};
+use crate::{Office, Refusal, Time, Units};
+
+#[derive(Serialize, ToSchema)]
+pub struct History {
+    /// Newest first. The `change` of all lines adds up to the balance's `total`.
+    lines: Vec<Line>,
+    /// The `before` of the next page, if there may be one.
+    next: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Line {
+    Payment(Payment),
+    Transfer(DatedTransfer),
+}
+
+#[derive(Serialize, ToSchema)]
+struct DatedTransfer {
+    time: Time,
+    #[serde(flatten)]
+    transfer: Transfer,
+}
+
+/// A line that is no payment, such as a deposit, a withdrawal or a close.
+#[derive(Serialize, ToSchema)]
+pub struct Transfer {
+    /// Its place in the history.
+    number: u64,
+    direction: Direction,
+    /// A withdrawal goes from `withdrawing` to `withdrawn`, `cancelled` or `elsewhere`.
+    pub status: String,
+    #[serde(flatten)]
+    names: Names,
+    amount: Units,
+    fee: Units,
+    /// What it adds to the balance: a whole number, which may be negative.
+    change: String,
+    address: Option<String>,
+}
+
+impl Transfer {
+    pub fn of(office: &Office, it: phone::Transfer) -> Result<Self, Refusal> {
+        Ok(Self {
+            number: it.number,
+            direction: Direction::of(it.amount > 0),
+            status: it.status.name(),
+            names: it.id.map(|id| Names::of_payment(office, id)).transpose()?.unwrap_or_default(),
+            amount: Units(it.amount.unsigned_abs()),
+            fee: Units(it.fee),
+            change: it.change().to_string(),
+            address: it.address().map(|to| to.to_string()),
+        })
+    }
+}
+
+pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<History, Refusal> {
+    let lines = store.select(selection)?;
+    let is_full = lines.len() == selection.limit as usize;
+    let next = lines.last().map(HistoryLine::number).filter(|_| is_full);
+    let show = |line| match line {
+        HistoryLine::Payment(entry) => Payment::of(office, entry).map(Line::Payment),
+        HistoryLine::Transfer { created_ms, transfer } => {
+            let (time, transfer) =
+                (Time::from_unix_ms(created_ms), Transfer::of(office, transfer)?);
+            Ok(Line::Transfer(DatedTransfer { time, transfer }))
+        }
+    };
+    Ok(History { lines: lines.into_iter().map(show).collect::<Result<_, _>>()?, next })
+}
+
+/// A payment's number in the wallet's file, by its reference.
+#[derive(Serialize, Deserialize)]
+struct Place(u64);
+
+impl Record for Place {
+    const KIND: &'static str = "place";
+}
+
+pub fn index(office: &Office, hash: PaymentHash, number: u64) -> Result<(), Refusal> {
+    office.put(hash.reference().0, &Place(number))
+}
+
+pub fn find(office: &Office, store: &Store, reference: Reference) -> Result<Payment, Refusal> {
+    let missing = || Refusal::not_found("payment");
+    let Place(number) = office.get(reference.0)?.ok_or_else(missing)?;
+    // The place may be one in a file that was lost.
+    let is_it =
+        |entry: &phone::Entry| PaymentSummary::from(entry.clone()).hash.reference() == reference;
+    Payment::of(office, store.payments_from(number, 1)?.pop().filter(is_it).ok_or_else(missing)?)
+}

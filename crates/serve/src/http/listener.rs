@@ -1,0 +1,66 @@
+//! Connections, and their bounds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+const MAX_CONNECTIONS: usize = 4096;
+const MAX_HEAD_BYTES: usize = 64 * 1024;
+/// For a request's head to come, so also the life of an idle connection.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// Accepting fails while file descriptors are short, and must not spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Whether a connection has shown a token.
+#[derive(Clone, Default)]
+struct Trust(Arc<AtomicBool>);
+
+pub(super) fn trust(request: &Request) {
+    request.extensions().get::<Trust>().inspect(|it| it.0.store(true, Ordering::Relaxed));
+}
+
+/// When it is full, the oldest connection that has shown no token makes room. If all have shown
+/// one, the newcomer is closed.
+pub async fn serve(listener: TcpListener, router: Router) {
+    let (mut tasks, mut open) = (JoinSet::new(), VecDeque::<(AbortHandle, Trust)>::new());
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        if open.len() >= MAX_CONNECTIONS {
+            open.retain(|(task, _)| !task.is_finished());
+        }
+        if open.len() >= MAX_CONNECTIONS {
+            let stranger = open.iter().position(|(_, it)| !it.0.load(Ordering::Relaxed));
+            let Some((task, _)) = stranger.and_then(|at| open.remove(at)) else { continue };
+            task.abort();
+        }
+        let trust = Trust::default();
+        open.push_back((tasks.spawn(converse(stream, router.clone(), trust.clone())), trust));
+    }
+}
+
+async fn converse(stream: TcpStream, router: Router, trust: Trust) {
+    _ = stream.set_nodelay(true);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<_>| {
+        request.extensions_mut().insert(trust.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    _ = http.serve_connection(TokioIo::new(stream), service).await;
+}

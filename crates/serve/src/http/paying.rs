@@ -1,0 +1,210 @@
+//! Money that goes out: quotes, payments and batches.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::Error;
+use tallyfern_wire::currency::Currency;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait};
+use super::made;
+use crate::batches::{self, Batch, Row, Wishes};
+use crate::desk::Desk;
+use crate::payments::{self, NewPayment, Payment, Status, Terms, lifetime};
+use crate::tokens::Right::{Read, Spend};
+use crate::tokens::Token;
+use crate::values::AmountText;
+use crate::{Key, Office, Refusal, Units};
+
+pub fn routes() -> OpenApiRouter<Desk> {
+    (OpenApiRouter::new().routes(routes!(quote)))
+        .routes(routes!(put_payment, get_payment))
+        .routes(routes!(put_batch, get_batch))
+}
+
+#[derive(Serialize, ToSchema)]
+struct Quote {
+    /// The same for all invoices of one wallet.
+    payee: String,
+    amount: Units,
+    memo: String,
+    fee: Units,
+    total: Units,
+    collect_within_seconds: u64,
+}
+
+/// Check a payment, and show its fee
+///
+/// It pays nothing. Any token will do.
+#[utoipa::path(post, path = "/v1/quotes", tag = "paying", request_body = NewPayment,
+    responses((status = 200, description = "What it would cost.", body = Quote), Refusal))]
+async fn quote(
+    State(desk): State<Desk>,
+    Body(new): Body<NewPayment>,
+) -> Result<Json<Quote>, Refusal> {
+    let (terms, lifetime) = new.read(&desk.directory())?;
+    let order = terms.order(0, lifetime.expiry());
+    let quote = desk.write(move |_, phone| {
+        phone.wallet().check_terms(&order).map_err(Error::from)?;
+        let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
+        Ok(Quote {
+            payee: hex::encode(order.invoice.payee.payment_key.0),
+            amount,
+            memo: order.memo,
+            fee,
+            total: [amount, fee].into_iter().sum(),
+            collect_within_seconds: lifetime.to_collect().seconds(),
+        })
+    });
+    quote.await.map(Json)
+}
+
+async fn payment(desk: &Desk, key: Key, wait: Wait) -> Result<Payment, Refusal> {
+    let look = move |office: &Office, store: &_| payments::get(office, store, &key);
+    desk.read_until(wait.into(), look, |it| it.status != Status::Queued).await
+}
+
+/// Pay once
+///
+/// The payment is on the disk before the answer. A key is never paid again, even if its payment was
+/// refunded or rejected. `wait` waits until it is no longer `queued`. It needs `spend`.
+#[utoipa::path(put, path = "/v1/payments/{key}", tag = "paying", params(Keyed, Patience),
+    request_body = NewPayment,
+    responses(
+        (status = 201, description = "It is new.", body = Payment),
+        (status = 200, description = "It was made before.", body = Payment),
+        Refusal))]
+async fn put_payment(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(Patience { wait }): Query<Patience>,
+    Body(new): Body<NewPayment>,
+) -> Result<(StatusCode, Json<Payment>), Refusal> {
+    token.needs_any(&[Spend])?;
+    let (terms, its_key) = (new.read(&desk.directory())?, key.clone());
+    let put = desk.write(move |office, phone| payments::put(office, phone, &token, its_key, terms));
+    Ok(made(put.await?, payment(&desk, key, wait).await?))
+}
+
+/// Look a payment up by its key
+///
+/// `wait` waits until it is no longer `queued`. It needs `read` or `spend`.
+#[utoipa::path(get, path = "/v1/payments/{key}", tag = "paying", params(Keyed, Patience),
+    responses((status = 200, description = "As it stands.", body = Payment), Refusal))]
+async fn get_payment(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(Patience { wait }): Query<Patience>,
+) -> Result<Json<Payment>, Refusal> {
+    token.needs_any(&[Read, Spend])?;
+    payment(&desk, key, wait).await.map(Json)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewBatch {
+    #[schema(min_items = 1, max_items = 8192)]
+    rows: Vec<NewRow>,
+    /// If it is given, the rows' amounts must add up to it.
+    total: Option<AmountText>,
+    /// How long the payees have to collect. The default is a day.
+    #[schema(example = "1h")]
+    collect_within: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewRow {
+    /// The payee's invoice, or a request.
+    to: String,
+    amount: Option<AmountText>,
+    memo: Option<String>,
+    /// For your reports and events: up to 200 bytes. The payee does not see it.
+    #[serde(default)]
+    name: String,
+}
+
+impl NewBatch {
+    fn read_rows(self, currency: Option<&Currency>) -> Result<Vec<Row>, Refusal> {
+        batches::check_size(self.rows.len())?;
+        let read = |(number, NewRow { to, amount, memo, name })| {
+            (
+                number,
+                Terms::read(&to, amount, memo, currency).map(|terms| Row { number, name, terms }),
+            )
+        };
+        let rows = Refusal::unless_any((1..).zip(self.rows).map(read))?;
+        if let Some(total) = self.total {
+            batches::check_total(&rows, total.worth(currency)?, currency)?;
+        }
+        Ok(rows)
+    }
+}
+
+type BatchBody = Body<NewBatch, BATCH_BODY_BYTES>;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct BatchOptions {
+    wait: Wait,
+    /// Only check it, and store nothing.
+    dry_run: bool,
+    /// Also pay the rows again that were refunded or rejected.
+    resend: bool,
+}
+
+async fn batch(desk: &Desk, key: Key, wait: Wait) -> Result<Batch, Refusal> {
+    let look = move |office: &Office, store: &_| batches::get(office, store, &key);
+    desk.read_until(wait.into(), look, |it| it.queued().is_empty()).await
+}
+
+/// Pay many, once each
+///
+/// Every row, the total and the token's limits are checked first, and then all rows are queued or
+/// none. A repeat may have its rows in another order. `wait` waits until none is `queued`. It needs `spend`.
+#[utoipa::path(put, path = "/v1/batches/{key}", tag = "paying", params(Keyed, BatchOptions),
+    request_body = NewBatch,
+    responses(
+        (status = 201, description = "Rows were queued.", body = Batch),
+        (status = 200, description = "Nothing more was paid.", body = Batch),
+        Refusal))]
+async fn put_batch(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(BatchOptions { wait, dry_run, resend }): Query<BatchOptions>,
+    Body(mut new): BatchBody,
+) -> Result<(StatusCode, Json<Batch>), Refusal> {
+    token.needs_any(&[Spend])?;
+    let (directory, its_key) = (desk.directory(), key.clone());
+    let expiry = lifetime(new.collect_within.take(), &directory)?.expiry();
+    // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
+    let rows = desk.read(move |_, _| new.read_rows(directory.currency.as_ref())).await?;
+    let wishes = Wishes { expiry, resend, dry_run };
+    let put = desk
+        .write(move |office, phone| batches::put(office, phone, &token, &its_key, &rows, wishes));
+    let (before, queued) = put.await?;
+    Ok(if dry_run { made(false, before) } else { made(queued > 0, batch(&desk, key, wait).await?) })
+}
+
+/// Report each row of a batch
+///
+/// `wait` waits until none is `queued`. It needs `read` or `spend`.
+#[utoipa::path(get, path = "/v1/batches/{key}", tag = "paying", params(Keyed, Patience),
+    responses((status = 200, description = "As it stands.", body = Batch), Refusal))]
+async fn get_batch(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(Patience { wait }): Query<Patience>,
+) -> Result<Json<Batch>, Refusal> {
+    token.needs_any(&[Read, Spend])?;
+    batch(&desk, key, wait).await.map(Json)
+}

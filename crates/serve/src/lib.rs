@@ -1,0 +1,33 @@
+//! A wallet that stays online for a business. `docs/business.md` is the manual.
+//!
+//! The wallet alone decides whether money has moved: each of a caller's keys gives one of its ids.
+//! The [`Office`] keeps all else, and the [`Daemon`] runs both behind an HTTP interface.
+
+pub mod batches;
+mod consumers;
+mod daemon;
+mod desk;
+mod door;
+mod events;
+mod following;
+mod history;
+mod http;
+mod office;
+mod orders;
+pub mod payments;
+mod refusal;
+mod seat;
+pub mod sheet;
+pub mod tokens;
+mod values;
+pub mod webhooks;
+mod withdrawals;
+
+pub use daemon::Daemon;
+pub use door::{Caller, Door};
+pub use following::follow;
+pub use http::openapi;
+pub use office::Office;
+pub use refusal::Refusal;
+pub use seat::Seat;
+pub use values::{Key, Time, Units};

@@ -1,0 +1,282 @@
+//! `NAME.wallet-office`: all that a business keeps beside its wallet, in one SQLite database.
+//!
+//! It is sealed under the wallet's words, and holds no secret of a channel. So unlike the wallet it
+//! can be backed up, and it fits any wallet that is restored from those words.
+
+mod feed;
+
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyfern_wallet::phone::{Phone, Store};
+use tallyfern_wire::crypto::{Nonce, Secret};
+
+use crate::Refusal;
+use crate::refusal::Code;
+
+const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFof");
+const VERSION: i32 = 1;
+const SCHEMA: &str = "
+    CREATE TABLE owner (digest BLOB NOT NULL) STRICT;
+    CREATE TABLE records (
+        place INTEGER PRIMARY KEY,
+        kind TEXT NOT NULL,
+        name BLOB NOT NULL UNIQUE,
+        body BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX kinds ON records (kind);";
+pub(crate) const OWNER_ONLY: u32 = 0o600;
+/// For another process's write, which may be its first reading of a long history.
+const WRITE_WAIT: Duration = Duration::from_secs(60);
+
+/// It is stored as JSON, so a field with a default can be added at any time.
+pub(crate) trait Record: Serialize + DeserializeOwned {
+    const KIND: &'static str;
+}
+
+/// It remembers nothing between calls, so several processes can have it open.
+pub struct Office {
+    connection: Connection,
+    secret: Secret,
+}
+
+/// A file that belongs to the wallet, by whichever link that is named.
+pub(crate) fn beside(wallet: &Path, suffix: &str) -> io::Result<PathBuf> {
+    let mut path = fs::canonicalize(wallet)?.into_os_string();
+    path.push(suffix);
+    Ok(path.into())
+}
+
+pub(crate) fn unusable(cause: impl Display) -> Refusal {
+    Refusal::new(Code::Storage, format!("the wallet's -office file cannot be used: {cause}"))
+}
+
+impl Office {
+    pub fn exists(store: &Store) -> bool {
+        beside(store.path(), "-office").is_ok_and(|path| path.exists())
+    }
+
+    /// Makes it if need be.
+    pub fn open(store: &Store) -> Result<Self, Refusal> {
+        Self::at(&beside(store.path(), "-office").map_err(unusable)?, &store.words().seed())
+    }
+
+    pub(crate) fn at(path: &Path, seed: &Secret) -> Result<Self, Refusal> {
+        match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            made => drop(made.map_err(unusable)?),
+        }
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(WRITE_WAIT)?;
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+            PRAGMA temp_store = MEMORY",
+        )?;
+        let office = Self { connection, secret: seed.derive("office", &[]) };
+        office.transact(|| office.make_or_check())?;
+        Ok(office)
+    }
+
+    fn make_or_check(&self) -> Result<(), Refusal> {
+        let (connection, owner) = (&self.connection, self.digest("owner", &[]));
+        let query = "SELECT * FROM pragma_application_id, pragma_user_version";
+        match connection.query_row(query, [], |row| row.try_into())? {
+            (0, 0) => {
+                connection.execute_batch(SCHEMA)?;
+                connection.execute_batch(feed::SCHEMA)?;
+                connection.execute("INSERT INTO owner VALUES (?)", [owner])?;
+                connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+                Ok(connection.pragma_update(None, "user_version", VERSION)?)
+            }
+            (APPLICATION_ID, VERSION) => {
+                let mut is_ours = connection.prepare("SELECT 1 FROM owner WHERE digest = ?")?;
+                let foreign = || unusable("it is from a wallet with other words, so move it away");
+                is_ours.exists([owner])?.then_some(()).ok_or_else(foreign)
+            }
+            (APPLICATION_ID, found) => Err(unusable(format_args!(
+                "it has format version {found}, and this release reads version {VERSION}"
+            ))),
+            _ => Err(unusable("it is some other database")),
+        }
+    }
+
+    /// All of `work` or none, and on the disk when this returns.
+    pub fn transact<T>(&self, work: impl FnOnce() -> Result<T, Refusal>) -> Result<T, Refusal> {
+        let writing = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        let done = work()?;
+        Ok(writing.commit().map(|()| done)?)
+    }
+
+    /// As [`Self::transact`], for work whose last step queues payments. They are stored after their
+    /// keys and charges, and never without them.
+    pub fn transact_with<T>(
+        &self,
+        phone: &mut Phone,
+        work: impl FnOnce(&mut Phone) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let mut has_queued = false;
+        let done = self.transact(|| work(phone).inspect(|_| has_queued = true));
+        match &done {
+            Ok(_) => phone.store_queued()?,
+            Err(_) if has_queued => phone.halt(),
+            Err(_) => {}
+        }
+        done
+    }
+
+    /// A part of a transaction that is undone alone if it is refused. The outer error ends the whole.
+    pub(crate) fn attempt<T>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Result<Result<T, Refusal>, Refusal> {
+        let run = |step| self.connection.prepare_cached(step)?.execute([]);
+        run("SAVEPOINT attempt")?;
+        let done = work();
+        if done.is_err() {
+            run("ROLLBACK TO attempt")?;
+        }
+        run("RELEASE attempt")?;
+        Ok(done)
+    }
+
+    /// Every wallet with these words gets the same, and nobody else can.
+    pub(crate) fn digest(&self, purpose: &str, parts: &[&[u8]]) -> [u8; 16] {
+        let parts = tallyfern_wire::codec::encode(&(purpose, parts));
+        *self.secret.derive("digest", &[&parts]).0.first_chunk().expect("a secret is longer")
+    }
+
+    /// The wallet's id for a caller's key. It must never change, or repeats would be paid again.
+    pub(crate) fn id(&self, purpose: &str, parts: &[&[u8]]) -> u64 {
+        u64::from_le_bytes(*self.digest(purpose, parts).first_chunk().expect("a digest is longer"))
+    }
+
+    fn name<R: Record>(&self, name: impl AsRef<[u8]>) -> [u8; 16] {
+        self.digest("record", &[R::KIND.as_bytes(), name.as_ref()])
+    }
+
+    pub(crate) fn get<R: Record>(&self, name: impl AsRef<[u8]>) -> Result<Option<R>, Refusal> {
+        let name = self.name::<R>(name);
+        let mut query =
+            self.connection.prepare_cached("SELECT body FROM records WHERE name = ?")?;
+        let body: Option<Vec<u8>> = query.query_row([name], |row| row.get(0)).optional()?;
+        body.map(|body| self.unseal(&name, &body)).transpose()
+    }
+
+    pub(crate) fn put<R: Record>(&self, name: impl AsRef<[u8]>, record: &R) -> Result<(), Refusal> {
+        let insert = "INSERT INTO records (kind, name, body) VALUES (?, ?, ?)
+            ON CONFLICT (name) DO UPDATE SET body = excluded.body";
+        let name = self.name::<R>(name);
+        let row = (R::KIND, name, self.seal(&name, record));
+        Ok(self.connection.prepare_cached(insert)?.execute(row).map(drop)?)
+    }
+
+    /// Tells whether it was there.
+    pub(crate) fn remove<R: Record>(&self, name: impl AsRef<[u8]>) -> Result<bool, Refusal> {
+        let delete = "DELETE FROM records WHERE name = ?";
+        Ok(self.connection.execute(delete, [self.name::<R>(name)])? > 0)
+    }
+
+    /// With their places, by when each was first put, newest first.
+    pub(crate) fn page<R: Record>(
+        &self,
+        before: Option<u64>,
+        limit: u32,
+    ) -> Result<Vec<(u64, R)>, Refusal> {
+        let mut query = self.connection.prepare_cached(
+            "SELECT place, name, body FROM records WHERE kind = ? AND place < ?
+            ORDER BY place DESC LIMIT ?",
+        )?;
+        let rows = query.query_and_then((R::KIND, signed(before), limit), |row| {
+            let (place, name, body): (_, Vec<u8>, Vec<u8>) = row.try_into()?;
+            Ok((place, self.unseal(&name, &body)?))
+        })?;
+        rows.collect()
+    }
+
+    /// Oldest first. Only for kinds of which there are few.
+    pub(crate) fn all<R: Record>(&self) -> Result<Vec<R>, Refusal> {
+        Ok(self.page(None, u32::MAX)?.into_iter().rev().map(|(_, record)| record).collect())
+    }
+
+    /// A value opens only under the name that it was written for.
+    fn seal(&self, name: &[u8], value: &impl Serialize) -> Vec<u8> {
+        let nonce: Nonce = *Secret::random().0.first_chunk().expect("a secret is longer");
+        let plain = serde_json::to_vec(value).expect("records are plain data");
+        [&nonce, &self.secret.derive("seal", &[]).seal(nonce, name, plain)[..]].concat()
+    }
+
+    fn unseal<T: DeserializeOwned>(&self, name: &[u8], body: &[u8]) -> Result<T, Refusal> {
+        let open = |(nonce, sealed): (&Nonce, _)| {
+            self.secret.derive("seal", &[]).open(*nonce, name, sealed)
+        };
+        let plain = body.split_first_chunk().and_then(open);
+        serde_json::from_slice(&plain.ok_or_else(|| unusable("it is damaged"))?).map_err(unusable)
+    }
+}
+
+/// SQLite's numbers end sooner than a caller's can.
+fn signed(number: Option<u64>) -> i64 {
+    number.and_then(|it| it.try_into().ok()).unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use serde::Deserialize;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Note(String);
+
+    impl Record for Note {
+        const KIND: &'static str = "note";
+    }
+
+    pub(crate) fn office() -> (Office, TempDir) {
+        let folder = TempDir::new().unwrap();
+        (Office::at(&folder.path().join("office"), &Secret([1; 32])).unwrap(), folder)
+    }
+
+    #[test]
+    fn a_refused_attempt_leaves_nothing_and_spares_its_neighbours() {
+        let (office, _folder) = office();
+        let put = |name: &str| office.put(name, &Note(name.into()));
+        let work = || {
+            office.attempt(|| put("first"))??;
+            office
+                .attempt(|| put("second").and(Err::<(), _>(Refusal::invalid("no"))))?
+                .unwrap_err();
+            office.attempt(|| put("third"))?
+        };
+        office.transact(work).unwrap();
+        assert_eq!(office.all::<Note>().unwrap(), [Note("first".into()), Note("third".into())]);
+    }
+
+    #[test]
+    fn only_its_own_words_read_it() {
+        let (office, folder) = office();
+        office.put("wanjiru", &Note("earns plenty".into())).unwrap();
+        drop(office);
+        let path = folder.path().join("office");
+        let text = String::from_utf8_lossy(&fs::read(&path).unwrap()).into_owned();
+        assert!(!text.contains("wanjiru") && !text.contains("plenty"));
+        let refusal = Office::at(&path, &Secret([2; 32])).err().unwrap();
+        assert!(refusal.to_string().contains("other words"), "{refusal}");
+        assert!(
+            Office::at(&path, &Secret([1; 32])).unwrap().get::<Note>("wanjiru").unwrap().is_some()
+        );
+    }
+
+    #[test]
+    fn a_key_gives_the_id_that_it_gave_in_every_release() {
+        assert_eq!(office().0.id("payment", &[b"2027-w01"]), 12_848_949_068_442_226_178);
+    }
+}

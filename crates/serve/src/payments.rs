@@ -1,0 +1,274 @@
+//! Payments under the caller's keys.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::{Entry, PaymentStatus, PaymentSummary, Phone, Store};
+use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId};
+use tallyfern_wire::Amount;
+use tallyfern_wire::currency::Currency;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::request::PaymentRequest;
+use utoipa::ToSchema;
+
+use crate::office::Record;
+use crate::refusal::Code;
+use crate::tokens::Token;
+use crate::values::AmountText;
+use crate::{Key, Office, Refusal, Time, Units};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewPayment {
+    /// The payee's invoice, or a request.
+    to: String,
+    /// It is needed unless the request names one, and must then agree.
+    amount: Option<AmountText>,
+    /// Up to 140 bytes, which only the payee can read. The default is the request's.
+    memo: Option<String>,
+    /// How long the payee has to collect it. It is then refunded. The default is a day.
+    #[schema(example = "1h")]
+    collect_within: Option<String>,
+}
+
+impl NewPayment {
+    pub fn read(self, directory: &Directory) -> Result<(Terms, Lifetime), Refusal> {
+        let terms = Terms::read(&self.to, self.amount, self.memo, directory.currency.as_ref())?;
+        Ok((terms, lifetime(self.collect_within, directory)?))
+    }
+}
+
+pub(crate) fn lifetime(text: Option<String>, directory: &Directory) -> Result<Lifetime, Refusal> {
+    let span = text.map(|it| it.parse()).transpose().map_err(Refusal::invalid)?;
+    span.map_or(Life::Usual, Life::CollectWithin).on(directory).map_err(Refusal::invalid)
+}
+
+/// Whom to pay, how much, and what for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub invoice: Invoice,
+    pub amount: Amount,
+    pub memo: String,
+}
+
+impl Terms {
+    /// `to` is an invoice or a request, which gives what the other two leave out.
+    pub(crate) fn new(
+        to: &str,
+        amount: Option<Amount>,
+        memo: Option<String>,
+    ) -> Result<Self, Refusal> {
+        let request: PaymentRequest = to.parse().map_err(Refusal::invalid)?;
+        let amount = request.amount_to_pay(amount).map_err(Refusal::invalid)?;
+        let memo = memo.unwrap_or_else(|| request.memo().into());
+        Ok(Self { invoice: request.invoice, amount, memo })
+    }
+
+    pub(crate) fn read(
+        to: &str,
+        amount: Option<AmountText>,
+        memo: Option<String>,
+        currency: Option<&Currency>,
+    ) -> Result<Self, Refusal> {
+        Self::new(to, amount.map(|it| it.worth(currency)).transpose()?, memo)
+    }
+
+    pub(crate) fn order(self, id: u64, expiry: Expiry) -> Order {
+        Order { id, invoice: self.invoice, amount: self.amount, memo: self.memo, expiry }
+    }
+}
+
+/// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded` or
+/// `rejected`. A payee's goes from `pending` to `received` or `lapsed`. With `elsewhere` the wallet
+/// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Unsent,
+    Queued,
+    Saved,
+    Delivered,
+    Refunded,
+    Rejected,
+    Pending,
+    Received,
+    Lapsed,
+    Elsewhere,
+}
+
+impl Status {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
+    /// Whether the payer is sure to have its money back.
+    pub fn has_failed(self) -> bool {
+        matches!(self, Self::Refunded | Self::Rejected)
+    }
+}
+
+impl From<PaymentStatus> for Status {
+    fn from(status: PaymentStatus) -> Self {
+        match status {
+            PaymentStatus::Queued => Self::Queued,
+            PaymentStatus::Saved => Self::Saved,
+            PaymentStatus::Delivered => Self::Delivered,
+            PaymentStatus::Refunded => Self::Refunded,
+            PaymentStatus::Rejected => Self::Rejected,
+            PaymentStatus::Pending => Self::Pending,
+            PaymentStatus::Received => Self::Received,
+            PaymentStatus::Lapsed => Self::Lapsed,
+            PaymentStatus::Elsewhere => Self::Elsewhere,
+        }
+    }
+}
+
+/// What the caller has called a payment that went out.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Names {
+    /// The wallet's own id, which its commands show.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<Key>,
+    /// The key of its batch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    batch: Option<Key>,
+    /// The name of its row in that batch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+}
+
+impl Names {
+    pub fn of_key(key: Key) -> Self {
+        Self { key: Some(key), ..Self::default() }
+    }
+
+    pub fn of_row(batch: Key, name: String) -> Self {
+        Self { batch: Some(batch), name: Some(name), ..Self::default() }
+    }
+
+    pub fn of_payment(office: &Office, id: u64) -> Result<Self, Refusal> {
+        let names = Voucher::get(office, id)?.map(|it| it.names).unwrap_or_default();
+        Ok(Self { id: Some(id.to_string()), ..names })
+    }
+}
+
+/// It is stored before its payment or withdrawal, so after a crash the wallet may lack that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Voucher {
+    pub names: Names,
+    pub expiry: Option<Expiry>,
+    /// With the fee.
+    pub total: Amount,
+}
+
+impl Record for Voucher {
+    const KIND: &'static str = "voucher";
+}
+
+impl Voucher {
+    fn get(office: &Office, id: u64) -> Result<Option<Self>, Refusal> {
+        office.get(id.to_le_bytes())
+    }
+
+    /// Gives what is still to be charged for it.
+    pub fn put(&self, office: &Office, id: u64) -> Result<Amount, Refusal> {
+        let charged = Self::get(office, id)?.map_or(0, |it| it.total);
+        office.put(id.to_le_bytes(), self)?;
+        Ok(self.total.saturating_sub(charged))
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Payment {
+    /// Its place in the history.
+    pub number: u64,
+    /// When this wallet first stored it.
+    time: Time,
+    direction: Direction,
+    pub status: Status,
+    #[serde(flatten)]
+    names: Names,
+    amount: Units,
+    /// 0 once it has come back.
+    fee: Units,
+    /// What it adds to the balance: a whole number, which may be negative.
+    change: String,
+    /// Names the payment on both sides.
+    hash: String,
+    /// The start of the hash, which a relay's support asks for.
+    reference: String,
+    /// A stranger's text, if the payment came in.
+    memo: String,
+    /// Why it was rejected.
+    reason: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
+impl Direction {
+    pub fn of(is_in: bool) -> Self {
+        if is_in { Self::In } else { Self::Out }
+    }
+}
+
+impl Payment {
+    pub fn of(office: &Office, entry: Entry) -> Result<Self, Refusal> {
+        let it = PaymentSummary::from(entry);
+        Ok(Self {
+            number: it.number,
+            time: Time::from_unix_ms(it.created_ms),
+            direction: Direction::of(it.id.is_none()),
+            status: it.status.into(),
+            names: it.id.map(|id| Names::of_payment(office, id)).transpose()?.unwrap_or_default(),
+            amount: Units(it.amount),
+            fee: Units(it.fee),
+            change: it.change.to_string(),
+            hash: it.hash.to_string(),
+            reference: it.hash.reference().to_string(),
+            memo: it.memo,
+            reason: it.reason,
+        })
+    }
+}
+
+fn id(office: &Office, key: &Key) -> u64 {
+    office.id("payment", &[key.as_ref()])
+}
+
+/// Tells whether the payment is new.
+pub(crate) fn put(
+    office: &Office,
+    phone: &mut Phone,
+    token: &Token,
+    key: Key,
+    (terms, lifetime): (Terms, Lifetime),
+) -> Result<bool, Refusal> {
+    let order = terms.order(id(office, &key), lifetime.expiry());
+    let expiry = Some(order.expiry);
+    if phone.made(&order)?.is_some() {
+        let is_same = Voucher::get(office, order.id)?.is_none_or(|it| it.expiry == expiry);
+        let cause = "this key was used before, with another time to collect";
+        return if is_same { Ok(false) } else { Err(Refusal::new(Code::KeyTaken, cause)) };
+    }
+    let total = order.amount.saturating_add(phone.wallet().fee(order.amount));
+    token.check_payment(total)?;
+    let due = Voucher { names: Names::of_key(key), expiry, total }.put(office, order.id)?;
+    token.charge(office, due, Time::now())?;
+    Ok(phone.queue(vec![order]).map(|()| true)?)
+}
+
+pub(crate) fn get(office: &Office, store: &Store, key: &Key) -> Result<Payment, Refusal> {
+    let id = id(office, key);
+    Payment::of(office, store.order(id)?.ok_or_else(|| absence(store, OrderId::Payment(id)))?)
+}
+
+/// A caller who is told that there is no such order may well make it again.
+pub(crate) fn absence(store: &Store, id: OrderId) -> Refusal {
+    store.check_id(id).map_or_else(Refusal::from, |()| Refusal::not_found("key"))
+}

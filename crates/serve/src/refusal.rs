@@ -1,0 +1,124 @@
+//! Why a call was not carried out.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+use tallyfern_wallet::phone::Error;
+use tallyfern_wallet::{FundsError, PayError};
+use utoipa::ToSchema;
+
+/// No money has moved, unless the code is `storage`.
+#[derive(Clone, Debug, Serialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    code: Code,
+    /// For people. Its words may change.
+    message: String,
+    /// What is wrong with each faulty row of a batch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    rows: Vec<RowFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The request does not fit this document.
+    Malformed,
+    /// It fits, but an invoice, an amount or a time cannot be used.
+    Invalid,
+    NoToken,
+    Forbidden,
+    OverLimit,
+    NotFound,
+    WrongMethod,
+    TooLarge,
+    TooSlow,
+    /// The key names something with other terms.
+    KeyTaken,
+    TooLittleMoney,
+    /// The same call may succeed later.
+    NotReady,
+    ReadOnly,
+    Busy,
+    Storage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct RowFault {
+    /// From 1.
+    pub row: usize,
+    pub message: String,
+}
+
+impl Refusal {
+    pub(crate) fn new(code: Code, message: impl Display) -> Self {
+        Self { code, message: message.to_string(), rows: Vec::new() }
+    }
+
+    pub(crate) fn invalid(message: impl Display) -> Self {
+        Self::new(Code::Invalid, message)
+    }
+
+    pub(crate) fn not_found(what: &str) -> Self {
+        Self::new(Code::NotFound, format!("there is no such {what}"))
+    }
+
+    /// Every row's value, or else every row's fault under the first one's code.
+    pub(crate) fn unless_any<T>(
+        rows: impl Iterator<Item = (usize, Result<T, Self>)>,
+    ) -> Result<Vec<T>, Self> {
+        let (mut values, mut faults, mut code) = (Vec::new(), Vec::new(), None);
+        for (row, outcome) in rows {
+            match outcome {
+                Ok(value) => values.push(value),
+                Err(refusal) => {
+                    code.get_or_insert(refusal.code);
+                    faults.push(RowFault { row, message: refusal.message });
+                }
+            }
+        }
+        let Some(code) = code else { return Ok(values) };
+        let (faulty, all) = (faults.len(), faults.len() + values.len());
+        let message = format!("nothing was paid, as {faulty} of {all} rows cannot be");
+        Err(Self { code, message, rows: faults })
+    }
+
+    pub(crate) fn code(&self) -> Code {
+        self.code
+    }
+
+    pub fn rows(&self) -> &[RowFault] {
+        &self.rows
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let code = match &error {
+            _ if error.read_only().is_some() => Code::ReadOnly,
+            Error::IdTaken(_) | Error::WithdrawalIdTaken(_) => {
+                let cause = "this key was used before, with another payee, amount or memo";
+                return Self::new(Code::KeyTaken, cause);
+            }
+            Error::IdUnchecked(_) | Error::IdPast(_) => Code::KeyTaken,
+            Error::Store { .. } | Error::Keystore(_) => Code::Storage,
+            Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
+                Code::TooLittleMoney
+            }
+            Error::Pay(PayError::NoChannel | PayError::TooMany | PayError::TooManySmall) => {
+                Code::NotReady
+            }
+            Error::Pay(_) | Error::Funds(FundsError::Key) => Code::Invalid,
+            Error::UnknownChannel(_) => Code::NotFound,
+            _ => Code::NotReady,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<rusqlite::Error> for Refusal {
+    fn from(error: rusqlite::Error) -> Self {
+        crate::office::unusable(error)
+    }
+}

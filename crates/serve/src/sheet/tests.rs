@@ -1,0 +1,83 @@
+use super::*;
+
+/// Reads `text`, in which `@` stands for an invoice.
+fn rows(text: &str, mark: Option<DecimalMark>) -> Result<Vec<Row>, Refusal> {
+    read(&text.replace('@', INVOICE), "KES:2".parse().ok().as_ref(), mark)
+}
+
+fn amounts(text: &str) -> Vec<Amount> {
+    rows(text, None).expect(text).iter().map(|row| row.terms.amount).collect()
+}
+
+fn refusal(text: &str) -> String {
+    let refusal = rows(text, None).expect_err(text);
+    let faults = refusal.rows().iter().map(|it| format!("; row {}: {}", it.row, it.message));
+    faults.fold(refusal.to_string(), |all, fault| all + &fault)
+}
+
+const INVOICE: &str = "tally1qyncc42lqru0khfprw0fgfvpmvkfjvs2kpgpl4hxhr86rhrv0txxrnu2yd43h2d7a0ac4su8nzu3ya3dgdnypvuv6eyqknzk0pc35ar4e56mere47jnlsj2uek9zgs8rdd7h9605z6f2d66gxpcmevafnuvuhjsvuf6yx9w7jqvqapx2ln35y4vuuy564tl369rkzum68qdhjk6yc5g73nvl3l5vurjvrqdaqfktfhzmcj4k22wd5d045pa3h2qdv86uzaev8vtg68ps";
+
+#[test]
+fn a_file_is_read_however_a_spreadsheet_has_saved_it() {
+    for text in [
+        "invoice,amount (KES)\n@,1250.5\n@,25\n",
+        "Invoice;Amount KES\r\n@;1.250,50\r\n@;25,00",
+        "sep=;\r\nINVOICE;amount_kes;\r\n@;1\u{a0}250,5;\r\n;;\r\n@;25;\r\n;;\r\n",
+        "Wages, week 1\n\namount\tcurrency\tinvoice\n1'250.50\tKES\t@\n25\tkes\t@\n",
+        "invoice,amount\r@,\"KES 1,250.50\"\r @ , 25.000 KES \r",
+        "invoice,amount (units)\n@,\"125,050\"\n@,2500\n",
+        "name,invoice,amount in KES\nTotal,@,1250.50\nB,@,25\nTotal:,,\"1,275.50\"\n",
+        "request\n@?amount=125050\n@?amount=2500\n",
+    ] {
+        assert_eq!(amounts(text), [125_050, 2500], "{text}");
+    }
+    assert_eq!(amounts("invoice;amount (KES)\n@;1,25,000"), [12_500_000]);
+}
+
+#[test]
+fn a_row_keeps_its_name_its_memo_and_the_number_that_the_spreadsheet_shows() {
+    let text = "Wages\r\n\r\nname,note,memo,invoice,amount (KES)\r\n\"Doe, J\",x,\"a\r\nb\",@,1\r\n\r\n,,,@,2";
+    let rows = rows(text, None).unwrap();
+    let read: Vec<_> = rows.iter().map(|it| (it.number, &*it.name, &*it.terms.memo)).collect();
+    assert_eq!(read, [(4, "Doe, J", "a\nb"), (6, "", "")]);
+}
+
+#[test]
+fn a_mark_that_may_part_thousands_is_never_guessed() {
+    let text = "invoice;amount (KES)\n@;12,500";
+    assert!(refusal(text).contains("row 2: \"12,500\": its mark may part"));
+    let given = |mark| rows(text, Some(mark)).unwrap()[0].terms.amount;
+    assert_eq!([DecimalMark::Point, DecimalMark::Comma].map(given), [1_250_000, 1250]);
+    assert_eq!(amounts(&format!("{text}\n@;3.50")), [1_250_000, 350]);
+}
+
+#[test]
+fn a_doubtful_file_is_refused_with_its_cause() {
+    for (text, cause) in [
+        ("", "names the columns"),
+        ("@,25\ninvoice,amount (KES)\n@,25", "names the columns"),
+        ("invoice,amount\n@,25", "must name its unit"),
+        ("invoice,amount\n@,25 KES\n@,25", "row 3: an amount must name its unit"),
+        ("invoice,amount (USD)\n@,25", "is KES, not USD"),
+        ("invoice,amount (KES)\n@,25 USD", "two units"),
+        ("invoice,amount,unit\n@,25,0 KES", "the currency's code"),
+        ("invoice,amount (KES),amount (USD)\n@,25,1", "two columns"),
+        ("invoice,amount (KES)\n", "from 1 to 8192 rows"),
+        ("invoice,amount (KES)\n@,1,250", "more cells than the heading"),
+        ("invoice,amount (KES),name\n@,1,\"Jo\n@,2,Al", "opens a quote"),
+        ("invoice;amount (KES)\n@;1,50\n@;1.50", "in one way"),
+        ("invoice,amount (KES)\n@,25.499999999", "up to 2 decimals"),
+        ("invoice,amount (KES)\n@,1.2E+05", "written out in full"),
+        ("invoice,amount (KES)\n@,5\n@,6\nTotal,12", "add up to 11.00 KES"),
+        ("invoice,amount (KES)\n@,5\n,5", "row 3: it has no invoice"),
+    ] {
+        assert!(refusal(text).contains(cause), "{text}: {}", refusal(text));
+    }
+}
+
+#[test]
+fn every_faulty_row_is_named() {
+    let text = "invoice,amount (KES)\n@,-5\n@,5\n@x,5\n@,(5)\n@,#REF!\n@,";
+    let refusal = rows(text, None).unwrap_err();
+    assert_eq!(refusal.rows().iter().map(|it| it.row).collect::<Vec<_>>(), [2, 4, 5, 6, 7]);
+}

@@ -1,0 +1,189 @@
+//! Tokens: who may call, and how much each may spend.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::{Secret, sha256};
+use utoipa::ToSchema;
+
+use crate::office::Record;
+use crate::refusal::Code;
+use crate::{Key, Office, Refusal, Time, Units};
+
+const MAX_TOKENS: usize = 1000;
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    Read,
+    Receive,
+    Spend,
+}
+
+impl Right {
+    pub const ALL: [Self; 3] = [Self::Read, Self::Receive, Self::Spend];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Receive => "receive",
+            Self::Spend => "spend",
+        }
+    }
+}
+
+impl FromStr for Right {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_named = |right: &Self| text.trim().eq_ignore_ascii_case(right.name());
+        Self::ALL.into_iter().find(is_named).ok_or("a token may read, receive or spend")
+    }
+}
+
+/// What a token allows. Its limits count fees too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    pub name: Key,
+    pub may: BTreeSet<Right>,
+    /// For one payment or withdrawal.
+    pub payment_limit: Option<Units>,
+    /// For any 24 hours. What is refunded still counts.
+    pub daily_limit: Option<Units>,
+}
+
+/// By the hash of the token's secret, which alone is kept.
+#[derive(Serialize, Deserialize)]
+struct Grant(#[serde(with = "hex")] [u8; 32], Token);
+
+impl Record for Grant {
+    const KIND: &'static str = "token";
+}
+
+/// By the token's name: what it has spent in each hour.
+#[derive(Default, Serialize, Deserialize)]
+struct Spent(BTreeMap<u64, Amount>);
+
+impl Record for Spent {
+    const KIND: &'static str = "spent";
+}
+
+impl Token {
+    /// For whoever has the wallet's own key.
+    pub fn owner() -> Self {
+        let name = "owner".parse().expect("it is a sound name");
+        Self { name, may: Right::ALL.into(), payment_limit: None, daily_limit: None }
+    }
+
+    pub(crate) fn needs_any(&self, rights: &[Right]) -> Result<(), Refusal> {
+        if rights.iter().any(|right| self.may.contains(right)) {
+            return Ok(());
+        }
+        let names: Vec<_> = rights.iter().map(|right| right.name()).collect();
+        Err(Refusal::new(
+            Code::Forbidden,
+            format!("this needs a token that may {}", names.join(" or ")),
+        ))
+    }
+
+    pub(crate) fn needs_no_limit(&self) -> Result<(), Refusal> {
+        self.needs_any(&[Right::Spend])?;
+        let refusal = |_| Err(Refusal::new(Code::Forbidden, "this needs a token with no limit"));
+        self.payment_limit.or(self.daily_limit).map_or(Ok(()), refusal)
+    }
+
+    pub(crate) fn check_payment(&self, total: Amount) -> Result<(), Refusal> {
+        let Some(Units(most)) = self.payment_limit.filter(|it| total > it.0) else { return Ok(()) };
+        let cause =
+            format!("this needs {total} with its fee, and the token may pay {most} at a time");
+        Err(Refusal::new(Code::OverLimit, cause))
+    }
+
+    pub(crate) fn check_charge(
+        &self,
+        office: &Office,
+        total: Amount,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        self.spent_with(office, total, now).map(drop)
+    }
+
+    pub(crate) fn charge(&self, office: &Office, total: Amount, now: Time) -> Result<(), Refusal> {
+        self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
+    }
+
+    /// An hour counts until all of it is over 24 hours ago. `None` if there is no limit.
+    fn spent_with(
+        &self,
+        office: &Office,
+        total: Amount,
+        now: Time,
+    ) -> Result<Option<Spent>, Refusal> {
+        let Some(Units(most)) = self.daily_limit else { return Ok(None) };
+        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
+        let hour = now.unix_ms() / HOUR_MS;
+        hours.retain(|earlier, _| earlier + 24 >= hour);
+        let left = most.saturating_sub(hours.values().sum());
+        if total > left {
+            let cause = format!(
+                "this needs {total} with fees, and {left} is left of the token's daily limit"
+            );
+            return Err(Refusal::new(Code::OverLimit, cause));
+        }
+        *hours.entry(hour).or_default() += total;
+        Ok(Some(Spent(hours)))
+    }
+}
+
+/// Gives its secret, which cannot be shown again.
+pub fn add(office: &Office, token: Token) -> Result<String, Refusal> {
+    office.transact(|| {
+        let known = list(office)?;
+        if known.iter().any(|it| it.name == token.name) {
+            let cause = format!("there is a token {} already; remove it first", token.name);
+            return Err(Refusal::new(Code::KeyTaken, cause));
+        }
+        if known.len() >= MAX_TOKENS {
+            return Err(Refusal::invalid(format!("a wallet has up to {MAX_TOKENS} tokens")));
+        }
+        let secret = format!("tallytoken_{}", hex::encode(Secret::random().0));
+        let hash = sha256(secret.as_bytes());
+        office.put(hash, &Grant(hash, token)).map(|()| secret)
+    })
+}
+
+pub fn list(office: &Office) -> Result<Vec<Token>, Refusal> {
+    Ok(office.all()?.into_iter().map(|Grant(_, token)| token).collect())
+}
+
+/// A later token with its name takes over its cursors, and what it has spent.
+pub fn remove(office: &Office, name: &Key) -> Result<(), Refusal> {
+    let grant = office.all()?.into_iter().find(|Grant(_, token)| token.name == *name);
+    office.remove::<Grant>(grant.ok_or_else(|| Refusal::not_found("token"))?.0).map(drop)
+}
+
+pub(crate) fn find(office: &Office, secret: &str) -> Result<Option<Token>, Refusal> {
+    Ok(office.get(sha256(secret.as_bytes()))?.map(|Grant(_, token)| token))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::office::tests::office;
+
+    #[test]
+    fn no_24_hours_see_more_than_the_daily_limit() {
+        let (office, _folder) = office();
+        let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };
+        let charge = |total, minute: u64| {
+            token.charge(&office, total, Time::from_unix_ms(minute * 60_000)).is_ok()
+        };
+        assert!(charge(60, 6059) && !charge(41, 6060) && charge(40, 6060));
+        assert!(!charge(1, 6059 + 24 * 60 - 1), "the first charge is not yet a day old");
+        assert!(!charge(1, 0), "a clock that is set back frees nothing");
+        assert!(!charge(61, 6060 + 24 * 60) && charge(60, 6060 + 24 * 60));
+    }
+}

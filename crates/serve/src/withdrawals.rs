@@ -1,0 +1,52 @@
+//! Withdrawals under the caller's keys.
+
+use serde::Deserialize;
+use tallyfern_wallet::OrderId;
+use tallyfern_wallet::phone::{Address, Phone, Store};
+use tallyfern_wire::channel::SPLICE_FEE;
+use utoipa::ToSchema;
+
+use crate::history::Transfer;
+use crate::payments::{Names, Voucher, absence};
+use crate::tokens::Token;
+use crate::values::AmountText;
+use crate::{Key, Office, Refusal, Time};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewWithdrawal {
+    /// A Taproot address.
+    address: String,
+    /// What the address gets. A fee of 700 comes on top.
+    amount: AmountText,
+}
+
+fn id(office: &Office, key: &Key) -> u64 {
+    office.id("withdrawal", &[key.as_ref()])
+}
+
+/// Tells whether the withdrawal is new.
+pub fn put(
+    office: &Office,
+    phone: &mut Phone,
+    token: &Token,
+    key: Key,
+    new: &NewWithdrawal,
+) -> Result<bool, Refusal> {
+    let to: Address = new.address.parse().map_err(Refusal::invalid)?;
+    let (id, amount) = (id(office, &key), new.amount.worth(phone.directory().currency.as_ref())?);
+    let is_new = phone.store().withdrawal(id)?.is_none();
+    if is_new {
+        let total = amount + SPLICE_FEE;
+        token.check_payment(total)?;
+        let due = Voucher { names: Names::of_key(key), expiry: None, total }.put(office, id)?;
+        token.charge(office, due, Time::now())?;
+    }
+    Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
+}
+
+pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Transfer, Refusal> {
+    let id = id(office, key);
+    let known = store.withdrawal(id)?.ok_or_else(|| absence(store, OrderId::Withdrawal(id)))?;
+    Transfer::of(office, known)
+}
