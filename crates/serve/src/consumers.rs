@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
 use crate::office::Record;
@@ -16,7 +16,15 @@ const MAX_CONSUMERS: usize = 100;
 pub struct Cursor {
     /// The number of the last event that has been handled.
     #[schema(maximum = 9007199254740991_u64)]
+    #[serde(deserialize_with = "whole_number")]
     pub after: u64,
+}
+
+/// JSON Schema counts `5.0` as an integer, and some languages write it so.
+fn whole_number<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    let text = serde_json::Number::deserialize(from)?.to_string();
+    let number = text.strip_suffix(".0").unwrap_or(&text).parse();
+    number.map_err(|_| de::Error::custom("it must be the number of an event"))
 }
 
 impl Cursor {
