@@ -106,9 +106,12 @@ impl From<Error> for Refusal {
             Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
                 Code::TooLittleMoney
             }
-            Error::Pay(PayError::NoChannel | PayError::TooMany | PayError::TooManySmall) => {
-                Code::NotReady
-            }
+            Error::Pay(
+                PayError::NoChannel
+                | PayError::TooMany
+                | PayError::TooManySmall
+                | PayError::UpdateNeeded(_),
+            ) => Code::NotReady,
             Error::Pay(_) | Error::Funds(FundsError::Key) => Code::Invalid,
             Error::UnknownChannel(_) => Code::NotFound,
             _ => Code::NotReady,

@@ -179,6 +179,7 @@ impl Wallet {
             directory: self.setup.directory.serial,
             lookups: self.lookups(),
             generation: self.generation(),
+            features: self.features(),
             ..Hello::default()
         };
         self.offer_early(&mut hello);

@@ -15,6 +15,7 @@ use super::custody::{Custody, read_only_advice};
 use super::equal::EqualOrder;
 use super::history::Row;
 use super::office::OfficeLine;
+use super::upkeep::Upkeep;
 use crate::terminal::harmless;
 
 /// In JSON it is a string, as JavaScript and jq round a number above 2^53 to another order's id.
@@ -175,6 +176,8 @@ pub enum Line {
     Transfer(Row),
     #[serde(untagged)]
     Custody(Custody),
+    #[serde(untagged)]
+    Upkeep(Upkeep),
     #[serde(untagged)]
     Batch(BatchLine),
     #[serde(untagged)]
@@ -363,6 +366,7 @@ impl Line {
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
+            Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),
             Self::Batch(line) => line.write(currency, f),
             Self::Office(line) => line.write(currency, f),

@@ -7,6 +7,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
 use tallyfern_wallet::phone::{FIRST_ROOM, Phone, Status, Store, Words};
 use tallyfern_wire::RelayId;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::{Directory, RelayStatus};
 
 use super::custody::Custody;
@@ -41,16 +42,21 @@ pub fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Dire
 
 /// For a wallet that exists already.
 fn named_directory(phone: &Phone, network: &Network) -> anyhow::Result<Option<Directory>> {
-    let Some(path) = &network.directory else { return Ok(None) };
-    let directory = Directory::read(path, network.authority.as_ref())?;
+    let read = |path| fitting_directory(phone, path, network.authority.as_ref());
+    network.directory.as_deref().map(read).transpose()
+}
+
+pub fn fitting_directory(
+    phone: &Phone,
+    path: &Path,
+    authority: Option<&VerifyKey>,
+) -> anyhow::Result<Directory> {
+    let directory = Directory::read(path, authority)?;
     let is_ours = directory.authority == phone.directory().authority;
     ensure!(is_ours, "{} belongs to another network than this wallet", shell_word(path));
-    ensure!(
-        phone.fits_directory(&directory),
-        "{} has other tower groups, margins or currency than this wallet",
-        shell_word(path)
-    );
-    Ok(Some(directory))
+    let unfit = || format!("{} does not follow from this wallet's own", shell_word(path));
+    phone.check_directory(&directory).with_context(unfit)?;
+    Ok(directory)
 }
 
 pub fn make_folder_of(path: &Path) -> anyhow::Result<()> {

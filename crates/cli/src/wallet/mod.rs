@@ -17,6 +17,7 @@ mod options;
 mod pay;
 mod printer;
 mod serving;
+mod upkeep;
 
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
@@ -100,6 +101,12 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             let (request, store) = (input_of(command)?.parse::<PaymentRequest>()?, store()?);
             let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
             offline::quote(&store, &request.invoice, amount, options.life(), printer)
+        }
+        Command::Directory { file } => {
+            upkeep::take_directory(open_phone(common).map_err(explain)?, file, printer)
+        }
+        Command::WakeToken { token } => {
+            upkeep::set_wake_token(open_phone(common).map_err(explain)?, token, printer)
         }
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)

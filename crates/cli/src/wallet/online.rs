@@ -15,6 +15,7 @@ use super::equal::EqualOrder;
 use super::held::Held;
 use super::line::Line;
 use super::options::Budget;
+use super::upkeep::mention_update;
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
@@ -88,6 +89,7 @@ impl<'a> Online<'a> {
             _ = self.phone.run_until(LAST_PAGE_WAIT, |it| printer.event(it), is_written).await;
         }
         self.phone.go_offline().await;
+        mention_update(&self.phone, self.printer);
         self.printer.line(&Line::balance(self.phone.wallet()));
     }
 

@@ -9,11 +9,12 @@ use clap::error::ErrorKind;
 use clap::{Arg, Args, Subcommand, value_parser};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
-use tallyfern_wallet::{Life, Span};
+use tallyfern_wallet::{Life, Span, WakeToken};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::currency::TypedAmount;
 
 use super::keys::Keys;
+use super::upkeep::wake_token;
 use super::{batch, office, serving};
 use crate::arguments::{amount, relay};
 use crate::up::DEFAULT_DATA_DIR;
@@ -155,6 +156,21 @@ pub enum Command {
         /// Stay online for the whole time.
         #[arg(long)]
         stay: bool,
+    },
+    /// Take a later directory, for a wallet that knows no server that still runs.
+    #[command(after_help = "Example:\n  tallyfern wallet directory directory.toml")]
+    Directory {
+        /// The directory.toml that the network's operator hands out.
+        file: PathBuf,
+    },
+    /// Set the token that the relay posts to the operator's push gateway when a payment waits.
+    #[command(after_help = "Examples:
+  tallyfern wallet wake-token till-17
+  tallyfern wallet wake-token ''    # no pushes")]
+    WakeToken {
+        /// Up to 512 bytes that mean something to that gateway.
+        #[arg(value_parser = wake_token)]
+        token: WakeToken,
     },
     /// Show the balance as of the last sync.
     #[command(after_help = "Example:

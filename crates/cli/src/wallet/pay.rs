@@ -10,6 +10,7 @@ use super::history;
 use super::line::{Id, Line};
 use super::online::{Online, Payments};
 use super::options::Pay;
+use super::upkeep::mention_update;
 
 pub async fn pay(
     mut online: Online<'_>,
@@ -51,6 +52,7 @@ pub async fn pay(
         online.refuse_read_only()?;
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
     }
+    mention_update(&online.phone, online.printer);
     match online.phone.sent(id)?.map(|sent| sent.stage) {
         Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
         Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),

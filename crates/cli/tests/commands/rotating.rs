@@ -61,6 +61,7 @@ async fn a_relays_key_is_replaced_under_load_though_the_command_and_the_relay_ar
 async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_the_old_authority() {
     let shell = Rehearsal::start("--block-ms 300 --replicas 1");
     let (printed, old) = (put_to_sleep(&shell), shell.directory());
+    shell.ok("wallet new -w hermit --balance 0 --wait 90");
     for (line, cause) in [
         ("chain --key signing.key", "the chain has no key"),
         ("authority --key signing.key", "needs --new-key"),
@@ -87,6 +88,10 @@ async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_th
     let stolen = serde_json::from_value::<Secret>(stolen["seed"].clone()).unwrap().identity_key();
     fs::write(shell.path("forged.toml"), Directory { serial: 99, ..old }.signed_toml(&stolen))
         .unwrap();
+    shell.fails("wallet directory -w payer forged.toml", 1, "a key that has been replaced");
+    let hand_over = "wallet directory -w hermit tallyfern-data/directory.toml";
+    assert!(shell.ok(hand_over).contains("now has") && shell.ok(hand_over).contains("no later"));
+    shell.sync_until("hermit", |it| it["status"] == "open");
     let signer = shell.directory().signer();
     shell.fails(&format!("wallet new --directory forged.toml --authority {signer}"), 1, "replaced");
 }

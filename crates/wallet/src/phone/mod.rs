@@ -206,10 +206,6 @@ impl Phone {
         self.wallet.directory()
     }
 
-    pub fn fits_directory(&self, directory: &Directory) -> bool {
-        self.check_directory(directory).is_ok()
-    }
-
     /// Why [`Self::take_directory`] would say no. A read-only wallet can tell too.
     pub fn check_directory(&self, directory: &Directory) -> Result<(), Violation> {
         self.wallet.check_directory(directory).map(drop)
