@@ -127,7 +127,7 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
     pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", ticket["tag"]) for it in towers]
     keys = [seal(derive(pair, "envelope key", subject), key) for pair in pairs]
     assert dec("Envelope", TOWERS["envelope"]) == {"body": body, "keys": keys}
-    mac = derive(pairs[0], "attestation", subject, le(7000, 4), b"\0")[:16]
+    mac = derive(pairs[0], "attestation", subject, le(7000, 4), b"\0", le(2, 8))[:16]
     assert dec("Attestation", TOWERS["attestation of tower 0"])["mac"] == mac
     shares = [derive(pair, "share", subject) for pair in pairs]
     assert dec("GatedReveal", TOWERS["gated reveal"]) == {

@@ -143,8 +143,9 @@ impl Wallet {
             && !(self.withdrawal_needs_coins() && self.unspent_coins().is_none());
         let needs_new_seed = home.custody == Custody::Shared || self.named_heir().is_some();
         let has_lost_splice = self.has_lost_splice(home);
-        let deposits = self.deposit_coins().is_some() && !self.letters_go_first();
-        let is_wanted = needs_new_seed || has_lost_splice || withdraws || deposits;
+        let may_wait = home.cover.has_gap() || self.deposit_coins().is_some();
+        let is_due = may_wait && !self.letters_go_first();
+        let is_wanted = needs_new_seed || has_lost_splice || withdraws || is_due;
         if is_wanted && self.talk().application.ask_for_splice() {
             self.say(&ToRelay::WantSplice);
         }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod closed_claims;
+mod cover;
 mod direct;
 mod heights;
 mod keys;
@@ -17,6 +18,7 @@ use tallyfern_wire::phone::Question;
 use tallyfern_wire::{GroupId, Height, StateNumber};
 
 pub(crate) use self::closed_claims::ClosedClaims;
+pub(crate) use self::cover::Cover;
 use self::direct::Direct;
 use self::heights::KnownHeight;
 pub(crate) use self::heights::{Heights, NEWS_MS, Reckoning};

@@ -74,6 +74,8 @@ pub enum Finding {
 pub struct Attestation {
     pub height: Height,
     pub finding: Finding,
+    /// How many of the channel's penalty records the tower has. 0 for a page.
+    pub penalties: u64,
     mac: Mac,
 }
 
@@ -103,16 +105,23 @@ impl PairKey {
         Some(Self(own.agree(other)?.derive("tower pair key", &[&tag.0])))
     }
 
-    pub fn attest(&self, subject: &Subject, height: Height, finding: Finding) -> Attestation {
-        let context = [&subject.0[..], &height.to_le_bytes(), &[finding as u8]];
+    pub fn attest(
+        &self,
+        subject: &Subject,
+        height: Height,
+        finding: Finding,
+        penalties: u64,
+    ) -> Attestation {
+        let context =
+            [&subject.0[..], &height.to_le_bytes(), &[finding as u8], &penalties.to_le_bytes()];
         let mac = *self.0.derive("attestation", &context).0.first_chunk().expect("a key is longer");
-        Attestation { height, finding, mac: Mac(mac) }
+        Attestation { height, finding, penalties, mac: Mac(mac) }
     }
 
     #[must_use]
     pub fn verifies(&self, subject: &Subject, attestation: &Attestation) -> bool {
-        let Attestation { height, finding, .. } = *attestation;
-        let expected = self.attest(subject, height, finding).mac;
+        let Attestation { height, finding, penalties, .. } = *attestation;
+        let expected = self.attest(subject, height, finding, penalties).mac;
         aws_lc_rs::constant_time::verify_slices_are_equal(&expected.0, &attestation.mac.0).is_ok()
     }
 
@@ -239,10 +248,11 @@ mod tests {
         let (forged, _) = Envelope::seal(Secret([5; 32]), &stamp(Vec::new()), &towers[..1]);
         assert_eq!(open(1, 1, &forged.body), None);
 
-        let mut attestation = towers[0].attest(&subject, 10, Finding::Spent);
+        let mut attestation = towers[0].attest(&subject, 10, Finding::Spent, 3);
         assert!(towers[0].verifies(&subject, &attestation));
         assert!(!towers[1].verifies(&subject, &attestation));
         assert!(!towers[0].verifies(&subject, &Attestation { height: 11, ..attestation }));
+        assert!(!towers[0].verifies(&subject, &Attestation { penalties: 4, ..attestation }));
         attestation.finding = Finding::Good;
         assert!(!towers[0].verifies(&subject, &attestation));
     }

@@ -54,7 +54,9 @@ impl ReportQuery<'_> {
         LeaderStatus {
             groups_unreached,
             reaches_no_group,
-            groups_emptied: self.rollback.groups_emptied(),
+            groups_emptied: Vec::from_iter(BTreeSet::from_iter(
+                self.towers.short_groups().chain(self.rollback.groups_emptied()),
+            )),
             is_fresh: self.chain.is_fresh(self.context.now_ms),
             phones_online: self.sessions.len() as u64,
             channels: self.channels.len() as u64,

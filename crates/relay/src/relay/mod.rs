@@ -110,7 +110,10 @@ impl Relay {
                 self.parts.servers.insert(connection, node);
                 match node {
                     Node::Relay(relay) => self.adopt_link(relay, connection),
-                    Node::Tower(tower) => self.parts.towers.on_linked(tower, connection),
+                    Node::Tower(tower) => {
+                        self.parts.towers.on_linked(tower, connection);
+                        self.parts.towers.check_group_of(tower, &self.parts.settings.directory);
+                    }
                 }
             }
             Input::Frame { connection, bytes } => {

@@ -182,7 +182,7 @@ impl Liar {
         };
         let Asked { request, tag, key, subject, parcel } = asked;
         answer.request = request;
-        answer.attestation = key.attest(&subject, height, finding);
+        answer.attestation = key.attest(&subject, height, finding, 0);
         answer.share = parcel.is_some().then(|| key.share(&subject));
         if self.lie == TowerLie::SpoilAnswers {
             match env.rng.random_range(0..3) {

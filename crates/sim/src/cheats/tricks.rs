@@ -104,7 +104,7 @@ impl Trickster {
                 for tower in directory.group(upload.group) {
                     let key = PairKey::new(&own, &tower.link_key, &tallyfern_wire::Tag([0; 16]));
                     let attestation =
-                        key.expect("a proper key").attest(&subject, env.height(), Finding::Good);
+                        key.expect("a proper key").attest(&subject, env.height(), Finding::Good, 0);
                     let (request, tower) = (upload.request, tower.id);
                     say(env, relay, phone, &ToPhone::Attestation { request, tower, attestation });
                 }

@@ -289,7 +289,9 @@ fn a_witness_with_an_empty_disk_does_not_vouch_for_old_ones() {
     wipe_towers(&mut world);
     roll_back(&mut world, Disk::Old);
     world.run_to_height(world.height() + 70);
-    visit(&mut world, 0);
+    // The phone first has its channel spliced, as its records are lost too.
+    world.wake(0);
+    world.run_for(30_000);
     assert_eq!(shown!(world, 0, Refunded), 0, "a delivered payment is refunded");
 }
 
@@ -595,7 +597,6 @@ fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "all is well")]
 fn towers_that_all_get_old_disks_are_noticed() {
     let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
     world.run_for(START_MS);

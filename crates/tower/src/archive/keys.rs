@@ -15,7 +15,7 @@ pub(super) const TOTALS: &[u8] = b"T";
 /// Tag, uploader → `Shelf`, in the layout of version 1.
 pub(super) const OWN_SHELF: u8 = b'S';
 /// Tag, stamp key → `Shelf`.
-const STAMPED_SHELF: u8 = b'U';
+pub(super) const STAMPED_SHELF: u8 = b'U';
 /// Tag, mate, a hash of the mate's name for it → `Shelf`.
 pub(super) const MATE_SHELF: u8 = b'V';
 pub(crate) const SECTIONS: [u8; 3] = [OWN_SHELF, STAMPED_SHELF, MATE_SHELF];

@@ -134,6 +134,30 @@ impl<S: Store> Archive<S> {
         self.staged.get(&keys::shelf(name))?.map(|row| decode_shelf(name, row)).transpose()
     }
 
+    /// How many penalty records this uploader has stored. A question does not name its stamp key.
+    pub fn penalties_of(
+        &self,
+        (tag, uploader): (Tag, DhPublic),
+        stamp_key: Option<VerifyKey>,
+    ) -> Result<u64> {
+        /// Only the channel's relay can make more, and it gains a needless splice by that.
+        const SEARCHED_SHELVES: usize = 4;
+        if let Some(key) = stamp_key {
+            let shelf = self.shelf(&ShelfName { tag, writer: Writer::Stamp(key) })?;
+            return Ok(shelf.map_or(0, |it| it.summary.penalties));
+        }
+        let mut most = 0;
+        for entry in
+            self.shelves_in(keys::shelves_of(keys::STAMPED_SHELF, &tag)).take(SEARCHED_SHELVES)
+        {
+            let (_, shelf) = entry?;
+            if self.ticket(&shelf)?.uploader == uploader {
+                most = most.max(shelf.summary.penalties);
+            }
+        }
+        Ok(most)
+    }
+
     pub fn shelves_in(
         &self,
         keys: Range<Vec<u8>>,

@@ -111,7 +111,7 @@ impl DiaryDesk {
 
     fn answer<S: Store>(&mut self, archive: &Archive<S>, reply: &Reply, finding: Finding) {
         let Reply { connection, request, pair_key, subject } = *reply;
-        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding);
+        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding, 0);
         self.answers.push((connection, FromTower { request, attestation, share: None }));
     }
 

@@ -31,7 +31,7 @@ use crate::opening::Next;
 use crate::paying::LastHeight;
 use crate::recovery::Recovery;
 use crate::reorgs::Unburied;
-use crate::towers::Silences;
+use crate::towers::{Cover, Silences};
 use crate::waking::KeptWakeToken;
 use crate::{CloseReport, Opening};
 
@@ -210,6 +210,8 @@ pub(crate) struct Home {
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
     pub places: upgrade::Dropped<BTreeMap<GroupId, StateNumber>>,
+    #[serde(with = "upgrade::added")]
+    pub cover: Cover,
 }
 
 /// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
@@ -281,6 +283,7 @@ impl Home {
             unheard: None,
             farewell: None,
             places: upgrade::Dropped::default(),
+            cover: Cover::default(),
         }
     }
 

@@ -83,7 +83,12 @@ impl Wallet {
             self.towers().late_claim = self.towers().late_claim.max(sent.errand.claim);
         }
         match progress {
-            Progress::Quorum { towers, heights } => self.on_quorum(sent, &towers, heights),
+            Progress::Quorum { towers, heights, is_short } => {
+                if is_short {
+                    self.on_records_lost(sent.group);
+                }
+                self.on_quorum(sent, &towers, heights);
+            }
             Progress::Hopeless | Progress::Open => {
                 let order = self.group_order();
                 if agree(Finding::Full) && sent.route.group(&order) == sent.group {
@@ -110,6 +115,14 @@ impl Wallet {
             && self.pair_key(tower).is_some_and(|key| key.verifies(subject, answer))
     }
 
+    fn on_records_lost(&mut self, group: GroupId) {
+        if !(self.home().replaced || self.home().cover.has_gap()) {
+            self.account.edit_home().cover.note_gap();
+            let news = "have lost records that guard this channel, so the wallet has it renewed";
+            self.emit(Event::Delayed(format!("the towers of {group} {news}")));
+        }
+    }
+
     fn on_quorum(&mut self, sent: Sent, towers: &[TowerId], heights: Option<Heights>) {
         let (errand, now_ms) = (sent.errand, self.now_ms);
         // A tower says `Spent` however long ago it lost the chain.
@@ -119,6 +132,7 @@ impl Wallet {
         if let Some((first, last)) = errand.penalties {
             let home = self.account.edit_home();
             let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
+            home.cover.add(sent.group, covered.len());
             home.uncovered.retain(|state| state.number > last);
             home.covered_hash = home.covered_hash.then_all(&home.ticket.tag, &covered);
             for state in first..=last {

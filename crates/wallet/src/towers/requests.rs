@@ -41,6 +41,8 @@ pub(super) struct Sent {
     pub subject: Subject,
     pub errand: Errand,
     pub at_ms: u64,
+    /// How many penalty records the group must have once it answers.
+    pub penalties: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +67,12 @@ struct Request {
 pub(super) enum Progress {
     Open,
     Hopeless,
-    Quorum { towers: Vec<TowerId>, heights: Option<Heights> },
+    Quorum {
+        towers: Vec<TowerId>,
+        heights: Option<Heights>,
+        /// None of them has all that it must.
+        is_short: bool,
+    },
 }
 
 #[derive(Default)]
@@ -214,13 +221,14 @@ impl Requests {
         let (towers, sent) = (Vec::from_iter(towers), request.sent);
         let has_quorum = towers.len() >= directory.quorum(sent.group);
         if heights.is_some() || (has_quorum && sent.errand.is_upload()) {
+            let is_short = request.good().all(|(_, it)| it.penalties < sent.penalties);
             self.forget(number);
             // A late quorum for the same penalty records would take the route back to its own.
             let is_done = sent.errand.is_upload() && sent.errand.claim.is_none();
             self.open.retain(|_, it| {
                 !(is_done && (it.sent.errand, it.sent.group) == (sent.errand, sent.group))
             });
-            return (Progress::Quorum { towers, heights }, findings);
+            return (Progress::Quorum { towers, heights, is_short }, findings);
         }
         // A relay passes on no answer after a quorum's.
         let is_over = request.is_hopeless(directory) || (has_quorum && !sent.route.is_direct());

@@ -154,7 +154,7 @@ fn towers([host, guest]: &[Channel; 2], preimage: Preimage) -> Value {
     let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, vec![penalty], claim);
     let (envelope, subject) = Envelope::seal(ENVELOPE_KEY, &parcel, &pairs);
     let shares: Vec<_> = pairs.iter().map(|pair| pair.share(&subject)).collect();
-    let attestation = pairs[0].attest(&subject, 7000, Finding::Good);
+    let attestation = pairs[0].attest(&subject, 7000, Finding::Good, 2);
     json!({
         "records of state 1": encoded(&records.to_vec()),
         "funding": encoded(&terms.funding),

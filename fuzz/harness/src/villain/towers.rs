@@ -28,7 +28,8 @@ impl Villain {
         let Some(key) = PairKey::new(&route.from.seed().link_key(), &uploader, &tag) else {
             return false;
         };
-        let (attestation, share) = (key.attest(&subject, height, finding), key.share(&subject));
+        let (attestation, share) =
+            (key.attest(&subject, height, finding, u64::MAX), key.share(&subject));
         world.network.send(
             route,
             codec::encode(&FromTower {

@@ -102,7 +102,7 @@ impl CarryingHandler<'_> {
             (RequestId { session: connection.0, number }, &self.settings.directory);
         let reached = self.towers.ask(
             (connection, number),
-            (ticket.tag, group),
+            (ticket, group),
             reveal,
             |place| message(id, ticket, place),
             directory,

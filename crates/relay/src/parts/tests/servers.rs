@@ -1,7 +1,7 @@
 use tallyfern_chain::ChainEvent;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::tower::{FromTower, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, Tag, TowerId};
 
 use crate::fixtures::*;
@@ -50,10 +50,13 @@ fn a_group_is_down_only_after_a_while_with_no_quorum_of_links() {
 fn a_tower_that_answers_twice_makes_no_quorum() {
     let (mut towers, directory) = (parts().towers, settings().directory);
     (0..3).for_each(|id| towers.on_linked(TowerId(id), ConnectionId(10 + u64::from(id))));
+    let seed = settings().seed;
+    let ticket =
+        Ticket::new(settings().id, &seed.identity_key(), Tag([1; 16]), seed.link_key().public());
     assert_eq!(
         towers.ask(
             (ConnectionId(0), 0),
-            (Tag([1; 16]), GROUP),
+            (ticket, GROUP),
             None,
             |_| ToTower::Keep(zeros()),
             &directory,

@@ -1,17 +1,19 @@
 //! The links to towers, and the phones' requests that are under way on them.
 
 mod allowances;
+mod samples;
 
 use std::collections::BTreeMap;
 
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
 use tallyfern_wire::frame::Frames;
-use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::tower::{FromTower, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
+use self::samples::{Sample, Samples};
 use crate::parts::silence::{Lateness, Silence};
 use crate::timing::TOWER_DOWN_MS;
 
@@ -24,6 +26,7 @@ pub(crate) struct Towers {
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
+    samples: Samples,
 }
 
 enum TowerLink {
@@ -42,7 +45,7 @@ pub(crate) struct Answered {
 }
 
 struct TowerRequest {
-    tag: Tag,
+    sample: Sample,
     group: GroupId,
     reveal: Option<GatedReveal>,
     /// These have a place for each tower of the group.
@@ -54,7 +57,12 @@ struct TowerRequest {
 impl Towers {
     pub fn new(count: usize, now_ms: u64) -> Self {
         let links = (0..count).map(|_| TowerLink::Down { since_ms: now_ms }).collect();
-        Self { links, requests: BTreeMap::new(), allowances: Allowances::default() }
+        Self {
+            links,
+            requests: BTreeMap::new(),
+            allowances: Allowances::default(),
+            samples: Samples::default(),
+        }
     }
 
     fn link(&self, tower: TowerId) -> &TowerLink {
@@ -72,6 +80,19 @@ impl Towers {
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
         let (frames, silence, lateness) = Default::default();
         *self.link_mut(tower) = TowerLink::Up { connection, frames, silence, lateness };
+    }
+
+    /// Asks `tower` and its mates whether they still have their records.
+    pub fn check_group_of(&mut self, tower: TowerId, directory: &Directory) {
+        let Some(group) = directory.tower(tower).map(|it| it.group) else { return };
+        if let Some(question) = self.samples.question(group) {
+            directory.group(group).for_each(|member| self.tell(member.id, &question));
+        }
+    }
+
+    /// Those whose towers have all been found to lack records.
+    pub fn short_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.samples.short_groups().iter().copied()
     }
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
@@ -111,7 +132,7 @@ impl Towers {
     pub fn ask(
         &mut self,
         key @ (connection, _): (ConnectionId, u32),
-        (tag, group): (Tag, GroupId),
+        (Ticket { tag, uploader, .. }, group): (Ticket, GroupId),
         reveal: Option<GatedReveal>,
         message: impl Fn(usize) -> ToTower,
         directory: &Directory,
@@ -133,8 +154,9 @@ impl Towers {
         // Counted even with no quorum, or one tower's link could be flooded.
         if reached > 0 {
             let shares = vec![None; awaited.len()];
+            let sample = Sample { tag, uploader, penalties: u64::MAX };
             self.requests
-                .insert(key, TowerRequest { tag, group, reveal, awaited, shares, good: 0 });
+                .insert(key, TowerRequest { sample, group, reveal, awaited, shares, good: 0 });
         }
         reached
     }
@@ -159,9 +181,10 @@ impl Towers {
         if let TowerLink::Up { silence, .. } = self.link_mut(tower) {
             silence.end();
         }
+        self.samples.on_answer(tower, &answer, directory);
         let key = (ConnectionId(answer.request.session), answer.request.number);
         let request = self.requests.get_mut(&key)?;
-        let TowerRequest { tag, group, .. } = *request;
+        let TowerRequest { sample: Sample { tag, .. }, group, .. } = *request;
         let place = directory.group(group).position(|member| member.id == tower);
         let place = place.filter(|&place| std::mem::take(&mut request.awaited[place]))?;
         request.shares[place] = answer.share;
@@ -169,6 +192,10 @@ impl Towers {
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
         let has_quorum = request.good >= directory.quorum(group)
             && request.reveal.is_some() == preimages.is_some();
+        request.sample.penalties = request.sample.penalties.min(answer.attestation.penalties);
+        if has_quorum {
+            self.samples.note(group, request.sample);
+        }
         let is_over = has_quorum || !request.awaited.contains(&true);
         // An answer that follows the quorum's cannot be timed, and has the benefit of the doubt.
         for member in directory.group(group).filter(|it| is_over || it.id == tower) {

@@ -1,0 +1,64 @@
+//! Promise 4, after all the towers of a group have lost records.
+
+use tallyfern_sim::cheats::TowerLie;
+use tallyfern_sim::{Death, Disk, World};
+use tallyfern_wallet::Event;
+
+use crate::scene::*;
+
+fn is_warning(event: &Event) -> bool {
+    matches!(event, Event::Delayed(text) if text.contains("have lost records"))
+}
+
+fn warnings_and_receipts(world: &World) -> (usize, usize) {
+    [is_warning, is_received].map(|test| world.events(PAYEE).filter(|it| test(it)).count()).into()
+}
+
+fn pay(world: &mut World) {
+    hold(world, FAR);
+    stay(world);
+}
+
+fn stay(world: &mut World) {
+    world.wake(PAYEE);
+    world.run_for(15_000);
+    world.sleep(PAYEE);
+}
+
+/// The towers' old disks have the records of the first of two payments.
+fn paid_twice() -> World {
+    let mut world = world();
+    pay(&mut world);
+    TOWERS.into_iter().for_each(|tower| world.snapshot(tower));
+    pay(&mut world);
+    world
+}
+
+#[test]
+fn a_phone_ends_its_old_states_once_its_towers_have_lost_their_records() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let mut world = paid_twice();
+        let channel = own_channel(&world, PAYEE);
+        TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+        TOWERS.into_iter().for_each(|tower| world.start(tower, disk));
+        world.run_for(5000);
+        stay(&mut world);
+        assert!(is_spent(&world, &channel) && !shows(&world, PAYEE, |it| *it == Event::Closed));
+        pay(&mut world);
+        assert_eq!(warnings_and_receipts(&world), (1, 3));
+    }
+}
+
+#[test]
+fn restarts_a_refill_and_a_lying_tower_cost_no_splice() {
+    let mut world = paid_twice();
+    TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::PowerCut));
+    for (tower, disk) in TOWERS.into_iter().zip([Disk::Empty, Disk::Old, Disk::Kept]) {
+        world.start(tower, disk);
+    }
+    world.run_for(5000);
+    stay(&mut world);
+    world.corrupt(TOWERS[0], TowerLie::KeepNothing);
+    pay(&mut world);
+    assert_eq!(warnings_and_receipts(&world), (0, 3));
+}
