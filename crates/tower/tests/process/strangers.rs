@@ -32,7 +32,11 @@ async fn watched_channel() -> (Site, Channel, Child) {
 }
 
 async fn watched_with(record: MakeRecord) -> (Site, Channel, Child) {
-    let site = Site::new(&std::env::temp_dir(), 1, WINDOW).await;
+    watched_for(WINDOW, record).await
+}
+
+async fn watched_for(window: u16, record: MakeRecord) -> (Site, Channel, Child) {
+    let site = Site::new(&std::env::temp_dir(), 1, window).await;
     let channel = site.open_channels(1).await.remove(0);
     let tower = site.start(0);
     site.connect(0).await.upload(&[channel.uploader(0).upload(&[record(&channel, 0)])]).await;
@@ -42,7 +46,11 @@ async fn watched_with(record: MakeRecord) -> (Site, Channel, Child) {
 /// Publishes state 0, and mines up to the last block in which only the penalty can take it.
 async fn is_punished(site: &Site, channel: &Channel) -> bool {
     site.publish(vec![channel.commitment(0)]).await;
-    for _ in 1..WINDOW {
+    is_punished_within(WINDOW - 1, site, channel).await
+}
+
+async fn is_punished_within(blocks: u16, site: &Site, channel: &Channel) -> bool {
+    for _ in 0..blocks {
         let height = site.chain.tip().await.unwrap().height;
         until("the tower has the block", async || site.stats(0).height == height).await;
         sleep(Duration::from_millis(400)).await;
@@ -207,6 +215,17 @@ async fn a_tower_pays_from_its_own_coins_in_a_flood_though_it_was_sent_dust() {
         is_punished(&site, &channel).await
     };
     assert_eq!([run(false).await, run(true).await], [true, true], "without dust, and with it");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tower_with_no_coin_punishes_in_the_last_56_blocks_of_a_flooded_window() {
+    let (site, channel, _tower) = watched_for(1800, Channel::penalty).await;
+    site.control.set_block_txs(1).await.unwrap();
+    site.control.flood(1, 1900, 200.0).await.unwrap();
+    site.publish(vec![channel.commitment(0)]).await;
+    site.control.mine(1800 - 60).await.unwrap();
+    assert!(!is_punished_within(3, &site, &channel).await);
+    assert!(is_punished_within(56, &site, &channel).await);
 }
 
 /// The channels are the cheater's own. It wraps their penalties into `spends` padded transactions.
