@@ -63,9 +63,10 @@ pub(crate) const RELEASE_POLL_MS: u64 = 100;
 pub(crate) const RELEASE_RETRY_MS: u64 = 500;
 /// A payer's relay that works has locked a payment or refused it by then.
 pub(crate) const RELEASE_OVERDUE_MS: u64 = 2000;
-/// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
-pub(crate) const GATHER_MS: u64 = 120;
-/// On a slow link a second batch costs whole round trips, so it waits a quarter of one, up to this.
+/// How long a batch waits for the locks of its releases: the phone's round trip, which a second batch
+/// would cost, within these bounds. Between sites 20 ms apart a lock takes up to 200 ms.
+pub(crate) const GATHER_MS: (u64, u64) = (120, 300);
+/// On a slow link it waits a quarter of a round trip, up to this.
 pub(crate) const SLOW_GATHER_MS: u64 = 750;
 /// A claim's own margin has room for quicker commits than this, unless the relay is overloaded.
 pub(crate) const SLOW_COMMIT_MS: u64 = 800;
@@ -152,9 +153,9 @@ pub(crate) const BACKUP_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
 
 const _: () = {
     // A batch looks at its releases again before it stops waiting, and does not wait for a retry.
-    assert!(RELEASE_POLL_MS < GATHER_MS && GATHER_MS < RELEASE_RETRY_MS);
+    assert!(RELEASE_POLL_MS < GATHER_MS.0 && GATHER_MS.1 < RELEASE_RETRY_MS);
     // No batch waits for a relay that is doubted for sitting on a release.
-    assert!(GATHER_MS <= SLOW_GATHER_MS && SLOW_GATHER_MS < RELEASE_OVERDUE_MS);
+    assert!(GATHER_MS.1 <= SLOW_GATHER_MS && SLOW_GATHER_MS < RELEASE_OVERDUE_MS);
     // A letter has had its answer, or its relay is doubted, before it loses its place.
     assert!(RELEASE_RETRY_MS < RELEASE_OVERDUE_MS && RELEASE_OVERDUE_MS < ROTATION_MS);
     assert!(APPETITE_MS < NAP_MS);

@@ -97,8 +97,9 @@ impl Letters {
         let is_first = self.attempts.insert(hash, sent) == Some(Attempt::NotBefore(0));
         if is_first && self.ready.is_empty() {
             if self.awaited.is_empty() {
-                let quarter_ms = self.shown.round_trip_ms.unwrap_or(0) / 4;
-                self.gather_until_ms = now_ms + quarter_ms.clamp(GATHER_MS, SLOW_GATHER_MS);
+                let round_trip_ms = self.shown.round_trip_ms.unwrap_or(0);
+                let least_ms = round_trip_ms.clamp(GATHER_MS.0, GATHER_MS.1);
+                self.gather_until_ms = now_ms + (round_trip_ms / 4).clamp(least_ms, SLOW_GATHER_MS);
             }
             self.awaited.insert(hash);
         }
