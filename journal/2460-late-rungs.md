@@ -53,3 +53,6 @@ The times are medians of three bests of 300, in a debug build on a busy machine.
 
 At 8 kbit/s the larger penalty records took a backlog of 60 small payments to 30.6 s. A batch of 12 was padded to 1,520 bytes, so claim records got five sizes in between, and that backlog takes 29.4 s.
 With payments of 10,000 it takes 31.2 s, which is a known issue. A phone's wait for its relay to pass a record on grew past 5 s, so one plain record's transfer now counts towards that wait.
+
+**Still expected to fail.** The older test of shams has locks of 50,000 whose bytes cost 276,000 in its flood, which no rung can pay. The cycling tests fail as above.
+A cheat that fills the chain's room for replacements stops a dearer rung in either design.

@@ -13,3 +13,5 @@ A lock that only waits at the usual rate loses its slots to any flood that hides
 
 A flood at 33 to 54 that hides under top rungs can delay a lock until the window's last quarter, when misses raise its bid. The lock has no deadline of its own.
 Channels from before 0.7.0 keep two rungs until their next splice.
+
+On real processes, the promise check's part `breach` now holds P9 at seed 601953, where 120 victims had paid over 15,000.

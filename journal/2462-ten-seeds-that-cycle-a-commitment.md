@@ -22,3 +22,8 @@ These runs break the first [assumption](../docs/promises.md#assumed-throughout),
 Its payee signed a lock of eight payments and vanished. Its relay closed at the first one's deadline, and the others waited for that lock's timeout.
 That is the known issue of `a_payment_does_not_wait_for_a_lapsed_neighbour`. The seed takes another course since [late rungs](2460-late-rungs.md), and the bug stays.
 So its expected failure, `a_payee_whose_claim_was_closed_over_is_paid_in_time_in_its_next_channel`, is deleted, and the scripted test guards the case.
+
+## A lying tower's own disk
+
+In `peer` seed 253000950, a tower called a claim record taken that was not on its disk. It was the colluding tower, and its own junk had deleted the record in the same turn. Both honest towers claimed.
+That lie now hides such an upload from the check of its own answers, as the lie of keeping nothing does. Honest towers are checked as before.

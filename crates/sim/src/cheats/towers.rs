@@ -17,6 +17,9 @@ use crate::{Action, Env, Frame, Party, World};
 
 /// No asker has this, so answers to it can be told apart.
 const OWN_REQUEST: RequestId = RequestId { session: u64::MAX, number: 0 };
+/// In a request's session. Without it, the honest logic's answer would be checked against an upload
+/// that the liar has kept off its disk.
+const UNCHECKED: u64 = 1 << 62;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TowerLie {
@@ -141,11 +144,17 @@ impl Liar {
             let next = parcel.run.penalties.last().map_or(0, |record| record.state + 1);
             match self.lie {
                 TowerLie::PlantJunk => {
+                    // The junk deletes a claim record that the honest logic may be calling taken.
+                    if let (Party::Phone(_), Some(_), ToTower::Upload { request, .. }) =
+                        (asker, parcel.run.claim.record(), &mut instead[0])
+                    {
+                        heard.session |= UNCHECKED;
+                        *request = heard;
+                    }
                     instead.push(upload(OWN_REQUEST, vec![junk(next), junk(next + 1)]))
                 }
                 TowerLie::KeepNothing => {
-                    // Or the honest logic's answer would be checked against the real upload.
-                    heard.session |= 1 << 62;
+                    heard.session |= UNCHECKED;
                     instead = vec![upload(heard, Vec::new())];
                 }
                 _ => {}
