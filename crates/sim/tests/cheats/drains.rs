@@ -583,7 +583,7 @@ fn many_funded_channels_cannot_fill_a_relays_quota() {
 }
 
 /// Each stranger opens an empty channel and writes 100 kB of pages. The relay's diaries may take 250 kB.
-fn assert_topped_up_after_junk_pages(strangers: usize) {
+fn after_junk_pages(strangers: usize) -> World {
     let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, phone_room: 0, ..shape(1) });
     for number in 0..strangers {
@@ -598,6 +598,11 @@ fn assert_topped_up_after_junk_pages(strangers: usize) {
             world.run_for(50);
         }
     }
+    world
+}
+
+fn assert_topped_up_after_junk_pages(strangers: usize) {
+    let mut world = after_junk_pages(strangers);
     hold(&mut world, FAR);
     world.wake(PAYEE);
     let is_paid = world.run_until(120_000, |world| shows(world, PAYEE, is_received));
@@ -613,6 +618,19 @@ fn control_one_strangers_pages_stop_no_top_up() {
 #[test]
 fn many_strangers_pages_stop_no_top_up() {
     assert_topped_up_after_junk_pages(4);
+}
+
+#[test]
+#[should_panic(expected = "no channel opens after 4 strangers")]
+fn many_strangers_pages_stop_no_opening() {
+    for strangers in [0, 4] {
+        let mut world = after_junk_pages(strangers);
+        let opened = count(&world, PAYEE, is_opened);
+        world.wake(PAYEE);
+        world.close(PAYEE).unwrap();
+        let is_open = world.run_until(120_000, |world| count(world, PAYEE, is_opened) > opened);
+        assert!(is_open, "no channel opens after {strangers} strangers");
+    }
 }
 
 /// The phone reaches only its relay, and sends its record at each of many wakes while the towers store nothing.
