@@ -51,8 +51,8 @@ impl Wallet {
     }
 
     /// A restore calls many servers at once, and has no session that could tell how wide its link is.
-    fn is_link_unmeasured(&self) -> bool {
-        self.account.recovery.is_some()
+    pub(crate) fn is_link_unmeasured(&self) -> bool {
+        self.account.recovery.is_some() || self.is_calling(self.account.relay)
     }
 
     fn link(&self) -> Option<&RelayLink> {
@@ -101,7 +101,11 @@ impl Wallet {
 
     /// How long the phone's link may take over sending `bytes`.
     pub(crate) fn transfer_ms(&self, bytes: u64) -> u64 {
-        let was_narrow = self.is_link_unmeasured() || self.link().is_some_and(RelayLink::is_narrow);
+        // A backup comes down meanwhile, and the answers wait behind it.
+        if self.is_link_unmeasured() {
+            return 2 * transfer_ms(bytes, true);
+        }
+        let was_narrow = self.link().is_some_and(RelayLink::is_narrow);
         transfer_ms(bytes, was_narrow || self.connection().is_some_and(Connection::may_be_narrow))
     }
 

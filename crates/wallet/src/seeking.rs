@@ -84,7 +84,7 @@ impl Wallet {
         let (relay, now_ms) = (self.account.relay, self.now_ms);
         let is_heard = self.session().is_some() && !self.is_visiting();
         // A restore's own calls to towers bring any later directory, and more would clog a narrow link.
-        let is_told = self.account.recovery.is_some() && self.covered().seeking.has_heard_tower;
+        let is_told = self.is_link_unmeasured() && self.covered().seeking.has_heard_tower;
         let is_dialled = self.session().is_none() && !self.is_visiting() && !is_told;
         let seeking = &mut self.covered().seeking;
         let since = seeking.silent.filter(|it| it.0 == relay).unwrap_or((relay, now_ms));

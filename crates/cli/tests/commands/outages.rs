@@ -165,7 +165,6 @@ fn assert_restored_before_the_drain(open_payments: u64, kbit_s: u32) {
 }
 
 #[test]
-#[should_panic(expected = "the restored wallet gets no channel")]
 fn a_restore_finishes_at_8_kbit_s_with_100_open_payments() {
     assert_restored_before_the_drain(100, 8);
 }
