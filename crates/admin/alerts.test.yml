@@ -36,6 +36,21 @@ tests:
           - {labels: '{alertname="ChainLag"}', value: 2}
           - {labels: '{alertname="ChainStalled"}', value: 1}
 
+  - name: one of the chain's replicas is down, and a relay is behind the others
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_height{role="chain", node="a"}', values: 100+5x20}
+      - {series: 'tallyfern_height{role="chain", node="b"}', values: 100+5x20}
+      - {series: 'tallyfern_replica_ready{role="chain", members="3", node="a"}', values: 1x20}
+      - {series: 'tallyfern_replica_ready{role="chain", members="3", node="b"}', values: 1x20}
+      - {series: 'tallyfern_height{role="relay"}', values: 80x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="ChainLag"}', value: 1}
+          - {labels: '{alertname="ChainWithoutSlack"}', value: 1}
+
   - name: a relay whose disks were put back from a backup
     interval: 10s
     input_series:

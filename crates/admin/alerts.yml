@@ -12,17 +12,27 @@ groups:
           action: Read its log, and start or replace it.
 
       - alert: ChainStalled
-        expr: changes(tallyfern_height{role="chain"}[1m]) == 0 or up{job="tallyfern", role="chain"} == 0
+        expr: >
+          max(changes(tallyfern_height{role="chain"}[1m])) == 0
+          or max(up{job="tallyfern", role="chain"}) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: The chain makes no blocks, so no payment or penalty goes through.
           action: Start the chain, or check its disk.
 
+      - alert: ChainWithoutSlack
+        expr: sum(tallyfern_replica_ready{members="3", role="chain"}) < 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The chain stops if one more replica fails or restarts.
+          action: Restart none of its other replicas. Bring the missing one back, or replace it.
+
       # A scrape can be 10 s, or 5 blocks, older than the chain's.
       - alert: ChainLag
         expr: >
-          scalar(tallyfern_height{role="chain"}) - tallyfern_height{role!="chain"} > 15
+          scalar(max(tallyfern_height{role="chain"})) - tallyfern_height{role!="chain"} > 15
           or tallyfern_chain_fresh == 0
         for: 30s
         labels: {severity: page}
@@ -74,7 +84,7 @@ groups:
 
       - alert: RelayWithoutSlack
         expr: >
-          sum by (relay) (tallyfern_replica_ready{members="3"}) < 3
+          sum by (relay) (tallyfern_replica_ready{members="3", role!="chain"}) < 3
           or max by (relay) (tallyfern_replicas_in_step{members="3"}) < 3
         for: 1m
         labels: {severity: page}

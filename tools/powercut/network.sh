@@ -9,6 +9,7 @@ cc -O1 -shared -fPIC -o "$work/shim.so" "$here/shim.c"
     --breach-channels 200 --breach-at-s $((seconds - 8)) | python3 -c '
 import json, random, sys
 world, *events = map(json.loads, sys.stdin)
+world["world"]["chain_replicas"] = 3
 for second in range(8, events[-1]["t"] // 1000 - 12, 12):
     at = second * 1000 + random.randrange(1000)
     for node in ["chain", "relay-0", "relay-1", "tower-0", "tower-1", "tower-2"]:

@@ -2,9 +2,11 @@
 wallet's word.
 """
 
+import contextlib
 import hashlib
 import io
 import random
+import select
 import socket
 import struct
 from typing import Any
@@ -33,10 +35,27 @@ class Reader(io.BytesIO):
         return first if first < 253 else self.integer(2 ** (first - 252))
 
 
+def dial(addresses: str, timeout: float) -> socket.socket:
+    """The first of the chain's replicas to greet."""
+    links = []
+    for host, port in (address.rsplit(":", 1) for address in addresses.split(",")):
+        with contextlib.suppress(ConnectionRefusedError):
+            links.append(socket.create_connection((host, int(port)), timeout))
+    if not links:
+        raise ConnectionRefusedError("no replica of the chain runs")
+    greetings = select.poll()
+    for link in links:
+        greetings.register(link, select.POLLIN)
+    greeted = dict(greetings.poll(1000 * timeout))
+    links.sort(key=lambda link: link.fileno() not in greeted)
+    for link in links[1:]:
+        link.close()
+    return links[0]
+
+
 def ask(address: str, request: bytes, magic: bytes = b"TFCHAIN") -> Reader:
-    host, port = address.rsplit(":", 1)
     with (
-        socket.create_connection((host, int(port)), timeout=2 if request == b"\0" else 20) as link,
+        dial(address, timeout=2 if request == b"\0" else 20) as link,
         link.makefile("rb") as stream,
     ):
         link.sendall(magic + b"\1" + struct.pack(">I", len(request)) + request)

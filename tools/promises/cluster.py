@@ -174,7 +174,10 @@ class Node:
         return dict(json.loads(self.ask("status") or "{}"))
 
     def leads(self) -> bool:
-        return bool(self.status().get("leader"))
+        status = self.status()
+        if status.get("role") == "chain":
+            return bool((status.get("replica") or {}).get("replicas_in_step"))
+        return bool(status.get("leader"))
 
     def back_up(self) -> None:
         send([self], signal.SIGSTOP)
@@ -226,7 +229,9 @@ class Cluster:
         self.nodes = {
             path.stem: Node(rig, path) for path in sorted(rig.dir.glob("net/hosts/*/config/*.toml"))
         }
-        self.chain, self.control = self.nodes["chain"].settings["listen"], f"{subnet}.2:20999"
+        miners = self.service("chain")
+        self.chain = ",".join(node.settings["listen"] for node in miners)
+        self.control = ",".join(f"{subnet}.2:{20999 - n}" for n in range(len(miners)))
         self.faults: list[dict[str, Any]] = []
         self.commands: set[Callable[[str], None]] = set()  # Each harms one that runs.
         self.height = chain.tip(self.chain)
@@ -255,8 +260,8 @@ class Cluster:
         """With the power-cut rig's shim, a disk can fill, and lose what was not synced."""
         self.rig.must("deploy", "stop", "--force")
         self.rig.is_deployed = False
-        config = self.nodes["chain"].config
-        config.write_text(f'control = "{self.control}"\n{config.read_text()}')
+        for node, control in zip(self.service("chain"), self.control.split(","), strict=True):
+            node.config.write_text(f'control = "{control}"\n{node.config.read_text()}')
         shim = self.rig.build_shim() if with_shim else None
         for node in self.nodes.values():
             if shim:
@@ -329,6 +334,10 @@ class Cluster:
             victims = nodes if kinds is outages else [rng.choice(nodes + [leader] * 2)]
             with self.fault(kind, victims, kinds is outages) as fault:
                 fault["detail"] = self.strike(kind, victims, leader, rng)
+            if kind == "reorg" and len(nodes) > 1:
+                kind = rng.choice(["kill", "pause", "empty", "old", "damage"])
+                with self.fault(kind, [leader], is_outage=False) as fault:
+                    fault["detail"] = self.strike(kind, [leader], leader, rng)
 
     def strike(self, kind: str, victims: list[Node], leader: Node, rng: random.Random) -> str:
         length, node, detail = rng.choice([0.1, 0.5, 1.5, 3, 6]), victims[0], ""

@@ -50,7 +50,7 @@ def reorg_deeply(cluster: Cluster) -> None:
     """Openings, splices, closes and trunks' fundings are all undone."""
     for depth in cluster.rig.rng("reorgs").sample([12, 25], 2) + [50, 90]:
         time.sleep(LENGTH_S / 5)
-        with cluster.fault("reorg", [cluster.nodes["chain"]], is_outage=False) as fault:
+        with cluster.fault("reorg", cluster.service("chain"), is_outage=False) as fault:
             depth = min(depth, cluster.height - 1)
             chain.reorg(cluster.control, depth)
             fault["detail"] = f"{depth} blocks"
@@ -171,11 +171,10 @@ def restart_in_pairs(cluster: Cluster) -> None:
 
 
 def lose_sites(cluster: Cluster) -> None:
-    """Each site but the chain's in turn. The first comes back with empty disks."""
+    """Each site in turn. The first comes back with empty disks."""
     sites: dict[Path, list[Node]] = {}
     for node in cluster.nodes.values():
         sites.setdefault(node.config.parent, []).append(node)
-    del sites[cluster.nodes["chain"].config.parent]
     for n, nodes in enumerate(cluster.rig.rng("sites").sample(list(sites.values()), len(sites))):
         time.sleep(TRADE_S)
         with cluster.fault("site", nodes, is_outage=False) as fault:

@@ -4,6 +4,9 @@ use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
 
 use crate::{RelayStatus, Role, Status, TowerStatus};
 
+const RECOVERING: &str =
+    "is recovering, for which both other replicas must be up, and at most one store lost";
+
 /// Why a relay's leader does not serve its phones. `/health`, the alerts, `status` and the dashboard
 /// all go by this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,27 +93,28 @@ impl Status {
                 (!tower.is_refilled, "has yet to catch up with the other towers of its group"),
                 (tower.is_salvaging, "has yet to take back the records of a damaged store"),
             ],
-            Role::Relay(relay) => vec![
+            Role::Relay(_) => Vec::new(),
+        };
+        let of_replica = self.membership().map(|it| {
+            [
                 (
-                    relay.is_damaged && relay.replicas == 1,
+                    it.is_damaged && it.replicas == 1,
                     "has a damaged store, and no other replica to copy from",
                 ),
                 (
-                    relay.is_damaged && relay.replicas > 1,
+                    it.is_damaged && it.replicas > 1,
                     "has a damaged store, which it replaces once both other replicas are sound",
                 ),
                 (
-                    relay.is_refilling,
+                    it.is_refilling,
                     "has set a damaged store aside, and needs both others' to refill",
                 ),
-                (
-                    relay.is_recovering,
-                    "is recovering, for which both other replicas must be up, and at most one store lost",
-                ),
-                (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
-            ],
-        };
-        let failed = checks.into_iter().filter_map(|(fails, problem)| fails.then_some(problem));
+                (it.is_recovering, RECOVERING),
+                (!it.is_recovering && !it.is_ready, "knows no leader, or its disk hangs"),
+            ]
+        });
+        let checks = checks.into_iter().chain(of_replica.into_iter().flatten());
+        let failed = checks.filter_map(|(fails, problem)| fails.then_some(problem));
         failed
             .chain(self.outages().filter(|it| it.is_the_replicas()).map(Outage::problem))
             .collect()

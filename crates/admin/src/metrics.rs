@@ -8,7 +8,8 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use crate::{
-    Breaches, ChainStatus, Latencies, LeaderStatus, RelayStatus, Role, Status, Tally, TowerStatus,
+    Breaches, ChainStatus, Latencies, LeaderStatus, Membership, RelayStatus, Role, Status, Tally,
+    TowerStatus,
 };
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -44,6 +45,7 @@ impl Collector for Status {
             "The directory that it runs on.",
             self.directory_serial(),
         )?;
+        self.membership().map_or(Ok(()), |it| page.membership(it))?;
         match &self.role {
             Role::Chain(chain) => page.chain(chain),
             Role::Tower(tower) => page.tower(tower),
@@ -81,17 +83,20 @@ impl Page<'_> {
         self.breaches(&tower.breaches)
     }
 
-    fn replica(&mut self, relay: &RelayStatus) -> fmt::Result {
+    fn membership(&mut self, it: Membership) -> fmt::Result {
         self.gauges(&[
-            ("replica_leader", "1 if it serves.", relay.leader.is_some().into()),
-            ("replica_ready", "1 if it has recovered and knows a leader.", relay.is_ready.into()),
+            ("replica_leader", "1 if it serves.", it.replicas_in_step.is_some().into()),
+            ("replica_ready", "1 if it has recovered and knows a leader.", it.is_ready.into()),
             (
                 "replica_damaged",
                 "1 until it has a whole store again.",
-                (relay.is_damaged || relay.is_refilling).into(),
+                (it.is_damaged || it.is_refilling).into(),
             ),
-            ("replica_term", "It rises with each election.", relay.term),
-        ])?;
+            ("replica_term", "It rises with each election.", it.term),
+        ])
+    }
+
+    fn replica(&mut self, relay: &RelayStatus) -> fmt::Result {
         self.gauge_if("summons_blocks_left", "To the nearest exit.", relay.summons_blocks_left)?;
         let outages = relay.outages().map(|it| (it.name(), 1));
         self.gauges_by("cause", ("relay_outage", "1 for each reason not to serve."), outages)?;

@@ -5,6 +5,7 @@ use serde::Serialize;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId};
 
+use crate::quorum::Quorum;
 use crate::{
     ChainStatus, Diagnosis, Endpoint, LeaderStatus, Outage, Places, RelayStatus, Role, SiteView,
     Status, TowerStatus,
@@ -18,7 +19,7 @@ const REPLICA_DELAY_MS: u64 = 800;
 /// The nodes that should run, by name, and how to ask them.
 #[derive(Clone, Debug)]
 pub struct Network {
-    pub chain: (String, Endpoint),
+    pub chain: Vec<(String, Endpoint)>,
     pub relays: Vec<(RelayId, Vec<(String, Endpoint)>)>,
     pub groups: Vec<(GroupId, Vec<(String, Endpoint)>)>,
     pub places: Places,
@@ -26,7 +27,11 @@ pub struct Network {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
+    /// Of the replica that mines, or else of the one with the most blocks.
     pub chain: Report,
+    pub chain_replicas: Vec<Report>,
+    /// As a relay's `slack`.
+    pub chain_slack: i64,
     pub relays: Vec<RelayView>,
     pub groups: Vec<GroupView>,
     pub sites: Vec<SiteView>,
@@ -84,24 +89,29 @@ impl Network {
     pub fn nodes(&self) -> impl Iterator<Item = &(String, Endpoint)> {
         let towers = self.groups.iter().flat_map(|(_, towers)| towers);
         let replicas = self.relays.iter().flat_map(|(_, replicas)| replicas);
-        [&self.chain].into_iter().chain(towers).chain(replicas)
+        self.chain.iter().chain(towers).chain(replicas)
     }
 
     /// Asks every node at once. One that hangs delays it by five seconds.
     pub async fn overview(&self) -> Overview {
         let mut reports = join_all(self.nodes().map(Report::ask)).await;
-        let tip = reports[0].status.as_ref().map(Status::height);
-        let block_ms = reports[0].chain().and_then(|chain| chain.block_ms);
+        let height = |&place: &usize| reports[place].status.as_ref().map(Status::height);
+        let highest = (0..self.chain.len()).max_by_key(height);
+        let foremost = Quorum(&reports[..self.chain.len()]).leader().or(highest).unwrap_or(0);
+        let tip = reports[foremost].status.as_ref().map(Status::height);
+        let block_ms = reports[foremost].chain().and_then(|chain| chain.block_ms);
         let delay_blocks = block_ms.map_or(0, |ms| (REPLICA_DELAY_MS / ms.max(1)) as Height);
         for report in &mut reports {
             report.host = self.places.host_of(&report.node).cloned();
-            report.usual_lag_blocks += report.replica().map_or(0, |_| delay_blocks);
+            report.usual_lag_blocks += report.membership().map_or(0, |_| delay_blocks);
             let height = report.status.as_ref().map(Status::height);
             report.lag_blocks = tip.zip(height).map(|(tip, height)| tip.saturating_sub(height));
         }
+        let chain = reports[foremost].clone();
         let mut reports = reports.into_iter();
-        let chain = reports.next().expect("the chain comes first");
         let mut next = |count| reports.by_ref().take(count).collect();
+        let chain_replicas: Vec<_> = next(self.chain.len());
+        let chain_slack = Quorum(&chain_replicas).slack();
         let groups: Vec<_> = self.groups.iter().map(|(id, it)| (*id, next(it.len()))).collect();
         let relays = self.relays.iter().map(|(id, it)| RelayView::new(*id, next(it.len())));
         let mut relays: Vec<_> = relays.collect();
@@ -110,7 +120,8 @@ impl Network {
         relays.iter_mut().for_each(|relay| relay.has_ended = ended.contains(&relay.id));
         let groups = groups.into_iter().map(|(id, it)| GroupView::new(id, it, &relays)).collect();
         let (sites, diagnosis) = Default::default();
-        let mut overview = Overview { chain, groups, relays, sites, diagnosis };
+        let mut overview =
+            Overview { chain, chain_replicas, chain_slack, groups, relays, sites, diagnosis };
         overview.sites = self.places.judge_sites(&overview);
         overview.diagnosis = Diagnosis::of(&overview, &self.places);
         overview
@@ -159,13 +170,7 @@ impl Report {
 
 impl RelayView {
     fn new(id: RelayId, replicas: Vec<Report>) -> Self {
-        let statuses = || replicas.iter().filter_map(Report::replica);
-        // A leader that is cut off takes a second to find out.
-        let leader = statuses().filter(|it| it.leader.is_some()).max_by_key(|it| it.term);
-        let in_step = leader.and_then(|it| it.leader.as_ref()).map_or(0, |it| it.replicas_in_step);
-        let sound = statuses().filter(|it| it.is_ready).count().min(in_step);
-        let slack = sound as i64 - (replicas.len() / 2 + 1) as i64;
-        let leader = leader.and_then(|it| replicas.iter().position(|of| of.replica() == Some(it)));
+        let (leader, slack) = (Quorum(&replicas).leader(), Quorum(&replicas).slack());
         Self { id, leader, slack, replicas, has_ended: false }
     }
 
@@ -173,11 +178,9 @@ impl RelayView {
         self.replicas[self.leader?].replica()?.leader.as_deref()
     }
 
-    /// The replica that the other two have marked as away. One that lags may hold an old mark.
+    /// The replica that the other two have marked as away.
     pub fn away(&self) -> Option<&Report> {
-        let statuses = self.replicas.iter().filter_map(Report::replica);
-        let rank = |it: &&RelayStatus| (it.leader.is_some(), it.term, it.replica_away.is_some());
-        self.replicas.get(statuses.max_by_key(rank)?.replica_away?)
+        Quorum(&self.replicas).away()
     }
 
     /// Says so if it has halted. Once it is abandoned, it only waits for its channels to close.
@@ -298,7 +301,7 @@ impl Overview {
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
         let towers = self.groups.iter().flat_map(|group| &group.towers);
         let replicas = self.relays.iter().flat_map(|relay| &relay.replicas);
-        [&self.chain].into_iter().chain(towers).chain(replicas)
+        self.chain_replicas.iter().chain(towers).chain(replicas)
     }
 
     pub fn report(&self, node: &str) -> Option<&Report> {

@@ -78,7 +78,8 @@ impl SiteView {
             let sound = family.iter().filter(is_here).filter(|it| counts_as_slack(it));
             family.iter().any(|it| is_here(&it)) && sound.count() as i64 > slack
         };
-        let chain = Some(&overview.chain).filter(is_here).map(|it| it.node.clone());
+        let chain =
+            is_needed(&overview.chain_replicas, overview.chain_slack).then(|| "chain".into());
         let relays = overview.relays.iter().filter(|it| is_needed(&it.replicas, it.slack));
         let groups = overview.groups.iter().filter(|it| is_needed(&it.towers, it.slack));
         let families = relays.map(|it| it.id.to_string()).chain(groups.map(|it| it.id.to_string()));
@@ -92,6 +93,6 @@ impl SiteView {
 }
 
 fn counts_as_slack(report: &Report) -> bool {
-    report.replica().is_some_and(|it| it.is_ready)
+    report.membership().is_some_and(|it| it.is_ready)
         || report.tower().is_some_and(|it| it.acknowledges())
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tokio::time::{Instant, sleep};
 
+use crate::quorum::Quorum;
 use crate::{Network, Overview, RelayView, Report};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -61,13 +62,10 @@ impl Network {
                     overview.away_from_stopped_pair().is_some_and(|it| it.node == report.node),
                     report.status.is_some(),
                     report.problems().is_empty(),
-                    report.replica().is_some_and(|it| it.leader.is_some()),
+                    report.leads(),
                 )
             };
-            let report_of = |node: &N| {
-                let chain = [&overview.chain].into_iter().filter(|it| it.node == first.to_string());
-                chain.chain(overview.family()).find(|it| it.node == node.to_string())
-            };
+            let report_of = |node: &N| overview.family().find(|it| it.node == node.to_string());
             let ranked = left
                 .iter()
                 .enumerate()
@@ -95,12 +93,22 @@ impl Overview {
     /// Empty if its relay or group can do without it. A replica needs both others to serve
     /// meanwhile, and a tower all its mates.
     pub fn why_needed(&self, node: &str) -> Vec<String> {
-        self.problems_beside(node, |_| false)
+        // Only its leader knows which towers a relay reaches.
+        let may_elect = |relay: &&RelayView| {
+            let answering = relay.replicas.iter().filter_map(Report::replica).count();
+            relay.should_serve() && relay.leader.is_none() && 2 * answering > relay.replicas.len()
+        };
+        let is_sound_tower =
+            self.report(node).and_then(Report::tower).is_some_and(|it| it.acknowledges());
+        let electing = self.relays.iter().filter(|_| is_sound_tower).filter(may_elect);
+        let unknown =
+            electing.map(|it| format!("{} has no leader to say which towers it reaches", it.id));
+        self.problems_beside(node, |_| false).into_iter().chain(unknown).collect()
     }
 
     /// The replica that is away from a pair which has stopped. The pair's restart needs no third (R17).
     fn away_from_stopped_pair(&self) -> Option<&Report> {
-        self.own_relay().find(|relay| relay.leader.is_none())?.away()
+        self.own_quorum().filter(|(_, quorum)| quorum.leader().is_none())?.1.away()
     }
 
     /// A restart keeps the records, so it may pass over two kinds of tower. An added or moved tower
@@ -145,12 +153,17 @@ impl Overview {
 
     /// The node and its mates.
     fn family(&self) -> impl Iterator<Item = &Report> {
-        let replicas = self.own_relay().flat_map(|relay| &relay.replicas);
+        let replicas = self.own_quorum().into_iter().flat_map(|(_, quorum)| quorum.0);
         self.groups.iter().flat_map(|group| &group.towers).chain(replicas)
     }
 
-    fn own_relay(&self) -> impl Iterator<Item = &RelayView> {
-        self.relays.iter().filter(|_| self.groups.is_empty())
+    /// The replicas of the node's relay or of the chain, with its name.
+    fn own_quorum(&self) -> Option<(String, Quorum<'_>)> {
+        match (&self.groups[..], &self.relays[..]) {
+            ([], []) => Some(("the chain".into(), Quorum(&self.chain_replicas))),
+            ([], [relay, ..]) => Some((relay.id.to_string(), Quorum(&relay.replicas))),
+            _ => None,
+        }
     }
 
     fn run_of(&self, node: &str) -> Option<u32> {
@@ -159,10 +172,10 @@ impl Overview {
 
     /// What only a leader can tell.
     fn stragglers(&self, excused: usize) -> impl Iterator<Item = String> {
-        self.own_relay().filter_map(move |relay| match relay.leader_status() {
-            None => Some(format!("{} has no leader", relay.id)),
-            Some(leader) if leader.replicas_in_step + excused < relay.replicas.len() => {
-                Some(format!("a replica of {} is not in step with its leader", relay.id))
+        self.own_quorum().into_iter().filter_map(move |(name, quorum)| match quorum.in_step() {
+            None => Some(format!("{name} has no leader")),
+            Some(in_step) if in_step + excused < quorum.0.len() => {
+                Some(format!("a replica of {name} is not in step with its leader"))
             }
             Some(_) => None,
         })

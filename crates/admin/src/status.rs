@@ -7,7 +7,7 @@ use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId, directory};
 
-use crate::{Breaches, Latencies};
+use crate::{Breaches, Latencies, Membership};
 
 /// At two seconds a block: ten minutes, an hour, six hours, a day, and all the rest.
 pub const EXPIRY_BANDS: [Height; 5] = [300, 1800, 10_800, DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS];
@@ -55,6 +55,9 @@ pub struct ChainStatus {
     pub block_ms: Option<u64>,
     pub mempool_txs: u64,
     pub fee_rate: Amount,
+    /// `None` from a release before 0.7.0. Only a leader has a mempool, and so a fee rate.
+    #[serde(default)]
+    pub replica: Option<Membership>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

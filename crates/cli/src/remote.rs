@@ -29,7 +29,7 @@ pub enum Command {
         /// The servers' names or IP addresses, separated by commas.
         #[arg(long, required = true, value_delimiter = ',')]
         hosts: Vec<String>,
-        /// The chain's host, which must keep its disk [default: the first]
+        /// The host of the chain's first replica [default: the first]
         #[arg(long, value_name = "HOST")]
         chain: Option<String>,
         /// Ports count up from here. 0 takes free ones, for a trial on this machine alone.

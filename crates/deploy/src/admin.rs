@@ -12,7 +12,7 @@ use crate::Folder;
 use crate::Node;
 use crate::plan::Plan;
 
-/// Version 1 has no `places`.
+/// Version 1 has no `places`, and one replica of the chain.
 const LIST_VERSION: u8 = 2;
 
 /// A deployment's nodes, for those who may look at them. It has no key to any money.
@@ -20,7 +20,10 @@ const LIST_VERSION: u8 = 2;
 #[serde(deny_unknown_fields)]
 pub(crate) struct NodeList {
     version: u8,
+    /// Its first replica, or its only one.
     chain: Access,
+    #[serde(default)]
+    chains_other_replicas: Vec<Access>,
     relays: Vec<Family<RelayId>>,
     groups: Vec<Family<GroupId>>,
     #[serde(default)]
@@ -53,6 +56,7 @@ impl NodeList {
         Self {
             version: LIST_VERSION,
             chain: access(plan.shape.first_node()),
+            chains_other_replicas: plan.shape.chain_nodes().skip(1).map(&access).collect(),
             relays: relays.collect(),
             groups: groups.collect(),
             places,
@@ -63,8 +67,10 @@ impl NodeList {
         fn named<Id>(Family { id, nodes }: Family<Id>) -> (Id, Vec<(String, Endpoint)>) {
             (id, nodes.into_iter().map(|it| (it.name, Endpoint::At(it.access))).collect())
         }
+        let chain = [vec![self.chain], self.chains_other_replicas].concat();
+        let names = Node::of_chain(chain.len().min(3) as u8).map(|node| node.to_string());
         Network {
-            chain: (Node::Chain(None).to_string(), Endpoint::At(self.chain)),
+            chain: names.zip(chain.into_iter().map(Endpoint::At)).collect(),
             relays: self.relays.into_iter().map(named).collect(),
             groups: self.groups.into_iter().map(named).collect(),
             places: self.places,
@@ -78,7 +84,7 @@ impl Plan {
         let (shape, named) =
             (&self.shape, |node: Node| (node.to_string(), Endpoint::Local(folder.data(node))));
         Network {
-            chain: named(shape.first_node()),
+            chain: shape.chain_nodes().map(named).collect(),
             relays: self
                 .running_relays()
                 .map(|id| (id, shape.replicas_of(id).map(named).collect()))

@@ -105,10 +105,10 @@ impl Hosts {
             relays.extend(is_relay.then(|| hosts.clone()));
             dealt.extend(family.into_iter().zip(hosts));
         }
-        // Last, so that the other nodes' hosts do not depend on how many replicas it has.
+        // The first hosts that fail apart, so the operator chooses them by their order.
         let mut hosts = vec![self.chain.as_ref().unwrap_or(&self.names[0]).clone()];
         for _ in 1..shape.chain_replicas {
-            let host = self.choose(&hosts, |name| loads.get(name).copied().unwrap_or(0));
+            let host = self.choose(&hosts, |_| 0);
             hosts.push(
                 host.with_context(|| {
                     format!("3 {places} are needed to keep the chain's replicas apart")

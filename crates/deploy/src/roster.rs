@@ -64,7 +64,7 @@ impl Stage {
 }
 
 impl Plan {
-    fn relay_changes(&self) -> impl DoubleEndedIterator<Item = &RelayChange> {
+    pub(crate) fn relay_changes(&self) -> impl DoubleEndedIterator<Item = &RelayChange> {
         self.changes.iter().filter_map(|change| match change {
             Change::Relay(change) => Some(change),
             Change::Group(_) => None,
@@ -82,7 +82,7 @@ impl Plan {
 
     pub fn is_removed(&self, node: Node) -> bool {
         match node {
-            Node::Chain(_) => false,
+            Node::Chain(replica) => replica.is_none() && self.shape.chain_replicas > 1,
             Node::Tower(tower) => self.is_retired(tower),
             Node::Replica(relay, _) => self.stage(relay) == Stage::Stopped,
         }

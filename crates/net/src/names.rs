@@ -50,7 +50,7 @@ pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
 pub type Hosts = BTreeMap<String, Vec<IpAddr>>;
 
 /// The last answers for these `host:port`s.
-pub fn known<'a>(addresses: impl Iterator<Item = &'a String>) -> Hosts {
+pub fn known<'a>(addresses: impl Iterator<Item = &'a str>) -> Hosts {
     SYSTEM.known(addresses)
 }
 
@@ -116,7 +116,7 @@ impl Names {
         }
     }
 
-    fn known<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Hosts {
+    fn known<'a>(&self, addresses: impl Iterator<Item = &'a str>) -> Hosts {
         let known = self.known.lock().expect("no holder panics");
         let entries = addresses.filter_map(|it| known.get_key_value(it.rsplit_once(':')?.0));
         let found =
@@ -261,7 +261,7 @@ mod tests {
         let address = format!("a:{}", server.local_addr().unwrap().port());
         answers.send(Ok(host)).unwrap();
         earlier.reached(&address).await;
-        later.assume(earlier.known([&address].into_iter()));
+        later.assume(earlier.known([address.as_str()].into_iter()));
         assert_eq!(later.reached(&address).await, host);
         drop(later.ask("b:1"));
         assert_eq!([&address, "b:1"].map(|it| later.is_unanswered(it)), [false, true]);

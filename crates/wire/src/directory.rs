@@ -29,7 +29,7 @@ pub struct Directory {
     pub authority: VerifyKey,
     /// Grows with every change. A later directory keeps every relay's number and identity key.
     pub serial: u32,
-    /// `host:port` of the chain.
+    /// `host:port` of each of the chain's replicas, in order and joined by commas.
     pub chain: String,
     pub block_ms: u64,
     /// D: blocks before a commitment's publisher can take its own money.
@@ -224,6 +224,17 @@ impl Directory {
     /// The text of a directory file.
     pub fn signed_toml(&self, authority: &SignKey) -> String {
         toml::to_string(&self.signed(authority)).expect("a directory is valid TOML")
+    }
+
+    pub fn chain_addresses(&self) -> impl Iterator<Item = &str> {
+        self.chain.split(',')
+    }
+
+    /// Of every server.
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        let relays = self.relays.iter().flat_map(|relay| &relay.addresses);
+        let towers = self.towers.iter().map(|tower| &tower.address);
+        relays.chain(towers).map(String::as_str).chain(self.chain_addresses())
     }
 
     pub fn status(&self, id: RelayId) -> RelayStatus {

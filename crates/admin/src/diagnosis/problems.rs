@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::{Diagnosis, Fault};
+use crate::quorum::Quorum;
 use crate::{GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, TowerStatus};
 
 pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) {
     of_nodes(overview, places, found);
+    of_chain(overview, found);
     overview.relays.iter().for_each(|relay| of_relay(relay, overview, found));
     overview.groups.iter().for_each(|group| of_group(group, overview, found));
     let serials = overview.reports().filter_map(|it| it.status.as_ref()?.directory_serial());
@@ -17,7 +19,27 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
-    overview.chain.status.is_none()
+    overview.chain_slack < 0
+}
+
+fn of_chain(overview: &Overview, found: &mut Diagnosis) {
+    if overview.chain_replicas.len() == 1 {
+        return;
+    }
+    match overview.chain_slack {
+        ..0 => {
+            found.add(Fault::ChainDown, "the chain has no leader, or too few sound replicas".into())
+        }
+        0 => found.add(Fault::NoSlack, "the chain has no slack: restart no other replica".into()),
+        _ => {}
+    }
+    if let Some(Report { node, .. }) = Quorum(&overview.chain_replicas).away() {
+        found.add(Fault::NoSlack, format!("the chain {}", has_marked(node)));
+    }
+}
+
+fn has_marked(node: &str) -> String {
+    format!("has marked {node} as away, and needs both other replicas until it is back")
 }
 
 /// A silent node is blamed on the largest place in which all are silent.
@@ -33,9 +55,10 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
     }
     for report in overview.reports() {
         let place = silent.iter().find(|(_, nodes)| nodes.contains(&report.node));
+        let is_of_chain = overview.chain_replicas.iter().any(|it| it.node == report.node);
         for problem in report.problems() {
             let fault = match place {
-                _ if report.node == overview.chain.node => Fault::ChainDown,
+                _ if is_of_chain && (is_chain_down(overview) || report.leads()) => Fault::ChainDown,
                 Some(&(fault, _)) => fault,
                 None if report.status.is_none() => Fault::NodeDown,
                 None if is_chain_down(overview) && problem.contains(Outage::NoChain.problem()) => {
@@ -57,8 +80,7 @@ fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
         Some(_) => {}
     }
     if let Some(Report { node, .. }) = relay.away() {
-        let needs = "needs both other replicas until it is back";
-        add(Fault::NoSlack, &format!("has marked {node} as away, and {needs}"));
+        add(Fault::NoSlack, &has_marked(node));
     }
     let replicas = relay.replicas.iter().filter_map(Report::replica);
     if let Some(blocks) = replicas.filter_map(|it| it.summons_blocks_left).min() {

@@ -49,7 +49,20 @@ pub fn run(Options { target, json }: &Options) -> anyhow::Result<ExitCode> {
 
 fn page(overview: &Overview) -> String {
     let chain = overview.chain.chain().map(|it| {
-        format!("Chain: block {}, {} waiting.", it.height, count(it.mempool_txs, "transaction"))
+        let miner = match (overview.chain_replicas.len(), overview.chain.leads()) {
+            (1, _) => String::new(),
+            (_, true) => format!(
+                " {} leads, with slack {}.",
+                overview.chain.node,
+                slack(overview.chain_slack)
+            ),
+            (_, false) => " No replica leads.".into(),
+        };
+        format!(
+            "Chain: block {}, {} waiting.{miner}",
+            it.height,
+            count(it.mempool_txs, "transaction")
+        )
     });
     let relays =
         [headings("RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE")];

@@ -154,7 +154,7 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
     phones.pay_during(|| {
         let leader = format!("relay-1.{}", status(&shell)["relays"][1]["leader"]);
         let output = shell.ok("deploy restart");
-        assert_eq!((restarted(&output).len(), *restarted(&output).last().unwrap()), (10, &*leader));
+        assert_eq!((restarted(&output).len(), *restarted(&output).last().unwrap()), (12, &*leader));
 
         eventually(|| shell.feed("deploy stop relay-0.1", ""));
         shell.fails("deploy stop relay-0.0", 1, "relay-0.1 does not answer");

@@ -47,7 +47,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
             seeds.into_iter().chain(files_in(&host).iter().flat_map(|it| values_of("token", it))),
         );
     }
-    assert_eq!(secrets.len(), 1 + (3 + 6) + (1 + 9 + 6));
+    assert_eq!(secrets.len(), 1 + (3 + 6) + (3 + 9 + 6));
     let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
     assert!(is_private(&folder) && is_private(&shell.path("signing.key")));
     for path in files_in(&folder) {
@@ -78,7 +78,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         ("add-relay --key signing.key --on a.example,b.example,A.example", "two nodes of relay-3"),
         ("add-tower 2 --key signing.key", "`deploy add-group` adds one"),
         ("host 'e;f'", "not a host's name"),
-        ("forget-host a.example", "chain is still on"),
+        ("forget-host a.example", "chain.0 is still on"),
         ("restart relay-9", "\"relay-9\""),
     ] {
         shell.fails(&format!("deploy {line}"), 1, cause);
@@ -187,7 +187,7 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     let done = shell.read("done.log");
     assert!(done.contains("start tallyfern-chain"), "{done}");
     let before = done.split("start tallyfern-chain").next().unwrap();
-    for file in ["bin/next", "incoming/config/chain.toml", "incoming/directory.toml", "config"] {
+    for file in ["bin/next", "incoming/config/chain.0.toml", "incoming/directory.toml", "config"] {
         assert!(before.contains(&format!("synced {file}\n")), "{file} is not synced: {done}");
     }
 }

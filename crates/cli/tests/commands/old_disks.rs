@@ -6,6 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use tallyfern_admin::Access;
 use tallyfern_chain::ChainControl;
+use tallyfern_deploy::Node;
 use tallyfern_wire::config::read_toml;
 
 use crate::rig::{Rehearsal, Shell, eventually};
@@ -25,10 +26,17 @@ fn disks(shell: &Shell) -> [PathBuf; 3] {
 
 /// A deployment's chain takes no orders, and the test cannot wait for expiries.
 pub fn control_chain(shell: &Rehearsal) -> ChainControl {
-    let (config, address) =
-        (on_some_host(shell, "config/chain.toml"), format!("{}:6999", shell.host(2)));
-    let rest = std::fs::read_to_string(&config).unwrap();
-    std::fs::write(config, format!("control = {address:?}\n{rest}")).unwrap();
+    let open = |(replica, node): (u8, Node)| {
+        let config = on_some_host(shell, &format!("config/{node}.toml"));
+        let (address, rest) = (
+            format!("{}:6999", shell.host(2 + replica)),
+            std::fs::read_to_string(&config).unwrap(),
+        );
+        std::fs::write(config, format!("control = {address:?}\n{rest}")).unwrap();
+        address
+    };
+    let nodes = Node::of_chain(shell.directory().chain_addresses().count() as u8);
+    let address = Vec::from_iter((0..).zip(nodes).map(open)).join(",");
     shell.ok("deploy restart chain");
     ChainControl::new(address)
 }

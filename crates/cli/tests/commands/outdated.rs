@@ -223,7 +223,10 @@ fn a_dead_hosts_successor_gets_the_settings_of_its_mates() {
 }
 
 /// Two copies of the folder have each made a change, and taken it to a host of its own.
-fn assert_hosts_that_have_parted_ways_are_brought_together(change: impl Fn(&Shell, &str, u32)) {
+fn assert_hosts_that_have_parted_ways_are_brought_together(
+    key: &str,
+    change: impl Fn(&Shell, &str, u32),
+) {
     let shell = with_a_later_setting("");
     shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
     for (number, data) in (0..).zip(["tallyfern-data", "theirs"]) {
@@ -231,7 +234,9 @@ fn assert_hosts_that_have_parted_ways_are_brought_together(change: impl Fn(&Shel
         shell.fails(&format!("{APPLY} tower-{number} --data {data}"), 1, INSTALLED);
     }
     shell.fails(APPLY, 1, "is outdated");
-    let fetched = shell.ok("deploy fetch --ssh 'sh remote.sh'");
+    let fetched = shell
+        .feed(&format!("deploy fetch --ssh 'sh remote.sh' {key}"), "")
+        .expect("no plan can be applied");
     let said = shell.feed(APPLY, "").unwrap_err();
     assert!(said.contains(INSTALLED), "no plan can be applied: {said}");
     assert!(fetched.contains("has changes that this plan lacks"), "{fetched}");
@@ -240,15 +245,34 @@ fn assert_hosts_that_have_parted_ways_are_brought_together(change: impl Fn(&Shel
 
 #[test]
 fn a_fetch_settles_on_one_of_two_settings_that_hosts_have() {
-    assert_hosts_that_have_parted_ways_are_brought_together(|shell, data, number| {
+    assert_hosts_that_have_parted_ways_are_brought_together("", |shell, data, number| {
         set(shell, data, &format!("max_disk_mib = {}", 80 + number));
     });
 }
 
 #[test]
-#[should_panic(expected = "no plan can be applied")]
+#[should_panic(expected = "no directory can have the changes of both")]
+fn a_fetch_settles_on_one_of_two_groups_with_the_same_number() {
+    assert_hosts_that_have_parted_ways_are_brought_together(
+        "--key signing.key",
+        |shell, data, number| {
+            let hosts = shell.read("hosts.txt");
+            let mut hosts = Vec::from_iter(hosts.lines().take(3));
+            hosts.rotate_left(number as usize);
+            shell.ok(&format!(
+                "deploy add-group --on {} --key signing.key --data {data}",
+                hosts.join(",")
+            ));
+        },
+    );
+}
+
+#[test]
 fn a_fetch_settles_on_one_of_two_directories_that_hosts_have() {
-    assert_hosts_that_have_parted_ways_are_brought_together(|shell, data, number| {
-        shell.ok(&format!("deploy drain {number} --key signing.key --data {data}"));
-    });
+    assert_hosts_that_have_parted_ways_are_brought_together(
+        "--key signing.key",
+        |shell, data, number| {
+            shell.ok(&format!("deploy drain {number} --key signing.key --data {data}"));
+        },
+    );
 }

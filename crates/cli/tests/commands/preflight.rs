@@ -115,7 +115,7 @@ fn a_unit_waits_for_its_own_disk_and_may_bind_a_low_port_only_if_it_has_one() {
     let unit = |node| {
         shell.read(&format!("tallyfern-data/hosts/{}/systemd/tallyfern-{node}.service", hosts[0]))
     };
-    let (chain, tower) = (unit("chain"), unit("tower-0"));
+    let (chain, tower) = (unit("chain.0"), unit("tower-0"));
     assert!(chain.contains("\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n"), "{chain}");
     assert!(!tower.contains("CAP_"), "{tower}");
     assert!(tower.contains("\nRequiresMountsFor=/opt/tallyfern/data/tower-0\n"), "{tower}");

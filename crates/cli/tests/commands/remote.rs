@@ -63,7 +63,7 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
     let report = machines.read_json("run/report.json");
     assert_eq!((&report["payments"], &report["chain_checked"]), (&3.into(), &true.into()));
     assert_eq!((&report["breaches"], &report["penalized"]), (&2.into(), &2.into()));
-    let killed = r#""op":"kill","nodes":["tower-2","relay-0.2"]"#;
+    let killed = r#""op":"kill","nodes":["chain.2","tower-2","relay-0.2"]"#;
     assert!(machines.read("run/history.jsonl").contains(killed));
     machines.fails("remote run run --listen 127.0.0.1:0 --fleets 1", 2, "plan afresh");
 }

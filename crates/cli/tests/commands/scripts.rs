@@ -91,6 +91,30 @@ fn saved_payments_survive_the_death_of_every_node() {
     assert_eq!((count("kill"), count("start")), (9, 9));
 }
 
+/// The fault lasts until the drain, and the payment is near enough to its cutoff to need the tip (R21).
+#[test]
+fn payments_go_on_while_the_chains_leader_is_dead_paused_or_cut_off() {
+    for fault in [
+        r#""op": "kill", "node": "chain.leader""#,
+        r#""op": "pause", "node": "chain.leader""#,
+        r#""op": "partition", "sides": [["chain.leader"], ["chain", "relay-0", "tower-0", "tower-1"]]"#,
+    ] {
+        let lab = Shell::with_script(&format!(
+            r#"{{"world": {{"phones": 2, "relays": 1, "replicas": 1, "towers": 2, "chain_replicas": 3, "block_ms": 500}}}}
+            {{"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000, "expires_at": 110}}
+            {{"t": 0, "op": "flood", "txs": 10, "blocks": 1000, "fee": 2}}
+            {{"t": 500, {fault}}}
+            {{"t": 5000, "op": "reorg", "depth": 1}}
+            {{"t": 6000, "op": "wake", "phone": 1}}
+            {{"t": 12000, "op": "end"}}"#
+        ));
+        assert_eq!(outcomes(&lab.run()), [1, 0, 0]);
+        let height = |ev| lab.lines(ev)[0]["height"].as_i64();
+        assert!(height("received") < height("drain"), "it waits for the old leader: {fault}");
+        assert!(lab.lines("fault").iter().any(|line| line["op"] == "reorg"), "{fault}");
+    }
+}
+
 /// The audit fails a delivery past the cutoff. One payee shares its payer's relay.
 #[test]
 fn relays_that_are_cut_off_from_the_chain_deliver_nothing_past_the_cutoff() {

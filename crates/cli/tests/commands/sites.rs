@@ -91,9 +91,12 @@ fn rehearsal_in(sites: [&str; 4]) -> Rehearsal {
 fn status_names_what_an_older_deployment_has_put_into_one_site() {
     let shell = rehearsal_in(["a", "b", "b", "c"]);
     shell.ok("deploy apply");
-    await_needs(&shell, json!({"a": ["chain"], "b": ["relay-0"], "c": []}));
+    await_needs(&shell, json!({"a": [], "b": ["chain", "relay-0"], "c": []}));
     let page = eventually(|| shell.feed("status", ""));
-    assert!(page.contains("no: relay-0 would stop") && page.contains("1 of 1    yes"), "{page}");
+    assert!(
+        page.contains("no: chain, relay-0 would stop") && page.contains("1 of 1    yes"),
+        "{page}"
+    );
 }
 
 #[test]
@@ -104,7 +107,7 @@ fn a_lost_site_is_rebuilt_towers_first_and_can_then_be_done_without() {
     assert_families_are_apart(&shell);
     shell.ok("deploy apply");
     let bob = shell.alice_and_bob();
-    let whole = json!({"a": ["chain"], "b": [], "c": []});
+    let whole = json!({"a": [], "b": [], "c": []});
     await_needs(&shell, whole.clone());
 
     shell.ok("deploy stop --force c");
@@ -113,7 +116,7 @@ fn a_lost_site_is_rebuilt_towers_first_and_can_then_be_done_without() {
         fs::remove_dir_all(shell.path(&disks)).unwrap();
     }
     let all = ["chain", "relay-0", "relay-1", "group-0"];
-    await_needs(&shell, json!({"a": all, "b": all[1..], "c": []}));
+    await_needs(&shell, json!({"a": all, "b": all, "c": []}));
     shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
 
     shell.fails("deploy replace-site d", 1, "no site with nodes");

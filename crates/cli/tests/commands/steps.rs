@@ -124,7 +124,7 @@ fn a_dead_host_with_no_nodes_does_not_keep_the_others_from_being_stopped() {
     fs::write(shell.path("remote.sh"), script).unwrap();
     let said = shell.ok("deploy stop --force --ssh 'sh remote.sh'");
     assert!(said.contains(&format!("Skipped {spare}")), "{said}");
-    assert!(shell.read("done.log").contains("stop tallyfern-chain.service"));
+    assert!(shell.read("done.log").contains("stop tallyfern-chain.0.service"));
 }
 
 #[test]
@@ -165,32 +165,60 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     assert!(code == Some(2) && !said.contains("has been stopped"), "{said}");
 }
 
-/// Gives the chain's disk too.
-fn with_a_block() -> (Rehearsal, std::path::PathBuf) {
-    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
-    let disk = |host| shell.path(&format!("tallyfern-data/hosts/{}/chain", shell.host(host)));
-    let disk = (2..=5).map(disk).find(|it| it.exists()).unwrap();
+/// Gives the chain's disks too.
+fn with_a_block(replicas: u8) -> (Rehearsal, Vec<std::path::PathBuf>) {
+    let shell = Rehearsal::start(&format!("--block-ms 100 --relays 1 --replicas {replicas}"));
+    let disks = |host| {
+        ["chain", "data/chain.1", "data/chain.2"]
+            .map(|it| shell.path(&format!("tallyfern-data/hosts/{}/{it}", shell.host(host))))
+    };
+    let disks = Vec::from_iter((2..=5).flat_map(disks).filter(|it| it.exists()));
+    assert_eq!(disks.len(), usize::from(replicas));
     eventually(|| {
         let status: serde_json::Value =
             serde_json::from_str(&shell.feed("status --json", "")?).unwrap();
         let height = status["groups"][0]["towers"][0]["status"]["height"].as_u64();
         height.filter(|&it| it > 0).ok_or_else(|| format!("no tower has a block: {status}"))
     });
-    (shell, disk)
+    (shell, disks)
 }
 
 #[test]
-#[should_panic(expected = "an empty chain is started")]
 fn a_chain_that_has_lost_its_disk_is_not_started_while_all_nodes_are_down() {
-    let (shell, disk) = with_a_block();
-    shell.ok("deploy stop --force");
-    fs::remove_dir_all(disk).unwrap();
-    assert!(shell.feed("deploy start chain", "").is_err(), "an empty chain is started");
+    for replicas in [1, 3] {
+        let (shell, disks) = with_a_block(replicas);
+        shell.ok("deploy stop --force");
+        disks.iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+        shell.fails("deploy start chain", 1, "has no data of the chain");
+    }
+}
+
+#[test]
+fn a_chain_of_one_replica_becomes_three_and_can_then_lose_its_first_disk() {
+    let (shell, disks) = with_a_block(1);
+    shell.ok("wallet new -w alice --wait 90");
+    shell.ok("wallet new -w bob --wait 90");
+    let bob = shell.invoice("bob");
+    shell.ok("deploy replicate-chain --key signing.key");
+    shell.fails("deploy replicate-chain --key signing.key", 1, "three replicas already");
+    shell.ok("deploy apply");
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+    shell.ok("deploy restart chain");
+    shell.ok("deploy stop chain.0");
+    shell.fails("deploy stop chain.1", 1, "cannot be spared");
+    fs::remove_dir_all(&disks[0]).unwrap();
+    shell.ok("wallet new -w carol --wait 90");
+    shell.ok("deploy start chain.0");
+    eventually(|| shell.feed("deploy stop chain.1", ""));
+    shell.ok(&format!("wallet pay -w carol {bob} 500 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_001_000);
 }
 
 #[test]
 fn a_chain_that_has_lost_its_disk_is_not_started_beside_running_nodes() {
-    let (shell, disk) = with_a_block();
+    let (shell, disks) = with_a_block(1);
+    let disk = disks[0].clone();
     shell.ok("deploy stop chain --force");
     fs::rename(&disk, shell.path("chain's disk")).unwrap();
     for command in ["apply", "start", "restart chain"] {

@@ -166,8 +166,9 @@ fn a_tower_that_a_relay_does_not_reach_is_no_slack() {
     assert_eq!(nodes.problems(), problems);
     assert!(page_of(&nodes).contains(problems[0]));
 
-    // It can itself be mended, and a relay's own faults hold up no tower.
+    // It can itself be mended, and a relay that can elect no leader holds up no tower.
     nodes.fail("relay-0.0");
+    nodes.fail("relay-0.1");
     assert!(nodes.why_needed("tower-2").is_empty() && nodes.why_needed("tower-3").is_empty());
     nodes.edit_leader("relay-1.0", |it| it.towers_unreached = (0..3).map(TowerId).collect());
     assert!(nodes.why_needed("tower-1").is_empty());
@@ -231,7 +232,6 @@ fn a_needed_tower_is_not_restarted_after_its_unreached_mate() {
 }
 
 #[test]
-#[should_panic(expected = "the next leader is left with one tower")]
 fn a_needed_tower_is_not_stopped_while_its_relay_has_no_leader() {
     let nodes = Nodes::start(1, 1);
     nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(2)]);

@@ -61,9 +61,14 @@ impl Nodes {
             running.insert(name.clone(), (script, server));
             (name, endpoint)
         };
-        let chain =
-            ChainStatus { height: HEIGHT, block_ms: Some(2000), mempool_txs: 3, fee_rate: 1 };
-        let chain = start("chain".into(), Role::Chain(chain));
+        let chain = ChainStatus {
+            height: HEIGHT,
+            block_ms: Some(2000),
+            mempool_txs: 3,
+            fee_rate: 1,
+            replica: None,
+        };
+        let chain = vec![start("chain".into(), Role::Chain(chain))];
         let relays = (0..relays).map(RelayId).map(|id| {
             (id, (0..3).map(|at| start(format!("{id}.{at}"), replica(id, at))).collect())
         });

@@ -111,6 +111,22 @@ impl Deployment {
         self.save(Some(key)).map(|()| relay)
     }
 
+    /// The only replica becomes the first of three, at its address and with its data.
+    pub fn replicate_chain(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<()> {
+        ensure!(self.shape().chain_replicas == 1, "the chain has three replicas already");
+        ensure!([0, 2].contains(&wanted.len()), "name 2 hosts, or none");
+        let mut hosts = vec![self.host(Node::Chain(None)).to_owned()];
+        for place in 0..2 {
+            hosts.push(self.choose_host(wanted.get(place), &hosts, &[], "the chain")?);
+        }
+        self.state.plan.shape.chain_replicas = 3;
+        for (node, host) in self.shape().chain_nodes().zip(hosts).skip(1) {
+            self.insert(node, &host)?;
+        }
+        self.state.tower_changes += 1;
+        self.save(Some(key))
+    }
+
     /// No phone uses it until it is opened.
     pub fn add_group(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<GroupId> {
         let towers = usize::from(GROUP_TOWERS);
@@ -274,7 +290,7 @@ impl Deployment {
         };
         let place = self.state.plan.place_of(node);
         self.state.plan.addresses.insert(place, at);
-        if matches!(node, Node::Replica(..)) {
+        if !matches!(node, Node::Tower(_)) {
             let private = Hosts::listen_on(host, self.state.next_port(host)?);
             self.state.plan.addresses_mut(node).private = Some(private);
         }

@@ -204,7 +204,7 @@ WantedBy=multi-user.target
         for node in self.nodes() {
             let (Access { address, token }, shape) = (self.access(node), self.shape());
             let family = match node {
-                Node::Chain(_) => String::new(),
+                Node::Chain(_) => format!(", members: \"{}\"", shape.chain_replicas),
                 Node::Tower(tower) => {
                     let group = shape.group_of(tower);
                     format!(", group: {group}, members: \"{}\"", shape.towers_of(group).count())

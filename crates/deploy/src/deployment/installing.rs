@@ -67,7 +67,8 @@ impl Deployment {
 
     fn stop_rehearsals_leftovers(&self, host: &str) -> anyhow::Result<()> {
         let folder = self.host_folder(host);
-        let mut gone = self.shape().nodes().into_iter().filter(|&it| !folder.config(it).exists());
+        let mut gone =
+            self.past_and_present_nodes().into_iter().filter(|&it| !folder.config(it).exists());
         gone.try_for_each(|node| rehearsal::stop(&folder, node))
     }
 }

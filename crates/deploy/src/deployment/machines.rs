@@ -143,7 +143,7 @@ impl Hosting {
 
     /// Commands take all kinds of names in one list, so `stop relay-0` would stop such a site too.
     fn check_names_only_a_site(&self, site: &str) -> anyhow::Result<()> {
-        let is_of_nodes = site == "chain"
+        let is_of_nodes = site.split('.').next() == Some("chain")
             || site.split_once('-').is_some_and(|(kind, number)| {
                 ["relay", "tower", "group"].contains(&kind)
                     && number.starts_with(|c: char| c.is_ascii_digit())

@@ -9,6 +9,7 @@ mod files;
 mod installing;
 mod key_file;
 mod machines;
+mod merging;
 mod node_config;
 mod outdated;
 mod preflight;
@@ -121,7 +122,13 @@ impl Deployment {
         key_file::check_place(key_path, dir)?;
         hosting.check_sites_are_known()?;
         let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
-        let shape = Shape { secret: Secret::random(), tower_groups, assured_room: None, ..shape };
+        let shape = Shape {
+            secret: Secret::random(),
+            tower_groups,
+            assured_room: None,
+            chain_replicas: shape.replicas,
+            ..shape
+        };
         let (plan, seed) = (Plan::for_hosts(shape, &hosting.hosts())?, Secret::random());
         let authority = seed.identity_key();
         let mut state = State {
@@ -213,6 +220,12 @@ impl Deployment {
         self.shape().nodes().into_iter().filter(|&node| !self.is_removed(node)).collect()
     }
 
+    /// With those that a host may still have from an earlier plan.
+    fn past_and_present_nodes(&self) -> Vec<Node> {
+        let former_chain = (self.shape().chain_replicas > 1).then_some(Node::Chain(None));
+        self.shape().nodes().into_iter().chain(former_chain).collect()
+    }
+
     fn is_removed(&self, node: Node) -> bool {
         self.state.plan.is_removed(node)
     }
@@ -228,7 +241,8 @@ impl Deployment {
     /// What phones dial, what its relay's replicas dial, and where its admin interface listens.
     pub fn addresses(&self, node: Node) -> (String, Option<String>, String) {
         let plan = &self.state.plan;
-        let raft = matches!(node, Node::Replica(..)).then(|| plan.reach_private(node));
+        let raft = matches!(node, Node::Replica(..) | Node::Chain(Some(_)))
+            .then(|| plan.reach_private(node));
         (plan.reach_public(node), raft, self.access(node).address)
     }
 

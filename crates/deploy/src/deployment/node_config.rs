@@ -31,7 +31,7 @@ impl NodeConfig {
 
     pub fn node(&self) -> Node {
         match self {
-            Self::Chain(_) => Node::Chain(None),
+            Self::Chain(config) => Node::Chain(config.replicas.as_ref().map(|it| it.index as u8)),
             Self::Tower(config) => Node::Tower(config.id),
             Self::Replica(config) => Node::Replica(config.id, config.replica as u8),
         }
@@ -40,7 +40,11 @@ impl NodeConfig {
     /// All that it listens on.
     pub fn addresses(&self) -> Vec<String> {
         let (public, raft, admin) = match self {
-            Self::Chain(it) => (&it.listen, None, it.admin),
+            Self::Chain(it) => (
+                &it.listen,
+                it.replicas.as_ref().and_then(|it| it.raft_addresses.get(it.index)),
+                it.admin,
+            ),
             Self::Tower(it) => (&it.listen, None, it.admin),
             Self::Replica(it) => (&it.listen, it.raft_addresses.get(it.replica), it.admin),
         };

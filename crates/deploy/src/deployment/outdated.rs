@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use tallyfern_wire::directory::SignedDirectory;
@@ -65,9 +66,11 @@ impl Deployment {
     }
 
     /// Takes the newest plan that a host has, and gives that host. `None` if none has a newer one.
+    /// Only hosts whose directories have parted ways make it need the `key`.
     pub fn fetch(
         &mut self,
         shell: &Shell,
+        key: Option<&Path>,
         tell: &dyn Fn(String),
     ) -> anyhow::Result<Option<String>> {
         let skip = |error| tell(format!("Skipped: {error:#}"));
@@ -86,20 +89,49 @@ impl Deployment {
         // Changes that have not been applied are kept only if they came after all that were.
         let written = take_newest(&mut copies(&|host| self.written_for(host)))
             .filter(|it| installed.as_ref().is_none_or(|other| it.state.includes(&other.state)));
-        let Some(Found { host, state, signed_directory }) = written.or(installed) else {
+        let Some(mut chosen) = written.or(installed) else {
             return Ok(None);
         };
+        let is_rival = |chosen: &State, other: &State| {
+            !chosen.includes(other) && other.directory() != chosen.directory()
+        };
+        for other in &mut on_hosts {
+            if is_rival(&chosen.state, &other.state) && !chosen.state.can_absorb(&other.state) {
+                std::mem::swap(&mut chosen, other);
+            }
+        }
+        for other in on_hosts.iter().filter(|it| is_rival(&chosen.state, &it.state)) {
+            let parted =
+                format!("the directories of {} and {} have parted ways", chosen.host, other.host);
+            ensure!(
+                chosen.state.can_absorb(&other.state),
+                "{parted}, and no directory can have the changes of both"
+            );
+            ensure!(key.is_some(), "{parted}; add --key to sign one that has the changes of both");
+        }
+        let Found { host, state, signed_directory } = chosen;
         let kept = self.folder.0.join("deployment-outdated.toml");
         let outdated = std::mem::replace(&mut self.state, state);
         replace_file(&kept, &toml::to_string(&outdated)?, SECRET)?;
         replace_file(&self.signed_path(), &signed_directory, PUBLIC)?;
         self.adopt_settings(shell)?;
+        let mut signer = None;
         for Found { host, state, .. } in on_hosts {
-            if self.state.overrule(&state) {
+            if let Some(key) = key.filter(|_| is_rival(&self.state, &state)) {
+                signer = Some(self.signing_key(key)?);
+                self.state.absorb(&state);
+                tell(format!(
+                    "{host} has changes that this plan lacks. A new directory has those of its directory, and `apply` will undo any others."
+                ));
+            } else if self.state.overrule(&state) {
                 tell(format!("{host} has changes that this plan lacks. `apply` will undo them."));
             }
         }
-        self.write_state().map(|()| Some(host))
+        match signer {
+            Some(key) => self.save(Some(&key))?,
+            None => self.write_state()?,
+        }
+        Ok(Some(host))
     }
 
     pub(super) fn has_this_plan(&self, host: &str, shell: &Shell) -> bool {
@@ -192,12 +224,16 @@ impl State {
     /// Tells whether `other` had gone another way. If hosts have both plans, one must give way, or
     /// each host would refuse the other's. A directory never does, as nodes may have acted on it.
     fn overrule(&mut self, other: &Self) -> bool {
-        let lacking = Vec::from_iter(other.edits.iter().filter(|it| !self.edits.contains(it)));
-        if lacking.is_empty() || other.directory() != self.directory() {
-            return false;
+        let gives_way = !self.includes(other) && other.directory() == self.directory();
+        if gives_way {
+            self.take_edits_of(other);
         }
+        gives_way
+    }
+
+    pub(super) fn take_edits_of(&mut self, other: &Self) {
+        let lacking = Vec::from_iter(other.edits.iter().filter(|it| !self.edits.contains(it)));
         // The choice is itself a change, as a colleague may have made the opposite one.
         self.edits.extend(lacking.into_iter().copied().chain([rand::random()]));
-        true
     }
 }

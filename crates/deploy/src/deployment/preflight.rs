@@ -28,9 +28,12 @@ pub async fn check_host(root: &Path, running: &[String]) -> Result<()> {
             continue;
         }
         let name = path.file_stem().unwrap_or_default().to_string_lossy();
-        let config = NodeConfig::parse(name.split('-').next().unwrap_or(&name), read_toml(&path)?)?;
+        let config =
+            NodeConfig::parse(name.split(['-', '.']).next().unwrap_or(&name), read_toml(&path)?)?;
         let node = config.node();
-        let is_running = running.contains(&unit_name(node));
+        // The chain's first replica takes over the ports of its only one.
+        let former = if node == Node::Chain(Some(0)) { Node::Chain(None) } else { node };
+        let is_running = [node, former].iter().any(|&it| running.contains(&unit_name(it)));
         for address in config.addresses() {
             check_address(&address, is_running).await.with_context(|| node.to_string())?;
         }

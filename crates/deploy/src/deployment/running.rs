@@ -1,23 +1,22 @@
 //! Starting, stopping and restarting a deployment's nodes, in an order that keeps payments going.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::{ChainClient, ChainError};
-use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
+use tallyfern_wire::{Amount, RelayId};
 
 use super::files::unit_name;
 use super::{Deployment, Machine, Shell, rehearsal};
-use crate::Node;
-use crate::Stage;
+use crate::{Folder, Node, Stage};
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
-/// A file that the chain's first start makes on its host.
-const CHAIN_STORE: &str = "chain/ledger/version";
+/// A node's first start makes one of these in its data folder. The second is an older chain's.
+const STORE_FILES: [&str; 2] = ["version", "ledger/version"];
 
 /// One command's work on the hosts. Each call can be repeated after a failure.
 pub struct Operation<'a> {
@@ -41,7 +40,7 @@ impl Deployment {
     /// Another network's host is an error, as its units have the same names.
     pub(super) fn leftovers_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Vec<Node>> {
         self.check_against_host(host, shell)?;
-        let mut nodes = self.shape().nodes();
+        let mut nodes = self.past_and_present_nodes();
         nodes.retain(|&node| self.host(node) != host || self.is_removed(node));
         if self.state.hosting.is_rehearsal {
             nodes.retain(|&node| rehearsal::is_running(&self.host_folder(host), node));
@@ -154,11 +153,12 @@ impl Operation<'_> {
     /// Starts those that do not run, and waits until all are well.
     pub(super) async fn bring_up(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let overview = self.deployment.network().overview().await;
-        for &node in nodes {
-            match overview.report(&node.to_string()).is_some_and(|it| it.status.is_some()) {
-                true => self.equip(node).await?,
-                false => self.launch(&[node]).await?,
-            }
+        let runs =
+            |node: &Node| overview.report(&node.to_string()).is_some_and(|it| it.status.is_some());
+        let (running, missing): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(runs);
+        self.launch(&missing).await?;
+        for node in running.into_iter().filter(|node| !node.is_chain()) {
+            self.equip(node).await?;
         }
         self.wait_until_sound(nodes).await.map(drop)
     }
@@ -227,30 +227,40 @@ impl Operation<'_> {
         self.deployment.check_against_nodes().await
     }
 
-    /// The chain has nobody to copy from. Started empty, it would undo every channel.
+    /// If all its replicas started empty, the chain would undo every channel.
     async fn check_chains_disk(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        if !nodes.contains(&Node::Chain(None)) {
+        if !nodes.iter().any(|node| node.is_chain()) {
             return Ok(());
         }
-        let (hosting, host) =
-            (&self.deployment.state.hosting, self.deployment.host(Node::Chain(None)));
-        let overview = self.deployment.network().overview().await;
-        let height = overview.reports().filter_map(|it| Some(it.status.as_ref()?.height())).max();
-        let Some(height @ 1..) = height.filter(|_| overview.chain.status.is_none()) else {
+        let (shape, overview) =
+            (self.deployment.shape(), self.deployment.network().overview().await);
+        if overview.chain.status.is_some() || shape.chain_nodes().any(|it| self.has_data(it)) {
             return Ok(());
-        };
-        let has_data = if hosting.is_rehearsal {
-            self.deployment.host_folder(host).0.join(CHAIN_STORE).exists()
-        } else {
-            let [text] = self.shell.read(host, self.deployment.root(), [CHAIN_STORE])?;
-            !text.trim().is_empty()
-        };
+        }
+        // They start only after the chain has.
+        let has_run =
+            overview.reports().any(|it| it.status.as_ref().is_some_and(|it| it.height() > 0))
+                || shape.replicas_of(RelayId(0)).any(|it| self.has_data(it));
+        let hosts = Vec::from_iter(shape.chain_nodes().map(|it| self.deployment.host(it)));
         anyhow::ensure!(
-            has_data,
-            "{host} has no data of the chain, and other nodes are at block {height}. Put its disk \
-             back: an empty chain has none of their channels or coins"
+            !has_run,
+            "this network has run, but has no data of the chain on {}. Put a disk back: an empty \
+             chain has none of its channels or coins",
+            hosts.join(" or ")
         );
         Ok(())
+    }
+
+    /// A host that does not answer shows none.
+    fn has_data(&self, node: Node) -> bool {
+        let (deployment, disk) = (self.deployment, Folder(PathBuf::new()).data(node));
+        let (host, [new, old]) =
+            (deployment.host(node), STORE_FILES.map(|it| disk.join(it).display().to_string()));
+        if deployment.state.hosting.is_rehearsal {
+            return [new, old].iter().any(|it| deployment.host_folder(host).0.join(it).exists());
+        }
+        let texts = self.shell.read(host, deployment.root(), [&new, &old]);
+        texts.is_ok_and(|texts| texts.iter().any(|it| !it.trim().is_empty()))
     }
 
     fn hosts_of(&self, nodes: &[Node]) -> BTreeSet<&str> {
@@ -262,18 +272,29 @@ impl Operation<'_> {
     }
 
     async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        for &node in nodes {
+        let (chain, others): (Vec<Node>, Vec<_>) = nodes.iter().partition(|node| node.is_chain());
+        if !chain.is_empty() {
+            chain.iter().try_for_each(|&node| self.control("Starting", "start", node))?;
+            let no_leader = |overview: &Overview| match overview.chain.leads() {
+                true => Vec::new(),
+                false => overview
+                    .chain_replicas
+                    .iter()
+                    .flat_map(Report::problems)
+                    .chain(["the chain has no leader".into()])
+                    .collect(),
+            };
+            self.wait_for(&chain, no_leader).await?;
+        }
+        for node in others {
             self.control("Starting", "start", node)?;
             self.equip(node).await?;
         }
         Ok(())
     }
 
-    /// Gives a node its first coins, once in the chain's life. The chain itself is waited for.
+    /// Gives a node its first coins, once in the chain's life.
     async fn equip(&self, node: Node) -> anyhow::Result<()> {
-        if node == Node::Chain(None) {
-            return self.wait_until_sound(&[node]).await.map(drop);
-        }
         let coins = self.deployment.state.plan.first_coins(node);
         let id = digest("first coins", &[&coins[0].0.0]);
         match self.chain().faucet_signed(&self.deployment.shape().faucet_key(), id, coins).await {
@@ -294,15 +315,23 @@ impl Operation<'_> {
             let problems = named.flat_map(Report::problems).chain(links);
             problems.chain(leaderless.map(|it| format!("{} has no leader", it.id))).collect()
         };
+        let overview = self.wait_for(nodes, problems).await?;
+        let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
+        halted.map_or(Ok(overview), |problem| Err(anyhow::Error::msg(problem)))
+    }
+
+    async fn wait_for(
+        &self,
+        nodes: &[Node],
+        problems: impl Fn(&Overview) -> Vec<String>,
+    ) -> anyhow::Result<Overview> {
         let network = self.deployment.network();
-        let overview = tokio::select! {
+        tokio::select! {
             waited = network.wait_until(self.patience, problems) => {
                 waited.with_context(|| format!("not well after {:?}", self.patience))
             }
             ended = self.first_to_end(nodes), if self.deployment.state.hosting.is_rehearsal => Err(ended),
-        }?;
-        let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
-        halted.map_or(Ok(overview), |problem| Err(anyhow::Error::msg(problem)))
+        }
     }
 
     /// Nothing restarts a rehearsal's node, so there is no use in waiting for one.

@@ -103,7 +103,7 @@ fn device_bytes(folder: &Path) -> Option<u64> {
 
 async fn fsyncs(cluster: &Cluster) -> Option<(u64, Vec<u32>)> {
     let network = cluster.network();
-    let servers = network.nodes().filter(|(name, _)| *name != network.chain.0).cloned();
+    let servers = network.nodes().skip(network.chain.len()).cloned();
     let asked =
         JoinSet::from_iter(servers.map(|(_, node)| async move { node.status().await.ok() }));
     let statuses: Vec<_> = asked.join_all().await.into_iter().collect::<Option<_>>()?;

@@ -1,11 +1,14 @@
 //! A run on several machines, whose processes a person starts. See `docs/lab.md`.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read};
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::ensure;
+use serde_json::Value;
 
 use super::faults::MAX_RESTARTS;
 use super::local::fill_towers;
@@ -22,12 +25,31 @@ use tallyfern_deploy::Hosts;
 pub fn plan(script: &Path, out: &Path, hosts: &Hosts) -> anyhow::Result<Vec<(Node, String)>> {
     hosts.check()?;
     let accepted = folder::accept(script, out, true)?;
-    let written = Cluster::write_for_hosts(out, Shape::from(&accepted.checked.world), hosts);
+    let mut shape = Shape::from(&accepted.checked.world);
+    if hosts.names.len() >= 3 && default_to_three_chain_replicas(&out.join(script::FILE_NAME))? {
+        shape.chain_replicas = 3;
+    }
+    let written = Cluster::write_for_hosts(out, shape, hosts);
     if written.is_err() {
         // Alone, it would make the next try refuse the folder.
         tallyfern_deploy::process::remove(&out.join(script::FILE_NAME))?;
     }
     written
+}
+
+/// Writes that into the run's copy of the script, by which the audit goes. False if it has a number.
+fn default_to_three_chain_replicas(script: &Path) -> anyhow::Result<bool> {
+    let (mut rest, mut first) = (BufReader::new(File::open(script)?), String::new());
+    while first.trim().is_empty() && rest.read_line(&mut first)? > 0 {}
+    let mut line: Value = serde_json::from_str(first.trim_start_matches('\u{feff}'))?;
+    let replicas = &mut line["world"]["chain_replicas"];
+    if !replicas.is_null() {
+        return Ok(false);
+    }
+    *replicas = 3.into();
+    fs::remove_file(script)?;
+    io::copy(&mut format!("{line}\n").as_bytes().chain(rest), &mut File::create(script)?)?;
+    Ok(true)
 }
 
 /// Runs the nodes of one host, with the disks that `dir` has. It returns only with an error, and

@@ -1,7 +1,7 @@
 //! The chain's side of the admin interface.
 
 use anyhow::{Context, Result};
-use tallyfern_admin::{ChainStatus, Role, Source};
+use tallyfern_admin::{ChainStatus, Membership, Role, Source};
 use tallyfern_replica::Observer;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tokio::sync::watch;
@@ -34,6 +34,7 @@ impl Clerk {
             block_ms: Some(self.config.block_ms),
             mempool_txs: 0,
             fee_rate: USUAL_FEE_RATE,
+            replica: None,
         })
     }
 }
@@ -41,11 +42,21 @@ impl Clerk {
 impl Source for Clerk {
     async fn status(&self) -> Result<Role> {
         let observer = self.observer.borrow().clone().context("it is changing its store")?;
-        let post = self.post.borrow().clone();
+        let (standing, post) = (observer.standing(), self.post.borrow().clone());
+        let replica = Some(Membership {
+            replicas: self.config.replica().addresses.len(),
+            term: standing.term,
+            replicas_in_step: matches!(post, Post::Leader(_)).then_some(standing.in_step),
+            is_ready: standing.is_ready,
+            is_recovering: standing.is_recovering,
+            is_damaged: standing.is_damaged,
+            is_refilling: standing.is_refilling,
+            replica_away: standing.away,
+        });
         let status = match post {
             Post::Leader(node) => node.status().await?,
             _ => self.followers_status(observer).await?,
         };
-        Ok(Role::Chain(status))
+        Ok(Role::Chain(ChainStatus { replica, ..status }))
     }
 }

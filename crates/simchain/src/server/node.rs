@@ -109,6 +109,7 @@ impl Node {
             block_ms,
             mempool_txs: ledger.mempool_len() as u64,
             fee_rate: ledger.fee_rate(),
+            replica: None,
         })
         .await
     }

@@ -12,7 +12,12 @@ impl Phone {
 
     /// Why a call to the chain has had no answer yet, if that lies with the name servers.
     pub fn chains_name_trouble(&self) -> Option<String> {
-        names::trouble(&self.wallet.setup.directory.chain).map(|cause| cause.to_string())
+        self.wallet
+            .setup
+            .directory
+            .chain_addresses()
+            .find_map(names::trouble)
+            .map(|cause| cause.to_string())
     }
 
     pub(super) fn recall_hosts(&self) {
@@ -20,10 +25,7 @@ impl Phone {
     }
 
     pub(super) fn keep_hosts(&self) {
-        let directory = &self.wallet.setup.directory;
-        let relays = directory.relays.iter().flat_map(|relay| &relay.addresses);
-        let towers = directory.towers.iter().map(|tower| &tower.address);
-        let hosts = names::known(relays.chain(towers).chain([&directory.chain]));
+        let hosts = names::known(self.wallet.setup.directory.addresses());
         if !self.write_failed
             && hosts != self.stored_hosts()
             && let Err(error) = self.store.set_hosts(&hosts)

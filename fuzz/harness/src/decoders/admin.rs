@@ -97,7 +97,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
             nodes.push((address.clone(), Endpoint::At(Access { address, token: TOKEN })));
         }
         let network = Network {
-            chain: nodes[0].clone(),
+            chain: vec![nodes[0].clone(); 3],
             groups: vec![(GroupId(0), vec![nodes[1].clone(); 2])],
             relays: vec![(RelayId(0), vec![nodes[2].clone(); 2])],
             places: Default::default(),
@@ -110,7 +110,8 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
 }
 
 fn roles() -> [Role; 3] {
-    let chain = ChainStatus { height: 7, block_ms: Some(200), mempool_txs: 1, fee_rate: 1 };
+    let chain =
+        ChainStatus { height: 7, block_ms: Some(200), mempool_txs: 1, fee_rate: 1, replica: None };
     let tower = TowerStatus {
         id: TowerId(0),
         group: GroupId(0),

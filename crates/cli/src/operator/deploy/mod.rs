@@ -28,7 +28,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     match &options.command {
         Command::Init(wishes) => init(&options.data, wishes)?,
         Command::List => say(list(&open()?))?,
-        Command::Fetch => say(fetch(options)?)?,
+        Command::Fetch { key } => say(fetch(options, key.as_deref())?)?,
         Command::Rotate(rotate) => say(rotate.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
@@ -127,9 +127,9 @@ fn shell(options: &Options) -> anyhow::Result<Shell> {
     shlex::split(&options.ssh).map(Shell).context("--ssh has an unclosed quote")
 }
 
-fn fetch(options: &Options) -> anyhow::Result<String> {
+fn fetch(options: &Options, key: Option<&Path>) -> anyhow::Result<String> {
     let mut deployment = Deployment::open_even_if_outdated(&options.data)?;
-    let source = deployment.fetch(&shell(options)?, &|line| drop(say(line)))?;
+    let source = deployment.fetch(&shell(options)?, key, &|line| drop(say(line)))?;
     let serial = deployment.directory().serial;
     Ok(match source {
         Some(host) => format!(
@@ -197,6 +197,12 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
             let rule =
                 require_from.map_or("optional".into(), |it| format!("required from block {it}"));
             format!("The feature {name} is now listed as on, and {rule}.")
+        }
+        Command::ReplicateChain { on, key } => {
+            deployment.replicate_chain(on, &deployment.signing_key(&key.path)?)?;
+            let hosts =
+                Vec::from_iter(deployment.shape().chain_nodes().map(|it| deployment.host(it)));
+            format!("The chain has replicas on {}.", hosts.join(", "))
         }
         Command::AddRelay { on, key } => {
             let key = deployment.signing_key(&key.path)?;

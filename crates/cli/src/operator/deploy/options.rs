@@ -21,7 +21,7 @@ const MIN_FUNDING: Amount = 10_000;
   tallyfern status
   tallyfern deploy restart
 
-A NAME is a node (relay-1.2, tower-0, chain), a relay (relay-1), a group of towers (group-0), a host or a site.")]
+A NAME is a node (relay-1.2, tower-0, chain.0), chain, a relay (relay-1), a group of towers (group-0), a host or a site.")]
 pub struct Options {
     #[command(subcommand)]
     pub command: Command,
@@ -75,7 +75,11 @@ pub enum Command {
         amount: Amount,
     },
     /// Replace an outdated deployment.toml with the newest that the hosts were given.
-    Fetch,
+    Fetch {
+        /// The file of the signing key. It is needed only if hosts have directories that have parted ways.
+        #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
+        key: Option<PathBuf>,
+    },
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
     CheckHost { root: PathBuf, running_units: Vec<String> },
@@ -105,6 +109,14 @@ pub enum Command {
     ForgetHost {
         /// As it was added.
         name: String,
+    },
+    /// Give a chain that has one replica two more. It stops until the first has been copied.
+    ReplicateChain {
+        /// Their hosts, separated by a comma [default: those with the fewest nodes]
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        on: Vec<String>,
+        #[command(flatten)]
+        key: Key,
     },
     /// Add a relay.
     AddRelay {
@@ -216,7 +228,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Nodes {
-    /// Nodes (relay-1.2, tower-0, chain), relays (relay-1), groups (group-0), hosts or sites [default: all]
+    /// Nodes (relay-1.2, tower-0, chain.0), chain, relays (relay-1), groups (group-0), hosts or sites [default: all]
     pub names: Vec<String>,
 }
 

@@ -1,0 +1,85 @@
+//! What a relay and the chain have in common: replicas, of which a majority must serve.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Report, Role, Status};
+
+/// One replica's place among its mates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    pub replicas: usize,
+    pub term: u64,
+    /// Only from the one that serves: the replicas that take its log as it grows, itself included.
+    pub replicas_in_step: Option<usize>,
+    /// It has recovered, knows a leader, and its disk responds.
+    pub is_ready: bool,
+    pub is_recovering: bool,
+    pub is_damaged: bool,
+    pub is_refilling: bool,
+    pub replica_away: Option<usize>,
+}
+
+impl Status {
+    /// `None` for a tower.
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        let alone = Membership {
+            replicas: 1,
+            replicas_in_step: Some(1),
+            is_ready: true,
+            ..Default::default()
+        };
+        match &self.role {
+            Role::Tower(_) => None,
+            Role::Chain(chain) => Some(chain.replica.unwrap_or(alone)),
+            Role::Relay(relay) => Some(Membership {
+                replicas: relay.replicas,
+                term: relay.term,
+                replicas_in_step: relay.leader.as_ref().map(|it| it.replicas_in_step),
+                is_ready: relay.is_ready,
+                is_recovering: relay.is_recovering,
+                is_damaged: relay.is_damaged,
+                is_refilling: relay.is_refilling,
+                replica_away: relay.replica_away,
+            }),
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        self.status.as_ref()?.membership()
+    }
+
+    pub fn leads(&self) -> bool {
+        self.membership().is_some_and(|it| it.replicas_in_step.is_some())
+    }
+}
+
+/// All the replicas of a relay, or of the chain.
+#[derive(Clone, Copy)]
+pub(crate) struct Quorum<'a>(pub &'a [Report]);
+
+impl<'a> Quorum<'a> {
+    /// Its place. A leader that is cut off takes a second to find out.
+    pub fn leader(self) -> Option<usize> {
+        let leaders = (0..self.0.len()).filter(|&place| self.0[place].leads());
+        leaders.max_by_key(|&place| self.0[place].membership().map(|it| it.term))
+    }
+
+    pub fn in_step(self) -> Option<usize> {
+        self.0[self.leader()?].membership()?.replicas_in_step
+    }
+
+    /// How many more replicas it can lose and still serve. Below 0 it does not serve.
+    pub fn slack(self) -> i64 {
+        let ready = self.0.iter().filter_map(Report::membership).filter(|it| it.is_ready);
+        ready.count().min(self.in_step().unwrap_or(0)) as i64 - (self.0.len() / 2 + 1) as i64
+    }
+
+    /// The replica that the other two have marked as away. One that lags may hold an old mark.
+    pub fn away(self) -> Option<&'a Report> {
+        let rank =
+            |it: &Membership| (it.replicas_in_step.is_some(), it.term, it.replica_away.is_some());
+        self.0.get(self.0.iter().filter_map(Report::membership).max_by_key(rank)?.replica_away?)
+    }
+}

@@ -1,0 +1,39 @@
+//! Making one plan of two whose directories have parted ways.
+//!
+//! Nodes and phones may have acted on either, so neither gives way: a later directory has both.
+
+use tallyfern_wire::directory::{Directory, RelayEntry};
+
+use super::State;
+
+impl State {
+    /// Whether all that `other` lists beyond this one is relays that have gone further.
+    pub(super) fn can_absorb(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.directory(), other.directory());
+        let as_theirs = |(own, theirs): (&RelayEntry, &RelayEntry)| RelayEntry {
+            status: theirs.status,
+            ..own.clone()
+        };
+        let mut common = Directory {
+            serial: theirs.serial,
+            relays: own.relays.iter().zip(&theirs.relays).map(as_theirs).collect(),
+            chain: Vec::from_iter(own.chain_addresses().take(theirs.chain_addresses().count()))
+                .join(","),
+            ..own
+        };
+        common.towers.truncate(theirs.towers.len());
+        common.group_changes.truncate(theirs.group_changes.len());
+        common == theirs
+    }
+
+    pub(super) fn absorb(&mut self, other: &Self) {
+        let latest = self.directory().serial.max(other.directory().serial);
+        for change in other.plan.relay_changes() {
+            if change.to > self.plan.stage(change.relay) {
+                self.plan.push_step(change.relay, change.to);
+            }
+        }
+        self.tower_changes += (latest + 1).saturating_sub(self.directory().serial);
+        self.take_edits_of(other);
+    }
+}
