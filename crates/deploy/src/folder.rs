@@ -187,7 +187,7 @@ fn rerouted(directory: &Directory, route: impl Fn(&str) -> String) -> Directory 
     let relays = seen.relays.iter_mut().flat_map(|relay| &mut relay.addresses);
     let towers = seen.towers.iter_mut().map(|tower| &mut tower.address);
     relays.chain(towers).for_each(|address| *address = route(address));
-    seen.chain = Vec::from_iter(directory.chain.split(',').map(route)).join(",");
+    seen.chain = Vec::from_iter(directory.chain_addresses().map(route)).join(",");
     seen
 }
 

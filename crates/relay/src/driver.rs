@@ -129,9 +129,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
 
 /// A follower dials few of them, but must know them all when it takes over.
 fn dialled_addresses(config: &Config, Settings { directory, .. }: &Settings) -> Vec<String> {
-    let relays = directory.relays.iter().flat_map(|relay| &relay.addresses);
-    let towers = directory.towers.iter().map(|tower| &tower.address);
-    relays.chain(towers).chain([&directory.chain]).chain(&config.raft_addresses).cloned().collect()
+    directory.addresses().map(String::from).chain(config.raft_addresses.clone()).collect()
 }
 
 /// Broadcasts, and reads the fee rate after each batch. An empty batch only reads.

@@ -95,6 +95,10 @@ impl ChainClient {
         }))
     }
 
+    pub fn addresses(&self) -> &str {
+        self.0.replicas.addresses()
+    }
+
     pub async fn tip(&self) -> Result<Cursor, ChainError> {
         let tip: Cursor = self.call(&Request::Tip).await?;
         check_height(tip.height)?;
