@@ -199,8 +199,18 @@ impl Wallet {
     }
 
     /// The next sync ends the channel without the relay. The money waits for the penalty window.
-    fn close_channel(&self) -> Result<(), WalletError> {
-        self.change(Phone::close_channel)
+    /// With the channel's `number` it is safe to repeat. With none it closes whichever is open.
+    #[uniffi::method(default(number = None))]
+    fn close_channel(&self, number: Option<u32>) -> Result<(), WalletError> {
+        self.change(|phone| match number {
+            Some(number) => phone.close_numbered(number),
+            None => phone.close_channel(),
+        })
+    }
+
+    /// Names the present channel, if there is one, for `close_channel`.
+    fn channel_number(&self) -> Result<Option<u32>, WalletError> {
+        self.change(|phone| Ok(phone.channel_number()))
     }
 
     /// The last resort for a copy whose relay is gone. If any other copy has used the channel since

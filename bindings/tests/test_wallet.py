@@ -146,7 +146,7 @@ def test_money_leaves_for_the_chain_and_comes_back(make: Make) -> None:
     sync_until(bob, lambda: bob.balance().spendable == 20_000 + left - DEPOSIT_FEE)
     alice.open_channel()
     sync_until(alice, lambda: alice.balance().status == Status.OPEN)
-    bob.close_channel()
+    bob.close_channel(bob.channel_number())
     sync_until(bob, lambda: bob.balance().closing > 0)
 
 

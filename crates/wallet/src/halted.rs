@@ -66,7 +66,7 @@ impl Wallet {
         let home = self.account.home.as_ref().filter(|home| self.is_abandoned(home));
         if home.is_some_and(is_unpublished) && self.account.wish != Some(Wish::Close) {
             // A wallet that may not publish has nothing else to try.
-            self.close().ok();
+            self.resolve_to_close().ok();
         }
         let sent = self.outgoing.select(|sent| {
             let awaits_relay =

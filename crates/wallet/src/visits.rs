@@ -20,12 +20,14 @@ pub(crate) struct Revisit {
 
 impl Wallet {
     /// The earlier relays that have word of a payment, wait for a refund token, or must close a channel.
+    /// After a leave in mid-move, payments still go to the last one.
     fn awaited_relays(&self) -> BTreeSet<RelayId> {
         let is_untold = |sent: &Outgoing| {
             sent.outcome.is_none() || !sent.is_undecided() || self.wants_waiver(sent)
         };
         let awaits = |home: &&Home| {
             home.is_stuck()
+                || self.is_still_paid_at(home.ticket.relay)
                 || self.lacks_locked_letters(home.line)
                 || self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
                 || (self.incoming.iter())
@@ -33,6 +35,12 @@ impl Wallet {
         };
         let earlier = self.account.ended.iter().filter(|it| it.ticket.relay != self.account.relay);
         earlier.filter(awaits).map(|home| home.ticket.relay).collect()
+    }
+
+    fn is_still_paid_at(&self, relay: RelayId) -> bool {
+        self.account.past_relays.first() == Some(&relay)
+            && !self.setup.directory.status(relay).has_ended()
+            && self.has_left_in_mid_move()
     }
 
     pub(crate) fn plan_visits(&mut self) {

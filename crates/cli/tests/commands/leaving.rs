@@ -435,7 +435,6 @@ async fn a_wallet_that_has_left_in_mid_move_shows_no_invoice_until_a_deposit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "its syncs succeed, and collect nothing")]
 async fn a_wallet_that_has_left_in_mid_move_is_paid() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -90,6 +90,27 @@ async fn the_words_alone_get_the_money_and_the_history_from_a_relay_that_never_r
 }
 
 #[tokio::test]
+async fn a_wallet_that_is_lost_again_as_it_takes_its_exit_has_each_line_and_id_once() {
+    let (shell, control) = start("--replicas 1");
+    let words = shell.ok("wallet words -w copy");
+    shell.ok("deploy stop relay-0 --force");
+    std::fs::remove_file(shell.wallet_file("copy")).unwrap();
+    mine_to(&control, summon(&shell, &words)).await;
+    let penalties = |name| shell.transfers(name).iter().filter(|it| it.0 == "penalized").count();
+    eventually(|| {
+        let said = shell.feed("wallet sync -w copy --wait 2", "");
+        if penalties("copy") == 1 { Ok(()) } else { Err(format!("{said:?}")) }
+    });
+
+    eventually(|| shell.feed("wallet restore -w again --wait 30", &words));
+    assert_eq!((penalties("again"), shell.payments("again").len()), (1, 2));
+    assert_eq!(shell.transfers("again")[0], ("deposited".into(), 1_000_000));
+    shell.sync_until("again", |it| it["spendable"].as_u64() > Some(1_000_700));
+    let pay = format!("wallet pay -w again {} 5000 --wait 30", shell.invoice("bob"));
+    assert!(shell.feed(&pay, "").is_err() && shell.payments("again").len() == 2);
+}
+
+#[tokio::test]
 async fn a_close_does_not_call_a_summoned_channel_closed() {
     let (shell, _control) = start("--replicas 1");
     shell.ok("deploy stop relay-0 --force");

@@ -301,9 +301,17 @@ fn a_restored_file_does_not_reopen_a_payment_that_it_has_finished() {
     assert_eq!(world.wallet(PAYER).holdings().total(), START - COST);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Diary {
+    Whole,
+    /// It lacks the last state.
+    Behind,
+    Erased,
+}
+
 /// The lost phone had published, and had yet to sweep its vault. The backup has an earlier state.
-/// With a hold, only the relay has the signature that opens the vault.
-fn restore_with_vault_left_out(has_hold: bool, has_diary: bool) -> World {
+/// With a hold, it takes the relay's signature to open the vault.
+fn restore_with_vault_left_out(has_hold: bool, diary: Diary) -> World {
     let mut world = world();
     let mirror = world.hosted_channel(PAYEE).mirror();
     hold(&mut world, FAR);
@@ -311,10 +319,18 @@ fn restore_with_vault_left_out(has_hold: bool, has_diary: bool) -> World {
         world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
     }
     visit(&mut world, PAYEE);
+    if diary == Diary::Behind {
+        world.rewrite((Party::Phone(PAYEE), RELAY), |all| {
+            all.retain(|it| !matches!(it, tallyfern_wire::phone::ToRelay::Page { .. }))
+        });
+        world.pay(PAYEE, PAYER, 2000, Expiry::After(FAR)).unwrap();
+        visit(&mut world, PAYEE);
+        world.remove_taps();
+    }
     let channel = own_channel(&world, PAYEE);
     world.close(PAYEE).unwrap();
     world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
-    if !has_diary {
+    if diary == Diary::Erased {
         world.erase_diary(PAYEE);
     }
     restore(&mut world, PAYEE, move |it| it.mirror = mirror.clone());
@@ -325,7 +341,7 @@ fn restore_with_vault_left_out(has_hold: bool, has_diary: bool) -> World {
 
 #[test]
 fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it() {
-    let mut world = restore_with_vault_left_out(true, false);
+    let mut world = restore_with_vault_left_out(true, Diary::Erased);
     assert_eq!(world.wallet(PAYEE).balance().stuck, START, "by the backup's state");
     world.remove_taps();
     world.sleep(PAYEE);
@@ -338,8 +354,15 @@ fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it
 }
 
 #[test]
+fn the_diary_opens_a_vault_with_a_hold_that_a_backup_leaves_out() {
+    let world = restore_with_vault_left_out(true, Diary::Whole);
+    let balance = world.wallet(PAYEE).balance();
+    assert_eq!((balance.stuck, worth(&world, PAYEE) + balance.sending), (0, START + AMOUNT));
+}
+
+#[test]
 fn a_hold_in_a_vault_that_a_backup_leaves_out_stays_in_the_balance() {
-    let balance = restore_with_vault_left_out(true, true).wallet(PAYEE).balance();
+    let balance = restore_with_vault_left_out(true, Diary::Behind).wallet(PAYEE).balance();
     assert!(balance.stuck > START, "by the diary's state");
     let shown = balance.stuck + balance.sending;
     assert_eq!(shown, START + AMOUNT, "the hold is in no part of the balance");
@@ -347,7 +370,7 @@ fn a_hold_in_a_vault_that_a_backup_leaves_out_stays_in_the_balance() {
 
 #[test]
 fn a_restored_wallet_sweeps_the_vault_that_a_backup_leaves_out() {
-    let world = restore_with_vault_left_out(false, false);
+    let world = restore_with_vault_left_out(false, Diary::Erased);
     assert_eq!(worth(&world, PAYEE), START + AMOUNT, "the vault is stranded");
 }
 

@@ -18,7 +18,6 @@ fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "a delivered payment is undone")]
 fn a_restored_payer_gives_no_token_though_the_lost_ones_last_page_was_dropped() {
     assert_no_token_is_given(false);
 }
@@ -37,7 +36,10 @@ fn assert_no_token_is_given(carries_pages: bool) {
         all.retain(|it| carries_pages || !matches!(it, ToRelay::Page { .. }))
     });
     [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
-    assert!(shows(&world, PAYER, |it| matches!(it, Event::Delivered { .. })));
+    let is_shown = |world: &World| shows(world, PAYER, |it| matches!(it, Event::Delivered { .. }));
+    assert_eq!(is_shown(&world), carries_pages, "it is shown once towers have it");
+    world.wake(PAYER);
+    wait(&mut world, is_shown);
 
     lose_phone(&mut world, PAYER);
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Outcome(_))));
@@ -47,7 +49,7 @@ fn assert_no_token_is_given(carries_pages: bool) {
     let is_back = |world: &World| coins(world, PAYER) > START - SWEEPS;
     wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Restored { .. })));
     outwait(&mut world, expiry);
-    assert_eq!(is_back(&world), !carries_pages, "a hold that was paid is left to the relay");
+    assert!(!is_back(&world), "a hold that was paid is left to the relay");
 
     let heard = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
     let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: expiry };

@@ -480,3 +480,20 @@ fn a_top_up_that_waited_for_dead_towers_is_made_soon_after_they_are_back() {
     let is_made = world.run_until(30_000, |world| shown!(world, OWNER, Spliced) > 0);
     assert!(is_made, "the deposit still waits");
 }
+
+/// The payee is awake, so the relay forgets the first payments while the last are still queued.
+#[test]
+fn a_long_outbox_on_a_narrow_link_keeps_no_delivered_id_from_the_diary() {
+    let mut world = world();
+    (0..400).for_each(|_| _ = world.pay(OWNER, OTHER, 1000, LONG).unwrap());
+    world.env.shape.phone_kbit_s = Some(16);
+    [OWNER, OTHER].into_iter().for_each(|phone| world.wake(phone));
+    assert!(world.run_until(120_000, |world| shown!(world, OWNER, Delivered) > 0));
+    let first = history(&world).into_iter().find(|it| it.1.starts_with("Delivered")).unwrap();
+    world.run_for(10_000);
+    assert!(history(&world).iter().any(|it| it.1 == "Queued"));
+    world.vanish(OWNER);
+    world.env.shape.phone_kbit_s = None;
+    restore(&mut world);
+    assert!(history(&world).iter().any(|it| it.0 == first.0), "its id would be paid again");
+}

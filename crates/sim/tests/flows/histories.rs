@@ -527,3 +527,40 @@ fn a_refund_that_waits_for_a_backup_ends_though_the_backup_lacks_it() {
     world.start_relay(1);
     assert!(world.run_until(120_000, |world| !is_open(world)));
 }
+
+#[test]
+fn a_close_or_a_leave_is_listed_though_its_phone_is_lost_before_it_confirms() {
+    for expected in [(TransferStatus::Closed, 0), (Left, -BALANCE.cast_signed())] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        match expected.0 {
+            Left => world.leave(PHONE).unwrap(),
+            _ => world.close(PHONE).unwrap(),
+        }
+        world.wake(PHONE);
+        assert!(world.run_until(10_000, |it| it.ledger().mempool_len() > 0));
+        world.vanish(PHONE);
+        world.restore_from_seed(PHONE);
+        world.run_to_height(world.height() + 3);
+        world.wake(PHONE);
+        world.run_to_height(world.height() + 40);
+        let mut listed = lines(&world);
+        listed.retain(|line| line.0 != ChainFee);
+        assert_eq!(listed, [(Deposited, BALANCE.cast_signed()), expected]);
+    }
+}
+
+#[test]
+fn a_withdrawal_that_a_deep_reorg_undoes_does_not_stay_withdrawn() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    let (fork, relays) = (world.height(), world.hosted_channel(PHONE));
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    world.wake(PHONE);
+    assert!(world.run_until(30_000, |it| shown!(it, PHONE, Spliced) == 1));
+    assert_eq!(lines(&world)[1].0, Withdrawn);
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(Job::new(&relays).commitment(world.ledger())));
+    world.run_to_height(world.height() + 40);
+    assert_eq!(world.ledger().coins(&world.bank_key(PHONE)), []);
+    assert_eq!(lines(&world)[1], (Elsewhere, -AMOUNT.cast_signed()));
+}

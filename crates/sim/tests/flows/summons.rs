@@ -282,7 +282,6 @@ fn a_lost_phone_that_closes_after_the_restore_strands_no_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the vault is stranded")]
 fn a_lost_phone_that_closes_while_its_towers_are_down_strands_no_balance() {
     assert!(has_all_back(&lost_phone_closes(false, 0..3)), "the vault is stranded");
 }

@@ -49,6 +49,7 @@ impl Wallet {
         };
         sent.is_undecided()
             && sent.outcome.is_some()
+            && sent.delivery().is_none()
             && !sent.safe
             && self.account.line(sent.line).is_some_and(can_waive)
     }

@@ -71,6 +71,10 @@ impl Courier {
         }
     }
 
+    pub fn has_sent(&self) -> bool {
+        self.last_request > 0
+    }
+
     pub fn is_stuck(&self) -> bool {
         self.failures >= QUICK_FAILURES
     }

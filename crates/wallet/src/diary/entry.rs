@@ -163,12 +163,18 @@ pub(super) enum Step {
 impl Step {
     pub fn of_sent(sent: &Outgoing) -> Self {
         let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
+        let stage =
+            sent.delivery().map_or(stage, |(_, decided)| OutgoingStage::Delivered { decided });
         Self::Sent { stage, outcome, returned_after, safe, back_from }
     }
 
     pub fn of_claimed(got: &Incoming) -> Self {
         let Incoming { stage, settled, guarded, delivered, known_to_relay, paid_from, .. } = *got;
         Self::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from }
+    }
+
+    pub fn is_delivery(self) -> bool {
+        matches!(self, Self::Sent { stage: OutgoingStage::Delivered { .. }, .. })
     }
 
     /// Whether its user has been shown how it ended.

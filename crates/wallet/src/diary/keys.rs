@@ -19,6 +19,9 @@ const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
 /// Beside the version and two bytes for the number of entries.
 pub(super) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 3;
 
+/// What the smallest page holds.
+pub(super) const FEW_ENTRY_BYTES: usize = MAX_ENTRY_BYTES - (MAX_PAGE_BYTES - MIN_PAGE_BYTES);
+
 pub(super) struct DiaryKeys {
     sealing: Secret,
     signer: SignKey,

@@ -50,6 +50,8 @@ impl News<'_> {
     }
 
     fn add_sent(&mut self, number: u64, sent: &Outgoing, is_open: bool) {
+        // A restore needs nothing more of one that is delivered.
+        let is_open = is_open && sent.delivery().is_none();
         let progress = Progress { line: sent.line, is_open, step: Step::of_sent(sent) };
         self.add_payment(number, progress, || Begun::of_sent(sent));
     }
@@ -114,7 +116,13 @@ impl News<'_> {
             [ChannelStage::Possible, ChannelStage::Withdrawing, ChannelStage::Funded]
                 .map(|it| Some(print_at(it)))
                 .contains(&known);
-        let haste = if has_same_state { Haste::None } else { Haste::Now };
+        // Only delivered holds have gone. An earlier page of this wake shows an old image up (R8).
+        let is_needless = known.is_some()
+            && !is_publishing
+            && self.payments.is_empty()
+            && first.state.locks.len() + first.state.claims.len() == 0
+            && self.wallet.coverage.as_ref().is_some_and(|it| it.diary.courier.has_sent());
+        let haste = if has_same_state || is_needless { Haste::None } else { Haste::Now };
         self.others.push((Entry::Standing(name, standing), Some(print_at(stage)), haste));
     }
 

@@ -192,6 +192,10 @@ impl Wallet {
         if !is_open && sent.is_undecided() {
             sent.stage = OutgoingStage::Elsewhere;
         }
+        let has_hold = |home: &Home| home.states().any(|it| it.lock(&face.hash).is_some());
+        if sent.delivery().is_some() && self.account.homes().any(has_hold) {
+            self.note_shown_by_lost_phone(face.hash);
+        }
         if let Some(own) = self.outgoing.get(&face.hash) {
             if is_open && self.is_restored_line(own.line) && !self.is_before(line, own.line) {
                 self.outgoing.rejoin(&face.hash, line, back_from);
@@ -226,7 +230,7 @@ impl Wallet {
             got.stage = IncomingStage::Elsewhere;
         }
         if !is_open && got.stage == IncomingStage::Lapsed && got.settled {
-            self.keep_backups_from_reopening(face.hash);
+            self.note_shown_by_lost_phone(face.hash);
         }
         if let Some(own) = self.incoming.get(&face.hash) {
             // A claim that lapsed unpaid may have been made again since.
@@ -256,8 +260,8 @@ impl Wallet {
         Some(number)
     }
 
-    /// The history stops only payments that were delivered, refunded or received.
-    fn keep_backups_from_reopening(&mut self, hash: PaymentHash) {
+    /// No backup then reopens it, and no close takes its hold back.
+    fn note_shown_by_lost_phone(&mut self, hash: PaymentHash) {
         let restored = self.account.edit().ended.iter_mut().filter(|home| home.is_restored());
         restored.for_each(|home| _ = home.shown.insert(hash));
     }

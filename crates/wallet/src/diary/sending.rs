@@ -36,6 +36,12 @@ impl Wallet {
 
     pub(crate) fn write_diary(&mut self) {
         self.send_what_is_due();
+        // A relay's word that it has more outcomes does not count, as that would cost it nothing.
+        let is_put_off = self.is_reopening_after_restore()
+            || (self.slow_round_trip_ms().is_some() && self.is_link_needed());
+        if !self.has_pages_to_store() || is_put_off {
+            self.show_heard_deliveries();
+        }
         if !self.has_pages_to_store() || self.is_link_needed() {
             let session = self.relay_link();
             let released = self.covered().diary.courier.release(session);
@@ -85,6 +91,10 @@ impl Wallet {
     fn is_link_needed(&self) -> bool {
         if self.is_reopening_after_restore() {
             return true;
+        }
+        // Its relay is about to forget it, and a restore would then pay its id again.
+        if self.account.diary.writer.lacks_delivered_order() {
+            return false;
         }
         let session = self.trading_session().filter(|it| !it.application.is_committed());
         session.is_some_and(|session| {

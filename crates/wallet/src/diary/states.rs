@@ -15,7 +15,7 @@ pub(super) struct BriefState {
     holds: Vec<Listed<Lock>>,
     claims: Vec<BriefClaim>,
     host: Keys,
-    /// Only once the phone has resolved to publish.
+    /// A phone may publish while it reaches no tower, and only these open a vault with holds.
     guest: Option<Keys>,
 }
 
@@ -90,7 +90,7 @@ impl BriefState {
             holds: list(holds),
             claims: state.claims.iter().map(claim).collect(),
             host: keys(Side::Host),
-            guest: is_publishing.then(|| keys(Side::Guest)),
+            guest: (is_publishing || !state.locks.is_empty()).then(|| keys(Side::Guest)),
         }
     }
 

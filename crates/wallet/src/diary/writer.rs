@@ -10,7 +10,7 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Height, codec};
 
 use super::entry::{ChannelName, Entry, Subject};
-use super::keys::{DiaryKeys, MAX_ENTRY_BYTES};
+use super::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
 use super::retelling::Retelling;
 
 /// Ninety days. A page may go once all that it says has been over for so long.
@@ -193,6 +193,15 @@ impl Writer {
         self.haste == Haste::None && self.unstored.is_empty()
     }
 
+    /// Whether a payment is delivered that no page has begun.
+    pub fn lacks_delivered_order(&self) -> bool {
+        let progress = self.unwritten.range(Subject::Progress(0)..Subject::Transfer(0));
+        progress.into_iter().any(|(_, entry)| {
+            matches!(entry, Entry::Progress(number, it) if it.step.is_delivery()
+                && self.unwritten.contains_key(&Subject::Payment(*number)))
+        })
+    }
+
     pub fn has_stored_volume(&self) -> bool {
         self.groups.values().any(|last| last.volume == self.next.volume)
     }
@@ -219,8 +228,16 @@ impl Writer {
         }
     }
 
+    /// A single payment and the state that holds it do. One larger page would show towers who pays.
+    fn fits_two_small_pages(&self) -> bool {
+        let mut sizes = self.unwritten.values().map(|entry| codec::encode(entry).len());
+        sizes.next_back().is_some_and(|last| last <= FEW_ENTRY_BYTES)
+            && sizes.try_fold(FEW_ENTRY_BYTES, usize::checked_sub).is_some()
+    }
+
     /// Makes a page of the first entries. It has `most_bytes` of them, or else only one.
     pub fn write_page(&mut self, keys: &DiaryKeys, nonce: Nonce, most_bytes: usize) {
+        let most_bytes = if self.fits_two_small_pages() { FEW_ENTRY_BYTES } else { most_bytes };
         let (mut entries, mut used) = (Vec::new(), 0);
         while let Some(first) = self.unwritten.first_entry() {
             let bytes = codec::encode(first.get()).len();

@@ -108,6 +108,6 @@ impl Offers {
         let mut offered = self.standing.iter().filter_map(|hash| outgoing.get(hash));
         holds(offered.all(|sent| sent.face.expiry > 0), "an offer has an expiry")?;
         let mut lingering = self.lingering.iter().filter_map(|hash| outgoing.get(hash));
-        holds(lingering.all(|sent| !sent.is_undecided()), "only a decided payment's hold lingers")
+        holds(lingering.all(|sent| sent.outcome.is_some()), "only a decided payment's hold lingers")
     }
 }

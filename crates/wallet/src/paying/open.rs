@@ -135,27 +135,38 @@ impl OutgoingPayments {
     /// Keeps the relay's word of a refund until the money is safe. Gives the payment's stage.
     pub(super) fn hear(&mut self, outcome: Outcome) -> Option<OutgoingStage> {
         let sent = self.0.edit(&outcome.ending.hash())?;
-        if sent.is_undecided() && !matches!(outcome.ending, Ending::Delivered(_)) {
+        let is_refund = !matches!(outcome.ending, Ending::Delivered(_));
+        if is_refund && sent.is_undecided() && sent.delivery().is_none() {
             sent.outcome = Some(outcome);
         }
         Some(sent.stage)
     }
 
+    /// Keeps the proof of a delivery, which shows so far only that the payment was saved.
     #[must_use]
-    pub(super) fn deliver(
+    pub(super) fn hear_delivery(
         &mut self,
         preimage: &Preimage,
         decided: Height,
         margins: Margins,
-    ) -> [Option<Event>; 2] {
+    ) -> Option<Event> {
         let hash = preimage.hash();
         let saved = self.save(&hash, margins);
-        let delivered = self.0.edit(&hash).filter(|sent| sent.is_undecided()).map(|sent| {
-            sent.stage = OutgoingStage::Delivered { decided };
+        if let Some(sent) =
+            self.0.edit(&hash).filter(|it| it.is_undecided() && it.delivery().is_none())
+        {
             sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
-            Event::Delivered { id: sent.id, decided }
-        });
-        [saved, delivered]
+        }
+        saved
+    }
+
+    /// `None` unless it has been heard of, and not yet shown.
+    #[must_use]
+    pub(super) fn deliver(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let sent = self.0.edit(hash).filter(|sent| sent.is_undecided())?;
+        let (_, decided) = sent.delivery()?;
+        sent.stage = OutgoingStage::Delivered { decided };
+        Some(Event::Delivered { id: sent.id, decided })
     }
 
     /// The phone has signed `state`, or the chain has shown it, and it gives the hold back.

@@ -38,12 +38,7 @@ impl Wallet {
         match (stage, outcome.ending) {
             (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
             (OutgoingStage::Delivered { .. }, _) => {}
-            (_, Ending::Delivered(preimage)) => {
-                self.show_delivered(&preimage, outcome.decided);
-                if !is_open || !is_locked {
-                    self.outgoing.finish(&hash);
-                }
-            }
+            (_, Ending::Delivered(preimage)) => self.hear_delivery(&preimage, outcome.decided),
             // A close saves a hold with no word to its payer, and the refund waits for the chain.
             _ if was_saved && !is_open => {
                 self.mark_saved(&hash);
@@ -64,7 +59,7 @@ impl Wallet {
         let preimages = saved.filter_map(|sent| Some(sent.sealing()?.secret.preimage()));
         let proved = preimages.filter_map(|it| Some((it, *decided.get(it.0.first_chunk()?)?)));
         for (preimage, decided) in Vec::from_iter(proved) {
-            self.show_delivered(&preimage, decided);
+            self.hear_delivery(&preimage, decided);
         }
     }
 
@@ -85,14 +80,31 @@ impl Wallet {
         }
     }
 
-    /// The preimage is the proof, so this need not wait for the hold to be gone.
+    /// While the hold stands, a relay could have a restored wallet call the payment refunded. So a
+    /// delivery is shown once the diary has it or the hold is gone, whichever comes first.
+    pub(crate) fn hear_delivery(&mut self, preimage: &Preimage, decided: Height) {
+        let saved = self.outgoing.hear_delivery(preimage, decided, self.setup.directory.margins);
+        self.turn.events.extend(saved);
+    }
+
+    pub(crate) fn show_heard_deliveries(&mut self) {
+        let heard = self.outgoing.select(|sent| sent.is_undecided() && sent.delivery().is_some());
+        heard.iter().for_each(|hash| self.show_heard_delivery(hash));
+    }
+
+    fn show_heard_delivery(&mut self, hash: &PaymentHash) {
+        let Some(delivered) = self.outgoing.deliver(hash) else { return };
+        self.emit(delivered);
+        let home = self.outgoing.get(hash).and_then(|sent| self.account.line(sent.line));
+        if !home.is_some_and(Home::is_usable) || !self.is_locked(hash) {
+            self.outgoing.finish(hash);
+        }
+    }
+
+    /// For a payment whose hold is gone.
     pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
-        self.turn.events.extend(
-            self.outgoing
-                .deliver(preimage, decided, self.setup.directory.margins)
-                .into_iter()
-                .flatten(),
-        );
+        self.hear_delivery(preimage, decided);
+        self.turn.events.extend(self.outgoing.deliver(&preimage.hash()));
     }
 
     pub(crate) fn on_hold_taken(&mut self, preimage: &Preimage) {
@@ -102,6 +114,7 @@ impl Wallet {
 
     pub(crate) fn on_hold_returned(&mut self, hash: &PaymentHash, last_state: StateNumber) {
         let decided = self.height().map_or(0, |height| height.high);
+        self.show_heard_delivery(hash);
         self.outgoing.return_hold(hash, last_state, decided);
     }
 
@@ -149,6 +162,9 @@ impl Wallet {
     /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
     fn show_refunded(&mut self, hash: &PaymentHash) {
         let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
+        if sent.delivery().is_some() {
+            return self.show_heard_delivery(hash);
+        }
         let Some(outcome @ Outcome { ending, .. }) = sent.outcome else { return };
         let is_unsaved =
             sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));

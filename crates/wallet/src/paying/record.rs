@@ -7,7 +7,7 @@ use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
-use tallyfern_wire::{Amount, Height, RelayId, StateNumber};
+use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber};
 
 use crate::account::Line;
 use crate::invariants::{Broken, holds};
@@ -31,7 +31,7 @@ pub struct Outgoing {
     pub stage: OutgoingStage,
     pub(crate) line: Line,
     pub(crate) origin: Origin,
-    /// The relay's word, which is not yet shown if the money is not yet safe.
+    /// The relay's word, which is shown once a refund's money is safe, or the diary has a delivery.
     pub(crate) outcome: Option<Outcome>,
     /// The last state with the hold, once an update has given the hold back.
     pub(crate) returned_after: Option<StateNumber>,
@@ -127,6 +127,14 @@ impl Outgoing {
         self.is_undecided() && self.safe && self.outcome.is_none()
     }
 
+    /// The proof that it is delivered and the height of that, whether or not this is shown yet.
+    pub(crate) fn delivery(&self) -> Option<(Preimage, Height)> {
+        let Outcome { ending: Ending::Delivered(preimage), decided } = self.outcome? else {
+            return None;
+        };
+        Some((preimage, decided))
+    }
+
     pub(crate) fn is_undecided(&self) -> bool {
         matches!(self.stage, OutgoingStage::Queued | OutgoingStage::Saved)
     }
@@ -135,9 +143,10 @@ impl Outgoing {
         let ending = self.outcome.map(|outcome| outcome.ending);
         holds(ending.is_none_or(|it| it.hash() == self.face.hash), "an outcome is its payment's")?;
         holds(
-            matches!(self.stage, OutgoingStage::Delivered { .. })
-                == matches!(ending, Some(Ending::Delivered(_))),
-            "a payment is delivered exactly when its preimage is known",
+            self.stage == OutgoingStage::Saved
+                || matches!(self.stage, OutgoingStage::Delivered { .. })
+                    == self.delivery().is_some(),
+            "a payment ends as delivered exactly when its preimage is known",
         )?;
         holds(
             !matches!(self.stage, OutgoingStage::Refunded { .. })

@@ -44,6 +44,8 @@ enum Topic {
     Shortfall,
     /// A close whose line came from the diary. This transfer only counts its fees, and is in no history.
     Recalled(Line),
+    /// What the splice into the channel with this index has withdrawn. A deep reorg may undo that.
+    Withdrawn(u32),
 }
 
 /// What the books compare from one turn to the next.
@@ -146,6 +148,7 @@ impl Books {
         let mut page = Page { books: self, wallet, written: BTreeMap::new() };
         let known_fees = page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
+        page.doubt_void_withdrawals();
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
         page.add(None, TransferStatus::ChainFee, 0, fees);
         page.follow_shortfall();
@@ -159,6 +162,10 @@ impl Books {
         self.open.retain(|topic, transfer| match topic {
             Topic::Withdrawal => true,
             Topic::Close(line) | Topic::Recalled(line) => now.closes.contains_key(line),
+            Topic::Withdrawn(index) => {
+                let spares = wallet.account.unburied.spare_homes();
+                wallet.account.homes().chain(spares).any(|home| home.index == *index)
+            }
             Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
             Topic::Reorg => now.is_in_reorg,
@@ -254,9 +261,12 @@ impl Page<'_> {
             if withdrawn == 0 {
                 self.add(None, TransferStatus::ChainFee, 0, fee);
             } else if self.books.open.contains_key(&Topic::Withdrawal) {
-                self.end_withdrawal(|it| {
+                self.write(Some(Topic::Withdrawal), |it| {
                     (it.status, it.amount, it.fee) = (TransferStatus::Withdrawn, amount, fee)
                 });
+                let splice = self.wallet.account.home.as_ref().map(|it| Topic::Withdrawn(it.index));
+                let made = self.books.open.remove(&Topic::Withdrawal);
+                self.books.open.extend(splice.zip(made));
             } else {
                 self.write(None, |it| {
                     (it.status, it.amount, it.fee, it.to) =
@@ -266,6 +276,16 @@ impl Page<'_> {
             fees += fee;
         }
         fees
+    }
+
+    /// They are not cancelled, as another reorg could bring their splices back.
+    fn doubt_void_withdrawals(&mut self) {
+        for topic in Vec::from_iter(self.wallet.void_homes().map(|it| Topic::Withdrawn(it.index))) {
+            if self.books.open.contains_key(&topic) {
+                self.write(Some(topic), |it| it.status = TransferStatus::Elsewhere);
+                self.books.open.remove(&topic);
+            }
+        }
     }
 
     fn end_withdrawal(&mut self, edit: impl FnOnce(&mut Transfer)) {
@@ -327,10 +347,15 @@ impl Page<'_> {
                 grown += fee.saturating_sub(old.map_or(0, |it| it.fee));
                 continue;
             }
+            let restored = self.wallet.account.line(line).filter(|home| home.is_restored());
+            let sent = restored.filter(|_| status == TransferStatus::Left).and_then(sent_by_leave);
             self.write(Some(Topic::Close(line)), |it| {
                 grown += fee.saturating_sub(it.fee);
                 (it.status, it.fee) = (status, fee);
                 it.to = exit.filter(|_| status == TransferStatus::Left);
+                if let Some((amount, to)) = sent {
+                    (it.amount, it.to) = (-amount.cast_signed(), Some(to));
+                }
             });
         }
         grown
@@ -455,6 +480,11 @@ fn line_of(payment: &Payment) -> Line {
         Direction::Outgoing(sent) => sent.line,
         Direction::Incoming(got) => got.line,
     }
+}
+
+fn sent_by_leave(home: &Home) -> Option<(Amount, VerifyKey)> {
+    let paid = home.farewell.as_ref()?.output.last()?;
+    Some((paid.value.to_sat(), VerifyKey(*paid.script_pubkey.as_bytes().last_chunk()?)))
 }
 
 fn is_breach(report: &CloseReport) -> bool {

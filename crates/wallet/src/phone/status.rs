@@ -74,8 +74,8 @@ impl Wallet {
         is_known && account.recovery.is_none() && self.read_only() != Some(ReadOnly::Awaiting)
     }
 
-    /// Whether a leave has called off the channel that was to tell of a move. Payments then go to a
-    /// relay that the wallet no longer asks.
+    /// Whether a leave has called off the channel that was to tell of a move. Payments then still go to
+    /// the old relay.
     pub fn has_left_in_mid_move(&self) -> bool {
         let account = &self.account;
         let is_here = |home: &Home| home.ticket.relay == account.relay;
@@ -212,5 +212,7 @@ impl Wallet {
     /// Whether the relay holds payments that it has yet to show.
     pub(super) fn has_unshown_letters(&self) -> bool {
         self.session().is_some_and(|session| session.inbox.has_more())
+            || (self.coverage.as_ref().is_some_and(|it| it.has_letters_behind)
+                && self.has_left_in_mid_move())
     }
 }

@@ -98,7 +98,7 @@ impl Wallet {
         }
     }
 
-    fn void_homes(&self) -> impl Iterator<Item = &Home> {
+    pub(crate) fn void_homes(&self) -> impl Iterator<Item = &Home> {
         let all = self.account.homes().chain(&self.account.unburied.spare_homes);
         all.filter(|home| self.is_void(home))
     }
