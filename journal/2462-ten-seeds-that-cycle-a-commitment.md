@@ -27,3 +27,8 @@ So its expected failure, `a_payee_whose_claim_was_closed_over_is_paid_in_time_in
 
 In `peer` seed 253000950, a tower called a claim record taken that was not on its disk. It was the colluding tower, and its own junk had deleted the record in the same turn. Both honest towers claimed.
 That lie now hides such an upload from the check of its own answers, as the lie of keeping nothing does. Honest towers are checked as before.
+
+## A run that ends in a flood
+
+In `phone` seed 252003551 a relay lacks 47,501, on a ledger that does not forget. It had timed a lock of 40,000 out in time, and its sweep of that stage's 51,620 was waiting for a flood to end when the run was judged.
+So nothing was stolen. The seed fails without late rungs too. The simulator should wait for such a sweep, and does not yet.
