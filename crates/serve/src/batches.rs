@@ -203,7 +203,7 @@ pub(crate) fn check_size(rows: usize) -> Result<(), Refusal> {
 }
 
 /// Queues the rows that have not been sent, and tells how many they are. The batch is as it stood
-/// before. Call it within [`Office::transact_with`].
+/// before.
 pub fn put(
     office: &Office,
     phone: &mut Phone,
@@ -244,16 +244,19 @@ pub fn put(
     let (orders, vouchers): (Vec<Order>, Vec<Voucher>) =
         Refusal::unless_any(due)?.into_iter().flatten().unzip();
     let count = orders.len();
+    phone.check_orders(&orders)?;
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
-        token.check_charge(office, total.0, Time::now())?;
-        return Ok(phone.check_orders(&orders).map(|()| (before, count))?);
+        return token.check_charge(office, total.0, Time::now()).map(|()| (before, count));
     }
-    let charges =
-        orders.iter().zip(vouchers).map(|(order, it)| it.put(office, order.id).map(Units));
-    token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
-    office.put(key, &kept)?;
-    Ok(phone.queue(orders).map(|()| (before, count))?)
+    office.transact(|| {
+        let charges =
+            orders.iter().zip(vouchers).map(|(order, it)| it.put(office, order.id).map(Units));
+        token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
+        office.put(key, &kept)
+    })?;
+    phone.queue(orders)?;
+    Ok(phone.store_queued().map(|()| (before, count))?)
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {

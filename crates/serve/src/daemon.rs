@@ -9,17 +9,16 @@ use futures_util::StreamExt;
 use futures_util::stream::poll_fn;
 use tallyfern_wallet::phone::Phone;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, Notify, mpsc};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
-use crate::desk::{Desk, Job};
-use crate::following::forget_old_events;
+use crate::clerk::{self, SharedOffice};
+use crate::desk::Desk;
+use crate::jobs::Jobs;
 use crate::seat::SharedPhone;
-use crate::{Caller, Door, Office, Refusal, Seat, Time, follow, http, office, webhooks};
+use crate::{Caller, Door, Office, Refusal, Seat, follow, http, office, webhooks};
 
-/// Jobs that share one write.
-const MAX_ROUND: usize = 256;
 /// Commands that run at once. As many more can wait.
 const MAX_COMMANDS: usize = 256;
 /// A wallet tries some things only once in a wake, such as a silent tower or an earlier relay. So
@@ -60,7 +59,12 @@ impl Daemon {
         stop: impl Future<Output = ()>,
     ) -> Result<(), Refusal> {
         let Self { phone, office, listener, door: (door, _lock), .. } = self;
-        let ((desk, jobs), pass) = (Desk::new(&phone)?, door.pass(phone.store()));
+        let (desk, jobs, clerks_jobs) = Desk::new(&phone)?;
+        let (pass, store) = (door.pass(phone.store()), phone.store().reader()?);
+        let office =
+            Arc::new(SharedOffice { office: Arc::new(Mutex::new(office)), bell: Notify::new() });
+        let mut clerk = JoinSet::new();
+        clerk.spawn(clerk::work(office.clone(), store, desk.clone(), clerks_jobs));
         let (shared, (commands, mut called)) =
             (SharedPhone::new(phone), mpsc::channel(MAX_COMMANDS));
         let mut tasks = JoinSet::new();
@@ -78,9 +82,11 @@ impl Daemon {
         tokio::select! {
             failure = drive(&shared, &office, &desk, jobs) => failure?,
             () = poll_fn(|it| called.poll_recv(it)).for_each_concurrent(MAX_COMMANDS, &attend) => {}
+            Some(Ok(failure)) = clerk.join_next() => failure?,
             () = stop => {}
         }
         tasks.shutdown().await;
+        clerk.shutdown().await;
         let mut phone = shared.hold().await;
         phone.run_until(LAST_PAGE_WAIT, drop, |it| !it.wallet().is_writing_diary()).await?;
         phone.go_offline().await;
@@ -91,20 +97,28 @@ impl Daemon {
 }
 
 async fn drive(
-    shared: &Arc<SharedPhone>,
-    office: &Office,
+    shared: &SharedPhone,
+    office: &SharedOffice,
     desk: &Desk,
-    mut jobs: mpsc::Receiver<Job>,
+    mut jobs: Jobs<Phone>,
 ) -> Result<(), Refusal> {
-    let (mut round, mut next_wake) = (Vec::new(), Instant::now() + WAKE);
+    let mut next_wake = Instant::now() + WAKE;
     loop {
         let mut phone = shared.hold().await;
-        desk.announce(follow(office, phone.store())?, phone.directory());
+        office.bell.notify_one();
+        desk.renew_outline(&phone);
         tokio::select! {
             stepped = phone.step() => stepped?,
-            _ = jobs.recv_many(&mut round, MAX_ROUND) => work(office, &mut phone, round.drain(..))?,
+            round = jobs.next_round() => {
+                let office = office.office.lock().await;
+                let replies = office.transact(|| round.work(&office, &mut phone));
+                drop(office);
+                // Payments are stored after their keys and charges, and never without them.
+                let replies = replies.inspect_err(|_| phone.halt())?;
+                phone.store_queued()?;
+                replies.send();
+            }
             () = sleep_until(next_wake) => {
-                forget_old_events(office, phone.store(), Time::now())?;
                 phone.go_offline().await;
                 next_wake = Instant::now() + WAKE;
             }
@@ -114,15 +128,4 @@ async fn drive(
         drop(phone);
         yield_now().await;
     }
-}
-
-fn work(
-    office: &Office,
-    phone: &mut Phone,
-    round: impl Iterator<Item = Job>,
-) -> Result<(), Refusal> {
-    let replies: Vec<_> =
-        office.transact_with(phone, |phone| round.map(|job| job(office, phone)).collect())?;
-    replies.into_iter().for_each(|reply| reply());
-    Ok(())
 }

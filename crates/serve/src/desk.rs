@@ -1,85 +1,90 @@
-//! How callers reach a running wallet. What they change goes to its thread, where all that is
-//! waiting shares one write. What they only read comes from the files, and holds no payment up.
+//! How callers reach a running wallet. Only what needs the phone waits for its thread, whose turns
+//! are long while thousands of payments are held. All else goes to the clerk, or is read from the files.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Phone, Store};
-use tallyfern_wire::directory::Directory;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::refusal::Code;
+use crate::jobs::{Jobs, Queue, stopping};
+use crate::outline::Outline;
 use crate::{Office, Refusal};
 
-const MAX_WAITING_JOBS: usize = 1024;
 const READERS: usize = 4;
+/// Each takes megabytes, and a reader for a second.
+const BATCHES_AT_ONCE: usize = 2;
 /// An order expires, and a command changes the office, with no event.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// A caller that waits reads for at most one part in this many of its time.
 const READING_SHARE: u32 = 4;
 
-/// It gives what to do once its work is on the disk.
-pub(crate) type Job = Box<dyn FnOnce(&Office, &mut Phone) -> Result<Reply, Refusal> + Send>;
-pub(crate) type Reply = Box<dyn FnOnce() + Send>;
-
 #[derive(Clone)]
 pub(crate) struct Desk(Arc<Shared>);
 
 struct Shared {
-    jobs: mpsc::Sender<Job>,
+    phone: Queue<Phone>,
+    clerk: Queue<Store>,
     /// There is one for each of the permits.
     readers: Mutex<Vec<(Office, Store)>>,
     permits: Arc<Semaphore>,
+    batches: Arc<Semaphore>,
     last_event: watch::Sender<u64>,
-    directory: watch::Sender<Arc<Directory>>,
-}
-
-fn stopping<E>(_: E) -> Refusal {
-    Refusal::new(Code::Storage, "the daemon is stopping. Repeat the call once it is back")
+    outline: watch::Sender<Arc<Outline>>,
 }
 
 impl Desk {
-    pub fn new(phone: &Phone) -> Result<(Self, mpsc::Receiver<Job>), Refusal> {
+    pub fn new(phone: &Phone) -> Result<(Self, Jobs<Phone>, Jobs<Store>), Refusal> {
         let reader = |_| Ok((Office::open(phone.store())?, phone.store().reader()?));
         let readers = (0..READERS).map(reader).collect::<Result<_, Refusal>>()?;
-        let (jobs, queue) = mpsc::channel(MAX_WAITING_JOBS);
+        let ((to_phone, phones_jobs), (clerk, clerks_jobs)) = (Queue::new(), Queue::new());
         let shared = Shared {
-            jobs,
+            phone: to_phone,
+            clerk,
             readers: Mutex::new(readers),
             permits: Arc::new(Semaphore::new(READERS)),
+            batches: Arc::new(Semaphore::new(BATCHES_AT_ONCE)),
             last_event: watch::Sender::new(0),
-            directory: watch::Sender::new(Arc::new(phone.directory().clone())),
+            outline: watch::Sender::new(Arc::new(Outline::of(phone.wallet()))),
         };
-        Ok((Self(Arc::new(shared)), queue))
+        Ok((Self(Arc::new(shared)), phones_jobs, clerks_jobs))
     }
 
     /// Wakes those who wait, if there is news.
-    pub fn announce(&self, last_event: u64, directory: &Directory) {
+    pub fn announce(&self, last_event: u64) {
         self.0.last_event.send_if_modified(|it| std::mem::replace(it, last_event) != last_event);
-        if self.directory().serial != directory.serial {
-            self.0.directory.send_replace(Arc::new(directory.clone()));
+    }
+
+    pub fn outline(&self) -> Arc<Outline> {
+        self.0.outline.borrow().clone()
+    }
+
+    pub fn renew_outline(&self, phone: &Phone) {
+        if !self.outline().fits(phone.wallet()) {
+            self.0.outline.send_replace(Arc::new(Outline::of(phone.wallet())));
         }
     }
 
-    pub fn directory(&self) -> Arc<Directory> {
-        self.0.directory.borrow().clone()
-    }
-
     /// `work` is on the disk when this returns. If it is refused, it must have queued no payment.
-    pub async fn write<T: Send + 'static>(
+    pub async fn with_phone<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Office, &mut Phone) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let (reply, answer) = oneshot::channel();
-        let job: Job = Box::new(move |office, phone| {
-            let done = office.attempt(|| work(office, phone))?;
-            Ok(Box::new(move || drop(reply.send(done))))
-        });
-        let busy = |_| Refusal::new(Code::Busy, "too many calls are waiting. Repeat this one soon");
-        self.0.jobs.try_send(job).map_err(busy)?;
-        answer.await.map_err(stopping)?
+        self.0.phone.submit(work).await
+    }
+
+    /// As [`Self::with_phone`], in an office that has taken in all that the wallet has stored.
+    pub async fn with_clerk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Office, &mut Store) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.0.clerk.submit(work).await
+    }
+
+    pub async fn admit_batch(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.0.batches.clone().acquire_owned().await.map_err(stopping)
     }
 
     pub async fn read<T: Send + 'static>(

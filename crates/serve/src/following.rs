@@ -26,17 +26,17 @@ impl Record for Bookmarks {
     const KIND: &'static str = "bookmarks";
 }
 
-/// Gives the number of the office's last event.
-pub fn follow(office: &Office, store: &Store) -> Result<u64, Refusal> {
-    office.transact(|| {
-        let known: Bookmarks = office.get("")?.unwrap_or_default();
-        let event = follow_events(office, store, known.event)?;
-        let reached = Bookmarks { event, payment: follow_payments(office, store, known.payment)? };
-        if reached != known {
-            office.put("", &reached)?;
-        }
-        office.last_event()
-    })
+/// Call it before any of the wallet's events are acknowledged.
+pub fn follow(office: &Office, store: &Store) -> Result<(), Refusal> {
+    office.transact(|| catch_up(office, store))
+}
+
+/// As [`follow`], within a transaction.
+pub(crate) fn catch_up(office: &Office, store: &Store) -> Result<(), Refusal> {
+    let known: Bookmarks = office.get("")?.unwrap_or_default();
+    let event = follow_events(office, store, known.event)?;
+    let reached = Bookmarks { event, payment: follow_payments(office, store, known.payment)? };
+    if reached == known { Ok(()) } else { office.put("", &reached) }
 }
 
 /// Takes in all after `mark`, which `page_from` must give first, or else all. Gives the next mark.
@@ -104,7 +104,7 @@ fn follow_payments(
 pub(crate) fn forget_old_events(office: &Office, store: &Store, now: Time) -> Result<(), Refusal> {
     let oldest_ms = now.unix_ms().saturating_sub(EVENTS_ARE_KEPT.as_secs() * 1000);
     let is_old = |kept: &&KeptEvent| kept.created_ms < oldest_ms;
-    while let Some(last) = store.events(PAGE)?.iter().take_while(is_old).last() {
+    while let Some(last) = store.events_from(0, PAGE)?.iter().take_while(is_old).last() {
         store.acknowledge(last.number)?;
     }
     office.forget_events_before(Time::from_unix_ms(oldest_ms))

@@ -4,6 +4,7 @@
 //! The [`Office`] keeps all else, and the [`Daemon`] runs both behind an HTTP interface.
 
 pub mod batches;
+mod clerk;
 mod consumers;
 mod daemon;
 mod desk;
@@ -12,8 +13,10 @@ mod events;
 mod following;
 mod history;
 mod http;
+mod jobs;
 mod office;
 mod orders;
+mod outline;
 pub mod payments;
 mod refusal;
 mod seat;

@@ -4,13 +4,13 @@
 //! history alone shows which payments an order has had.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::{Span, Wallet};
+use tallyfern_wallet::Span;
 use tallyfern_wire::limits::MAX_MEMO_BYTES;
-use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::{Amount, PaymentHash};
 use utoipa::ToSchema;
 
 use crate::office::Record;
+use crate::outline::Outline;
 use crate::payments::Status;
 use crate::refusal::Code;
 use crate::values::AmountText;
@@ -172,24 +172,10 @@ fn tag(office: &Office, key: &Key) -> Tag {
     office.id("order", &[key.as_ref()]).to_le_bytes()
 }
 
-pub fn request(
-    wallet: &Wallet,
-    amount: Option<Amount>,
-    memo: String,
-) -> Result<PaymentRequest, Refusal> {
-    if let Some(cause) = wallet.read_only() {
-        return Err(Refusal::new(Code::ReadOnly, cause));
-    }
-    if !wallet.knows_its_relay() || wallet.has_left_in_mid_move() {
-        return Err(Refusal::new(Code::NotReady, "this wallet can be paid once it has a channel"));
-    }
-    PaymentRequest::new(wallet.invoice(), amount, memo).map_err(Refusal::invalid)
-}
-
 /// Tells whether the order is new.
-pub fn put(office: &Office, wallet: &Wallet, key: Key, new: NewOrder) -> Result<bool, Refusal> {
+pub fn put(office: &Office, wallet: &Outline, key: Key, new: NewOrder) -> Result<bool, Refusal> {
     let (tag, memo) = (tag(office, &key), new.memo);
-    let amount = Units(new.amount.worth(wallet.directory().currency.as_ref())?);
+    let amount = Units(new.amount.worth(wallet.currency())?);
     let life = new.expires_in.map(|it| it.parse::<Span>()).transpose().map_err(Refusal::invalid)?;
     let end = |start: Time| {
         let life_ms = life?.seconds().saturating_mul(1000);
@@ -207,7 +193,7 @@ pub fn put(office: &Office, wallet: &Wallet, key: Key, new: NewOrder) -> Result<
         return if is_same { Ok(false) } else { Err(Refusal::new(Code::KeyTaken, cause)) };
     }
     let tagged = format!("{memo} #{}", hex::encode(tag)).trim_start().into();
-    let (request, created) = (request(wallet, Some(amount.0), tagged)?.to_string(), Time::now());
+    let (request, created) = (wallet.request(Some(amount.0), tagged)?.to_string(), Time::now());
     office.put(tag, &OrderTerms { key, amount, memo, request, created, expires: end(created) })?;
     Ok(true)
 }

@@ -1,9 +1,12 @@
 //! Payments under the caller's keys.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{Entry, PaymentStatus, PaymentSummary, Phone, Store};
-use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId};
+use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId, PayError};
 use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
@@ -59,6 +62,10 @@ impl Terms {
     ) -> Result<Self, Refusal> {
         let request: PaymentRequest = to.parse().map_err(Refusal::invalid)?;
         let amount = request.amount_to_pay(amount).map_err(Refusal::invalid)?;
+        // The wallet would find it only as it queues the payment, after a batch's other checks.
+        static ANY_KEY: LazyLock<DhKey> = LazyLock::new(|| DhKey::new(Secret::random()));
+        let agreed = ANY_KEY.agree(&request.invoice.payee.payment_key);
+        agreed.ok_or_else(|| Refusal::invalid(PayError::Keys))?;
         let memo = memo.unwrap_or_else(|| request.memo().into());
         Ok(Self { invoice: request.invoice, amount, memo })
     }
@@ -251,8 +258,10 @@ pub(crate) fn put(
 ) -> Result<bool, Refusal> {
     let order = terms.order(id(office, &key), lifetime.expiry());
     let expiry = Some(order.expiry);
-    if phone.made(&order)?.is_some() {
+    // One of this round is in the outbox, and not yet stored.
+    if phone.sent(order.id)?.is_some() || phone.wallet().outbox().any(|id| id == order.id) {
         let is_same = Voucher::get(office, order.id)?.is_none_or(|it| it.expiry == expiry);
+        phone.queue(vec![order])?;
         let cause = "this key was used before, with another time to collect";
         return if is_same { Ok(false) } else { Err(Refusal::new(Code::KeyTaken, cause)) };
     }

@@ -171,6 +171,6 @@ async fn post_next(desk: &Desk, agent: &Agent, name: &Key) -> Result<(), Refusal
         let after = if trouble.is_none() { known.after.max(last) } else { known.after };
         office.put(&name, &Webhook { after, trouble, ..known })
     };
-    desk.write(note).await?;
+    desk.with_clerk(note).await?;
     posted.map_err(Refusal::invalid)
 }

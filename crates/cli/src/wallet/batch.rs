@@ -171,8 +171,8 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
         online.catch_up().await?;
     }
     let office = Office::open(online.phone.store())?;
-    let put = |phone: &mut _| batches::put(&office, phone, &Token::owner(), batch, &rows, wishes);
-    let (before, new) = office.transact_with(&mut online.phone, put).inspect_err(list_faults)?;
+    let put = batches::put(&office, &mut online.phone, &Token::owner(), batch, &rows, wishes);
+    let (before, new) = put.inspect_err(list_faults)?;
     if dry_run {
         report(&before, new, true, printer);
         return Ok(());

@@ -81,8 +81,8 @@ async fn put_withdrawal(
 ) -> Result<(StatusCode, Json<Transfer>), Refusal> {
     token.needs_any(&[Spend])?;
     let its_key = key.clone();
-    let put =
-        desk.write(move |office, phone| withdrawals::put(office, phone, &token, its_key, &new));
+    let put = desk
+        .with_phone(move |office, phone| withdrawals::put(office, phone, &token, its_key, &new));
     Ok(made(put.await?, withdrawal(&desk, key, wait).await?))
 }
 

@@ -1,6 +1,8 @@
 //! Money that goes out: quotes, payments and batches.
 
-use axum::extract::State;
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use super::made;
 use crate::batches::{self, Batch, Row, Wishes};
 use crate::desk::Desk;
 use crate::payments::{self, NewPayment, Payment, Status, Terms, lifetime};
+use crate::seat::SharedPhone;
 use crate::tokens::Right::{Read, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
@@ -46,9 +49,9 @@ async fn quote(
     State(desk): State<Desk>,
     Body(new): Body<NewPayment>,
 ) -> Result<Json<Quote>, Refusal> {
-    let (terms, lifetime) = new.read(&desk.directory())?;
+    let (terms, lifetime) = new.read(desk.outline().directory())?;
     let order = terms.order(0, lifetime.expiry());
-    let quote = desk.write(move |_, phone| {
+    let quote = desk.with_phone(move |_, phone| {
         phone.wallet().check_terms(&order).map_err(Error::from)?;
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
         Ok(Quote {
@@ -86,8 +89,9 @@ async fn put_payment(
     Body(new): Body<NewPayment>,
 ) -> Result<(StatusCode, Json<Payment>), Refusal> {
     token.needs_any(&[Spend])?;
-    let (terms, its_key) = (new.read(&desk.directory())?, key.clone());
-    let put = desk.write(move |office, phone| payments::put(office, phone, &token, its_key, terms));
+    let (terms, its_key) = (new.read(desk.outline().directory())?, key.clone());
+    let put =
+        desk.with_phone(move |office, phone| payments::put(office, phone, &token, its_key, terms));
     Ok(made(put.await?, payment(&desk, key, wait).await?))
 }
 
@@ -123,7 +127,8 @@ struct NewBatch {
 struct NewRow {
     /// The payee's invoice, or a request.
     to: String,
-    amount: Option<AmountText>,
+    /// If a request names one too, they must agree.
+    amount: AmountText,
     memo: Option<String>,
     /// For your reports and events: up to 200 bytes. The payee does not see it.
     #[serde(default)]
@@ -136,7 +141,11 @@ impl NewBatch {
         let read = |(number, NewRow { to, amount, memo, name })| {
             (
                 number,
-                Terms::read(&to, amount, memo, currency).map(|terms| Row { number, name, terms }),
+                Terms::read(&to, Some(amount), memo, currency).map(|terms| Row {
+                    number,
+                    name,
+                    terms,
+                }),
             )
         };
         let rows = Refusal::unless_any((1..).zip(self.rows).map(read))?;
@@ -177,19 +186,24 @@ async fn batch(desk: &Desk, key: Key, wait: Wait) -> Result<Batch, Refusal> {
         Refusal))]
 async fn put_batch(
     State(desk): State<Desk>,
+    Extension(shared): Extension<Arc<SharedPhone>>,
     Extension(token): Extension<Token>,
     Path(Keyed { key }): Path<Keyed>,
     Query(BatchOptions { wait, dry_run, resend }): Query<BatchOptions>,
-    Body(mut new): BatchBody,
+    request: Request,
 ) -> Result<(StatusCode, Json<Batch>), Refusal> {
     token.needs_any(&[Spend])?;
-    let (directory, its_key) = (desk.directory(), key.clone());
-    let expiry = lifetime(new.collect_within.take(), &directory)?.expiry();
+    let permit = desk.admit_batch().await?;
+    let Body(mut new) = BatchBody::from_request(request, &()).await?;
+    let (outline, its_key) = (desk.outline(), key.clone());
+    let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
-    let rows = desk.read(move |_, _| new.read_rows(directory.currency.as_ref())).await?;
-    let wishes = Wishes { expiry, resend, dry_run };
-    let put = desk
-        .write(move |office, phone| batches::put(office, phone, &token, &its_key, &rows, wishes));
+    let rows = desk.read(move |_, _| new.read_rows(outline.currency())).await?;
+    let (wishes, mut seat) = (Wishes { expiry, resend, dry_run }, shared.seat().await);
+    let put = desk.read(move |office, _| {
+        let _permit = permit;
+        batches::put(office, seat.phone_mut(), &token, &its_key, &rows, wishes)
+    });
     let (before, queued) = put.await?;
     Ok(if dry_run { made(false, before) } else { made(queued > 0, batch(&desk, key, wait).await?) })
 }

@@ -61,7 +61,7 @@ async fn get_info(
     State(desk): State<Desk>,
     Extension(token): Extension<Token>,
 ) -> Result<Json<Info>, Refusal> {
-    let info = desk.write(|office, phone| {
+    let info = desk.with_phone(|office, phone| {
         let (wallet, currency) = (phone.wallet(), phone.directory().currency.as_ref());
         let outage = phone.relay_outage().or(phone.chain_outage()).map(|it| it.cause.clone());
         let webhooks = webhooks::list(office)?.into_iter().map(|it| it.status(office));
@@ -130,7 +130,7 @@ async fn get_balance(
     Extension(token): Extension<Token>,
 ) -> Result<Json<Balance>, Refusal> {
     token.needs_any(&[Read])?;
-    desk.write(|_, phone| Ok(Balance::of(phone))).await.map(Json)
+    desk.with_phone(|_, phone| Ok(Balance::of(phone))).await.map(Json)
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -186,7 +186,7 @@ async fn find_payment(
 ) -> Result<Json<Payment>, Refusal> {
     token.needs_any(&[Read])?;
     let reference = reference.parse().map_err(Refusal::invalid)?;
-    desk.read(move |office, store| history::find(office, store, reference)).await.map(Json)
+    desk.with_clerk(move |office, store| history::find(office, store, reference)).await.map(Json)
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -249,7 +249,7 @@ async fn put_consumer(
     Body(cursor): Body<Cursor>,
 ) -> Result<Json<Cursor>, Refusal> {
     token.needs_any(&[Read])?;
-    desk.write(move |office, _| consumers::set(office, &token, &name, Some(cursor))).await?;
+    desk.with_clerk(move |office, _| consumers::set(office, &token, &name, Some(cursor))).await?;
     Ok(Json(cursor))
 }
 
@@ -264,6 +264,6 @@ async fn delete_consumer(
     Path(name): Path<Key>,
 ) -> Result<StatusCode, Refusal> {
     token.needs_any(&[Read])?;
-    desk.write(move |office, _| consumers::set(office, &token, &name, None)).await?;
+    desk.with_clerk(move |office, _| consumers::set(office, &token, &name, None)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

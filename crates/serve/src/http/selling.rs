@@ -52,8 +52,8 @@ async fn get_invoice(
     Query(Asking { amount, memo }): Query<Asking>,
 ) -> Result<Json<Invoice>, Refusal> {
     token.needs_any(&[Read, Receive])?;
-    let amount = amount.map(|it| it.worth(desk.directory().currency.as_ref())).transpose()?;
-    let request = desk.write(move |_, phone| orders::request(phone.wallet(), amount, memo)).await?;
+    let amount = amount.map(|it| it.worth(desk.outline().currency())).transpose()?;
+    let request = desk.outline().request(amount, memo)?;
     Ok(Json(Invoice { invoice: request.invoice.to_string(), request: request.to_string() }))
 }
 
@@ -77,8 +77,8 @@ async fn put_order(
     Body(new): Body<NewOrder>,
 ) -> Result<(StatusCode, Json<Order>), Refusal> {
     token.needs_any(&[Receive])?;
-    let its_key = key.clone();
-    let put = desk.write(move |office, phone| orders::put(office, phone.wallet(), its_key, new));
+    let (outline, its_key) = (desk.outline(), key.clone());
+    let put = desk.with_clerk(move |office, _| orders::put(office, &outline, its_key, new));
     Ok(made(put.await?, order(&desk, key, Wait::default()).await?))
 }
 

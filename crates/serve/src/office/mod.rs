@@ -15,7 +15,7 @@ use std::time::Duration;
 use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyfern_wallet::phone::{Phone, Store};
+use tallyfern_wallet::phone::Store;
 use tallyfern_wire::crypto::{Nonce, Secret};
 
 use crate::Refusal;
@@ -108,27 +108,13 @@ impl Office {
     }
 
     /// All of `work` or none, and on the disk when this returns.
-    pub fn transact<T>(&self, work: impl FnOnce() -> Result<T, Refusal>) -> Result<T, Refusal> {
+    pub(crate) fn transact<T>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         let writing = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
         let done = work()?;
         Ok(writing.commit().map(|()| done)?)
-    }
-
-    /// As [`Self::transact`], for work whose last step queues payments. They are stored after their
-    /// keys and charges, and never without them.
-    pub fn transact_with<T>(
-        &self,
-        phone: &mut Phone,
-        work: impl FnOnce(&mut Phone) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        let mut has_queued = false;
-        let done = self.transact(|| work(phone).inspect(|_| has_queued = true));
-        match &done {
-            Ok(_) => phone.store_queued()?,
-            Err(_) if has_queued => phone.halt(),
-            Err(_) => {}
-        }
-        done
     }
 
     /// A part of a transaction that is undone alone if it is refused. The outer error ends the whole.

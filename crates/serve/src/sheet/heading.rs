@@ -34,8 +34,7 @@ impl Column {
 /// Where each column is. Any others are passed over.
 pub struct Heading {
     pub invoice: usize,
-    /// Requests that name their amounts need none.
-    pub amount: Option<usize>,
+    pub amount: usize,
     pub unit: Option<usize>,
     pub memo: Option<usize>,
     pub name: Option<usize>,
@@ -63,14 +62,14 @@ impl Heading {
                 _ => Err(format!("has two columns for the {column:?}; rename one").to_lowercase()),
             }
         };
-        let amount = find(Column::Amount)?;
+        let amount = find(Column::Amount)?.ok_or("has no column \"amount\"")?;
         Ok(Self {
             invoice: find(Column::Invoice)?.ok_or("has no column \"invoice\"")?,
             amount,
             unit: find(Column::Unit)?,
             memo: find(Column::Memo)?,
             name: find(Column::Name)?,
-            named_unit: amount.and_then(|at| words(&cells[at]).into_iter().skip(1).next_back()),
+            named_unit: words(&cells[amount]).into_iter().skip(1).next_back(),
             width: cells.len(),
         })
     }

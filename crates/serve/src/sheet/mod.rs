@@ -91,9 +91,7 @@ pub fn read(
         .map(|it| (it.number, split_code(&numeral(it.get(heading.amount))).0.to_owned()));
     let mark = mark.map_or_else(|| DecimalMark::shown_by(numbers), |it| Ok(Some(it)))?;
     let sheet = Sheet { heading, currency, mark };
-    if rows.iter().all(|it| sheet.units(it).is_empty())
-        && rows.iter().any(|it| !it.get(sheet.heading.amount).is_empty())
-    {
+    if rows.iter().all(|it| sheet.units(it).is_empty()) {
         return Err(sheet.no_unit());
     }
     let rows = Refusal::unless_any(rows.iter().map(|cells| (cells.number, sheet.row(cells))))?;
@@ -151,7 +149,9 @@ impl Sheet<'_> {
         }
         let memo =
             Some(cells.get(memo)).filter(|it| !it.is_empty()).map(|it| it.replace("\r\n", "\n"));
-        let terms = Terms::new(cells.get(invoice), self.amount(cells)?, memo)?;
+        // A payee's request must not set its own wage.
+        let amount = self.amount(cells)?.ok_or_else(|| Refusal::invalid("it has no amount"))?;
+        let terms = Terms::new(cells.get(invoice), Some(amount), memo)?;
         Ok(Row { number: cells.number, name: cells.get(name).into(), terms })
     }
 

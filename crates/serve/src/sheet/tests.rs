@@ -27,7 +27,7 @@ fn a_file_is_read_however_a_spreadsheet_has_saved_it() {
         "invoice,amount\r@,\"KES 1,250.50\"\r @ , 25.000 KES \r",
         "invoice,amount (units)\n@,\"125,050\"\n@,2500\n",
         "name,invoice,amount in KES\nTotal,@,1250.50\nB,@,25\nTotal:,,\"1,275.50\"\n",
-        "request\n@?amount=125050\n@?amount=2500\n",
+        "request,amount (KES)\n@?amount=125050,1250.5\n@?amount=2500,25\n",
     ] {
         assert_eq!(amounts(text), [125_050, 2500], "{text}");
     }
@@ -58,6 +58,9 @@ fn a_doubtful_file_is_refused_with_its_cause() {
         ("@,25\ninvoice,amount (KES)\n@,25", "names the columns"),
         ("invoice,amount\n@,25", "must name its unit"),
         ("invoice,amount\n@,25 KES\n@,25", "row 3: an amount must name its unit"),
+        ("request,net pay\n@?amount=9999,25", "no column \"amount\""),
+        ("request,amount (KES)\n@?amount=9999,", "it has no amount"),
+        ("request,amount (KES)\n@?amount=9999,25", "asks for 9999, not 2500"),
         ("invoice,amount (USD)\n@,25", "is KES, not USD"),
         ("invoice,amount (KES)\n@,25 USD", "two units"),
         ("invoice,amount,unit\n@,25,0 KES", "the currency's code"),

@@ -56,21 +56,31 @@ pub(super) fn keep(
 impl Store {
     /// Up to `limit` events that have not been acknowledged, oldest first.
     pub fn events(&self, limit: u32) -> Result<Vec<KeptEvent>, Error> {
-        self.events_from(0, limit)
+        self.read_events(0, limit, |_| true)
     }
 
-    /// As [`Self::events`], with none whose number is below `first`.
+    /// As [`Self::events`], with none whose number is below `first`. Damaged ones are left out.
     pub fn events_from(&self, first: u64, limit: u32) -> Result<Vec<KeptEvent>, Error> {
+        self.read_events(first, limit, |read| !matches!(read, Err(Problem::Damaged(_))))
+    }
+
+    fn read_events(
+        &self,
+        first: u64,
+        limit: u32,
+        counts: fn(&Result<KeptEvent, Problem>) -> bool,
+    ) -> Result<Vec<KeptEvent>, Error> {
         at(&self.path, || {
-            let query = "SELECT number, created_ms, body FROM events WHERE number >= ? ORDER BY number LIMIT ?";
+            let query =
+                "SELECT number, created_ms, body FROM events WHERE number >= ? ORDER BY number";
             let mut statement = self.connection.prepare_cached(query)?;
-            let rows = statement.query_and_then((first, limit), |row| {
+            let rows = statement.query_and_then([first], |row| {
                 let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
                 let body = self.cipher.open(Place::Event, &stored)?;
                 let event = upgrade::decode_versioned(EVENT_VERSION, &body)?;
                 Ok(KeptEvent { number, created_ms, event })
             })?;
-            rows.collect()
+            rows.filter(counts).take(limit as usize).collect()
         })
     }
 
