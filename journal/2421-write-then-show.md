@@ -23,3 +23,8 @@ Without that condition an image of the phone from before the wake would have fou
 
 `last_page_was_dropped` had *delivered* shown with no page. It now asserts that it is not, waits until it is, and expects the hold to be left to the relay.
 `leaves_out_stays_in_the_balance` needs a vault that the diary cannot open, so its last page is now dropped. Its old scene is `the_diary_opens_a_vault_with_a_hold`.
+
+## A repayment whose pages were dropped
+
+In one of 150 seeds with a cheating relay, a payee repaid 40,000, its pages were dropped, and it was lost. The restored wallet believed the diary's older word that the money was safe,
+and showed *received*. A diary can be behind, like an old file, so its pending claims are now doubted in the same way until the close proves them.

@@ -48,6 +48,12 @@ fn a_cheat_ages_no_channel_that_it_has_published() {
     assert_eq!(rogue::run(Role::Relay, 242_000_321, false).findings, []);
 }
 
+/// The relay drops the pages of a repayment, and tells the restored payee that it was delivered.
+#[test]
+fn a_restored_payee_does_not_receive_what_the_lost_one_has_repaid() {
+    assert_eq!(rogue::run(Role::Relay, 3040, false).findings, []);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_with_a_trace() {
     let reports = [0, 1, 2, 3].map(|seed| random::run(seed, false));

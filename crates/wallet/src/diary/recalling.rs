@@ -174,6 +174,8 @@ impl Wallet {
             (_, Some(mut got)) => {
                 // The page with that state would have told of a repayment.
                 got.paid_until = home.map(|it| it.1).filter(|_| is_open && got.settled);
+                // A later one may have been dropped, so the channel's end must prove the money afresh.
+                got.guarded &= !(is_open && got.stage == IncomingStage::Pending);
                 self.recall_claimed(got, is_open, line.is_known)
             }
             (None, None) => None,
