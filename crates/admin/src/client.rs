@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use http_body_util::{BodyExt, Empty, Limited};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper_util::rt::TokioIo;
@@ -69,18 +69,27 @@ fn left_in(data_dir: &Path) -> Result<Access> {
 }
 
 async fn fetch(Access { address, token }: &Access, path: &str) -> Result<Bytes> {
-    let stream = TokioIo::new(TcpStream::connect(address).await?);
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let request = hyper::Request::get(path)
         .header(HOST, address)
         .header(AUTHORIZATION, format!("Bearer {}", hex::encode(token.0)))
-        .body(Empty::<Bytes>::new())?;
+        .body(Full::default())?;
+    let (status, body) = exchange(address, request).await?;
+    ensure!(status.is_success(), "{}", String::from_utf8_lossy(&body).trim());
+    Ok(body)
+}
+
+/// One request, on a connection of its own.
+pub(crate) async fn exchange(
+    address: &str,
+    request: hyper::Request<Full<Bytes>>,
+) -> Result<(hyper::StatusCode, Bytes)> {
+    let stream = TokioIo::new(TcpStream::connect(address).await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let exchange = async move {
         let (head, body) = sender.send_request(request).await?.into_parts();
         let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
         let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
-        ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body).trim());
-        Ok(body)
+        Ok((head.status, body))
     };
     tokio::join!(exchange, connection).0
 }

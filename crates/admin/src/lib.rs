@@ -6,6 +6,7 @@
 mod breaches;
 mod client;
 mod diagnosis;
+mod gateway;
 mod health;
 pub mod http;
 mod latency;
@@ -23,6 +24,7 @@ mod status;
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
 pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};
+pub use gateway::PushGateway;
 pub use health::Outage;
 pub use latency::Latencies;
 pub use metrics::ALERT_RULES;

@@ -2,6 +2,8 @@
 //!
 //! In an upgrade, the new `deploy` reads old nodes. So a field that is added needs a default.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::features::Features;
@@ -147,6 +149,12 @@ pub struct LeaderStatus {
     /// It had the chain's tip a moment ago. If not, it forwards nothing.
     pub is_fresh: bool,
     pub phones_online: u64,
+    /// The phones that have had a channel here, by the features in their last hello.
+    #[serde(default)]
+    pub phones_by_features: BTreeMap<String, u64>,
+    /// Why its push gateway takes no tokens, while that is so.
+    #[serde(default)]
+    pub push_failure: Option<String>,
     /// With phones and relays, closing ones included.
     pub channels: u64,
     /// Of those, the ones that have ended.

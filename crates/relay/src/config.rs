@@ -10,6 +10,7 @@ use tallyfern_net::OwnKeys;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, OwnDirectory, SignedDirectory};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::rotation::Server;
@@ -48,6 +49,9 @@ pub struct Config {
     // channel. Set it only where every phone is known, as in the lab (journal 114).
     pub assured_room: Option<Amount>,
     pub max_daily_loss: Option<Amount>,
+    // Off, as the gateway is the operator's own. With it the relay has the feature *wake*, so phones
+    // need not poll: set it once that gateway runs (journal 2542).
+    pub push_gateway: Option<admin::PushGateway>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
 }
@@ -57,6 +61,8 @@ pub struct Settings {
     pub id: RelayId,
     pub seed: Secret,
     pub link_keys: LinkKeys,
+    /// Those that it has, whether or not they are on.
+    pub features: Features,
     pub directory: Arc<Directory>,
     /// For phones whose copy is older.
     pub signed_directory: Option<Arc<SignedDirectory>>,
@@ -80,6 +86,7 @@ impl Settings {
             id,
             seed,
             link_keys: seed.into(),
+            features: Features::KNOWN,
             directory,
             signed_directory: None,
             trunk_balance: DEFAULT_TRUNK_BALANCE,
@@ -88,6 +95,10 @@ impl Settings {
             max_daily_loss: None,
             resident_records: RESIDENT_RECORDS,
         }
+    }
+
+    pub(crate) fn features_in_use(&self) -> Features {
+        self.features.shared_with(self.directory.features.on)
     }
 
     pub(crate) fn own_keys(&self) -> OwnKeys {
@@ -137,6 +148,7 @@ impl Config {
         Ok(Settings {
             signed_directory,
             link_keys: own.link_keys,
+            features: Features::of_program(self.push_gateway.is_some()),
             trunk_balance,
             max_room,
             assured_room,

@@ -3,6 +3,7 @@
 mod cpu;
 mod detours;
 mod hangs;
+mod pusher;
 mod refill;
 mod vitals;
 
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 
 use self::cpu::CpuMeter;
 use self::detours::Detours;
+use self::pusher::Pusher;
 use self::vitals::Leading;
 use crate::admin::{Desk, Question, keep_counting};
 use crate::timing::TIP_READ_MS;
@@ -110,6 +112,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
         broadcasts,
         fee_rate,
         refusals,
+        pusher: config.push_gateway.clone().map(Pusher::start),
         desk,
         leading,
         started: Instant::now(),
@@ -195,6 +198,7 @@ struct Driver {
     broadcasts: mpsc::Sender<Vec<Vec<bitcoin::Transaction>>>,
     fee_rate: watch::Receiver<Amount>,
     refusals: mpsc::Receiver<Input>,
+    pusher: Option<Pusher>,
     desk: Desk,
     leading: watch::Sender<Option<Leading>>,
     started: Instant,
@@ -382,6 +386,9 @@ impl Driver {
             let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
             self.switchboard.summon(turn.summons);
+            if let Some(pusher) = &self.pusher {
+                pusher.push(turn.pushes);
+            }
             turn.outputs.into_iter().for_each(|output| self.perform(output));
             if let Some(Proposal { sequence, batch, receipts }) = turn.proposal {
                 self.replica.propose(number, sequence, batch);
@@ -421,7 +428,8 @@ impl Driver {
             let detours =
                 term.links.as_ref().map(|it| term.detours.in_words(&self.switchboard, it));
             let (detours, remains) = (detours.unwrap_or_default(), *term.remains.borrow());
-            LeaderStatus { took_over, detours, remains, ..status }
+            let push_failure = self.pusher.as_ref().and_then(Pusher::failure);
+            LeaderStatus { push_failure, took_over, detours, remains, ..status }
         };
         self.desk.answer(question, &term.relay, complete, term.gate.last_proposal());
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use bitcoin::Transaction;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::Batch;
-use tallyfern_wire::{ConnectionId, Height, PaymentHash, Tag};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
 use crate::io::{Output, Receipt, Turn};
 
@@ -31,6 +31,7 @@ pub(crate) enum Timer {
     Line,
     Witnesses,
     Tip,
+    Pushes,
 }
 
 #[derive(Default)]
@@ -39,6 +40,7 @@ pub(crate) struct Effects {
     timers: BTreeSet<(u64, Timer)>,
     deadlines: BTreeSet<(Height, Due)>,
     packages: Vec<Vec<Transaction>>,
+    payees: Vec<PhoneId>,
 }
 
 impl Effects {
@@ -72,6 +74,19 @@ impl Effects {
     /// Calls phones that may still be connected to the last leader.
     pub fn summon(&mut self, tokens: impl IntoIterator<Item = TakeoverToken>) {
         self.turn.summons.extend(tokens);
+    }
+
+    /// A letter waits for this phone, which may need a push.
+    pub fn note_payee(&mut self, payee: PhoneId) {
+        self.payees.push(payee);
+    }
+
+    pub fn take_payees(&mut self) -> impl Iterator<Item = PhoneId> {
+        self.payees.drain(..)
+    }
+
+    pub fn push(&mut self, wake_token: Vec<u8>) {
+        self.turn.pushes.push(wake_token);
     }
 
     pub fn read_tip(&mut self) {

@@ -22,6 +22,8 @@ pub struct Cleared {
     pub proposal: Option<Proposal>,
     /// Of phones that have mail, and may still be connected to the last leader.
     pub summons: Vec<TakeoverToken>,
+    /// Wake tokens, for the push gateway.
+    pub pushes: Vec<Vec<u8>>,
     /// Ask the chain for its tip, now and in a new request, and pass this back in `Input::Tip`.
     pub read_tip: Option<u64>,
     /// Poll again by this time, even with no input.
@@ -38,14 +40,23 @@ pub struct Proposal {
 
 impl Gate {
     pub fn pass(&mut self, turn: Turn) -> Cleared {
-        let Turn { at_ms, batch, after_commit, at_once, summons, read_tip, receipts, wake_at_ms } =
-            turn;
+        let Turn {
+            at_ms,
+            batch,
+            after_commit,
+            at_once,
+            summons,
+            pushes,
+            read_tip,
+            receipts,
+            wake_at_ms,
+        } = turn;
         let proposal = (!batch.is_empty() || !after_commit.is_empty()).then(|| {
             self.proposals += 1;
             self.held.push_back((self.proposals, at_ms, after_commit));
             Proposal { sequence: self.proposals, batch, receipts }
         });
-        Cleared { outputs: at_once, proposal, summons, read_tip, wake_at_ms }
+        Cleared { outputs: at_once, proposal, summons, pushes, read_tip, wake_at_ms }
     }
 
     /// Lets out, in order, what the proposals up to `sequence` had to say.

@@ -22,6 +22,7 @@ pub enum Fault {
     ShortOfFunds,
     PastLossBound,
     QuotaFilling,
+    NoPushes,
     NoSlack,
     OutOfDate,
     WithoutChain,
@@ -49,6 +50,10 @@ impl Fault {
             Self::ChainDown => (
                 "Nobody is paid while relays lack the chain. No money is lost.",
                 "Start the chain's nodes, and check their disks and links.",
+            ),
+            Self::NoPushes => (
+                "Sleeping phones hear of their payments only when they sync by themselves.",
+                "Check the push gateway, and `push_gateway` in settings.toml.",
             ),
             Self::Breach => (
                 "Towers take those channels' money for the victims, who need new channels.",

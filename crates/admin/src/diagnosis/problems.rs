@@ -101,6 +101,9 @@ fn of_leader(
     overview: &Overview,
     add: &mut impl FnMut(Fault, &str),
 ) {
+    if let Some(cause) = &leader.push_failure {
+        add(Fault::NoPushes, &format!("cannot post to its push gateway ({cause})"));
+    }
     let funds = leader.liquidity;
     let has_no_slack = relay.slack < 1 && relay.replicas.len() > 1;
     let checks = [

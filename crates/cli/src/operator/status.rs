@@ -86,6 +86,7 @@ fn page(overview: &Overview) -> String {
     let parts = chain
         .into_iter()
         .chain([relays, held(overview), towers])
+        .chain(phones(overview))
         .chain(site_table(&overview.sites))
         .chain(breaches(overview));
     parts.chain(winding).chain(set_aside).chain([verdict]).collect::<Vec<_>>().join("\n\n")
@@ -143,6 +144,16 @@ fn p99(waits: &Latencies) -> String {
 
 fn leaders(overview: &Overview) -> impl Iterator<Item = &LeaderStatus> {
     overview.relays.iter().filter_map(RelayView::leader_status)
+}
+
+fn phones(overview: &Overview) -> Option<String> {
+    let mut counts = BTreeMap::<_, u64>::new();
+    for (features, &count) in leaders(overview).flat_map(|leader| &leader.phones_by_features) {
+        counts.entry(features).and_modify(|it| *it = it.saturating_add(count)).or_insert(count);
+    }
+    let row = |(features, &count): (&&String, &u64)| vec![harmless(features), money(count)];
+    let head = headings("WITH THE FEATURES|PHONES");
+    (!counts.is_empty()).then(|| table([head].into_iter().chain(counts.iter().map(row))))
 }
 
 fn held(overview: &Overview) -> String {

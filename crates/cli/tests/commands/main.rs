@@ -9,6 +9,7 @@ mod damage;
 mod dead_relays;
 mod demo;
 mod deploying;
+mod features;
 mod fee_rates;
 mod full_disks;
 mod funds;

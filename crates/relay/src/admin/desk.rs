@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Role, Source, Trace};
 use tallyfern_replica::{Observer, Replica};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -177,6 +178,10 @@ impl Clerk {
 }
 
 impl Source for Clerk {
+    fn features(&self) -> Features {
+        self.settings.features
+    }
+
     async fn status(&self) -> Result<Role> {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
         let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());

@@ -78,6 +78,7 @@ macro_rules! part {
     (sunset) => { crate::upgrade::Sunset };
     (towers) => { crate::parts::towers::Towers };
     (utxos) => { crate::parts::utxos::UtxoPool };
+    (wakes) => { crate::parts::wakes::Wakes };
 }
 
 /// Defines the struct, and a macro `$name!` that gives a caller the method `$name()`.

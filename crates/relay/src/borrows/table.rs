@@ -49,6 +49,12 @@ handler! {
 }
 
 handler! {
+    waking: WakingHandler;
+    changes sessions, wakes;
+    reads mail, members;
+}
+
+handler! {
     mailing: MailingHandler;
     changes closes, gauges, mail, peers, receipts, sessions;
     lends payments;
@@ -359,6 +365,7 @@ impl Parts {
     halting!(pub);
     witnessing!(pub);
     report!(pub);
+    waking!(pub);
     bidding!(pub);
     trunking!(pub);
     resolving!(pub);

@@ -39,6 +39,7 @@ mod tending;
 mod trunking;
 mod undoing;
 mod updating;
+mod waking;
 mod watching;
 mod wishing;
 mod witnessing;

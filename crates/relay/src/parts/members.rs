@@ -1,5 +1,6 @@
 //! Every phone that has ever had a channel here, with its last hello and its latest restore.
 
+use std::collections::BTreeMap;
 use std::thread;
 
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,9 @@ use tallyfern_net::TakeoverToken;
 use tallyfern_replica::StateView;
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::Hello;
-use tallyfern_wire::{PhoneId, Tag};
+use tallyfern_wire::{PhoneId, Tag, upgrade};
 
 use crate::store::{LoadError, Prefix, Table, joined, stored};
 
@@ -46,6 +48,8 @@ pub(crate) struct LastHello {
     rank: HelloRank,
     /// By which the next leader can call the phone, if that connection still stands.
     token: TakeoverToken,
+    #[serde(with = "upgrade::added")]
+    features: Features,
 }
 
 /// Strangers leave no record.
@@ -53,6 +57,8 @@ pub(crate) struct Members {
     table: Table<PhoneId, Member>,
     /// The last that each member has had taken.
     hellos: Table<PhoneId, LastHello>,
+    /// How many of those have each set of features.
+    by_features: BTreeMap<Features, u64>,
     restores: Table<PhoneId, Restore>,
 }
 
@@ -60,8 +66,17 @@ stored!(Members: table, hellos, restores);
 
 impl LastHello {
     pub fn new(hello: &Hello, token: TakeoverToken) -> Self {
-        Self { rank: HelloRank::of(hello), token }
+        Self { rank: HelloRank::of(hello), token, features: hello.features }
     }
+
+    pub fn features(&self) -> Features {
+        self.features
+    }
+}
+
+/// Only known features are told apart, or phones could make a count for each set of bits.
+fn count_of<'a>(counts: &'a mut BTreeMap<Features, u64>, hello: &LastHello) -> &'a mut u64 {
+    counts.entry(hello.features.shared_with(Features::KNOWN)).or_default()
 }
 
 impl Members {
@@ -70,7 +85,14 @@ impl Members {
             let hellos = scope.spawn(|| Table::load(state, Prefix::Hellos));
             (Table::load(state, Prefix::Members), joined(hellos))
         });
-        Ok(Self { table: table?, hellos: hellos?, restores: Table::load(state, Prefix::Restores)? })
+        let (hellos, mut by_features): (Table<_, LastHello>, _) = (hellos?, BTreeMap::new());
+        hellos.iter().for_each(|(_, it)| *count_of(&mut by_features, it) += 1);
+        Ok(Self {
+            table: table?,
+            hellos,
+            by_features,
+            restores: Table::load(state, Prefix::Restores)?,
+        })
     }
 
     pub fn has(&self, phone: &PhoneId) -> bool {
@@ -87,7 +109,7 @@ impl Members {
             Some(member) => member.last_index = member.last_index.max(index),
             None => {
                 self.table.insert(phone, Member { last_index: index, identity: None });
-                hello.into_iter().for_each(|hello| self.hellos.insert(phone, hello));
+                hello.into_iter().for_each(|hello| self.on_hello_taken(phone, hello));
             }
         }
     }
@@ -118,8 +140,20 @@ impl Members {
 
     pub fn on_hello_taken(&mut self, phone: PhoneId, hello: LastHello) {
         if self.has(&phone) {
+            self.hellos.get(&phone).inspect(|last| *count_of(&mut self.by_features, last) -= 1);
+            *count_of(&mut self.by_features, &hello) += 1;
             self.hellos.insert(phone, hello);
         }
+    }
+
+    /// As of its last hello.
+    pub fn features(&self, phone: &PhoneId) -> Features {
+        self.hellos.get(phone).map_or(Features::NONE, LastHello::features)
+    }
+
+    pub fn counts_by_features(&self) -> BTreeMap<String, u64> {
+        let counts = self.by_features.iter().filter(|(_, count)| **count > 0);
+        counts.map(|(features, &count)| (features.to_string(), count)).collect()
     }
 
     pub fn takeover_token(&self, phone: &PhoneId) -> Option<TakeoverToken> {

@@ -28,6 +28,7 @@ pub(crate) mod silence;
 mod tests;
 pub(crate) mod towers;
 pub(crate) mod utxos;
+pub(crate) mod wakes;
 
 use std::thread;
 
@@ -61,6 +62,7 @@ use crate::parts::sessions::Sessions;
 use crate::parts::signatures::Signatures;
 use crate::parts::towers::Towers;
 use crate::parts::utxos::UtxoPool;
+use crate::parts::wakes::Wakes;
 use crate::store::{LoadError, Paging, Prefix, Stored, Table, joined, stored};
 use crate::upgrade::Sunset;
 
@@ -75,6 +77,7 @@ pub(crate) struct Parts {
     pub sessions: Sessions,
     pub pace: Pace,
     pub forwardings: Forwardings,
+    pub wakes: Wakes,
 
     // Payments.
     pub payments: Payments,
@@ -112,7 +115,7 @@ pub(crate) struct Parts {
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, paging
+    chain, recent, amends, rollback, wakes, paging
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -130,11 +133,12 @@ impl Parts {
     ) -> Result<(Self, Unfinished), LoadError> {
         let margins = settings.margins();
         // Nobody is served while a leader loads, so the large tables are read side by side.
-        let (channels, payments, mail, members) = thread::scope(|scope| {
+        let (channels, payments, mail, members, wakes) = thread::scope(|scope| {
             let payments = scope.spawn(|| Payments::load(state, margins));
             let mail = scope.spawn(|| Mailboxes::load(state, margins));
             let members = scope.spawn(|| Members::load(state));
-            (Channels::load(state), joined(payments), joined(mail), joined(members))
+            let wakes = scope.spawn(|| Wakes::load(state));
+            (Channels::load(state), joined(payments), joined(mail), joined(members), joined(wakes))
         });
         let ((mut channels, hosted), (payments, mut sent), (mail, mut received)) =
             (channels?, payments?, mail?);
@@ -153,6 +157,7 @@ impl Parts {
             sessions: Sessions::default(),
             pace: Pace::default(),
             forwardings: Forwardings::load(state)?,
+            wakes: wakes?,
             payments,
             releases: Releases::default(),
             mail,

@@ -59,6 +59,7 @@ impl ReportQuery<'_> {
             )),
             is_fresh: self.chain.is_fresh(self.context.now_ms),
             phones_online: self.sessions.len() as u64,
+            phones_by_features: self.members.counts_by_features(),
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
             old_channels_close_at: self.sunset.height(),

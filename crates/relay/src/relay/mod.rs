@@ -213,6 +213,7 @@ impl Relay {
             self.advance_peer(relay);
         }
         self.parts.signing().sign_plans();
+        self.parts.waking().push_due();
         let has_line = self.parts.pace.rest(self.parts.context.now_ms, &mut self.parts.effects);
         self.parts.releasing().read_tip_if_wanted();
         self.finish_turn(&talkers, has_backlog || has_line)
@@ -250,7 +251,7 @@ impl Relay {
                     let Parts { towers, settings, context, .. } = &mut self.parts;
                     towers.give_up((connection, number), &settings.directory, context.now_ms);
                 }
-                Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Tip => {}
+                Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Pushes | Timer::Tip => {}
             }
         }
         self.parts.releasing().give_up_late_read();

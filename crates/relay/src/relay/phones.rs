@@ -66,8 +66,7 @@ impl Relay {
             ToRelay::ShowAtMost(letters) => session.shown_mut().show_at_most(letters),
             // Only a phone that is given no session is asked for it.
             ToRelay::Revoked(_) => {}
-            // No greeting has offered that feature.
-            ToRelay::WakeToken(_) => {}
+            ToRelay::WakeToken(token) => return self.parts.waking().on_token(connection, token),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;

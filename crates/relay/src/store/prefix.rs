@@ -22,6 +22,7 @@ pub enum Prefix {
     TopUps = b'T',
     RecentTransactions = b'U',
     Amends = b'V',
+    WakeTokens = b'W',
     OwnedReceipts = b'X',
     Strays = b'Y',
     Sunset = b'Z',

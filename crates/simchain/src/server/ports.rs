@@ -5,9 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyfern_chain::Refusal;
 use tallyfern_chain::protocol::{CHAIN, CONTROL, Link, Request, Service, invalid};
 use tallyfern_net::names;
 use tallyfern_wire::codec;
+use tallyfern_wire::frame::only_message;
 use tokio::io::{BufReader, copy, copy_buf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -146,7 +148,13 @@ impl Port {
             } else {
                 let is_confirmed = confirmed_bytes > 0;
                 confirmed_bytes -= confirmed_bytes.min(size_of::<u32>() + frame.len());
-                let request = decode(frame)?;
+                let Some(request) = only_message(&{ frame }).map_err(invalid)? else {
+                    // It is a later release's, and every request has an answer.
+                    let refusal = Err::<(), _>(Refusal("this chain knows no such request".into()));
+                    timeout(IDLE_TIMEOUT, link.answer(&codec::encode(&refusal))).await??;
+                    seat.release();
+                    continue;
+                };
                 if matches!(request, Request::Lead) {
                     // At once, as the caller is choosing among links.
                     timeout(IDLE_TIMEOUT, link.send(&node.lead())).await??;

@@ -260,6 +260,21 @@ async fn junk_costs_only_its_sender_the_connection() {
 }
 
 #[tokio::test]
+async fn a_later_releases_request_is_refused_and_its_further_fields_are_skipped() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let mut stream = TcpStream::connect(chain.server.address()).await.unwrap();
+    let (unknown, tip) = (b"\0\0\0\x04\x80\0\x01\x7f", b"\0\0\0\x05\0more");
+    stream.write_all(&[&b"TFCHAIN\x01"[..], unknown, tip].concat()).await.unwrap();
+    stream.read_u64().await.unwrap();
+    for is_refused in [true, false] {
+        let mut answer = vec![0; stream.read_u32().await.unwrap() as usize];
+        stream.read_exact(&mut answer).await.unwrap();
+        assert_eq!(answer[0], u8::from(is_refused));
+    }
+}
+
+#[tokio::test]
 async fn a_port_or_a_folder_in_use_is_named() {
     let folder = TempDir::new().unwrap();
     let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();

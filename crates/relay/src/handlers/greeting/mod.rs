@@ -20,6 +20,10 @@ impl GreetingHandler<'_> {
         if let Some(signed) = signed.filter(|_| hello.directory < serial) {
             session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
         }
+        let features = hello.features.shared_with(self.settings.features_in_use());
+        if !features.is_empty() {
+            session.tell(&ToPhone::Features(features));
+        }
         let (tag, their_state) = (session.tag(), hello.channel.map_or(0, |(_, state)| state));
         let news = self.channels.news(tag, their_state);
         if hello.restore {

@@ -127,6 +127,7 @@ impl MailingHandler<'_> {
         let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
         self.effects.watch(mail.past_cutoff(self.settings.margins()));
         self.mail.post(mail);
+        self.effects.note_payee(payee);
         match self.sessions.touch_phone(&payee) {
             Some(session) => session.shown_mut().queue((crowded, face.expiry, face.hash)),
             None => self.summon(&payee),
@@ -294,6 +295,10 @@ impl MailingHandler<'_> {
     pub fn summon_payees(&mut self) {
         let payees =
             self.members.takeover_tokens().filter(|(phone, _)| self.mail.has_any_for(phone));
-        self.effects.summon(payees.map(|(_, token)| token));
+        for (&payee, token) in payees {
+            self.effects.summon([token]);
+            // The last leader may have died before its push.
+            self.effects.note_payee(payee);
+        }
     }
 }

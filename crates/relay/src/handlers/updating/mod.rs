@@ -135,6 +135,8 @@ impl UpdatingHandler<'_> {
         }
         let session = &mut self.sessions[&connection];
         let (phone, offers) = (session.phone(), session.agenda_mut().take_offers(count));
+        let rules = &self.settings.directory.features;
+        let may_pay = rules.let_pay(session.taken().features(), self.chain.height());
         for offer in offers {
             let hash = offer.face.hash;
             // A restored wallet takes a new hold only soon after the state that its label names.
@@ -145,6 +147,9 @@ impl UpdatingHandler<'_> {
                 continue;
             }
             let admitted = match self.keeps_split_paid(tag, changes, &offer) {
+                true if !may_pay && self.payments.get(&hash).is_none() => {
+                    Err(Rejection::UpdateNeeded)
+                }
                 true => self.admitting().admit(phone, tag, offer, funds),
                 false => Err(Rejection::TooManyHolds),
             };

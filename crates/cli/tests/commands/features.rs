@@ -1,0 +1,86 @@
+//! A feature is rolled out, turned on and required, while phones with and without it pay each other.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::mpsc::{Receiver, channel};
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::deploying::Phones;
+use crate::rig::{PATIENCE, Rehearsal, eventually};
+
+/// Its URL, and the tokens that it is sent. It fails its first request.
+fn push_gateway() -> (String, Receiver<String>) {
+    let (socket, (sender, tokens)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let url = format!("http://{}/wake", socket.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (count, stream) in socket.incoming().flatten().enumerate() {
+            let mut request = BufReader::new(&stream);
+            (&mut request).lines().map_while(Result::ok).find(String::is_empty);
+            let mut body = serde_json::Deserializer::from_reader(request);
+            let Ok(body) = Value::deserialize(&mut body) else { continue };
+            for token in body["tokens"].as_array().unwrap().iter().filter(|_| count > 0) {
+                sender.send(token.as_str().unwrap().into()).ok();
+            }
+            let status = if count == 0 { 503 } else { 200 };
+            write!(&stream, "HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n").ok();
+        }
+    });
+    (url, tokens)
+}
+
+#[tokio::test]
+async fn a_feature_is_rolled_out_under_load_wakes_a_phone_and_is_required_with_no_close() {
+    let (shell, (url, pushes)) = (Rehearsal::start("--block-ms 300"), push_gateway());
+    let phones = Phones::new(&shell);
+    shell.ok("wallet new -w sleeper --relay 1 --balance 0 --wait 90");
+    shell.ok("wallet new -w laggard --relay 0 --wait 90");
+    ["p0", "p1"].iter().for_each(|it| drop(shell.ok(&format!("wallet wake-token -w {it} busy"))));
+    shell.ok("wallet wake-token -w sleeper zz");
+    shell.fails(&format!("wallet wake-token -w sleeper {}", "z".repeat(513)), 2, "at most 512");
+    let turn_on = "deploy feature wake --key signing.key";
+    phones.pay_during(|| {
+        let settings = format!("[relay]\npush_gateway = {url:?}");
+        fs::write(shell.path("tallyfern-data/settings.toml"), settings).unwrap();
+        shell.ok("deploy apply");
+        shell.ok("deploy restart relay-0 relay-1.0 relay-1.1");
+        shell.fails(turn_on, 1, "relay-1.2 runs without wake");
+        shell.ok("deploy restart relay-1.2");
+        shell.ok(turn_on);
+        shell.ok("deploy apply");
+    });
+    assert_eq!(phones.settle(), 0);
+    shell.sync_until("sleeper", |_| true);
+    let status = eventually(|| shell.feed("status", ""));
+    let words = Vec::from_iter(status.split_whitespace()).join(" ");
+    assert!(words.contains("FEATURES PHONES none 3 wake 3"), "{status}");
+
+    let invoice = shell.invoice("sleeper");
+    shell.fails(&format!("{turn_on} --require-from 1"), 1, "name a later one");
+    let require_from = |height| {
+        shell.ok(&format!("{turn_on} --require-from {height}"));
+        shell.ok("deploy apply");
+    };
+    require_from(1_000_000);
+    let said = shell.ok(&format!("wallet pay -w laggard {invoice} 70 --wait 90"));
+    assert!(said.contains("update this wallet soon: from block 1000000"), "{said}");
+    while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
+    shell.sync_until("sleeper", |it| it["spendable"] == 70);
+
+    let from = shell.chain().tip().await.unwrap().height + 30;
+    require_from(from);
+    while shell.chain().tip().await.unwrap().height <= from + 1 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    // The wallet has yet to hear of it, so its relay refuses. Then the wallet does.
+    shell.fails(&format!("wallet pay -w laggard {invoice} 71 --wait 90"), 1, "lacks; update it");
+    assert!(shell.ok("wallet sync -w laggard --wait 90").contains("needs an update"));
+    shell.fails(&format!("wallet pay -w laggard {invoice} 72 --offline"), 1, "needs an update");
+    shell.ok(&format!("wallet pay -w sleeper {} 20 --wait 90", shell.invoice("laggard")));
+    shell.sync_until("laggard", |it| it["spendable"] == 1_000_000 - 71 + 20);
+    shell.ok("wallet leave -w laggard --wait 90");
+    assert!(shell.balance("laggard")["on_chain"].as_u64() > Some(998_000));
+    assert_eq!(shell.force_closes().await, 0);
+}

@@ -1,0 +1,49 @@
+//! Taking wake tokens to the operator's push gateway, at a pace that makes no storm of wakes.
+
+use std::time::Duration;
+
+use tallyfern_admin::PushGateway;
+use tokio::sync::{mpsc, watch};
+
+const TOKENS_A_POST: usize = 250;
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+/// Past this, as when the gateway is down for long, further pushes are dropped.
+const MAX_QUEUED: usize = 100_000;
+
+pub(super) struct Pusher {
+    queue: mpsc::Sender<Vec<u8>>,
+    failure: watch::Receiver<Option<String>>,
+}
+
+impl Pusher {
+    pub fn start(gateway: PushGateway) -> Self {
+        let ((queue, mut queued), (failed, failure)) =
+            (mpsc::channel(MAX_QUEUED), watch::channel(None));
+        tokio::spawn(async move {
+            let mut tokens = Vec::new();
+            while queued.recv_many(&mut tokens, TOKENS_A_POST).await > 0 {
+                while let Err(error) = gateway.post(&tokens).await {
+                    let cause = format!("{error:#}");
+                    if failed.send_replace(Some(cause.clone())).is_none() {
+                        tracing::warn!(cause, "the push gateway takes no tokens");
+                    }
+                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                }
+                failed.send_replace(None);
+                tokens.clear();
+                tokio::time::sleep(PAUSE).await;
+            }
+        });
+        Self { queue, failure }
+    }
+
+    pub fn push(&self, tokens: Vec<Vec<u8>>) {
+        tokens.into_iter().for_each(|token| drop(self.queue.try_send(token)));
+    }
+
+    /// Why the last post failed, if it did.
+    pub fn failure(&self) -> Option<String> {
+        self.failure.borrow().clone()
+    }
+}

@@ -1,0 +1,94 @@
+//! Phones' wake tokens, and when each is next given to the push gateway.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::PhoneId;
+
+use crate::effects::{Effects, Timer};
+use crate::store::{LoadError, PagedTable, Prefix, stored};
+
+/// A phone that is online has collected by then, and needs no push.
+const FIRST_WAIT_MS: u64 = 2000;
+/// Between two pushes to one phone, so that no payer can drain its battery.
+const PAUSE_MS: u64 = 60_000;
+/// Each may read a token and a letter from the disk.
+const MAX_LOOKS_A_TURN: usize = 64;
+
+/// A phone is in `looks` exactly when it is in `has_news`.
+pub(crate) struct Wakes {
+    tokens: PagedTable<PhoneId, Vec<u8>>,
+    looks: BTreeSet<(u64, PhoneId)>,
+    /// Whether a letter has come since the phone's last push.
+    has_news: BTreeMap<PhoneId, bool>,
+}
+
+stored!(Wakes: tokens);
+
+impl Wakes {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let tokens = PagedTable::load(state, Prefix::WakeTokens, |_, _| false)?;
+        Ok(Self { tokens, looks: BTreeSet::new(), has_news: BTreeMap::new() })
+    }
+
+    /// An empty token takes the last one back.
+    pub fn keep_token(&mut self, phone: PhoneId, token: Vec<u8>) {
+        match token.is_empty() {
+            true => drop(self.tokens.remove(&phone)),
+            false => self.tokens.insert(phone, token),
+        }
+    }
+
+    pub fn on_letter(&mut self, payee: PhoneId, now_ms: u64) {
+        if self.has_news.insert(payee, true).is_none() {
+            self.looks.insert((now_ms + FIRST_WAIT_MS, payee));
+        }
+    }
+
+    /// Pushes for the phones that are due, if a letter `still_waits` for them.
+    pub fn push_due(
+        &mut self,
+        now_ms: u64,
+        effects: &mut Effects,
+        still_waits: impl Fn(PhoneId) -> bool,
+    ) {
+        for _ in 0..MAX_LOOKS_A_TURN {
+            let due = self.looks.first().filter(|(at_ms, _)| effects.is_due(*at_ms, Timer::Pushes));
+            let Some(&(_, phone)) = due else { return };
+            self.looks.pop_first();
+            if self.has_news.remove(&phone) == Some(true)
+                && still_waits(phone)
+                && let Some(token) = self.tokens.peek(&phone, Vec::clone)
+            {
+                effects.push(token);
+                self.has_news.insert(phone, false);
+                self.looks.insert((now_ms + PAUSE_MS, phone));
+            }
+        }
+        effects.is_due(now_ms + 1, Timer::Pushes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::fixtures::{parts, phone};
+
+    #[test]
+    fn a_phone_is_pushed_once_a_minute_at_most_and_only_for_new_letters_that_still_wait() {
+        let mut parts = parts();
+        (1..4).for_each(|number| parts.wakes.keep_token(phone(number), vec![number]));
+        parts.wakes.keep_token(phone(3), Vec::new());
+        let mut pushes = Vec::new();
+        for second in 0..400 {
+            let now_ms = second * 1000;
+            if [0, 1, 10, 11, 300].contains(&second) {
+                (1..4).for_each(|number| parts.wakes.on_letter(phone(number), now_ms));
+            }
+            parts.set_time(now_ms);
+            parts.wakes.push_due(now_ms, &mut parts.effects, |it| it != phone(2));
+            let turn = parts.effects.end_turn(Default::default(), false);
+            pushes.extend(turn.pushes.iter().map(|token| (second, token[0])));
+        }
+        assert_eq!(pushes, [(2, 1), (62, 1), (302, 1)]);
+    }
+}
