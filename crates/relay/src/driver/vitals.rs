@@ -1,10 +1,12 @@
 //! What a replica measures of itself in either role, so that the fittest of the three can lead.
 
 use std::time::Duration;
+use std::{io, thread};
 
 use tallyfern_chain::ChainClient;
 use tallyfern_net::{Ferry, Leader};
 use tallyfern_replica::{Liaison, Vitals};
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
@@ -42,7 +44,9 @@ pub(super) async fn keep_reporting(
     chain_address: String,
 ) {
     let (timer, chain) = watch::channel(ChainTimes::default());
-    tokio::spawn(time_chain(chain_address, timer));
+    if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
+        tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
+    }
     loop {
         sleep(LOOK_EVERY).await;
         let (Cpu { millicores, is_starved }, leading) = (cpu.read(), *leading.borrow());
@@ -59,6 +63,12 @@ pub(super) async fn keep_reporting(
     }
 }
 
+/// A follower's main thread dozes, and a leader's may be swamped. Neither would time the chain fairly.
+fn on_own_thread(work: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    thread::Builder::new().name("vitals".into()).spawn(move || runtime.block_on(work)).map(drop)
+}
+
 impl ChainTimes {
     fn ms(&self) -> u32 {
         let waited = self.awaited_since.map_or(Duration::ZERO, |since| since.elapsed());
@@ -69,7 +79,7 @@ impl ChainTimes {
 /// While an answer is late it asks on new links too, so that one dead link does not count.
 async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
     let mut kept = None;
-    loop {
+    while !times.is_closed() {
         times.send_modify(|it| it.awaited_since = Some(Instant::now()));
         let mut tries = interval(READ_EVERY.max(times.borrow().last * 3 / 2));
         tries.set_missed_tick_behavior(MissedTickBehavior::Delay);

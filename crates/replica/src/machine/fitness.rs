@@ -102,7 +102,10 @@ impl Fitness {
             (Cause::NoChain, lacks_chain(own) && theirs.chain_ms < USABLE_CHAIN_MS),
             (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
             (Cause::SlowDisk, is_slower),
-            (Cause::BusyMachine, is_as_quick && own.is_starved && has_more_cores),
+            (
+                Cause::BusyMachine,
+                (is_as_quick || their_ms < SLOW_MS) && own.is_starved && has_more_cores,
+            ),
             (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
         ];
         let can_serve = heir.is_sound && (!lacks_chain(theirs) || !self.is_sound);
