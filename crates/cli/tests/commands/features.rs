@@ -9,7 +9,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::deploying::Phones;
-use crate::rig::{PATIENCE, Rehearsal, eventually};
+use crate::rig::{PATIENCE, Rehearsal, Shell, eventually};
+
+const TURN_ON: &str = "deploy feature wake --key signing.key";
 
 /// Its URL, and the tokens that it is sent. It fails its first request.
 fn push_gateway() -> (String, Receiver<String>) {
@@ -31,42 +33,55 @@ fn push_gateway() -> (String, Receiver<String>) {
     (url, tokens)
 }
 
+fn set_gateway(shell: &Shell, url: &str) {
+    let settings = format!("[relay]\npush_gateway = {url:?}");
+    fs::write(shell.path("tallyfern-data/settings.toml"), settings).unwrap();
+    shell.ok("deploy apply");
+}
+
 #[tokio::test]
-async fn a_feature_is_rolled_out_under_load_wakes_a_phone_and_is_required_with_no_close() {
+async fn a_feature_is_rolled_out_under_load_with_no_close_and_wakes_a_phone() {
     let (shell, (url, pushes)) = (Rehearsal::start("--block-ms 300"), push_gateway());
     let phones = Phones::new(&shell);
     shell.ok("wallet new -w sleeper --relay 1 --balance 0 --wait 90");
-    shell.ok("wallet new -w laggard --relay 0 --wait 90");
     ["p0", "p1"].iter().for_each(|it| drop(shell.ok(&format!("wallet wake-token -w {it} busy"))));
     shell.ok("wallet wake-token -w sleeper zz");
     shell.fails(&format!("wallet wake-token -w sleeper {}", "z".repeat(513)), 2, "at most 512");
-    let turn_on = "deploy feature wake --key signing.key";
     phones.pay_during(|| {
-        let settings = format!("[relay]\npush_gateway = {url:?}");
-        fs::write(shell.path("tallyfern-data/settings.toml"), settings).unwrap();
-        shell.ok("deploy apply");
+        set_gateway(&shell, &url);
         shell.ok("deploy restart relay-0 relay-1.0 relay-1.1");
-        shell.fails(turn_on, 1, "relay-1.2 runs without wake");
+        shell.fails(TURN_ON, 1, "relay-1.2 runs without wake");
         shell.ok("deploy restart relay-1.2");
-        shell.ok(turn_on);
+        shell.ok(TURN_ON);
         shell.ok("deploy apply");
     });
     assert_eq!(phones.settle(), 0);
     shell.sync_until("sleeper", |_| true);
     let status = eventually(|| shell.feed("status", ""));
     let words = Vec::from_iter(status.split_whitespace()).join(" ");
-    assert!(words.contains("FEATURES PHONES none 3 wake 3"), "{status}");
+    assert!(words.contains("FEATURES PHONES none 2 wake 3"), "{status}");
 
+    shell.ok(&format!("wallet pay -w p2 {} 70 --wait 90", shell.invoice("sleeper")));
+    while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
+    assert_eq!(shell.force_closes().await, 0);
+}
+
+#[tokio::test]
+async fn a_wallet_without_a_required_feature_is_warned_then_pays_nothing_and_still_leaves() {
+    let (shell, (url, _pushes)) = (Rehearsal::plan("--block-ms 200 --replicas 1"), push_gateway());
+    set_gateway(&shell, &url);
+    shell.ok("wallet new -w sleeper --relay 1 --balance 0 --wait 90");
+    shell.ok("wallet new -w laggard --relay 0 --wait 90");
+    shell.ok("wallet wake-token -w sleeper zz");
     let invoice = shell.invoice("sleeper");
-    shell.fails(&format!("{turn_on} --require-from 1"), 1, "name a later one");
+    shell.fails(&format!("{TURN_ON} --require-from 1"), 1, "name a later one");
     let require_from = |height| {
-        shell.ok(&format!("{turn_on} --require-from {height}"));
+        shell.ok(&format!("{TURN_ON} --require-from {height}"));
         shell.ok("deploy apply");
     };
     require_from(1_000_000);
     let said = shell.ok(&format!("wallet pay -w laggard {invoice} 70 --wait 90"));
     assert!(said.contains("update this wallet soon: from block 1000000"), "{said}");
-    while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
     shell.sync_until("sleeper", |it| it["spendable"] == 70);
 
     let from = shell.chain().tip().await.unwrap().height + 30;
