@@ -19,5 +19,9 @@ for either, so a tower offers its mates a share for each key that it has had.
 successors before the serial, or a thief could use the serials up. It refuses a chain that leaves the one it knows. A thief
 who reaches a sleeping phone first can still give it a chain of their own. Committing to the next key in advance would stop that, but existing networks made no such commitment.
 
+**Run once on real processes,** in a debug build on a busy machine. 0.6.2 made a rehearsal with a held payment, and this release upgraded it, which left no
+seed in a config. Replacing the keys of both relays and all three towers took 123 s. Meanwhile one phone paid and another synced, 249 times: none failed, and
+the slowest pair of commands took 2.9 s. A payee that had slept since 0.6.2 then collected in 0.4 s. No unit was run under a real systemd.
+
 **Not replaced:** a relay's identity key. Its tickets last as long as their channels, and towers check them when they copy, so the old key would have to stay valid.
 It goes with the channels' keys, when the relay is replaced.

@@ -59,7 +59,7 @@ impl Wallet {
             calls.greeted.insert(link);
         } else if calls.greeted.remove(&link) {
             self.output(Output::Close { link });
-            let Excerpt { pages, .. } = codec::decode(bytes).unwrap_or_default();
+            let Excerpt { pages, .. } = codec::decode_padded(bytes).unwrap_or_default();
             let (name, writer) = (self.diary_keys().name(), &self.account.diary.writer);
             if pages.iter().any(|page| writer.is_by_another(page) && page.is_of(&name)) {
                 self.on_overtaken();

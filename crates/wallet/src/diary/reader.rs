@@ -214,7 +214,8 @@ impl Wallet {
             return self.on_towers_greeting(bytes);
         }
         let (tower, stage, is_quick) = (call.tower, call.stage, now_ms < call.asked_ms + QUICK_MS);
-        let next = codec::decode(bytes).ok().and_then(|it| self.take_excerpt(tower, stage, it));
+        let next =
+            codec::decode_padded(bytes).ok().and_then(|it| self.take_excerpt(tower, stage, it));
         let reader = &mut self.covered().diary.reader;
         let Some(next) = next else {
             reader.fail(link, now_ms);

@@ -212,7 +212,7 @@ impl Wallet {
 
     /// It is empty, unless the tower has a later directory.
     pub(super) fn on_towers_greeting(&mut self, bytes: &[u8]) {
-        codec::decode(bytes).into_iter().for_each(|signed| _ = self.on_directory(&signed));
+        codec::decode_padded(bytes).into_iter().for_each(|signed| _ = self.on_directory(&signed));
     }
 
     pub(crate) fn on_page_uncarried(&mut self, number: u32) {

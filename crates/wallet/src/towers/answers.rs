@@ -32,7 +32,9 @@ impl Wallet {
         let Some((tower, is_first)) = self.towers().direct.on_frame(link) else { return };
         if is_first {
             // It is empty, unless the tower has a later directory.
-            codec::decode(bytes).into_iter().for_each(|signed| _ = self.on_directory(&signed));
+            codec::decode_padded(bytes)
+                .into_iter()
+                .for_each(|signed| _ = self.on_directory(&signed));
             return self.end_silence(tower);
         }
         for answer in frame::messages::<FromTower>(bytes).unwrap_or_default() {

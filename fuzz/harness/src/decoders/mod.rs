@@ -72,6 +72,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     custody::inheritance,
     custody::mark,
     wrapped,
+    text::secrets,
 ];
 
 pub fn decode(input: &[u8]) {

@@ -11,6 +11,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::request::PaymentRequest;
+use tallyfern_wire::secrets::{MAX_LINK_KEYS, ServerSecrets};
 use tallyfern_wire::{PaymentHash, Reference, Tag, codec};
 use tempfile::NamedTempFile;
 
@@ -125,6 +126,14 @@ pub fn configs(dice: &mut Dice) -> Option<()> {
         tallyfern_simchain::Config::read(&file).is_ok(),
     ];
     read.contains(&true).then_some(())
+}
+
+pub fn secrets(dice: &mut Dice) -> Option<()> {
+    let key = format!("'{}',", "ab".repeat(32));
+    let text = format!("seed = {}\nlink_keys = [{}]\n", &key[..66], key.repeat(dice.below(12)));
+    let secrets = ServerSecrets::load(Some(file(&spoiled(text, dice)).path()), None).ok()?;
+    assert!(secrets.link_keys.len() <= MAX_LINK_KEYS);
+    Some(())
 }
 
 pub fn plan_copy(dice: &mut Dice) -> Option<()> {
