@@ -139,7 +139,7 @@ class Node:
     def start(self) -> None:
         with open(self.log, "a") as log:
             self.process = self.rig.spawn(
-                self.name.split("-")[0],
+                self.name.split("-")[0].split(".")[0],
                 "--config",
                 self.config,
                 env=self.env,
