@@ -2,6 +2,7 @@
 
 mod bustle;
 mod connection;
+mod notice;
 mod relay_link;
 mod round_trip;
 mod width;
@@ -224,6 +225,11 @@ impl Wallet {
 
     pub(crate) fn on_relay_frame(&mut self, bytes: &[u8]) {
         let (now_ms, usual) = (self.now_ms, self.account.round_trip);
+        let link = self.relay_link();
+        if self.covered().link.take_delay(bytes, now_ms) {
+            let left = link.filter(|_| self.relay_link().is_none());
+            return left.into_iter().for_each(|link| self.output(Output::Close { link }));
+        }
         self.covered().link.on_frame(bytes, now_ms, usual);
         self.adopt_early_offers();
         let messages = frame::messages(bytes).map_err(|error| error.to_string());

@@ -85,7 +85,8 @@ impl Wallet {
         let is_heard = self.session().is_some() && !self.is_visiting();
         // A restore's own calls to towers bring any later directory, and more would clog a narrow link.
         let is_told = self.is_link_unmeasured() && self.covered().seeking.has_heard_tower;
-        let is_dialled = self.session().is_none() && !self.is_visiting() && !is_told;
+        let is_silent = self.session().is_none() && !self.covered().link.is_in_line();
+        let is_dialled = is_silent && !self.is_visiting() && !is_told;
         let seeking = &mut self.covered().seeking;
         let since = seeking.silent.filter(|it| it.0 == relay).unwrap_or((relay, now_ms));
         seeking.silent = is_dialled.then_some(since);

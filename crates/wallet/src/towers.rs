@@ -179,8 +179,10 @@ impl Wallet {
         let patience_ms = self.relays_share_ms(errand).min(self.owed_patience_ms());
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
         let has_relay = self.session().is_some_and(|session| session.is_named()) && !is_overdue;
-        // With the relay out of reach, owed records still go to the towers directly.
-        let can_go = has_relay || is_overdue || (is_upload && self.covered().link.failures() > 2);
+        // With the relay out of reach or busy, owed records still go to the towers directly.
+        let link = &self.covered().link;
+        let can_go =
+            has_relay || is_overdue || (is_upload && (link.failures() > 2 || link.is_in_line()));
         if !can_go || !self.is_due(due_ms) {
             return;
         }

@@ -28,6 +28,8 @@ pub const MAX_EARLY_OFFERS: usize = 4;
 pub const MAX_WAIVERS: usize = 64;
 /// Room for a push service's token that is sealed to the gateway.
 pub const MAX_WAKE_TOKEN_BYTES: usize = 512;
+/// A phone waits no longer for one `Busy` or `ComeBack`, as their leader may fail meanwhile.
+pub const LONGEST_BUSY_MS: u16 = 20_000;
 
 /// Rides in the handshake's first message. Later releases may add fields at its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,6 +275,11 @@ pub enum ToPhone {
     Features(Features),
     /// Wrapped, with [`Features::WAKE`]. Answers `WakeToken`.
     WakeTokenStored,
+    /// Alone in its frame: the relay lives, and may be silent for this many milliseconds. Ahead of a
+    /// greeting, it has the hello in its line.
+    Busy(u16),
+    /// Alone in its frame, in place of a greeting: the line is full. Dial again in this many milliseconds.
+    ComeBack(u16),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

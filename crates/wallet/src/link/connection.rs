@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use tallyfern_wire::codec;
-use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, SLOW_LINK_MS};
+use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
+use super::notice::Notice;
 use super::width::Width;
 use super::{NARROW_DIAL_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
@@ -15,12 +16,18 @@ use crate::session::Session;
 /// An idle link is pinged ever more rarely, within these bounds. A new leader makes itself known
 /// sooner, and the longest still leaves a payee its 30 s where that news is lost.
 const IDLE_PING_MS: (u64, u64) = (500, 20_000);
+/// Each pause is this many times as long as the link has been idle.
+const IDLE_GROWTH: u64 = 8;
 /// What a link that may carry only 8 kbit/s is given for the next frame, and for what is ahead of it.
 const SLOW_FRAME_MS: u64 = 3000;
 /// There the dial's further hellos, by both ways and to all replicas, are still queued when it is answered.
 const DIAL_REST_MS: u64 = 5000;
 /// On a narrow link, a ping and its pong with their headers take a quarter of a second.
 const NARROW_PING_MS: u64 = 2500;
+/// A relay that was busy so lately may still be. It covers the longest pause between pings.
+const BUSY_MEMORY_MS: u64 = IDLE_PING_MS.1;
+/// What such a relay may add to a pong.
+const BUSY_PONG_MS: u64 = 3000;
 /// More are out at once only if the relay talks and never answers them.
 const MAX_TIMED_PINGS: usize = 16;
 
@@ -41,19 +48,13 @@ pub(super) struct Connection {
     shared_ms: u64,
     /// When a message other than a ping or pong last moved.
     active_ms: u64,
+    /// The relay has said that it may be silent until then.
+    busy_until_ms: u64,
     ping_at_ms: u64,
     /// When each unanswered ping was sent, oldest first.
     pinged_ms: VecDeque<u64>,
     dead_at_ms: Option<u64>,
     letters: usize,
-}
-
-fn announced_bytes(frame: &[u8]) -> Option<u64> {
-    const LONGEST_NOTICE_BYTES: usize = 6;
-    match (frame.len() <= LONGEST_NOTICE_BYTES).then(|| codec::decode(frame))? {
-        Ok(ToPhone::LongFrame(bytes)) => Some(u64::from(bytes).min(MAX_PHONE_FRAME_BYTES as u64)),
-        _ => None,
-    }
 }
 
 impl Connection {
@@ -71,6 +72,7 @@ impl Connection {
             downloaded_ms: 0,
             shared_ms: now_ms + if dial_took_ms >= NARROW_DIAL_MS { DIAL_REST_MS } else { 0 },
             active_ms: now_ms,
+            busy_until_ms: 0,
             ping_at_ms: 0,
             pinged_ms: VecDeque::new(),
             dead_at_ms: None,
@@ -137,21 +139,31 @@ impl Connection {
     }
 
     pub fn on_frame(&mut self, bytes: &[u8], now_ms: u64) {
+        let announced = match Notice::read(bytes) {
+            Some(Notice::Busy { ms }) => return self.on_busy(now_ms + ms),
+            Some(Notice::LongFrame { bytes }) => Some(bytes),
+            _ => None,
+        };
         if bytes != codec::encode(&ToPhone::Pong) {
             self.active_ms = now_ms;
         }
         let idle_ms = now_ms.saturating_sub(self.active_ms);
-        let announced = announced_bytes(bytes);
         match announced {
             Some(_) => self.width.on_notice(now_ms),
             None => self.width.on_frame(bytes.len(), now_ms),
         }
         let least_ms = if self.width.is_narrow() { NARROW_PING_MS } else { IDLE_PING_MS.0 };
-        self.ping_at_ms = now_ms + idle_ms.clamp(least_ms, IDLE_PING_MS.1);
+        let pause_ms = (idle_ms * IDLE_GROWTH).clamp(least_ms, IDLE_PING_MS.1);
+        self.ping_at_ms = (now_ms + pause_ms).max(self.busy_until_ms);
         self.downloaded_ms = announced.map_or(0, |bytes| now_ms + self.transfer_ms(bytes));
         // The relay may speak while the phone's own bytes are still queued.
         let queued_ms = if self.may_be_narrow() { now_ms + SLOW_FRAME_MS } else { 0 };
         (self.uploaded_ms, self.dead_at_ms) = (self.uploaded_ms.min(queued_ms), None);
+    }
+
+    fn on_busy(&mut self, until_ms: u64) {
+        (self.busy_until_ms, self.dead_at_ms) = (until_ms, None);
+        self.ping_at_ms = self.ping_at_ms.max(until_ms);
     }
 
     /// Gives how many there have been.
@@ -184,7 +196,8 @@ impl Connection {
             let upload_ms = self.transfer_ms(frames.iter().map(|frame| frame.len() as u64).sum());
             self.uploaded_ms = self.uploaded_ms.max(now_ms) + upload_ms;
             self.active_ms = now_ms;
-            self.ping_at_ms = self.ping_at_ms.min(now_ms + patience_ms - SERVICE_MS / 2);
+            let overdue_ms = (now_ms + patience_ms - SERVICE_MS / 2).max(self.busy_until_ms);
+            self.ping_at_ms = self.ping_at_ms.min(overdue_ms);
         }
         if self.dead_at_ms.is_none() && self.ping_at_ms <= now_ms {
             frames.push(codec::encode(&ToRelay::Ping));
@@ -192,7 +205,9 @@ impl Connection {
             // It waits only for what is ahead of it, so a phone that keeps talking notices too.
             let clear_ms = self.uploaded_ms.max(self.downloaded_ms).max(self.shared_ms).max(now_ms);
             let download_ms = if self.may_be_narrow() { SLOW_FRAME_MS } else { 0 };
-            self.dead_at_ms = Some(clear_ms + patience_ms + download_ms);
+            let was_busy = self.busy_until_ms > 0 && now_ms < self.busy_until_ms + BUSY_MEMORY_MS;
+            let queue_ms = if was_busy { BUSY_PONG_MS } else { 0 };
+            self.dead_at_ms = Some(clear_ms + patience_ms + download_ms.max(queue_ms));
         }
         frames
     }

@@ -2,12 +2,15 @@
 //!
 //! A dial is never given up here. The next one would have a later hello, which displaces a session
 //! that was about to begin. The transport repeats the same hello, and ends the dial in the end.
+//!
+//! A busy relay says how long to wait. That counts as no failure, and the phone sends nothing meanwhile.
 
 use std::sync::Arc;
 
 use tallyfern_wire::crypto::{DhKey, Secret};
 
 use super::connection::Connection;
+use super::notice::Notice;
 use super::round_trip::GUESS_MS;
 use super::{RoundTrip, SERVICE_MS};
 use crate::LinkId;
@@ -38,11 +41,14 @@ pub(crate) struct RelayLink {
     began_ms: Option<u64>,
     /// By the last connection that could tell.
     is_narrow: bool,
+    /// The relay's last word was that the phone must wait for its greeting.
+    is_in_line: bool,
 }
 
 enum State {
     Waiting { until_ms: u64 },
     Dialling { link: LinkId, since_ms: u64, counted_ms: u64 },
+    InLine { link: LinkId, dial_took_ms: u64, until_ms: u64 },
     Up(Box<Connection>),
 }
 
@@ -60,6 +66,10 @@ impl RelayLink {
     /// Whether a dial or a connection has ended. One that is only overdue may be slow.
     pub fn was_cut(&self) -> bool {
         self.failures > self.silences
+    }
+
+    pub fn is_in_line(&self) -> bool {
+        self.is_in_line
     }
 
     pub fn on_welcome(&mut self) {
@@ -81,7 +91,7 @@ impl RelayLink {
     pub(super) fn id(&self) -> Option<LinkId> {
         match &self.state {
             State::Waiting { .. } => None,
-            State::Dialling { link, .. } => Some(*link),
+            State::Dialling { link, .. } | State::InLine { link, .. } => Some(*link),
             State::Up(connection) => Some(connection.link()),
         }
     }
@@ -127,6 +137,7 @@ impl RelayLink {
             State::Dialling { counted_ms, .. } => {
                 Some(counted_ms + self.patience_ms(DIAL_ROUND_TRIPS, usual))
             }
+            State::InLine { until_ms, .. } => Some(until_ms + self.patience_ms(1, usual)),
             State::Up(connection) => connection.dead_at_ms(),
         }
     }
@@ -135,6 +146,7 @@ impl RelayLink {
     pub(super) fn on_due(&mut self, now_ms: u64) -> Option<LinkId> {
         let link = self.id()?;
         (self.silences, self.failures) = (self.silences + 1, self.failures + 1);
+        self.is_in_line = false;
         if let State::Dialling { counted_ms, .. } = &mut self.state {
             *counted_ms = now_ms;
             return None;
@@ -149,8 +161,33 @@ impl RelayLink {
         self.state = State::Dialling { link, since_ms: now_ms, counted_ms: now_ms };
     }
 
+    /// A link that has had no greeting, and what its dial took without the wait in line.
+    fn answered_dial(&self, now_ms: u64) -> Option<(LinkId, u64)> {
+        match self.state {
+            State::Dialling { link, since_ms, .. } => Some((link, now_ms.saturating_sub(since_ms))),
+            State::InLine { link, dial_took_ms, .. } => Some((link, dial_took_ms)),
+            State::Waiting { .. } | State::Up(_) => None,
+        }
+    }
+
+    /// Takes a frame that puts the greeting off, and tells whether it was one.
+    pub(super) fn take_delay(&mut self, bytes: &[u8], now_ms: u64) -> bool {
+        let Some((link, dial_took_ms)) = self.answered_dial(now_ms) else { return false };
+        self.state = match Notice::read(bytes) {
+            Some(Notice::Busy { ms }) => {
+                State::InLine { link, dial_took_ms, until_ms: now_ms + ms }
+            }
+            Some(Notice::ComeBack { ms }) => State::Waiting { until_ms: now_ms + ms },
+            _ => return false,
+        };
+        self.is_in_line = true;
+        true
+    }
+
     pub(super) fn on_frame(&mut self, bytes: &[u8], now_ms: u64, usual: RoundTrip) {
-        if let State::Dialling { link, since_ms, .. } = self.state {
+        if let Some((link, took_ms)) = self.answered_dial(now_ms) {
+            let since_ms = now_ms.saturating_sub(took_ms);
+            self.is_in_line = false;
             self.state = State::Up(Box::new(Connection::new(link, since_ms, now_ms, usual)));
         }
         let connection = self.connection_mut().expect("frames come only on a dialled link");
@@ -167,6 +204,7 @@ impl RelayLink {
         let delay_ms = (FIRST_RETRY_MS << doublings).min(MAX_RETRY_MS);
         let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
         (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
+        self.is_in_line = false;
     }
 
     /// A relay that has broken the protocol gets no quick retries.
@@ -176,12 +214,13 @@ impl RelayLink {
 
     pub(super) fn start_afresh(&mut self) {
         (self.state, self.failures, self.began_ms) = (State::default(), 0, None);
+        self.is_in_line = false;
     }
 
     pub(super) fn check(&self, wake_at_ms: Option<u64>, usual: RoundTrip) -> Result<(), Broken> {
         let look_ms = match &self.state {
             State::Waiting { .. } => return Ok(()),
-            State::Dialling { .. } => self.due_ms(usual),
+            State::Dialling { .. } | State::InLine { .. } => self.due_ms(usual),
             State::Up(connection) => Some(connection.next_look_ms()),
         };
         holds(wake_at_ms.is_some() && wake_at_ms <= look_ms, "a silent relay will be noticed")?;
