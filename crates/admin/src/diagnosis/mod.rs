@@ -16,6 +16,10 @@ pub struct Diagnosis {
     pub service: Service,
     /// Causes come before their symptoms. Empty if all is well.
     findings: Vec<Finding>,
+    /// Bad links that a follower stands in for. They are not problems, as a stranger can cause one.
+    pub detours: Vec<String>,
+    /// Why each leader that was handed the lead has it.
+    pub moves: Vec<String>,
 }
 
 /// All problems of one kind.
@@ -31,7 +35,13 @@ pub struct Finding {
 
 impl Diagnosis {
     pub(crate) fn of(overview: &Overview, places: &Places) -> Self {
-        let mut diagnosis = Self { service: Service::of(overview), findings: Vec::new() };
+        let mut diagnosis = Self { service: Service::of(overview), ..Self::default() };
+        for relay in &overview.relays {
+            let Some((place, leader)) = relay.leader.zip(relay.leader_status()) else { continue };
+            let named = |words: &String| format!("{} {words}", relay.replicas[place].node);
+            diagnosis.detours.extend(leader.detours.iter().map(named));
+            diagnosis.moves.extend(leader.took_over.iter().map(named));
+        }
         problems::find(overview, places, &mut diagnosis);
         diagnosis
     }
@@ -65,6 +75,11 @@ impl Diagnosis {
 
     pub fn is_well(&self) -> bool {
         self.findings.is_empty()
+    }
+
+    /// For a network with no problem.
+    pub fn all_clear(&self) -> &'static str {
+        if self.detours.is_empty() { "All is well" } else { "A link needs a detour" }
     }
 
     pub fn is_urgent(&self) -> bool {

@@ -94,11 +94,13 @@ fn page(overview: &Overview) -> String {
 
 /// It comes last, so that it stays on the screen.
 fn verdict(diagnosis: &Diagnosis) -> String {
+    let notes = diagnosis.moves.iter().chain(&diagnosis.detours).map(|it| harmless(it) + ".\n");
+    let head = String::from_iter(notes) + &diagnosis.service.to_string();
     if diagnosis.is_well() {
-        return format!("{}\nAll is well.", diagnosis.service);
+        return format!("{head}\n{}.", diagnosis.all_clear());
     }
     let findings = Vec::from_iter(diagnosis.findings().iter().map(finding));
-    format!("{}\n\nProblems:\n{}", diagnosis.service, findings.join("\n"))
+    format!("{head}\n\nProblems:\n{}", findings.join("\n"))
 }
 
 fn finding(Finding { problems, effect, action, .. }: &Finding) -> String {

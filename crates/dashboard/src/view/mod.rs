@@ -33,10 +33,12 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
             (towers::tile(overview))
             (cases.tile())
         }
+        (notes("Detours", &overview.diagnosis.detours))
         (sites(&overview.sites))
         .pair { (payments::plots(trend)) }
         .pair { (payments::held(overview)) (cases.section()) }
         (relays::section(overview, trend))
+        (notes("Leaders that took over", &overview.diagnosis.moves))
         (towers::section(overview))
     };
     frame(&format!("network: {verdict}"), content)
@@ -65,7 +67,8 @@ fn frame(title: &str, content: Markup) -> String {
 
 fn verdict(diagnosis: &Diagnosis) -> (Tone, String) {
     if diagnosis.is_well() {
-        return (Tone::Good, "All is well".into());
+        let tone = if diagnosis.detours.is_empty() { Tone::Good } else { Tone::Warning };
+        return (tone, diagnosis.all_clear().into());
     }
     let tone = if diagnosis.is_urgent() { Tone::Bad } else { Tone::Warning };
     (tone, count(diagnosis.findings().len() as u64, "problem"))
@@ -99,6 +102,13 @@ fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
             } }
         }
     } }
+}
+
+fn notes(title: &str, notes: &[String]) -> Markup {
+    html! { @if !notes.is_empty() { section {
+        h2 { (title) }
+        ul { @for note in notes { li { (note) } } }
+    } } }
 }
 
 fn sites(sites: &[SiteView]) -> Markup {

@@ -33,13 +33,14 @@ pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
         _ => format!("p50 {p50}"),
     };
     let per_s = rate(work.delivered as f64 / length_s.max(1.0));
-    let delivered = format!("{} in {}", grouped(work.delivered), span(length_s));
+    let (longer, length) = trend.within(SPAN);
+    let delivered = format!("{} in {}", grouped(longer.delivered), span(length.as_secs_f64()));
     let held: Tally = leaders(overview).flat_map(|it| &it.held).map(|band| band.payments).sum();
     let is_whole = leaders(overview).count() == overview.relays.len();
     let worth = format!("worth {}{}", brief(held.amount), if is_whole { "" } else { " or more" });
     html! {
-        (tile("Wake to paid, p99", tone, &p99, &wakes))
-        (tile("Delivered a second", Tone::Plain, &per_s, &delivered))
+        (tile("Wake to paid now, p99", tone, &p99, &wakes))
+        (tile("Delivered a second now", Tone::Plain, &per_s, &delivered))
         (tile("Held payments", Tone::Plain, &grouped(held.count), &worth))
     }
 }

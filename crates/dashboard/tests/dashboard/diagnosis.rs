@@ -80,3 +80,14 @@ fn what_no_node_can_tell_is_called_unknown() {
     (0..3).for_each(|at| nodes.stop(&format!("relay-0.{at}")));
     assert_eq!(nodes.diagnosis().service.paid, Paid::Unknown);
 }
+
+#[test]
+fn a_detour_is_no_problem_and_is_not_called_well() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| {
+        it.detours = vec!["reaches tower-1 through replica 2".into()]
+    });
+    let page = page_of(&nodes);
+    assert!(page.contains("relay-0.0 reaches tower-1 through") && !page.contains("All is well"));
+    assert!(nodes.problems().is_empty());
+}
