@@ -25,5 +25,9 @@ a wallet is also handed the TOML file, whose unknown keys it could not encode ag
 **The towers' wrapping key** had the version in it, so that an old tower would not vouch for a record that it could not read. It now has a
 new purpose string, which shuts out towers of 0.6.2 and earlier. A later kind of record must wait for its feature to be on.
 
+**Two tests changed.** `strangers_lose_their_connections_while_honest_phones_pay` expected the chain to hang up on bytes after a request, which it
+now skips. It now follows that request with one of no kind, and `a_later_releases_request_is_refused_and_its_further_fields_are_skipped` guards the new rule.
+`a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced` now hands the wallet its directory, as no server that it knows is left to do so.
+
 **A required feature** stops only new payments. Refusing the session would have left an outdated wallet a close on chain, with its
 window and fees, and would have refunded what it is owed.

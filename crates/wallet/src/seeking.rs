@@ -258,7 +258,7 @@ impl Wallet {
     pub(crate) fn on_source_frame(&mut self, link: LinkId, bytes: &[u8]) {
         let is_tower = self.covered().seeking.round.calls[&link].is_tower();
         let signed: Option<SignedDirectory> = if is_tower {
-            codec::decode(bytes).ok()
+            codec::decode_padded(bytes).ok()
         } else {
             let messages: Vec<ToPhone> = frame::messages(bytes).unwrap_or_default();
             // A directory comes before either, and perhaps in a later frame than this.

@@ -83,10 +83,12 @@ async fn junk(relay: &Target, tower: &Target, chain: &str) {
             expect_close_after(&target.address, &opening).await;
         }
         expect_close_after(chain, &junk).await;
-        // Each kind of request, with more after it than any takes.
+        // Each kind of request, with more after it than any takes. That may pass for a later
+        // release's fields, so a request of no kind follows.
         let request = [&[seed as u8 % 8], &junk[..]].concat();
         let length = (request.len() as u32).to_be_bytes();
-        expect_close_after(chain, &[&b"TFCHAIN\x01"[..], &length, &request].concat()).await;
+        let bytes = [&b"TFCHAIN\x01"[..], &length, &request, &length, &[0x7f], &junk].concat();
+        expect_close_after(chain, &bytes).await;
     }
     expect_close_after(chain, b"TFCHAIN\x01\xff\xff\xff\xff").await;
     for target in [relay, tower] {
