@@ -9,7 +9,8 @@ import random
 import select
 import socket
 import struct
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Self
 
 BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 FIELD = 2**256 - 2**32 - 977
@@ -53,17 +54,37 @@ def dial(addresses: str, timeout: float) -> socket.socket:
     return links[0]
 
 
+class NoAnswerError(OSError):
+    pass
+
+
+class Link:
+    """One connection, for any number of requests."""
+
+    def __init__(self, address: str, timeout: float, magic: bytes = b"TFCHAIN") -> None:
+        self.socket, self.greeting = dial(address, timeout), magic + b"\1"
+        self.stream = self.socket.makefile("rb")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stream.close()
+        self.socket.close()
+
+    def ask(self, request: bytes) -> Reader:
+        greeting, self.greeting = self.greeting, b""
+        self.socket.sendall(greeting + struct.pack(">I", len(request)) + request)
+        size = int.from_bytes(self.stream.read(len(greeting) + 4)[len(greeting) :], "big")
+        answer = self.stream.read(size)
+        if len(answer) < size or answer[:1] != b"\0":
+            raise NoAnswerError("the chain gave no answer, or refused")
+        return Reader(answer[1:])
+
+
 def ask(address: str, request: bytes, magic: bytes = b"TFCHAIN") -> Reader:
-    with (
-        dial(address, timeout=2 if request == b"\0" else 20) as link,
-        link.makefile("rb") as stream,
-    ):
-        link.sendall(magic + b"\1" + struct.pack(">I", len(request)) + request)
-        head = stream.read(12)
-        answer = Reader(stream.read(int.from_bytes(head[8:], "big")))
-    if len(head) < 12 or answer.read(1) != b"\0":
-        raise OSError("the chain gave no answer, or refused")
-    return answer
+    with Link(address, 2 if request == b"\0" else 20, magic) as link:
+        return link.ask(request)
 
 
 def tip(address: str) -> int:
@@ -81,8 +102,17 @@ def coins(address: str, taproot: str) -> list[int]:
     return [(answer.blob(), answer.varint(), answer.varint())[2] for _ in range(answer.varint())]
 
 
-def reorg(control: str, depth: int) -> None:
-    ask(control, b"\3" + varint(depth), b"TFMINER")
+def mine(control: str, count: int) -> None:
+    ask(control, b"\0" + varint(count), b"TFMINER")
+
+
+def flood(control: str, txs: int, count: int, fee: float) -> None:
+    ask(control, b"\2" + varint(txs) + varint(count) + struct.pack("<d", fee), b"TFMINER")
+
+
+def reorg(control: str, depth: int) -> int:
+    """Gives the height of the last block that it replaced."""
+    return ask(control, b"\3" + varint(depth), b"TFMINER").varint()
 
 
 def set_block_ms(control: str, ms: int) -> None:
@@ -166,19 +196,59 @@ def grants(address: str) -> list[tuple[int, str]]:
     ]
 
 
-def raw_transactions(address: str) -> list[tuple[bytes, int]]:
-    """Every transaction of a chain that has no reorg meanwhile, with its height."""
-    found, height, last, partial = [], 0, bytes(32), b"\0"
-    while True:
-        page = ask(address, b"\6" + varint(height) + b"\x20" + last + partial)
+@dataclass
+class Block:
+    height: int
+    hash: bytes
+    txs: list[bytes]
+
+    def summary(self) -> dict[str, Any]:
+        contents = hashlib.sha256(b"".join(self.txs)).hexdigest()[:16]
+        return {"height": self.height, "hash": self.hash.hex(), "contents": contents}
+
+    def faucet_ids(self) -> list[str]:
+        """A grant's one input spends nothing, and its script is the request's id."""
+        return [raw[43:75].hex() for raw in self.txs if raw[5:37] == bytes(32)]
+
+
+class Follower:
+    """Reads the chain from its first block, a page at a time."""
+
+    def __init__(self) -> None:
+        self.height, self.hash = 0, bytes(32)
+        self.partial: Block | None = None
+
+    def read_page(self, link: Link) -> tuple[list[Block], bool]:
+        """The blocks that the page completes, and whether it ends at the tip."""
+        held = self.partial
+        resume = b"\1\x20" + held.hash + varint(len(held.txs)) if held else b"\0"
+        page = link.ask(b"\6" + varint(self.height) + b"\x20" + self.hash + resume)
         if page.varint() != 1:
-            raise OSError("the chain was rewound while it was read")
+            self.height, self.hash, self.partial = page.varint(), page.blob(), None
+            return [], False
+        found = []
         for _ in range(page.varint()):
-            block, first, count = page.blob(), page.varint(), page.varint()
-            found += [(page.blob(), height + 1) for _ in range(count)]
+            name, first, count = page.blob(), page.varint(), page.varint()
+            txs = self.partial.txs[:first] if self.partial else []
+            self.partial = Block(self.height + 1, name, txs + [page.blob() for _ in range(count)])
             if page.varint():
-                height, last, partial = height + 1, block, b"\0"
-            else:
-                partial = b"\1\x20" + block + varint(first + count)
-        if page.varint():
-            return found
+                found.append(self.partial)
+                self.height, self.hash, self.partial = self.height + 1, name, None
+        return found, bool(page.varint())
+
+
+def blocks(address: str) -> list[Block]:
+    found: list[Block] = []
+    follower, is_at_tip = Follower(), False
+    with Link(address, 20) as link:
+        while not is_at_tip:
+            page, is_at_tip = follower.read_page(link)
+            found += page
+            if follower.height != len(found) or not (page or follower.partial or is_at_tip):
+                raise OSError("the chain was rewound while it was read, or its blocks end early")
+    return found
+
+
+def raw_transactions(address: str) -> list[tuple[bytes, int]]:
+    """Every transaction, with its height."""
+    return [(raw, block.height) for block in blocks(address) for raw in block.txs]

@@ -179,6 +179,11 @@ class Node:
             return bool((status.get("replica") or {}).get("replicas_in_step"))
         return bool(status.get("leader"))
 
+    def mate_away(self) -> object:
+        """The index of the replica that this one has marked as away, if any."""
+        status = self.status()
+        return (status["replica"] if status.get("role") == "chain" else status).get("replica_away")
+
     def back_up(self) -> None:
         send([self], signal.SIGSTOP)
         time.sleep(0.05)
@@ -224,18 +229,21 @@ class Cluster:
             "--first-port",
             21000,
         )
-        rig.is_deployed = True
-        rig.must("deploy", "apply")
-        self.nodes = {
-            path.stem: Node(rig, path) for path in sorted(rig.dir.glob("net/hosts/*/config/*.toml"))
-        }
-        miners = self.service("chain")
-        self.chain = ",".join(node.settings["listen"] for node in miners)
-        self.control = ",".join(f"{subnet}.2:{20999 - n}" for n in range(len(miners)))
+        self.subnet = subnet
+        self.apply()
         self.faults: list[dict[str, Any]] = []
         self.commands: set[Callable[[str], None]] = set()  # Each harms one that runs.
         self.height = chain.tip(self.chain)
         rig.thread(self.watch_height)
+
+    def apply(self) -> None:
+        self.rig.is_deployed = True
+        self.rig.must("deploy", "apply")
+        configs = sorted(self.rig.dir.glob("net/hosts/*/config/*.toml"))
+        self.nodes = {path.stem: Node(self.rig, path) for path in configs}
+        miners = self.service("chain")
+        self.chain = ",".join(node.settings["listen"] for node in miners)
+        self.control = ",".join(f"{self.subnet}.2:{20999 - n}" for n in range(len(miners)))
 
     def watch_height(self) -> None:
         while not self.rig.is_closed:

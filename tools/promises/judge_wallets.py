@@ -594,7 +594,7 @@ class WalletsJudge:
         for name in record["deaths"]:
             v.broke("P24", "a node died by itself", name)
         for step in record["steps"]:
-            promise = "P25" if step["step"] == "restart" else "P26"
+            promise = {"restart": "P25", "rotate": "P36"}.get(step["step"].split()[0], "P26")
             v.check(promise, step["code"] == 0, "an operator's step failed", str(step))
             for call in (
                 c

@@ -46,6 +46,43 @@ def upgrade(cluster: Cluster) -> None:
     time.sleep(LENGTH_S / 6)
 
 
+def upgrade_by_deploy(cluster: Cluster) -> None:
+    """The changelog's own commands, which give the chain three replicas. Its first is then lost."""
+    rig = cluster.rig
+    time.sleep(LENGTH_S / 3)
+    with cluster.fault("upgrade", list(cluster.nodes.values()), is_outage=True):
+        send(list(cluster.nodes.values()), signal.SIGKILL)
+        rig.binary = rig.new_binary
+        time.sleep(1)
+        for strike in cluster.commands.copy():
+            strike("kill")
+        rig.must("deploy", "replicate-chain")
+        cluster.apply()
+        cluster.adopt()
+    time.sleep(LENGTH_S / 3)
+    with cluster.fault("empty", [first := cluster.nodes["chain.0"]], is_outage=False):
+        send([first], signal.SIGKILL)
+        shutil.rmtree(first.data)
+        time.sleep(LENGTH_S / 2)
+        first.start()
+
+
+def lose_mempools(cluster: Cluster) -> None:
+    """The chain's leader fails just after a reorg or in a flood, so all that waited is lost."""
+    rng, miners, end = cluster.rig.rng("mempools"), cluster.service("chain"), cluster.rig.now()
+    while cluster.rig.now() < end + LENGTH_S:
+        time.sleep(rng.uniform(5, 10))
+        leader = next((node for node in miners if node.leads()), miners[0])
+        with cluster.fault("failover", [leader], is_outage=False) as fault:
+            if depth := rng.choice([0, 1, 1, 2]):
+                chain.reorg(cluster.control, depth)
+            else:
+                chain.flood(cluster.control, 2500, 4, 3)
+                time.sleep(2)
+            fault["detail"] = f"a reorg of {depth}" if depth else "a flood"
+            cluster.strike(rng.choice(["kill", "kill", "pause"]), [leader], leader, rng)
+
+
 def reorg_deeply(cluster: Cluster) -> None:
     """Openings, splices, closes and trunks' fundings are all undone."""
     for depth in cluster.rig.rng("reorgs").sample([12, 25], 2) + [50, 90]:
@@ -150,7 +187,7 @@ def restart_in_pair(cluster: Cluster, relay: str, rng: random.Random) -> None:
         node.back_up()
     with cluster.fault("pair", [third], is_outage=False) as fault:
         send([third], signal.SIGSTOP if is_paused else signal.SIGKILL)
-        wait_until(cluster, lambda: all(it.status().get("replica_away") is not None for it in pair))
+        wait_until(cluster, lambda: all(it.mate_away() is not None for it in pair))
         time.sleep(1)
         for disk in rng.sample(["kept", "old", "empty", "both"], 4):
             victims = pair if disk == "both" else [leader_or_any(pair, rng)]
@@ -197,6 +234,8 @@ def cut_powers(cluster: Cluster) -> None:
 
 ORDEALS = {
     "upgrade": upgrade,
+    "upgrade-by-deploy": upgrade_by_deploy,
+    "lost-mempools": lose_mempools,
     "deep-reorgs": reorg_deeply,
     "full-disks": fill_disks,
     "power-cuts": cut_powers,

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 import breaches
+import chain_replicas
 import cut_short
 import first_start
 import fleet
@@ -31,25 +32,28 @@ import selftest
 import sick_leaders
 import wallets
 from cluster import Rig
+from judge_chain import ChainJudge
 from judge_fleet import FleetJudge
 from judge_wallets import WalletsJudge
 from ordeals import ORDEALS
 from verdict import Verdict
 
+CHAINS = ["chain-replicas", "old-chain"]
 WAVES = [
-    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone"],
-    ["wallets", "operator", "slow", "breach"],
+    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone", *CHAINS],
+    ["wallets", "operator", "rotation", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
     ["slow-towers", "cut-short", "slow-leader", "leader-disk", "leader-log", "paired-fleet"],
 ]
-NEED_OLD = ("upgrade", "old-channels")
+NEED_OLD = ("upgrade", "upgrade-by-deploy", "old-channels", "old-chain")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
 EXTRA_PARTS = ["outage", *fleet.REPROS]
 PARTS = DEFAULT_PARTS + EXTRA_PARTS
 PLAYERS = dict.fromkeys(["probes", "leaving", "requests", "undone-leave"], probes.play)
-PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
+PLAYERS |= dict.fromkeys(["wallets", *wallets.OPERATIONS, *ORDEALS], wallets.play)
+PLAYERS |= dict.fromkeys(CHAINS, chain_replicas.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
@@ -61,6 +65,8 @@ def judge(part: str, record: dict[str, Any]) -> Verdict:
     if "observations" in record:
         for observation in record["observations"]:
             verdict.check(*observation)
+    elif "tips" in record:
+        ChainJudge(record, verdict).judge()
     else:
         (WalletsJudge if "calls" in record else FleetJudge)(record, verdict).judge()
     return verdict
@@ -130,7 +136,7 @@ def main() -> int:
     parser.add_argument(
         "--old-binary",
         type=lambda path: Path(path).resolve(strict=True),
-        help="an earlier release, for the parts `upgrade` and `old-channels`",
+        help=f"an earlier release, for the parts {', '.join(NEED_OLD)}",
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
@@ -152,7 +158,7 @@ def main() -> int:
     args = parser.parse_args()
     if args.binary and not args.old_binary and set(NEED_OLD) & set(args.parts):
         if args.parts is not DEFAULT_PARTS:
-            parser.error("the parts `upgrade` and `old-channels` need --old-binary")
+            parser.error(f"the parts {', '.join(NEED_OLD)} need --old-binary")
         args.parts = [part for part in args.parts if part not in NEED_OLD]
     out = (args.judge or args.out or Path(tempfile.mkdtemp(prefix="tallyfern-promises-"))).resolve()
     failures: list[str] = []

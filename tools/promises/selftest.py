@@ -36,6 +36,21 @@ def bump(line: Line, key: str, by: int) -> None:
     line[key] += by
 
 
+def repeat_an_old_tip(r: Record) -> None:
+    """The block before the last, just after the last was heard."""
+    last = max(r["tips"], key=lambda tip: tip["height"])
+    r["tips"].append(r["final"][-2] | {"start": last["end"] + 0.001, "end": last["end"] + 0.002})
+
+
+def make_up_a_reorg(r: Record) -> None:
+    at = r["faults"][-1]["start"]
+    r["reorgs"].append({"start": at, "end": at, "above": 0, "top": 1, "is_answered": True})
+
+
+def lose_a_grant(r: Record) -> None:
+    r["minted"].remove(pick(r["grants"], is_answered=True)["id"])
+
+
 def deliver_a_refund(r: Record) -> None:
     """To a payee that first woke after the cutoff."""
     woke = {e["phone"]: e for e in reversed(r["history"]) if e["ev"] == "online"}
@@ -517,6 +532,31 @@ LIES: list[Lie] = [
         lambda r: [call["lines"].append({"kind": "waiting"}) for call in r["calls"]],
     ),
     ("operator", "P26", "an operator's step failed", lambda r: r["steps"][1].update(code=1)),
+    ("rotation", "P36", "an operator's step failed", lambda r: r["steps"][0].update(code=1)),
+    (
+        "rotation",
+        "P36",
+        "a payment was stopped",
+        lambda r: [call["lines"].append({"kind": "waiting"}) for call in r["calls"]],
+    ),
+    ("chain-replicas", "P35", "a stale tip", repeat_an_old_tip),
+    ("chain-replicas", "P35", "a block was undone", lambda r: r["final"][-9].update(hash="00")),
+    ("old-chain", "P35", "a block was undone", lambda r: r["final"][0].update(hash="00")),
+    ("chain-replicas", "P35", "a block was undone", lambda r: r["reorgs"].clear()),
+    ("chain-replicas", "P35", "a reorg was undone", make_up_a_reorg),
+    (
+        "chain-replicas",
+        "P35",
+        "a block's transactions changed",
+        lambda r: r["final"][0].update(contents=""),
+    ),
+    ("chain-replicas", "P35", "a grant was not mined once", lose_a_grant),
+    (
+        "chain-replicas",
+        "P35",
+        "a grant was not mined once",
+        lambda r: r["minted"].append(pick(r["grants"], is_answered=True)["id"]),
+    ),
 ]
 
 

@@ -38,6 +38,8 @@ PROMISES = {
     "P32": "a payment that is only held is back at its cutoff, also after a close",
     "P33": "a pair of replicas serves on, through a restart of either",
     "P34": "the loss of one site stops no payment",
+    "P35": "the chain's replicas undo no block, and give no stale tip",
+    "P36": "keys are replaced while payments go on, also if that is cut short",
 }
 
 

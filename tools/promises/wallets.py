@@ -525,6 +525,29 @@ def operate(cluster: Cluster, record: dict[str, Any]) -> None:
         )
 
 
+def rotate(cluster: Cluster, record: dict[str, Any]) -> None:
+    """Every key of docs/keys.md. Each command is killed twice, and then given again."""
+    rig, rng = cluster.rig, cluster.rig.rng("rotations")
+    for names in (
+        ["relay-0", "tower-0"],
+        ["authority", "--new-key", str(rig.dir / "signing-2.key")],
+        ["relay-1", "tower-1", "tower-2", "--key", str(rig.dir / "signing-2.key")],
+    ):
+        start = rig.now()
+        for most_s in (1, 20):
+            quiet = subprocess.DEVNULL
+            child = rig.spawn("deploy", "rotate", *names, stdout=quiet, stderr=quiet)
+            time.sleep(rng.uniform(0, most_s))
+            child.kill()
+            child.wait()
+        code, output = rig.tool("deploy", "rotate", *names)
+        step = {"step": f"rotate {names[0]}", "code": code, "output": output[-300:]}
+        record["steps"].append(step | {"start": start, "end": rig.now()})
+
+
+OPERATIONS = {"operator": operate, "rotation": rotate}
+
+
 def count_grants(cluster: Cluster, record: dict[str, Any]) -> None:
     """A history cannot say how often the faucet paid: a coin that leaves can be deposited again."""
     grants = chain.grants(cluster.chain)
@@ -538,7 +561,7 @@ def count_grants(cluster: Cluster, record: dict[str, Any]) -> None:
 
 
 def play(rig: Rig, name: str) -> dict[str, Any]:
-    has_faults, record, over = name != "operator", new_record(), threading.Event()
+    has_faults, record, over = name not in OPERATIONS, new_record(), threading.Event()
     cluster = Cluster(rig, relays=3 if name == "wallets" else 2, block_ms=1000)
     habits = ["merchant"] + ["sleeper"] * 2 + ["trader"] * 9
     if name in ORDEALS:
@@ -576,7 +599,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
             ]
             time.sleep(125)
         else:
-            operate(cluster, record)
+            OPERATIONS[name](cluster, record)
         over.set()
         for thread in threads:
             thread.join()
