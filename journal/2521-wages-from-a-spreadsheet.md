@@ -24,3 +24,9 @@ Of 125 variants of two files, none was misread. 71 gave the same report, 12 diff
 Among those are amounts such as `1.25E+03`, which a spreadsheet has rounded.
 
 The currency is optional in the directory, so older ones keep their signatures. A running network cannot yet be given one.
+
+## A payroll of 5,000 and a lost machine
+
+Four times a daemon was killed while its rows were being delivered, its wallet deleted and restored, and the file paid again. Three reruns ordered nothing. Before the fourth, the relay had rejected 2,534 rows,
+as it still counted the payments of channels that had just closed. The rerun ordered the 2,472 of them whose rejection had not reached the diary. The payee had each row at most once.
+So a key that was rejected just before the loss can be paid by its repeat.

@@ -31,6 +31,6 @@ pub use door::{Caller, Door};
 pub use following::follow;
 pub use http::openapi;
 pub use office::Office;
-pub use refusal::Refusal;
+pub use refusal::{Refusal, Shortfall};
 pub use seat::Seat;
 pub use values::{Key, Time, Units};

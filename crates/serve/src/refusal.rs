@@ -7,6 +7,8 @@ use tallyfern_wallet::phone::Error;
 use tallyfern_wallet::{FundsError, PayError};
 use utoipa::ToSchema;
 
+use crate::Units;
+
 /// No money has moved, unless the code is `storage`.
 #[derive(Clone, Debug, Serialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
@@ -18,6 +20,28 @@ pub struct Refusal {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(required = false)]
     rows: Vec<RowFault>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shortfall: Option<Shortfall>,
+}
+
+/// It comes with `too_little_money`.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+pub struct Shortfall {
+    /// With fees.
+    pub needed: Units,
+    pub spendable: Units,
+}
+
+impl Shortfall {
+    pub fn of(error: &Error) -> Option<Self> {
+        match *error {
+            Error::Pay(PayError::Funds { needed, spendable })
+            | Error::Funds(FundsError::Funds { needed, spendable }) => {
+                Some(Self { needed: Units(needed), spendable: Units(spendable) })
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -53,7 +77,7 @@ pub struct RowFault {
 
 impl Refusal {
     pub(crate) fn new(code: Code, message: impl Display) -> Self {
-        Self { code, message: message.to_string(), rows: Vec::new() }
+        Self { code, message: message.to_string(), rows: Vec::new(), shortfall: None }
     }
 
     pub(crate) fn invalid(message: impl Display) -> Self {
@@ -81,11 +105,15 @@ impl Refusal {
         let Some(code) = code else { return Ok(values) };
         let (faulty, all) = (faults.len(), faults.len() + values.len());
         let message = format!("nothing was paid, as {faulty} of {all} rows cannot be");
-        Err(Self { code, message, rows: faults })
+        Err(Self { rows: faults, ..Self::new(code, message) })
     }
 
     pub(crate) fn code(&self) -> Code {
         self.code
+    }
+
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        self.shortfall
     }
 
     pub fn rows(&self) -> &[RowFault] {
@@ -116,7 +144,7 @@ impl From<Error> for Refusal {
             Error::UnknownChannel(_) => Code::NotFound,
             _ => Code::NotReady,
         };
-        Self::new(code, error)
+        Self { shortfall: Shortfall::of(&error), ..Self::new(code, error) }
     }
 }
 

@@ -131,7 +131,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
 /// The commands that run in the daemon if there is one, and else in their own process.
 async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyhow::Result<()> {
     let printer = online.printer;
-    match command {
+    let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
         Command::PayBatch(options) => batch::pay(online, input, options).await,
         Command::Sync { stay, .. } => sync(online, *stay).await,
@@ -146,7 +146,8 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
             chain::close(online, *unchecked, *channel).await
         }
         _ => unreachable!("only these have a budget"),
-    }
+    };
+    outcome.map_err(|error| printer.in_currency(error))
 }
 
 /// What only the command's own process can read.

@@ -4,11 +4,13 @@ use std::cell::OnceCell;
 use std::fmt::Display;
 use std::io;
 
-use tallyfern_serve::Caller;
+use anyhow::anyhow;
+use tallyfern_serve::{Caller, Refusal, Shortfall};
 use tallyfern_wallet::Event;
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{AmountError, Currency, TypedAmount, shown};
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::request::RequestError;
 
 use super::line::Line;
 use super::serving::Said;
@@ -52,6 +54,24 @@ impl Printer {
 
     pub fn worth_if_any(&self, typed: &Option<TypedAmount>) -> Result<Option<Amount>, AmountError> {
         typed.as_ref().map(|it| self.worth(it)).transpose()
+    }
+
+    /// The wallet's own errors count in the smallest unit.
+    pub fn in_currency(&self, error: anyhow::Error) -> anyhow::Error {
+        let shortfall = error.downcast_ref().and_then(Refusal::shortfall);
+        match (shortfall.or(error.downcast_ref().and_then(Shortfall::of)), error.downcast_ref()) {
+            _ if self.currency().is_none() => error,
+            (Some(Shortfall { needed, spendable }), _) => {
+                let [needed, spendable] = [needed, spendable].map(|it| self.money(it.0));
+                anyhow!(
+                    "too little money: this needs {needed} with fees, and {spendable} can be spent"
+                )
+            }
+            (_, Some(&RequestError::OtherAmount { asked, given })) => {
+                anyhow!("the request asks for {}, not {}", self.money(asked), self.money(given))
+            }
+            _ => error,
+        }
     }
 
     pub fn line(&self, line: &Line) {

@@ -47,6 +47,7 @@ struct Info {
     /// Where coins are sent for a deposit.
     address: String,
     last_event: u64,
+    /// Empty unless the token may read.
     webhooks: Vec<WebhookStatus>,
     /// The caller's own.
     token: Token,
@@ -64,7 +65,8 @@ async fn get_info(
     let info = desk.with_phone(|office, phone| {
         let (wallet, currency) = (phone.wallet(), phone.directory().currency.as_ref());
         let outage = phone.relay_outage().or(phone.chain_outage()).map(|it| it.cause.clone());
-        let webhooks = webhooks::list(office)?.into_iter().map(|it| it.status(office));
+        let webhooks = if token.may.contains(&Read) { webhooks::list(office)? } else { Vec::new() };
+        let webhooks = webhooks.into_iter().map(|it| it.status(office));
         Ok(Info {
             version: env!("CARGO_PKG_VERSION"),
             network: hex::encode(phone.directory().authority.0),

@@ -54,3 +54,23 @@ impl Office {
         Ok(self.connection.execute(delete, [time.unix_ms()]).map(drop)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::events::{EventKind, Subject};
+    use crate::office::tests::office;
+
+    #[test]
+    fn forgetting_leaves_no_gap_though_the_clock_was_set_back() {
+        let (office, _folder) = office();
+        for unix_ms in [10, 20, 90, 30, 95] {
+            let (time, kind) = (Time::from_unix_ms(unix_ms), EventKind::Opened);
+            let event = Event { number: 0, time, kind, subject: Subject::default() };
+            office.add_event(&unix_ms.to_be_bytes(), &event).unwrap();
+        }
+        office.forget_events_before(Time::from_unix_ms(50)).unwrap();
+        let kept: Vec<_> = office.events(0, 9).unwrap().iter().map(|it| it.number).collect();
+        assert_eq!((kept, office.last_event().unwrap()), (vec![3, 4, 5], 5));
+    }
+}

@@ -124,7 +124,7 @@ fn a_file_is_checked_whole_and_only_refunded_rows_are_sent_again() {
     };
     let run = "wallet pay-batch -w alice w.csv --batch w1 --wait 90";
     save("@;9000\n@;1000");
-    shell.fails(run, 1, "too little money");
+    shell.fails(run, 1, "too little money: this needs 10,010.02 KES");
     save("@;10,50\n@;10,5\n@;20");
     shell.fails(run, 1, "1 of 3 rows");
     save("@;10,50\n@;20");
