@@ -29,4 +29,4 @@ The currency is optional in the directory, so older ones keep their signatures. 
 
 Four times a daemon was killed while its rows were being delivered, its wallet deleted and restored, and the file paid again. Three reruns ordered nothing. Before the fourth, the relay had rejected 2,534 rows,
 as it still counted the payments of channels that had just closed. The rerun ordered the 2,472 of them whose rejection had not reached the diary. The payee had each row at most once.
-So a key that was rejected just before the loss can be paid by its repeat.
+But a caller may have paid a rejected key in another way. A rejection used to wait for some other entry's page, and now gets one of its own.

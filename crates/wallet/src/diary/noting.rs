@@ -39,8 +39,8 @@ impl News<'_> {
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));
         let haste = match known {
             Some(known) if known == print => return,
-            // It has moved no money, and only the ids of later orders depend on it.
-            None if matches!(progress.step, Step::Sent { stage: Rejected(_), .. }) => Haste::None,
+            // It has moved no money, but a restored wallet that lacked its id would pay its repeat.
+            None if matches!(progress.step, Step::Sent { stage: Rejected(_), .. }) => Haste::Soon,
             None => Haste::Now,
             Some(_) if progress.step.has_outcome() || !progress.is_open => Haste::Soon,
             Some(_) => Haste::None,

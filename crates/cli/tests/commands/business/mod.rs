@@ -144,3 +144,23 @@ fn a_file_is_checked_whole_and_only_refunded_rows_are_sent_again() {
     shell.fails(&format!("{run} --resend"), 1, "1 of 3 rows");
     assert_eq!(shell.payments("alice").len(), 4);
 }
+
+/// Its caller may have paid under a new key since.
+#[test]
+fn a_rejected_key_stays_rejected_after_a_restore() {
+    let (shell, _up, bob) = shillings();
+    shell.ok("wallet deposit -w alice --faucet 9000000000 --wait 90");
+    let over_the_limit = json!({"to": bob, "amount": "6000000000"});
+    let words = shell.ok("wallet words -w alice");
+    for (wallet, status) in [("alice", 201), ("restored", 200)] {
+        if wallet == "restored" {
+            shell.feed("wallet restore -w restored --wait 90", &words).unwrap();
+        }
+        let all = token(&shell, wallet, "all --may spend --no-limit");
+        let daemon = Daemon::start(&shell, wallet);
+        let payment =
+            daemon.client(&all).expect(status, "PUT /v1/payments/a?wait=60", &over_the_limit);
+        assert_eq!(payment["status"], "rejected");
+        shell.ok(&format!("wallet sync -w {wallet} --wait 90"));
+    }
+}
