@@ -207,6 +207,7 @@ impl Plan {
             currency: shape.currency.clone(),
             features: Default::default(),
             rotations: Default::default(),
+            treasury: Default::default(),
             later: Default::default(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),

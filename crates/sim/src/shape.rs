@@ -181,6 +181,7 @@ impl Shape {
             currency: None,
             features: Default::default(),
             rotations: Default::default(),
+            treasury: Default::default(),
             later: Default::default(),
             relays: (0..self.relays).map(relay).collect(),
             towers: (0..self.towers).map(tower).collect(),

@@ -14,6 +14,7 @@ use crate::features::{FeatureRules, Features};
 use crate::groups::GroupChange;
 use crate::rotation::{Rotations, Server};
 use crate::secrets::{LinkKeys, ServerSecrets};
+use crate::treasury::Treasury;
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
 /// A directory has the lowest version that can express it, and so an older one keeps its signature.
@@ -51,6 +52,8 @@ pub struct Directory {
     pub features: FeatureRules,
     #[serde(default)]
     pub rotations: Rotations,
+    #[serde(default)]
+    pub treasury: Treasury,
     #[serde(default)]
     pub later: LaterFields,
 }
@@ -283,7 +286,8 @@ impl Directory {
 
     /// Those that version 3 added.
     fn third_fields(&self) -> Vec<u8> {
-        codec::encode(&(self.margins, &self.currency, &self.features, &self.rotations, &self.later))
+        let Self { margins, currency, features, rotations, treasury, later, .. } = self;
+        codec::encode(&(margins, currency, features, rotations, treasury, later))
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -311,13 +315,14 @@ impl Directory {
         }
         self.margins.check()?;
         self.currency.iter().try_for_each(Currency::check)?;
+        self.check_withdrawals()?;
         self.check_groups()
     }
 }
 
 /// The fields that a directory of this version lacks, with the values that it stands for.
 fn added_since(version: u8) -> Vec<u8> {
-    type ThirdFields = (Margins, Option<Currency>, FeatureRules, Rotations, LaterFields);
+    type ThirdFields = (Margins, Option<Currency>, FeatureRules, Rotations, Treasury, LaterFields);
     match version {
         1 => codec::encode(&(Vec::<GroupChange>::new(), ThirdFields::default())),
         2 => codec::encode(&ThirdFields::default()),

@@ -176,6 +176,7 @@ mod tests {
             currency: None,
             features: Default::default(),
             rotations: Default::default(),
+            treasury: Default::default(),
             later: Default::default(),
             relays: Vec::new(),
             towers: (0..3 * groups).map(tower).collect(),

@@ -170,6 +170,7 @@ pub(crate) mod tests {
             currency: None,
             features: Default::default(),
             rotations: Default::default(),
+            treasury: Default::default(),
             later: Default::default(),
             relays: Vec::new(),
             towers: Vec::new(),

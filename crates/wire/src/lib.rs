@@ -29,6 +29,7 @@ pub mod secrets;
 pub mod stamp;
 pub mod text;
 pub mod tower;
+pub mod treasury;
 pub mod upgrade;
 
 pub use ids::*;

@@ -298,7 +298,7 @@ pub enum ChannelStatus {
 pub enum Rejection {
     #[error("the amount is zero or too large for the relays to carry")]
     Amount,
-    #[error("the fee is not the relay's published fee")]
+    #[error("the relay's fee has risen since this payment was queued; pay again at the new fee")]
     Fee,
     #[error("the expiry is too near")]
     ExpiryTooNear,

@@ -58,12 +58,12 @@ impl AdmittingHandler<'_> {
     ) -> Result<Lock, Rejection> {
         let Offer { face, fee, payee_relay, .. } = offer;
         let (directory, height) = (&self.settings.directory, self.chain.lowest_tip());
-        let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
         let largest = self.settings.largest_payment(payee_relay);
         let open_payments = self.payments.count_of(&payer);
         let checks = [
             ((1..=largest).contains(&face.amount), Rejection::Amount),
-            (fee == rate.on(face.amount), Rejection::Fee),
+            // A payment keeps the fee at which it was queued, which may be an earlier and higher one.
+            (fee >= directory.least_fee(self.settings.id, face.amount, height), Rejection::Fee),
             (
                 face.expiry >= height + self.settings.margins().cutoff_blocks(),
                 Rejection::ExpiryTooNear,

@@ -34,6 +34,7 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
         currency: None,
         features: Default::default(),
         rotations: Default::default(),
+        treasury: Default::default(),
         later: Default::default(),
         relays: vec![relay(0), relay(1)],
         towers: towers.iter().enumerate().map(tower).collect(),

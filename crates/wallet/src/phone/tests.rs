@@ -53,6 +53,7 @@ impl Rig {
             currency: None,
             features: Default::default(),
             rotations: Default::default(),
+            treasury: Default::default(),
             later: Default::default(),
             relays: vec![RelayEntry {
                 status: RelayStatus::Serving,

@@ -63,6 +63,7 @@ fn directory() -> Directory {
         currency: None,
         features: Default::default(),
         rotations: Default::default(),
+        treasury: Default::default(),
         later: Default::default(),
         relays: vec![relay],
         towers: (0..3).map(tower).collect(),

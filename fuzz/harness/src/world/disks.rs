@@ -57,6 +57,7 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         currency: None,
         features: Default::default(),
         rotations: Default::default(),
+        treasury: Default::default(),
         later: Default::default(),
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
