@@ -9,9 +9,13 @@ const WRITE_BYTES: usize = 4 << 20;
 impl Config {
     /// Makes `pairs` the state of an only replica that has never run. If it is cut short, call it
     /// again with the same pairs. It leaves a store that is whole as it is.
+    ///
+    /// The state counts as the log's entry `index`, which is at least 1. An earlier state from the
+    /// same source needs a lower one, or mates would take it for this one and send it only their log.
     pub fn seed<K: AsRef<[u8]>>(
         &self,
         store: &dyn Store,
+        index: u64,
         pairs: impl Iterator<Item = Result<(K, K), Error>>,
     ) -> Result<(), Error> {
         if Header::read(&*store.view())?.is_some() {
@@ -26,7 +30,7 @@ impl Config {
             }
         }
         // As after a snapshot, so that no later mate takes the log for the whole state.
-        let first = Position { term: 1, index: 1 };
+        let first = Position { term: 1, index };
         let header = Header {
             identity: self.identity(),
             term: first.term,

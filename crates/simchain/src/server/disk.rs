@@ -58,16 +58,18 @@ fn copy_old_store(folder: &Path, only: &replica::Config, store: &DiskStore) -> R
         other => other,
     })?;
     let records = database.keyspace("records", KeyspaceCreateOptions::default)?;
-    if let Some(&[found]) = records.get(FORMAT_KEY)?.as_deref()
-        && found > FORMAT_VERSION
-    {
-        return Err(Error::Version { found, supported: FORMAT_VERSION });
+    match records.get(FORMAT_KEY)?.as_deref() {
+        Some(&[FORMAT_VERSION]) => {}
+        Some(&[found]) if found > FORMAT_VERSION => {
+            return Err(Error::Version { found, supported: FORMAT_VERSION });
+        }
+        // Its release must add no block while there is half a copy. The ledger converts the coins
+        // of version 1 when it opens.
+        _ => records.insert(FORMAT_KEY, [FORMAT_VERSION])?,
     }
-    // Its release must add no block while there is half a copy. The ledger converts the coins of
-    // version 1 when it opens.
-    records.insert(FORMAT_KEY, [FORMAT_VERSION])?;
     database.persist(PersistMode::SyncAll)?;
-    only.seed(store, records.iter().map(|pair| Ok(pair.into_inner()?)))
+    // The sequence number counts the old store's writes, so an older backup has a lower one.
+    only.seed(store, database.seqno(), records.iter().map(|pair| Ok(pair.into_inner()?)))
 }
 
 /// Every block from 1 to the tip, read from the `data_dir` of a replica that has stopped.
@@ -95,7 +97,7 @@ mod tests {
     async fn complaint_about(key: &[u8], value: &[u8]) -> String {
         let folder = tempfile::tempdir().unwrap();
         let config = only_replica(folder.path());
-        config.seed(&open(&config).unwrap(), [Ok((key, value))].into_iter()).unwrap();
+        config.seed(&open(&config).unwrap(), 1, [Ok((key, value))].into_iter()).unwrap();
         let started = Server::start(Config::new("127.0.0.1:0", folder.path())).await;
         format!("{:#}", started.err().unwrap())
     }

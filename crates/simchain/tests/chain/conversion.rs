@@ -12,9 +12,13 @@ use crate::txs::*;
 
 /// With three blocks, and a grant that waits for the fourth.
 pub fn write_old_store(data_dir: &Path) -> Ledger {
+    write_old_store_of(3, data_dir)
+}
+
+pub fn write_old_store_of(blocks: u32, data_dir: &Path) -> Ledger {
     let mut ledger = Ledger::default();
     ledger.faucet(&[(key(1).public(), COIN); 100]).unwrap();
-    ledger.mine(3);
+    ledger.mine(blocks);
     ledger.faucet(&[(key(2).public(), COIN)]).unwrap();
     let database = Database::builder(data_dir.join("ledger")).open().unwrap();
     let records = database.keyspace("records", KeyspaceCreateOptions::default).unwrap();

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::conversion::write_old_store;
+use crate::conversion::{write_old_store, write_old_store_of};
 use crate::server::{Chain, PATIENCE, config, next};
 use crate::txs::*;
 
@@ -300,4 +300,20 @@ async fn an_only_replica_of_this_release_or_an_older_one_becomes_three() {
         three.start([0]).await;
         three.assert_all_end_at(later).await;
     }
+}
+
+/// Until the third has started, the second keeps every entry since the conversion.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_an_older_release_does_not_pass_for_the_store_that_was_converted() {
+    let mut three = Three::plan().await;
+    write_old_store_of(4, &three.disk(0));
+    three.start([0, 1]).await;
+    let tip = three.mine_to(6).await;
+    three.stop([0]).await;
+    fs::remove_dir_all(three.disk(0)).unwrap();
+    write_old_store_of(3, &three.disk(0));
+    three.start([0]).await;
+    assert_eq!(three.mine_to(6).await, tip);
+    three.start([2]).await;
+    three.assert_all_end_at(tip).await;
 }
