@@ -37,5 +37,5 @@ pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
 pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
-    Role, Status, Tally, TowerStatus,
+    Role, Status, Tally, TowerStatus, Waiting,
 };

@@ -127,6 +127,8 @@ impl Page<'_> {
                 "1 if it takes no new phones.",
                 liquidity.is_past_loss_bound.into(),
             ),
+            ("phones_waiting", "Ungreeted or unpaid after 10 s.", leader.phones_waiting.phones),
+            ("payments_waiting", "What those phones lack.", leader.phones_waiting.payments),
             ("own_breaches", "Its own old states on chain.", own.count()),
         ])?;
         let unreached = leader.groups_unreached.iter().map(|group| (group, 1));

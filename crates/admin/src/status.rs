@@ -149,6 +149,8 @@ pub struct LeaderStatus {
     /// It had the chain's tip a moment ago. If not, it forwards nothing.
     pub is_fresh: bool,
     pub phones_online: u64,
+    #[serde(default)]
+    pub phones_waiting: Waiting,
     /// The phones that have had a channel here, by the features in their last hello.
     #[serde(default)]
     pub phones_by_features: BTreeMap<String, u64>,
@@ -209,6 +211,19 @@ pub struct LeaderStatus {
     /// Since all its replicas started, no tower or relay has answered whether they are. It serves nobody.
     #[serde(default)]
     pub is_unconfirmed: bool,
+}
+
+/// The phones that have long waited for their greeting, or for the payments that they woke to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub phones: u64,
+    /// Those that they still lack.
+    pub payments: u64,
+}
+
+impl Waiting {
+    /// From a phone's first hello.
+    pub const AFTER_MS: u64 = 10_000;
 }
 
 /// So many things, worth so much.

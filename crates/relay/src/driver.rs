@@ -48,10 +48,9 @@ const TURN_EVENTS: usize = 256;
 const MAX_UNCOMMITTED_TURNS: usize = 256;
 /// The relay is overloaded once it has not got to the end of its inputs for this long.
 const OVERLOAD_AFTER: Duration = Duration::from_millis(30);
-/// And after a turn that took this long, as a relay that is short of CPU is slow to queue inputs too.
-const SLOW_TURN: Duration = Duration::from_millis(50);
-/// Some work starts this often all the same, as turns may be slow for a cause that lasts.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
+/// A turn is slow if it takes this long, or comes this late. A relay that is short of CPU is slow to
+/// queue its inputs too, so their number does not show that.
+const SLOW_TURN_MS: u64 = 50;
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u32 = 5;
 const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
@@ -325,7 +324,7 @@ impl Driver {
         self.desk.begin_term();
         let _guard =
             hangs::hang_up_after(number, self.replica.observer(), self.switchboard.clone());
-        let (mut wake_at_ms, mut behind_since, mut slow_since) = (None, None, None::<Instant>);
+        let (mut wake_at_ms, mut behind_since, mut took_ms) = (None, None, 0);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
         let mut looks = tokio::time::interval(vitals::LOOK_EVERY);
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -360,7 +359,7 @@ impl Driver {
                 () = std::future::ready(()), if has_room && wake_at_ms.is_some_and(|ms| ms <= self.now_ms()) => {}
                 () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}
             }
-            let started = Instant::now();
+            let (started, started_ms) = (Instant::now(), self.now_ms());
             while let Ok(event) = blocks.try_recv() {
                 self.on_chain_event(&mut term, event);
                 if started.elapsed() >= BEAT {
@@ -373,9 +372,11 @@ impl Driver {
             events.extend(iter::from_fn(|| self.net_events.try_recv().ok()).take(TURN_EVENTS));
             let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
             behind_since = is_behind.then(|| behind_since.unwrap_or(started));
-            slow_since.take_if(|since| since.elapsed() >= LONGEST_HOLD);
-            if slow_since.is_some()
-                || behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
+            let late_ms = wake_at_ms.map_or(0, |ms| started_ms.saturating_sub(ms));
+            if late_ms.max(took_ms) >= SLOW_TURN_MS {
+                term.relay.handle(self.now_ms(), Input::SlowTurn);
+            }
+            if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
                 || term.gate.uncommitted() >= MAX_UNCOMMITTED_TURNS / 2
             {
                 term.relay.handle(self.now_ms(), Input::Overloaded);
@@ -395,7 +396,7 @@ impl Driver {
                 self.desk.on_proposed(sequence, receipts);
             }
             self.desk.look_for_halt(&term.relay, term.gate.last_proposal());
-            slow_since = (started.elapsed() >= SLOW_TURN).then(|| slow_since.unwrap_or(started));
+            took_ms = self.now_ms() - started_ms;
             wake_at_ms = turn.wake_at_ms;
             let has_more = is_behind || term.is_catching_up;
             if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {

@@ -99,6 +99,8 @@ pub enum Input {
     Applied(StateView),
     /// Inputs have been queueing. Nothing new starts in this turn, so that what has begun can end.
     Overloaded,
+    /// The last turn took long, or this one is late. Work starts more slowly for as long as that lasts.
+    SlowTurn,
 }
 
 #[derive(Debug)]

@@ -25,10 +25,20 @@ pub(crate) const LOOKUP_BURST_MS: u64 = 1000;
 
 // The line for the relay's time.
 
-/// How long a hello waits in line. By then its phone may have lost coverage, or else dials again.
-pub(crate) const LOBBY_WAIT_MS: u64 = 3000;
-/// A phone that is still awake has dialled again within this of its last hello.
-pub(crate) const REDIAL_MS: u64 = 15_000;
+/// A hello that has waited this long is told so, before its phone turns to TCP.
+pub(crate) const SHORT_WAIT_MS: u64 = 80;
+/// What a caller is first told to wait. Each later wait is the longest that phones take.
+pub(crate) const FIRST_WAIT_MS: u16 = 10_000;
+/// What a busy relay tells a session. Its payee may be in mid-claim, and must not sit out a dead link.
+pub(crate) const SESSION_BUSY_MS: u16 = 4000;
+/// A phone is told again when this much of its wait is left.
+pub(crate) const BUSY_AHEAD_MS: u64 = 2000;
+/// The bounds on when a phone that finds the lobby full may come back.
+pub(crate) const COME_BACK_MS: (u16, u16) = (5000, 15_000);
+/// A phone that is still awake has dialled again within this of losing its seat.
+pub(crate) const REDIAL_MS: u64 = 20_000;
+/// Commits that take this long leave little of the 600 ms that a phone allows for a pong.
+pub(crate) const BUSY_COMMIT_MS: u64 = 400;
 /// A claim that has waited this long is next, or a stream of older letters would keep a merchant's
 /// fresh ones waiting for ever (promise 3).
 pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
@@ -44,10 +54,8 @@ pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
 pub(crate) const TAKEOVER_PAUSE_US: u64 = 60_000;
-/// A slower commit counts as this slow, as phones have dialled again by then.
+/// A slower commit counts as this slow, so that one hang does not hold claims up for long.
 pub(crate) const LONGEST_COMMIT_MS: u64 = 3000;
-/// Every short claim is of a payment that expires within this.
-pub(crate) const SHORT_CLAIM_BLOCKS: Height = 150;
 
 // Letters and claims.
 
@@ -161,7 +169,10 @@ const _: () = {
     assert!(APPETITE_MS < NAP_MS);
     assert!(REVEAL_BLOCKS <= SLOW_REVEAL_BLOCKS);
     // A caller that is dismissed can dial again and take up its old wait.
-    assert!(LOBBY_WAIT_MS < REDIAL_MS);
+    assert!((COME_BACK_MS.1 as u64) < REDIAL_MS);
+    assert!(BUSY_AHEAD_MS < SESSION_BUSY_MS as u64 && SESSION_BUSY_MS < FIRST_WAIT_MS);
+    // A new leader's pause costs no phone a datagram.
+    assert!(TAKEOVER_PAUSE_US / 1000 < SHORT_WAIT_MS);
     // A read that is answered in time gives a fresh height.
     assert!(TIP_READ_MS < TIP_FRESH_MS);
     // A greeting does not outwait its question, and one missed answer condemns no tower.

@@ -50,7 +50,7 @@ handler! {
 
 handler! {
     waking: WakingHandler;
-    changes sessions, wakes;
+    changes pace, sessions, wakes;
     reads mail, members;
 }
 
@@ -221,7 +221,7 @@ handler! {
 handler! {
     linking: LinkingHandler;
     changes peers, servers;
-    reads mail, payments;
+    reads mail, pace, payments;
 }
 
 handler! {
@@ -274,7 +274,7 @@ handler! {
 
 query! {
     report: ReportQuery;
-    reads chain, channels, gauges, liquidity, loans, mail, members, payments, peers, recent,
+    reads chain, channels, gauges, liquidity, loans, mail, members, pace, payments, peers, recent,
         rollback, sessions, sunset, towers, utxos;
     calls budget, capacity;
 }

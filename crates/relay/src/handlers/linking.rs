@@ -15,7 +15,11 @@ impl LinkingHandler<'_> {
             return self.effects.close_at_once(connection);
         }
         self.servers.insert(connection, Node::Relay(relay));
-        self.effects.send(connection, Vec::new());
+        // A commit shows that this replica still leads, but a slow one would outlast the dial.
+        match self.pace.is_busy(self.context.now_ms) {
+            true => self.effects.send_at_once(connection, Vec::new()),
+            false => self.effects.send(connection, Vec::new()),
+        }
     }
 
     pub fn run_errands(&mut self, relay: RelayId) {

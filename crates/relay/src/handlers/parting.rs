@@ -9,7 +9,7 @@ impl PartingHandler<'_> {
     /// The connection has ended, whether or not its phone had been let in.
     pub fn end_session(&mut self, connection: ConnectionId) {
         self.gauges.on_gone(connection);
-        self.pace.on_gone(connection);
+        self.pace.on_gone(connection, self.context.now_ms);
         let Some(mut session) = self.sessions.end(connection) else { return };
         drop_offered(session.take_offer(), self.utxos);
         for hash in session.letters_mut().take_locked().into_hashes() {

@@ -24,6 +24,7 @@ impl WakingHandler<'_> {
     pub fn push_due(&mut self) {
         let (now_ms, in_use) = (self.context.now_ms, self.settings.features_in_use());
         for payee in self.effects.take_payees() {
+            self.mail.first_expiry(&payee).inspect(|&expiry| self.pace.on_letter(payee, expiry));
             // A restored wallet has no token yet, and the one that is kept is the lost phone's.
             if self.members.features(&payee).shared_with(in_use).contains(Features::WAKE) {
                 self.wakes.on_letter(payee, now_ms);

@@ -80,6 +80,11 @@ impl Gauges {
         self.wakes.insert(connection, Wake { at_ms: now_ms, owed: 0 });
     }
 
+    /// For each greeted phone, when it woke and how many of the payments that it found it still lacks.
+    pub fn wakes(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.wakes.values().map(|wake| (wake.at_ms, wake.owed))
+    }
+
     pub fn on_verdict(&mut self, connection: ConnectionId, now_ms: u64) {
         match self.wakes.get_mut(&connection) {
             Some(Wake { at_ms, owed: 1 }) => {

@@ -1,8 +1,10 @@
-//! The leader's answers. Their cost grows with the directory, and not with channels or payments.
+//! The leader's answers. Their cost grows with the directory and the phones that wait, and not with channels or payments.
 
 use std::collections::BTreeSet;
 
-use tallyfern_admin::{Incoming, LeaderStatus, Liquidity, Outgoing, Peer, Sighting, Trace};
+use tallyfern_admin::{
+    Incoming, LeaderStatus, Liquidity, Outgoing, Peer, Sighting, Trace, Waiting,
+};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{GroupId, Reference, RelayId};
 
@@ -40,6 +42,17 @@ impl ReportQuery<'_> {
         }
     }
 
+    fn phones_waiting(&self) -> Waiting {
+        let is_long = |since_ms| since_ms + Waiting::AFTER_MS < self.context.now_ms;
+        let callers = self.pace.callers().filter(|&(_, since_ms)| is_long(since_ms));
+        let greeted = self.gauges.wakes().filter(|&(at_ms, owed)| owed > 0 && is_long(at_ms));
+        let owed = callers.map(|(phone, _)| self.mail.count_for(&phone));
+        owed.chain(greeted.map(|(_, owed)| owed)).fold(Waiting::default(), |sum, owed| Waiting {
+            phones: sum.phones + 1,
+            payments: sum.payments + owed as u64,
+        })
+    }
+
     /// Without what only the driver knows.
     pub fn status(&self) -> LeaderStatus {
         let tip = self.chain.height();
@@ -60,6 +73,7 @@ impl ReportQuery<'_> {
             is_fresh: self.chain.is_fresh(self.context.now_ms),
             phones_online: self.sessions.len() as u64,
             phones_by_features: self.members.counts_by_features(),
+            phones_waiting: self.phones_waiting(),
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
             old_channels_close_at: self.sunset.height(),

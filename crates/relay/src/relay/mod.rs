@@ -21,7 +21,6 @@ use crate::invariants::Broken;
 use crate::io::{Input, Node, Turn};
 use crate::parts::Parts;
 use crate::parts::rollback::WITNESSED_TABLES;
-use crate::parts::sessions::Session;
 use crate::parts::signatures::MIN_SHARED_JOBS;
 use crate::store::{has_changes_in, take_changes};
 
@@ -131,6 +130,7 @@ impl Relay {
             }
             Input::Applied(state) => self.parts.page_out(&state),
             Input::Overloaded => self.parts.pace.on_overload(now_ms),
+            Input::SlowTurn => self.parts.pace.on_slow_turn(),
         }
     }
 
@@ -220,12 +220,9 @@ impl Relay {
     }
 
     fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {
-        let Parts { effects, recent, sessions, peers, towers, .. } = &mut self.parts;
-        effects.send_broadcasts(|tx| recent.would_displace(tx));
-        for &connection in talkers {
-            let frames = sessions.get_mut(&connection).and_then(Session::take_frames);
-            frames.into_iter().flatten().for_each(|bytes| effects.send(connection, bytes));
-        }
+        self.parts.effects.send_broadcasts(|tx| self.parts.recent.would_displace(tx));
+        talkers.iter().for_each(|&connection| _ = self.flush_session(connection));
+        let Parts { effects, peers, towers, .. } = &mut self.parts;
         for (connection, frames) in peers.take_frames() {
             frames.for_each(|bytes| effects.send(connection, bytes));
         }

@@ -1,11 +1,12 @@
 //! Routes a phone's messages, and fixes the order in which its session is looked over.
 
 use tallyfern_channel::{Violation, require};
-use tallyfern_wire::ConnectionId;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, codec};
 
 use super::Relay;
 use crate::effects::Timer;
+use crate::parts::Parts;
 
 impl Relay {
     /// Sends all that the session has to send. Releases go before the proposal, whose batch waits
@@ -48,6 +49,22 @@ impl Relay {
         self.parts.sessions[&connection]
             .tell_more_outcomes(&self.parts.channels, &self.parts.payments);
         self.parts.inviting().invite_to_splice(connection);
+    }
+
+    /// A busy relay says so with its frames, or ahead of them if they will wait long for their commit.
+    pub(super) fn flush_session(&mut self, connection: ConnectionId) -> Option<()> {
+        let Parts { sessions, effects, pace, context, .. } = &mut self.parts;
+        let session = sessions.get_mut(&connection)?;
+        let mut frames = session.take_frames()?.peekable();
+        frames.peek()?;
+        frames.for_each(|bytes| effects.send(connection, bytes));
+        pace.is_busy(context.now_ms).then_some(())?;
+        let notice = codec::encode(&session.presence_mut().ask_for_patience(context.now_ms)?);
+        match pace.has_slow_commits() {
+            true => effects.send_at_once(connection, notice),
+            false => effects.send(connection, notice),
+        }
+        Some(())
     }
 
     pub(super) fn on_phone_message(

@@ -4,18 +4,22 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tallyfern_relay::{Gate, Input, Output, Relay};
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::phone::Hello;
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{ConnectionId, Height, codec};
 
 use crate::{LONG, closers, hold, shown};
 
+fn is_greeting(frame: &[u8]) -> bool {
+    !matches!(codec::decode(frame), Ok(ToPhone::Busy(_) | ToPhone::ComeBack(_)))
+}
+
 /// Three phones of one relay wake while it is overloaded: one with no mail, and then two with ever
-/// more urgent mail. Gives the order in which it answers them.
+/// more urgent mail. Gives the order in which it greets them.
 fn answers_after_overload(lasts_ms: u64) -> Vec<usize> {
     let mut world = World::new(Shape { relays: 1, phones: 4, ..Shape::default() });
     hold(&mut world, 0, 2, LONG);
@@ -29,7 +33,9 @@ fn answers_after_overload(lasts_ms: u64) -> Vec<usize> {
     world.tap(move |frame, _| {
         let mut phones = Vec::new();
         match (frame.from, frame.to) {
-            (Party::Replica(..), Party::Phone(phone @ 1..)) => phones.push(phone),
+            (Party::Replica(..), Party::Phone(phone @ 1..)) if is_greeting(&frame.bytes) => {
+                phones.push(phone)
+            }
             (Party::Replica(..), Party::Tower(_)) => {
                 for message in frame.messages() {
                     let ToTower::Ask { tag, .. } = message else { continue };
@@ -65,8 +71,93 @@ fn hellos_wait_and_the_most_urgent_is_answered_first() {
 }
 
 #[test]
-fn phones_that_are_sent_away_dial_again() {
-    assert_eq!(answers_after_overload(8000).len(), 3);
+fn the_payee_that_has_waited_longest_is_first_once_it_is_overdue() {
+    assert_eq!(answers_after_overload(8000), [2, 3, 1]);
+}
+
+/// Counts phone 1's hellos to a relay's leader and its pings, from now on.
+fn count_dials_and_pings(world: &mut World) -> Rc<RefCell<(usize, usize)>> {
+    let (counts, leader) = (Rc::new(RefCell::new((0, 0))), world.leader(0).unwrap());
+    let seen = counts.clone();
+    world.tap(move |frame, _| {
+        if (frame.from, frame.to) == (Party::Phone(1), leader) {
+            seen.borrow_mut().0 += usize::from(frame.is_hello);
+            seen.borrow_mut().1 += usize::from(frame.bytes == codec::encode(&ToRelay::Ping));
+        }
+        Action::Pass
+    });
+    counts
+}
+
+/// Phone 1 has a letter. Phone 0's payment waits in line, which keeps the relay hearing of the overload.
+fn overloaded(replicas: usize) -> World {
+    let mut world = World::new(Shape { relays: 1, replicas, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.wake(0);
+    world.run_for(500);
+    world.env.weather.overloads = 1.0;
+    world.pay(0, 0, 1, LONG).unwrap();
+    world.run_for(1000);
+    world
+}
+
+fn assert_paid_once_calm(mut world: World, within_ms: u64) {
+    assert_eq!(shown!(world, 1, Received), 0);
+    world.env.weather.overloads = 0.0;
+    assert!(world.run_until(within_ms, |it| shown!(it, 1, Received) == 1));
+    assert_eq!(closers(&world), []);
+}
+
+#[test]
+fn a_phone_in_line_dials_once_and_sends_no_ping() {
+    let mut world = overloaded(1);
+    let counts = count_dials_and_pings(&mut world);
+    world.wake(1);
+    world.run_for(25_000);
+    assert_eq!(counts.take(), (1, 0));
+    assert_paid_once_calm(world, 4000);
+}
+
+#[test]
+fn a_phone_in_line_finds_the_next_leader() {
+    let mut world = overloaded(3);
+    world.wake(1);
+    world.run_for(3000);
+    world.kill(world.leader(0).unwrap(), Death::PowerCut);
+    assert_paid_once_calm(world, 15_000);
+}
+
+#[test]
+fn a_phone_that_is_told_to_come_back_dials_then_and_no_sooner() {
+    let mut world = overloaded(1);
+    let (dials, mut word) = (Rc::new(RefCell::new(0)), Some(ToPhone::ComeBack(9000)));
+    let seen = dials.clone();
+    world.tap(move |frame, _| {
+        *seen.borrow_mut() += usize::from(frame.is_hello && frame.from == Party::Phone(1));
+        if let Some(word) = word.take_if(|_| frame.to == Party::Phone(1)) {
+            frame.bytes = codec::encode(&word);
+        }
+        Action::Pass
+    });
+    world.wake(1);
+    world.run_for(9000);
+    assert_eq!(dials.take(), 1);
+    assert_paid_once_calm(world, 4000);
+    assert_eq!(dials.take(), 1);
+}
+
+#[test]
+fn a_phone_does_not_take_a_relay_with_slow_commits_for_dead() {
+    let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    world.wake(1);
+    world.run_for(2000);
+    slow_commits(&mut world, 0, 2500);
+    world.run_for(6000);
+    let counts = count_dials_and_pings(&mut world);
+    world.wake(0);
+    world.pay(0, 1, 100, LONG).unwrap();
+    world.run_for(60_000);
+    assert_eq!((counts.take().0, shown!(world, 1, Received)), (0, 1));
 }
 
 /// Whether a hello of phone 0, or the same from a stranger, is answered in an overloaded turn.
@@ -119,7 +210,7 @@ fn a_payee_that_is_sent_away_is_not_kept_out_for_ever_by_more_urgent_ones() {
     };
     let mut waiting = None;
     let is_greeted = (0..30_000).step_by(100).any(|now_ms| {
-        // One turn in 3 s starts work, as with the driver. Phone 2 stands for a crowd.
+        // One turn in 3 s starts work. Phone 2 stands for a crowd.
         if now_ms % 3000 != 2900 {
             relay.handle(now_ms, Input::Overloaded);
         }
@@ -131,13 +222,12 @@ fn a_payee_that_is_sent_away_is_not_kept_out_for_ever_by_more_urgent_ones() {
         {
             waiting = None;
         }
-        outputs.iter().any(|it| matches!(it, Output::Send { connection, .. } if *connection == own))
+        outputs.iter().any(|it| matches!(it, Output::Send { connection, bytes } if *connection == own && is_greeting(bytes)))
     });
     assert!(is_greeted);
 }
 
-/// Of 40 payees that keep dialling for 30 s. Slow turns are told to the relay as its driver tells them:
-/// all but one in 3 s are overloaded.
+/// Of 40 payees that keep dialling for 30 s. Slow turns are told to the relay as its driver tells them.
 fn payees_greeted(are_turns_slow: bool) -> usize {
     let mut world = World::new(Shape { relays: 1, phones: 41, ..Shape::default() });
     let mut waiting = Vec::from_iter((1..=40).map(|payee| (payee, None)));
@@ -148,10 +238,11 @@ fn payees_greeted(are_turns_slow: bool) -> usize {
     let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
     let (mut gate, mut dials) = (Gate::default(), 0);
     for now_ms in (0..30_000).step_by(50) {
-        if are_turns_slow && now_ms % 3000 != 2950 {
-            relay.handle(now_ms, Input::Overloaded);
+        if are_turns_slow {
+            relay.handle(now_ms, Input::SlowTurn);
         }
-        for (payee, link) in waiting.iter_mut().filter(|(_, link)| link.is_none()) {
+        // The payees come once the rate is at its lowest.
+        for (payee, link) in waiting.iter_mut().filter(|it| now_ms >= 3000 && it.1.is_none()) {
             dials += 1;
             let peer = world.env.shape.seed_of(Party::Phone(*payee)).link_key().public();
             let hello = codec::encode(&Hello { attempt: 1_000_000 + dials, ..Hello::default() });
@@ -162,7 +253,9 @@ fn payees_greeted(are_turns_slow: bool) -> usize {
         outputs.extend(gate.on_committed(gate.last_proposal()));
         for output in outputs {
             match output {
-                Output::Send { connection, .. } => waiting.retain(|it| it.1 != Some(connection)),
+                Output::Send { connection, bytes } if is_greeting(&bytes) => {
+                    waiting.retain(|it| it.1 != Some(connection))
+                }
                 Output::Close { connection } => {
                     waiting.iter_mut().for_each(|it| _ = it.1.take_if(|own| *own == connection));
                 }
@@ -174,7 +267,6 @@ fn payees_greeted(are_turns_slow: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the rest still wait")]
 fn a_relay_whose_turns_are_all_slow_greets_forty_payees_in_time() {
     assert_eq!(payees_greeted(false), 40);
     assert_eq!(payees_greeted(true), 40, "the rest still wait");
@@ -289,9 +381,8 @@ fn a_relay_whose_replicas_are_far_apart_pays_a_slow_payees_backlog() {
     assert_eq!([backlog_paid(700, 3), backlog_paid(1500, 9)], [100, 100]);
 }
 
-/// A dial is given up after 3 s, and its answer waits for a commit.
+/// A dial is given up after 3 s, so its answer must not wait for such a commit.
 #[test]
-#[should_panic(expected = "a trunk is closed")]
 fn a_relay_that_takes_seconds_to_answer_keeps_its_trunks() {
     let margins = Margins::LONG;
     let mut world = World::new(Shape { replicas: 3, margins, ..Shape::default() });

@@ -9,12 +9,10 @@ use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
 
 use crate::borrows::CallingHandler;
-use crate::effects::Timer;
 use crate::parts::channels::{Party, Phase};
 use crate::parts::members::LastHello;
-use crate::parts::pace::{BEGUN, LAST};
+use crate::parts::pace::{BEGUN, Call, LAST};
 use crate::parts::sessions::Session;
-use crate::timing::SHORT_CLAIM_BLOCKS;
 
 impl CallingHandler<'_> {
     /// The next session to look over in this turn.
@@ -32,27 +30,28 @@ impl CallingHandler<'_> {
     /// The hello is taken at once, unless more urgent work waits. A stranger's costs no record and no
     /// tower, and is how tools find the leader.
     pub fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
-        let deadline = self.mail.first_expiry(&phone).unwrap_or(LAST);
-        if !self.members.has(&phone) {
-            return self.on_hello(connection, phone, &hello);
-        }
-        if self.pace.is_next(deadline, self.context.now_ms) {
+        let read = codec::decode_padded::<Hello>(&hello).ok().filter(|_| self.members.has(&phone));
+        let Some(Hello { generation, attempt, channel, .. }) = read else {
+            return self.on_hello(connection, phone, &hello, self.context.now_ms);
+        };
+        let deadline = match self.channels.has_work_under_way(&phone, channel.map(|it| it.0)) {
+            true => BEGUN,
+            false => self.mail.first_expiry(&phone).unwrap_or(LAST),
+        };
+        if self.pace.may_greet(&phone, deadline, self.context.now_ms) {
             return self.let_in(connection, phone, &hello);
         }
-        let is_near = deadline <= self.chain.height() + SHORT_CLAIM_BLOCKS;
-        let deadline =
-            if is_near && self.channels.is_in_mid_claim(&phone) { BEGUN } else { deadline };
-        let until_ms =
-            self.pace.enter_lobby((connection, phone), hello, deadline, self.context.now_ms);
-        self.effects.is_due(until_ms, Timer::Line);
+        let order = (generation.map(|it| it.number), attempt);
+        let call = Call { connection, hello, order, deadline };
+        self.pace.enter_lobby(phone, call, self.context.now_ms, self.effects);
     }
 
     fn let_in(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
-        self.pace.on_let_in(phone, self.context.now_ms);
-        self.on_hello(connection, phone, hello);
+        let woke_ms = self.pace.on_let_in(phone, self.context.now_ms);
+        self.on_hello(connection, phone, hello, woke_ms);
     }
 
-    fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
+    fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8], woke_ms: u64) {
         let Some((hello, taken)) = self.admit_hello(connection, phone, hello) else { return };
         let older = self.sessions.connection_of(&phone);
         // Locks that were given back could not be had again at once.
@@ -84,7 +83,7 @@ impl CallingHandler<'_> {
             self.context.now_ms,
         );
         self.sessions.begin(connection, session);
-        self.gauges.on_wake(connection, self.context.now_ms);
+        self.gauges.on_wake(connection, woke_ms);
         if !question.is_some_and(|question| self.carrying().ask_towers(connection, question)) {
             self.sessions[&connection].greet_now();
         }

@@ -54,10 +54,11 @@ impl Channels {
         })
     }
 
-    /// Such a phone has most likely taken a slow relay for a dead one. Its wait would end in a close.
-    pub fn is_in_mid_claim(&self, phone: &PhoneId) -> bool {
-        let channel = self.current(phone).and_then(|tag| self.open(&tag));
-        channel.is_some_and(|it| it.live_states().any(|live| !live.state.claims.is_empty()))
+    /// Whether the phone's channel, or the one that it has `named`, is in a claim, a funding or a close.
+    pub fn has_work_under_way(&self, phone: &PhoneId, named: Option<Tag>) -> bool {
+        let mut records =
+            self.current(phone).into_iter().chain(named).filter_map(|it| self.get(&it));
+        records.any(|record| record.phone() == Some(*phone) && !record.is_resting())
     }
 
     /// Whether a reorg has taken the channel's funding off the chain. It then takes no payment.

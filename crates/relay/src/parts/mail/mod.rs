@@ -73,8 +73,12 @@ impl Mailboxes {
         self.by_payee.of(payee).next().map(|&(expiry, _)| expiry)
     }
 
+    pub fn count_for(&self, payee: &PhoneId) -> usize {
+        self.by_payee.count(payee)
+    }
+
     pub fn has_any_for(&self, payee: &PhoneId) -> bool {
-        self.by_payee.count(payee) > 0
+        self.count_for(payee) > 0
     }
 
     /// The letter that the lock with this hash on `trunk` is kept for.

@@ -1,98 +1,260 @@
-//! Hellos that wait in the line, unanswered.
+//! The members whose hellos wait, and what they are told meanwhile.
 //!
-//! A greeting costs nearly as much as a claim. If an overloaded relay gave one to every phone that
-//! woke, it would have no time left to pay any.
+//! A greeting costs nearly as much as a claim, so an overloaded relay cannot give one to every phone
+//! that wakes. But a phone that hears nothing keeps dialling all three replicas, which costs more still.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::{ConnectionId, Height, PhoneId};
+use tallyfern_wire::phone::{LONGEST_BUSY_MS, ToPhone};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, codec};
 
-use super::{Pace, Place};
-use crate::effects::Effects;
-use crate::timing::{LOBBY_WAIT_MS, REDIAL_MS};
+use super::line::{Line, Place};
+use crate::effects::{Effects, Timer};
+use crate::timing::{BUSY_AHEAD_MS, COME_BACK_MS, FIRST_WAIT_MS, REDIAL_MS};
 
-/// There are no more than connections.
-pub(super) type Lobby = BTreeMap<ConnectionId, Caller>;
+/// Under half of a listener's seats, so that a payee in mid-claim always finds one.
+const MAX_CALLS: usize = 8000;
 
-pub(super) struct Caller {
-    phone: PhoneId,
-    hello: Vec<u8>,
-    place: Place,
-    until_ms: u64,
+pub(crate) struct Call {
+    pub connection: ConnectionId,
+    pub hello: Vec<u8>,
+    /// Its generation and attempt. Only a phone's last hello waits, as it would displace the rest (R26).
+    pub order: (Option<u64>, u64),
+    pub deadline: Height,
 }
 
-/// The members that have called lately, and have not been greeted.
 #[derive(Default)]
-pub(super) struct Waits {
-    by_phone: BTreeMap<PhoneId, CallerWait>,
-    by_last_call: BTreeSet<(u64, PhoneId)>,
+pub(super) struct Lobby {
+    waits: BTreeMap<PhoneId, Wait>,
+    callers: BTreeMap<ConnectionId, PhoneId>,
+    places: BTreeSet<Place>,
+    by_due: BTreeSet<(u64, PhoneId)>,
 }
 
-struct CallerWait {
+/// It outlasts a connection, so that a phone that dials again keeps its place.
+struct Wait {
     arrival: u64,
     since_ms: u64,
-    last_call_ms: u64,
+    /// When the phone is next told to wait. If it has no call then, it is forgotten.
+    due_ms: u64,
+    call: Option<Call>,
+    has_hung_up: bool,
 }
 
-impl Waits {
-    /// Gives the number and the time of the phone's first arrival.
-    pub fn resume(&mut self, phone: PhoneId, arrival: u64, now_ms: u64) -> (u64, u64) {
-        while let Some(&(call_ms, gone)) = self.by_last_call.first()
-            && call_ms + REDIAL_MS <= now_ms
-        {
-            self.end(gone);
-        }
-        let (arrival, since_ms) =
-            self.end(phone).map_or((arrival, now_ms), |it| (it.arrival, it.since_ms));
-        self.by_phone.insert(phone, CallerWait { arrival, since_ms, last_call_ms: now_ms });
-        self.by_last_call.insert((now_ms, phone));
-        (arrival, since_ms)
-    }
-
-    fn end(&mut self, phone: PhoneId) -> Option<CallerWait> {
-        let wait = self.by_phone.remove(&phone)?;
-        self.by_last_call.remove(&(wait.last_call_ms, phone));
-        Some(wait)
+impl Wait {
+    fn place_of(&self, call: &Call) -> Place {
+        (call.deadline, self.arrival, call.connection)
     }
 }
 
-impl Pace {
-    /// Gives the time at which the caller is dismissed, if it still waits.
-    pub fn enter_lobby(
+fn turn_away(connection: ConnectionId, effects: &mut Effects) {
+    // A prime stride spreads the returns of phones that came together.
+    let spread_ms = connection.0.wrapping_mul(3821) % u64::from(COME_BACK_MS.1 - COME_BACK_MS.0);
+    let come_back = ToPhone::ComeBack(COME_BACK_MS.0 + spread_ms as u16);
+    effects.send_at_once(connection, codec::encode(&come_back));
+    effects.close_at_once(connection);
+}
+
+impl Lobby {
+    pub fn has_call_of(&self, phone: &PhoneId) -> bool {
+        self.waits.get(phone).is_some_and(|wait| wait.call.is_some())
+    }
+
+    /// Those in line or told to come back, and since when each waits.
+    pub fn waiting(&self) -> impl Iterator<Item = (PhoneId, u64)> {
+        let waits = self.waits.iter().filter(|(_, wait)| !wait.has_hung_up);
+        waits.map(|(&phone, wait)| (phone, wait.since_ms))
+    }
+
+    /// The phone is told at `tell_at_ms`, if it still waits. A full lobby turns its least urgent away.
+    pub fn enter(
         &mut self,
-        (connection, phone): (ConnectionId, PhoneId),
-        hello: Vec<u8>,
-        deadline: Height,
-        now_ms: u64,
-    ) -> u64 {
-        let place = self.join_as_caller(phone, deadline, connection, now_ms);
-        let until_ms = now_ms + LOBBY_WAIT_MS;
-        self.lobby.insert(connection, Caller { phone, hello, place, until_ms });
-        until_ms
-    }
-
-    /// The phone and its hello, if the connection that has been called is a caller's.
-    pub fn take_caller(&mut self, connection: ConnectionId) -> Option<(PhoneId, Vec<u8>)> {
-        self.lobby.remove(&connection).map(|caller| (caller.phone, caller.hello))
-    }
-
-    pub fn on_let_in(&mut self, phone: PhoneId, now_ms: u64) {
-        self.waits.end(phone);
-        self.charge(0, now_ms);
-    }
-
-    pub fn leave_lobby(&mut self, connection: ConnectionId) {
-        let place = self.lobby.remove(&connection).map(|caller| caller.place);
-        self.leave(place);
-    }
-
-    /// Connections are numbered in the order in which they are made.
-    pub(super) fn dismiss_late_callers(&mut self, now_ms: u64, effects: &mut Effects) {
-        while let Some((&connection, caller)) = self.lobby.first_key_value()
-            && caller.until_ms <= now_ms
-        {
-            self.leave_lobby(connection);
-            effects.close_at_once(connection);
+        (phone, call): (PhoneId, Call),
+        (now_ms, tell_at_ms): (u64, u64),
+        line: &mut Line,
+        effects: &mut Effects,
+    ) {
+        let wait = self.waits.entry(phone).or_insert_with(|| Wait {
+            arrival: line.next_arrival(),
+            since_ms: now_ms,
+            due_ms: now_ms,
+            call: None,
+            has_hung_up: false,
+        });
+        if wait.call.as_ref().is_some_and(|waiting| waiting.order >= call.order) {
+            return turn_away(call.connection, effects);
         }
+        wait.has_hung_up = false;
+        self.unseat(phone, line).inspect(|earlier| turn_away(earlier.connection, effects));
+        self.seat(phone, call, line);
+        self.set_due(phone, tell_at_ms);
+        if let Some(&(.., last)) = self.places.last().filter(|_| self.places.len() > MAX_CALLS) {
+            let phone = self.callers[&last];
+            self.unseat(phone, line);
+            self.set_due(phone, now_ms + REDIAL_MS);
+            turn_away(last, effects);
+        }
+    }
+
+    /// A letter has come that may be more urgent than the phone's others.
+    pub fn hasten(&mut self, phone: PhoneId, deadline: Height, line: &mut Line) {
+        if let Some(call) = self.unseat(phone, line) {
+            self.seat(phone, Call { deadline: call.deadline.min(deadline), ..call }, line);
+        }
+    }
+
+    pub fn take(&mut self, connection: ConnectionId, line: &mut Line) -> Option<(PhoneId, Call)> {
+        let phone = *self.callers.get(&connection)?;
+        Some((phone, self.unseat(phone, line)?))
+    }
+
+    /// For a phone with no call. Gives the time since which it has waited.
+    pub fn forget(&mut self, phone: PhoneId) -> Option<u64> {
+        let wait = self.waits.remove(&phone)?;
+        self.by_due.remove(&(wait.due_ms, phone));
+        Some(wait.since_ms)
+    }
+
+    pub fn on_gone(&mut self, connection: ConnectionId, now_ms: u64, line: &mut Line) {
+        if let Some((phone, _)) = self.take(connection, line) {
+            self.wait(phone).has_hung_up = true;
+            self.set_due(phone, now_ms + REDIAL_MS);
+        }
+    }
+
+    /// Tells callers to wait, before their patience ends.
+    pub fn tend(&mut self, now_ms: u64, effects: &mut Effects) {
+        while let Some(&(due_ms, phone)) = self.by_due.first()
+            && effects.is_due(due_ms, Timer::Line)
+        {
+            let Wait { since_ms, call: Some(Call { connection, .. }), .. } = *self.wait(phone)
+            else {
+                self.forget(phone);
+                continue;
+            };
+            let is_new = now_ms < since_ms + u64::from(FIRST_WAIT_MS) - BUSY_AHEAD_MS;
+            let wait_ms = if is_new { FIRST_WAIT_MS } else { LONGEST_BUSY_MS };
+            effects.send_at_once(connection, codec::encode(&ToPhone::Busy(wait_ms)));
+            self.set_due(phone, now_ms + u64::from(wait_ms) - BUSY_AHEAD_MS);
+        }
+    }
+
+    fn wait(&mut self, phone: PhoneId) -> &mut Wait {
+        self.waits.get_mut(&phone).expect("the caller has seen the wait")
+    }
+
+    fn set_due(&mut self, phone: PhoneId, due_ms: u64) {
+        let earlier_ms = std::mem::replace(&mut self.wait(phone).due_ms, due_ms);
+        self.by_due.remove(&(earlier_ms, phone));
+        self.by_due.insert((due_ms, phone));
+    }
+
+    fn seat(&mut self, phone: PhoneId, call: Call, line: &mut Line) {
+        self.callers.insert(call.connection, phone);
+        let wait = self.wait(phone);
+        let place = wait.place_of(&call);
+        line.add_hello(place, wait.since_ms);
+        wait.call = Some(call);
+        self.places.insert(place);
+    }
+
+    fn unseat(&mut self, phone: PhoneId, line: &mut Line) -> Option<Call> {
+        let wait = self.waits.get_mut(&phone)?;
+        let call = wait.call.take()?;
+        line.leave(wait.place_of(&call));
+        self.places.remove(&wait.place_of(&call));
+        self.callers.remove(&call.connection);
+        Some(call)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::crypto::DhPublic;
+
+    use super::super::LAST;
+    use super::*;
+    use crate::io::Output;
+
+    #[derive(Default)]
+    struct Bench(Lobby, Line, Effects);
+
+    impl Bench {
+        fn call(&mut self, phone: u16, (connection, attempt): (u64, u64), deadline: Height) {
+            let (connection, order) = (ConnectionId(connection), (None, attempt));
+            let call = Call { connection, hello: Vec::new(), order, deadline };
+            self.0.enter((key(phone), call), (0, 0), &mut self.1, &mut self.2);
+        }
+
+        fn told_at(&mut self, now_ms: u64) -> Vec<(u64, ToPhone)> {
+            self.2.set_time(now_ms);
+            self.0.tend(now_ms, &mut self.2);
+            let told = |output| match output {
+                Output::Send { connection, bytes } => {
+                    Some((connection.0, codec::decode(&bytes).ok()?))
+                }
+                _ => None,
+            };
+            self.2
+                .end_turn(Default::default(), false)
+                .at_once
+                .into_iter()
+                .filter_map(told)
+                .collect()
+        }
+
+        fn turned_away(&mut self) -> Vec<u64> {
+            let told = self.told_at(0).into_iter();
+            told.filter(|it| matches!(it.1, ToPhone::ComeBack(_))).map(|it| it.0).collect()
+        }
+
+        fn first(&self) -> u64 {
+            self.1.first().unwrap().2.0
+        }
+    }
+
+    fn key(phone: u16) -> PhoneId {
+        DhPublic(std::array::from_fn(|at| phone.to_le_bytes()[at % 2]))
+    }
+
+    #[test]
+    fn a_caller_is_told_again_before_its_patience_ends_and_ever_more_rarely() {
+        let mut bench = Bench::default();
+        bench.call(0, (0, 0), LAST);
+        let told =
+            (0..60).filter_map(|second| Some((second, bench.told_at(second * 1000).pop()?.1)));
+        let wanted = [(0, 10_000), (8, 20_000), (26, 20_000), (44, 20_000)];
+        assert!(told.eq(wanted.map(|(second, ms)| (second, ToPhone::Busy(ms)))));
+    }
+
+    #[test]
+    fn a_phone_has_one_seat_and_a_replayed_hello_does_not_take_it() {
+        let mut bench = Bench::default();
+        [(1, 7), (2, 6), (3, 7), (4, 8)].into_iter().for_each(|dial| bench.call(0, dial, 100));
+        assert_eq!((bench.turned_away(), bench.first()), (vec![2, 3, 1], 4));
+    }
+
+    #[test]
+    fn a_full_lobby_turns_away_the_least_urgent_who_still_count_as_waiting() {
+        let mut bench = Bench::default();
+        bench.call(0, (0, 0), LAST);
+        (1..=MAX_CALLS as u16).for_each(|phone| bench.call(phone, (phone.into(), 0), 500));
+        bench.call(9000, (9000, 0), 600);
+        assert_eq!(bench.turned_away(), [0, 9000]);
+        assert_eq!(bench.0.waiting().count(), MAX_CALLS + 2);
+        bench.told_at(REDIAL_MS);
+        assert_eq!(bench.0.waiting().count(), MAX_CALLS);
+    }
+
+    #[test]
+    fn a_place_outlasts_its_connection_and_a_new_letter_moves_it_up() {
+        let mut bench = Bench::default();
+        (0..3).for_each(|phone| bench.call(phone, (phone.into(), 0), LAST));
+        bench.0.on_gone(ConnectionId(0), 0, &mut bench.1);
+        assert_eq!((bench.first(), bench.0.waiting().count()), (1, 2));
+        bench.call(0, (3, 1), LAST);
+        assert_eq!(bench.first(), 3);
+        bench.0.hasten(key(2), 500, &mut bench.1);
+        assert_eq!(bench.first(), 2);
     }
 }

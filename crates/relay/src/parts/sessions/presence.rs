@@ -1,6 +1,8 @@
 //! Whether a phone is surely there, and able to claim.
 
-use crate::timing::{PHONE_ANSWER_MS, WARY_MS};
+use tallyfern_wire::phone::ToPhone;
+
+use crate::timing::{BUSY_AHEAD_MS, PHONE_ANSWER_MS, SESSION_BUSY_MS, WARY_MS};
 
 pub(crate) struct Presence {
     heard_ms: u64,
@@ -9,15 +11,31 @@ pub(crate) struct Presence {
     /// A payee cannot claim without its towers.
     has_towers: bool,
     wary_until_ms: u64,
+    /// The phone has been told that the relay may be silent until then.
+    patient_until_ms: u64,
 }
 
 impl Presence {
     pub fn new(heard_ms: u64) -> Self {
-        Self { heard_ms, round_trip_ms: 0, has_towers: false, wary_until_ms: 0 }
+        Self {
+            heard_ms,
+            round_trip_ms: 0,
+            has_towers: false,
+            wary_until_ms: 0,
+            patient_until_ms: 0,
+        }
     }
 
     pub fn on_heard(&mut self, now_ms: u64) {
         self.heard_ms = now_ms;
+    }
+
+    /// What a busy relay must tell the phone now, if anything.
+    pub fn ask_for_patience(&mut self, now_ms: u64) -> Option<ToPhone> {
+        (self.patient_until_ms <= now_ms + BUSY_AHEAD_MS).then(|| {
+            self.patient_until_ms = now_ms + u64::from(SESSION_BUSY_MS);
+            ToPhone::Busy(SESSION_BUSY_MS)
+        })
     }
 
     pub fn round_trip_ms(&self) -> u64 {

@@ -50,7 +50,7 @@ fn a_session_has_one_place_in_line_and_takes_it_along_when_it_ends() {
         assert!(!pace.may_start(FIRST, deadline, 1, 0));
     }
     assert!(pace.is_waiting(FIRST) && pace.first_deadline() == 500);
-    pace.on_gone(FIRST);
+    pace.on_gone(FIRST, 0);
     assert!(!pace.is_waiting(FIRST) && pace.first_deadline() == LAST);
 }
 
