@@ -77,6 +77,9 @@
 //! and then `mailing` at its payee's. When the payee wakes, `claiming` asks for it, `releasing` and
 //! `trunking` carry it over, and `revealing` takes the preimage back to the payer's relay.
 
+#[macro_use(handler, query)]
+extern crate tallyfern_borrows;
+
 mod admin;
 mod borrows;
 mod config;

@@ -1,0 +1,48 @@
+//! For tests: the rules of a crate's shape that the compiler does not check, read from its source.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+/// The code of a module and its children, without their tests.
+pub fn source(path: &Path) -> String {
+    match fs::read_dir(path) {
+        _ if path.file_stem().is_some_and(|it| it == "tests") => String::new(),
+        Ok(entries) => entries.map(|it| source(&it.unwrap().path())).collect(),
+        Err(_) => fs::read_to_string(path).unwrap().split("mod tests {").next().unwrap().into(),
+    }
+}
+
+/// The modules in `folder` that are in a cycle of imports, or import one that is.
+pub fn tangled(folder: &str, prefix: &str) -> Vec<String> {
+    let mut imports = BTreeMap::<String, BTreeSet<String>>::new();
+    for entry in fs::read_dir(folder).unwrap() {
+        let path = entry.unwrap().path();
+        let module = path.file_stem().unwrap().to_str().unwrap().to_owned();
+        let first_word = |rest: &str| rest.split([':', ';']).next().unwrap().to_owned();
+        let used = Vec::from_iter(source(&path).split(prefix).skip(1).map(first_word));
+        imports
+            .entry(module.clone())
+            .or_default()
+            .extend(used.into_iter().filter(|it| *it != module));
+    }
+    assert!(imports.values().flatten().any(|it| imports.contains_key(it)));
+    while let Some(leaf) =
+        imports.iter().find(|(_, used)| used.iter().all(|it| !imports.contains_key(it)))
+    {
+        imports.remove(&leaf.0.clone());
+    }
+    imports.into_keys().collect()
+}
+
+/// The fields that the handlers in `folder` reach through a callee, as in `self.paying().payments`.
+pub fn fields_of_callees(folder: &str) -> Vec<String> {
+    let code = String::from_iter(source(Path::new(folder)).split_whitespace());
+    let calls = Vec::from_iter(code.split("ing().").skip(1));
+    assert!(calls.len() > 100);
+    let field = |rest: &str| {
+        let end = rest.find(|it: char| !it.is_alphanumeric() && it != '_').unwrap();
+        (!rest[end..].starts_with('(')).then(|| rest[..end].to_owned())
+    };
+    calls.into_iter().filter_map(field).collect()
+}
