@@ -35,4 +35,7 @@ A wallet tries some things once in a wake, such as a silent tower. So the daemon
 ## What tests found
 
 - Schemathesis: a cursor of `5.0` was refused, though JSON Schema counts it as an integer.
+- Events were first counted from 1. An office from a backup then gave old numbers to new events, and a receiver that passed over those dropped sales. A number is now at least its event's time
+  in microseconds. That costs the proof that none is missing, which a cursor does not need.
+- After such a restore, a repeat left its payment with no key and its token uncharged. It now puts the lost voucher back.
 - Twenty racing calls with one key: three were told 201, as a payment of the same write was not yet in the file. It was paid once.

@@ -20,6 +20,14 @@ class Daemon:
         self._local = threading.local()
 
     def call(self, method: str, path: str, body: object = None) -> dict[str, Any]:
+        try:
+            return self._call_once(method, path, body)
+        except ConnectionError:
+            # The daemon closes idle connections, and every call is safe to repeat.
+            self._local.connection.close()
+            return self._call_once(method, path, body)
+
+    def _call_once(self, method: str, path: str, body: object) -> dict[str, Any]:
         if not hasattr(self._local, "connection"):
             self._local.connection = http.client.HTTPConnection(self.url.removeprefix("http://"))
         text = None if body is None else json.dumps(body).encode()

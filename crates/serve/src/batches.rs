@@ -87,6 +87,8 @@ pub struct RowReport {
     pub reason: Option<String>,
     #[serde(skip)]
     id: Option<u64>,
+    #[serde(skip)]
+    sent: Option<Time>,
 }
 
 impl Batch {
@@ -113,6 +115,7 @@ impl Kept {
                 status: latest.as_ref().map_or(unknown, |it| it.status.into()),
                 reference: latest.as_ref().map(|it| it.hash.reference().to_string()),
                 id: latest.as_ref().and_then(|it| it.id),
+                sent: latest.as_ref().map(|it| Time::from_unix_ms(it.created_ms)),
                 reason: latest.and_then(|it| it.reason),
             })
         };
@@ -218,6 +221,11 @@ pub fn put(
         kept.expiry = known.expiry;
     }
     let before = kept.report(phone.store(), key.clone())?;
+    let voucher = |row: &KeptRow| Voucher {
+        names: Names::of_row(key.clone(), row.name.clone()),
+        expiry: Some(wishes.expiry),
+        total: row.amount.0.saturating_add(row.fee.0),
+    };
     let next_sending = |row: &Row, kept: &KeptRow, report: &RowReport| {
         let order = |id| row.terms.clone().order(id, wishes.expiry);
         let id = match report.id {
@@ -234,10 +242,8 @@ pub fn put(
                 latest + 1
             }
         };
-        let total = kept.amount.0.saturating_add(kept.fee.0);
-        token.check_payment(total)?;
-        let names = Names::of_row(key.clone(), row.name.clone());
-        Ok(Some((order(id), Voucher { names, expiry: Some(wishes.expiry), total })))
+        let voucher = voucher(kept);
+        token.check_payment(voucher.total).map(|()| Some((order(id), voucher)))
     };
     let all = rows.iter().zip(&kept.rows).zip(&before.rows);
     let due = all.map(|((row, kept), report)| (row.number, next_sending(row, kept, report)));
@@ -250,6 +256,11 @@ pub fn put(
         return token.check_charge(office, total.0, Time::now()).map(|()| (before, count));
     }
     office.transact(|| {
+        for (row, report) in kept.rows.iter().zip(&before.rows) {
+            if let Some((id, sent)) = report.id.zip(report.sent) {
+                voucher(row).put_if_lost(office, token, id, sent)?;
+            }
+        }
         let charges =
             orders.iter().zip(vouchers).map(|(order, it)| it.put(office, order.id).map(Units));
         token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
@@ -260,7 +271,9 @@ pub fn put(
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {
-    let kept: Kept = office.get(key)?.ok_or_else(|| Refusal::not_found("batch"))?;
+    let unknown = "batch in the office. If that was lost, put the batch again under the same key to \
+        see what was paid";
+    let kept: Kept = office.get(key)?.ok_or_else(|| Refusal::not_found(unknown))?;
     kept.report(store, key.clone())
 }
 

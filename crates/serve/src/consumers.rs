@@ -28,11 +28,10 @@ fn whole_number<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
 }
 
 impl Cursor {
-    /// One from an office that was lost would pass over the new one's events.
+    /// One that is ahead would pass over events to come.
     pub fn checked(self, office: &Office) -> Result<Self, Refusal> {
-        let (after, last) = (self.after, office.last_event()?);
-        let cause = || format!("no event has had the number {after} yet: the last is {last}");
-        if after <= last { Ok(self) } else { Err(Refusal::invalid(cause())) }
+        let ahead = || Refusal::invalid(format!("no event has had the number {} yet", self.after));
+        (self.after <= office.highest_number()?).then_some(self).ok_or_else(ahead)
     }
 }
 

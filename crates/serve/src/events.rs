@@ -13,7 +13,7 @@ use crate::{Key, Office, Refusal, Time, Units};
 /// Later releases may add kinds and fields. Pass over those that you do not know.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// From 1, with no gap.
+    /// It rises, with gaps, and is never given to another event, even after a restore.
     pub number: u64,
     pub time: Time,
     pub kind: EventKind,

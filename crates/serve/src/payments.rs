@@ -178,6 +178,20 @@ impl Voucher {
         office.get(id.to_le_bytes())
     }
 
+    /// For a repeat of what the wallet made at `time`. An office from a backup may not know of it.
+    pub fn put_if_lost(
+        &self,
+        office: &Office,
+        token: &Token,
+        id: u64,
+        time: Time,
+    ) -> Result<(), Refusal> {
+        if Self::get(office, id)?.is_some() {
+            return Ok(());
+        }
+        token.charge_late(office, self.put(office, id)?, time)
+    }
+
     /// Gives what is still to be charged for it.
     pub fn put(&self, office: &Office, id: u64) -> Result<Amount, Refusal> {
         let charged = Self::get(office, id)?.map_or(0, |it| it.total);
@@ -257,18 +271,22 @@ pub(crate) fn put(
     (terms, lifetime): (Terms, Lifetime),
 ) -> Result<bool, Refusal> {
     let order = terms.order(id(office, &key), lifetime.expiry());
-    let expiry = Some(order.expiry);
-    // One of this round is in the outbox, and not yet stored.
-    if phone.sent(order.id)?.is_some() || phone.wallet().outbox().any(|id| id == order.id) {
-        let is_same = Voucher::get(office, order.id)?.is_none_or(|it| it.expiry == expiry);
-        phone.queue(vec![order])?;
-        let cause = "this key was used before, with another time to collect";
-        return if is_same { Ok(false) } else { Err(Refusal::new(Code::KeyTaken, cause)) };
-    }
+    let (id, expiry) = (order.id, Some(order.expiry));
     let total = order.amount.saturating_add(phone.wallet().fee(order.amount));
+    let voucher = Voucher { names: Names::of_key(key), expiry, total };
+    let stored = phone.store().order(id)?.map(|it| Time::from_unix_ms(it.created_ms));
+    // One of this round is in the outbox, and not yet stored.
+    let unstored = || phone.wallet().outbox().any(|it| it == id).then(Time::now);
+    if let Some(made) = stored.or_else(unstored) {
+        phone.queue(vec![order])?;
+        if Voucher::get(office, id)?.is_some_and(|it| it.expiry != expiry) {
+            let cause = "this key was used before, with another time to collect";
+            return Err(Refusal::new(Code::KeyTaken, cause));
+        }
+        return voucher.put_if_lost(office, token, id, made).map(|()| false);
+    }
     token.check_payment(total)?;
-    let due = Voucher { names: Names::of_key(key), expiry, total }.put(office, order.id)?;
-    token.charge(office, due, Time::now())?;
+    token.charge(office, voucher.put(office, id)?, Time::now())?;
     Ok(phone.queue(vec![order]).map(|()| true)?)
 }
 

@@ -115,6 +115,22 @@ impl Token {
         self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
     }
 
+    /// For what was spent at `time`, and so cannot be refused.
+    pub(crate) fn charge_late(
+        &self,
+        office: &Office,
+        total: Amount,
+        time: Time,
+    ) -> Result<(), Refusal> {
+        let hour = time.unix_ms() / HOUR_MS;
+        if self.daily_limit.is_none() || hour + 24 < Time::now().unix_ms() / HOUR_MS {
+            return Ok(());
+        }
+        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
+        *hours.entry(hour).or_default() += total;
+        office.put(&self.name, &Spent(hours))
+    }
+
     /// An hour counts until all of it is over 24 hours ago. `None` if there is no limit.
     fn spent_with(
         &self,

@@ -66,7 +66,7 @@ impl Webhook {
     }
 
     pub fn status(&self, office: &Office) -> Result<WebhookStatus, Refusal> {
-        let behind = office.last_event()?.saturating_sub(self.after);
+        let behind = office.count_events(self.after)?;
         Ok(WebhookStatus { name: self.name.clone(), behind, trouble: self.trouble.clone() })
     }
 

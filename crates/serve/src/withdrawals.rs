@@ -36,11 +36,12 @@ pub fn put(
     let to: Address = new.address.parse().map_err(Refusal::invalid)?;
     let (id, amount) = (id(office, &key), new.amount.worth(phone.directory().currency.as_ref())?);
     let is_new = phone.store().withdrawal(id)?.is_none();
+    let voucher = Voucher { names: Names::of_key(key), expiry: None, total: amount + SPLICE_FEE };
     if is_new {
-        let total = amount + SPLICE_FEE;
-        token.check_payment(total)?;
-        let due = Voucher { names: Names::of_key(key), expiry: None, total }.put(office, id)?;
-        token.charge(office, due, Time::now())?;
+        token.check_payment(voucher.total)?;
+        token.charge(office, voucher.put(office, id)?, Time::now())?;
+    } else {
+        voucher.put_if_lost(office, token, id, Time::now())?;
     }
     Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
 }

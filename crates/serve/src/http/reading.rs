@@ -62,11 +62,13 @@ async fn get_info(
     State(desk): State<Desk>,
     Extension(token): Extension<Token>,
 ) -> Result<Json<Info>, Refusal> {
+    let statuses = |office: &Office, _: &_| {
+        webhooks::list(office)?.iter().map(|it| it.status(office)).collect()
+    };
+    let webhooks = if token.may.contains(&Read) { desk.read(statuses).await? } else { Vec::new() };
     let info = desk.with_phone(|office, phone| {
         let (wallet, currency) = (phone.wallet(), phone.directory().currency.as_ref());
         let outage = phone.relay_outage().or(phone.chain_outage()).map(|it| it.cause.clone());
-        let webhooks = if token.may.contains(&Read) { webhooks::list(office)? } else { Vec::new() };
-        let webhooks = webhooks.into_iter().map(|it| it.status(office));
         Ok(Info {
             version: env!("CARGO_PKG_VERSION"),
             network: hex::encode(phone.directory().authority.0),
@@ -78,7 +80,7 @@ async fn get_info(
                 .or(phone.obstacle().map(|it| it.to_string())),
             address: wallet.address().to_string(),
             last_event: office.last_event()?,
-            webhooks: webhooks.collect::<Result<_, _>>()?,
+            webhooks,
             token,
         })
     });

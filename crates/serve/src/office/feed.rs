@@ -1,4 +1,5 @@
-//! The events, numbered with no gap. The numbers outlast a restore of the wallet.
+//! The events. A number follows from its event's time, so an office that is new, or that comes from a
+//! backup, gives out none that a consumer has had for another event.
 
 use rusqlite::OptionalExtension;
 
@@ -15,6 +16,11 @@ pub(super) const SCHEMA: &str = "
         body BLOB NOT NULL
     ) STRICT;";
 
+/// The least for an event of this time. It stays exact in any JSON reader, however wrong the clock is.
+fn number_at(time: Time) -> u64 {
+    (time.unix_ms() * 1000).min(1 << 52)
+}
+
 impl Office {
     pub(crate) fn has_event(&self, source: &[u8]) -> Result<bool, Refusal> {
         Ok(self
@@ -24,8 +30,9 @@ impl Office {
     }
 
     pub(crate) fn add_event(&self, source: &[u8], event: &Event) -> Result<(), Refusal> {
-        let insert = "INSERT INTO feed (source, created_ms, body) VALUES (?, ?, ?)";
-        let row = (source, event.time.unix_ms(), self.seal(source, event));
+        let insert = "INSERT INTO feed VALUES (?, ?, ?, ?)";
+        let number = number_at(event.time).max(self.last_event()? + 1);
+        let row = (number, source, event.time.unix_ms(), self.seal(source, event));
         Ok(self.connection.prepare_cached(insert)?.execute(row).map(drop)?)
     }
 
@@ -40,11 +47,21 @@ impl Office {
         rows.collect()
     }
 
+    pub(crate) fn count_events(&self, after: u64) -> Result<u64, Refusal> {
+        let query = "SELECT count(*) FROM feed WHERE number > ?";
+        Ok(self.connection.query_row(query, [after], |row| row.get(0))?)
+    }
+
     /// 0 before the first.
     pub(crate) fn last_event(&self) -> Result<u64, Refusal> {
         let query = "SELECT seq FROM sqlite_sequence WHERE name = 'feed'";
         let last = self.connection.prepare_cached(query)?.query_row([], |row| row.get(0));
         Ok(last.optional()?.unwrap_or(0))
+    }
+
+    /// No event so far has had a higher number, in this office or in one that was lost.
+    pub(crate) fn highest_number(&self) -> Result<u64, Refusal> {
+        Ok(self.last_event()?.max(number_at(Time::now())))
     }
 
     /// Forgets the oldest events, up to the first one from `time` or later.
@@ -62,7 +79,7 @@ mod tests {
     use crate::office::tests::office;
 
     #[test]
-    fn forgetting_leaves_no_gap_though_the_clock_was_set_back() {
+    fn numbers_rise_and_only_the_oldest_go_though_the_clock_was_set_back() {
         let (office, _folder) = office();
         for unix_ms in [10, 20, 90, 30, 95] {
             let (time, kind) = (Time::from_unix_ms(unix_ms), EventKind::Opened);
@@ -71,6 +88,6 @@ mod tests {
         }
         office.forget_events_before(Time::from_unix_ms(50)).unwrap();
         let kept: Vec<_> = office.events(0, 9).unwrap().iter().map(|it| it.number).collect();
-        assert_eq!((kept, office.last_event().unwrap()), (vec![3, 4, 5], 5));
+        assert_eq!((kept, office.last_event().unwrap()), (vec![90_000, 90_001, 95_000], 95_000));
     }
 }

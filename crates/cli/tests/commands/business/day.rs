@@ -11,7 +11,7 @@ use crate::rig::{Running, SMALL_CLUSTER, Shell, assert_all_end, eventually};
 const RIDERS: [&str; 3] = ["amina", "brian", "chege"];
 const SHIFTS: u64 = 40;
 const PAYROLL: &str = "wallet pay-batch -w firm wages.csv --batch 2027-w01 --wait 90";
-const BACK_OFFICE: &str = "office --may read,receive,spend --no-limit";
+const BACK_OFFICE: &str = "office --may read,receive,spend --daily-limit '150 KES'";
 
 struct Firm {
     daemon: Option<Daemon>,
@@ -183,12 +183,13 @@ impl Firm {
         eventually(|| (inbox().refused_posts > 1).then_some(()).ok_or("no post was tried".into()));
         inbox().is_down = false;
         let all = client.list("/v1/events?limit=1000", "events");
-        assert!(all.iter().zip(1..).all(|(event, number)| event["number"] == number));
+        assert!(all.is_sorted_by(|a, b| a["number"].as_u64() < b["number"].as_u64()));
         eventually(|| {
             let mut got = BTreeMap::new();
             for event in &inbox().events {
                 let number = event["number"].as_u64().unwrap();
-                assert!(number <= got.len() as u64 + 2, "{event} came out of order");
+                let is_next = got.keys().next_back() < Some(&number);
+                assert!(is_next || got.contains_key(&number), "{event} came out of order");
                 assert_eq!(got.entry(number).or_insert(event.clone()), event);
             }
             // The channel had opened before the webhook was added.
@@ -205,7 +206,7 @@ impl Firm {
         assert_eq!(count("key", "bill-7", "saved"), 1);
         assert_eq!(count("batch", "2027-w01", "saved"), 3 * SHIFTS);
 
-        client.expect(200, "PUT /v1/consumers/books", &json!({"after": 5}));
+        client.expect(200, "PUT /v1/consumers/books", &json!({"after": all[4]["number"]}));
         let first = |name| client.list(&format!("/v1/events?consumer={name}"), "events").remove(0);
         assert_eq!([&first("books"), &first("audit")], [&all[5], &all[0]]);
     }
@@ -229,6 +230,7 @@ impl Firm {
     /// Only the words are left: no wallet, no office, and the file is sorted anew.
     fn lose_the_machine_and_repeat_everything(&mut self) {
         let words = self.shell.ok("wallet words -w firm");
+        let cursor = self.client().get("/v1/info")["last_event"].clone();
         self.daemon = None;
         for file in std::fs::read_dir(self.shell.path("tallyfern-data/wallets")).unwrap().flatten()
         {
@@ -248,6 +250,12 @@ impl Firm {
             client.expect(409, &line, &body);
         }
         client.expect(200, "PUT /v1/withdrawals/rent", &self.withdrawal());
+        let is_named = |it: &Value| it["key"].is_string() || it["batch"] == "2027-w01";
+        assert!(client.history("&payments=out").iter().all(is_named));
+        let more = json!({"to": self.shell.invoice("buyer"), "amount": "3 KES"});
+        assert_eq!(client.expect(403, "PUT /v1/payments/more", &more)["code"], "over_limit");
+        let first = |query: &str| client.list(&format!("/v1/events{query}"), "events").remove(0);
+        assert_eq!(first(&format!("?after={cursor}")), first(""), "an old cursor misses nothing");
         assert_eq!(
             ["A1", "A2", "never-paid"].map(|key| self.order(201, key)["state"].clone()),
             ["paid", "paid", "unpaid"]
