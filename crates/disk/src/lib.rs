@@ -6,6 +6,7 @@ mod batch;
 mod compactor;
 mod descriptors;
 mod gate;
+mod journal;
 mod lists;
 mod log;
 mod opening;
@@ -21,6 +22,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
+pub use journal::check_journals_order;
 pub use opening::{prepare_store, sparing_journals};
 pub use remains::Remains;
 pub use scrub::Scrub;

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use fjall::{Database, KeyspaceCreateOptions, PersistMode};
 use tallyfern_chain::{Block, Cursor};
-use tallyfern_disk::{prepare_store, sparing_journals};
+use tallyfern_disk::{check_journals_order, prepare_store, sparing_journals};
 use tallyfern_replica::store::{DiskStore, Reads};
 use tallyfern_replica::{self as replica, Error, StateView};
 use tallyfern_wire::files::sync_path;
@@ -50,6 +50,7 @@ fn open_converted(folder: &Path) -> Result<DiskStore, Error> {
 
 fn copy_old_store(folder: &Path, only: &replica::Config, store: &DiskStore) -> Result<(), Error> {
     prepare_store(folder)?;
+    check_journals_order(folder)?;
     let database = sparing_journals(folder, || Ok(Database::builder(folder).open()?));
     let database = database.map_err(|error| match error {
         Error::Damaged(cause) => Error::Damaged(format!(

@@ -51,15 +51,26 @@ async fn an_old_store_opens_whole_wherever_its_conversion_was_cut_short() {
     }
 }
 
-#[tokio::test]
-async fn a_damaged_old_store_is_refused_and_left_as_it_is() {
+async fn assert_refused_and_left_as_it_is(damage: impl FnOnce(&mut [u8])) {
     let folder = TempDir::new().unwrap();
     write_old_store(folder.path());
     let journal = folder.path().join("ledger/0.jnl");
     let mut damaged = fs::read(&journal).unwrap();
-    damaged[1024..1536].fill(0);
+    damage(&mut damaged);
     fs::write(&journal, &damaged).unwrap();
     let refusal = Server::start(config(&folder)).await.err().expect("blocks are dropped");
     assert!(format!("{refusal:#}").contains("is damaged"), "{refusal:#}");
     assert!(fs::read(&journal).unwrap() == damaged);
+}
+
+#[tokio::test]
+async fn a_damaged_old_store_is_refused_and_left_as_it_is() {
+    assert_refused_and_left_as_it_is(|journal| journal[1024..1536].fill(0)).await;
+}
+
+/// It would hide every later write of the same key, such as the tip's.
+#[tokio::test]
+async fn an_old_store_with_a_raised_sequence_number_is_refused() {
+    // A write begins with a tag, a count of four bytes, and its number.
+    assert_refused_and_left_as_it_is(|journal| journal[6] ^= 1).await;
 }
