@@ -3,6 +3,7 @@ another, so a deposed leader keeps being asked.
 """
 
 import contextlib
+import functools
 import itertools
 import random
 import shutil
@@ -14,6 +15,8 @@ from typing import Any
 
 import chain
 from cluster import HEAL_S, Node, Rig, damage, own_subnet, send
+from ordeals import DISK_FULL, SYNCS_FAIL, SYNCS_HANG
+from sick_leaders import SLOW_SYNCS
 from wires import Wire
 
 BLOCK_MS = 100
@@ -173,6 +176,14 @@ class Trial:
         self.linger()
         self.cut(leader, False)
 
+    def spoil_disk(self, how: str) -> None:
+        """Another must take over."""
+        (leader := self.leader()).disk_fault.write_text(how)
+        self.wait_until("leaving a bad disk", lambda: self.leader() is not leader)
+        self.linger()
+        leader.disk_fault.unlink()
+        self.restart(leader, "unsynced")
+
     def cut_all_power(self) -> None:
         send(self.nodes, signal.SIGKILL)
         for node in self.nodes:
@@ -280,6 +291,8 @@ class Trial:
             "large block": self.mine_large_block,
         }
         plan = [*faults.items()] * ROUNDS + [it for disk in DISKS for it in with_disk(disk).items()]
+        for how in (DISK_FULL, SYNCS_FAIL, SYNCS_HANG, SLOW_SYNCS):
+            plan.append((f"a leader's disk: {how}", functools.partial(self.spoil_disk, how)))
         return self.rng.sample(plan, len(plan))
 
     def start_three(self, count: int = 3) -> None:
