@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 import breaches
+import business
 import chain_replicas
 import cut_short
 import first_start
@@ -41,7 +42,7 @@ from verdict import Verdict
 CHAINS = ["chain-replicas", "old-chain"]
 WAVES = [
     ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone", *CHAINS],
-    ["wallets", "operator", "rotation", "slow", "breach"],
+    ["wallets", "operator", "rotation", "business", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
@@ -57,7 +58,7 @@ PLAYERS |= dict.fromkeys(CHAINS, chain_replicas.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
-PLAYERS |= {"lost-phone": lost_phone.play}
+PLAYERS |= {"business": business.play, "lost-phone": lost_phone.play}
 
 
 def judge(part: str, record: dict[str, Any]) -> Verdict:
@@ -65,6 +66,8 @@ def judge(part: str, record: dict[str, Any]) -> Verdict:
     if "observations" in record:
         for observation in record["observations"]:
             verdict.check(*observation)
+    elif part == "business":
+        business.judge(record, verdict)
     elif "tips" in record:
         ChainJudge(record, verdict).judge()
     else:

@@ -557,6 +557,10 @@ LIES: list[Lie] = [
         "a grant was not mined once",
         lambda r: r["minted"].append(pick(r["grants"], is_answered=True)["id"]),
     ),
+    ("business", "P37", "a key was paid twice", lambda r: r["received"].append(r["received"][0])),
+    ("business", "P37", "a key was not paid", lambda r: r["received"].pop()),
+    ("business", "P38", "the events have a gap", lambda r: r["events"].pop(-2)),
+    ("business", "P38", "an event was not posted", lambda r: r["events"][-1].update(kind="lie")),
 ]
 
 

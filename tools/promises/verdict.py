@@ -40,6 +40,8 @@ PROMISES = {
     "P34": "the loss of one site stops no payment",
     "P35": "the chain's replicas undo no block, and give no stale tip",
     "P36": "keys are replaced while payments go on, also if that is cut short",
+    "P37": "the daemon pays each key once, within its token's limit",
+    "P38": "the daemon's events and webhooks miss nothing",
 }
 
 
