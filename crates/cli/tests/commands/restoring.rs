@@ -213,3 +213,26 @@ fn a_withdrawal_that_was_the_lost_phones_last_command_is_not_made_again() {
     assert!(shell.ok(&withdraw("found")).contains("withdrawn"));
     assert_eq!(shell.balance("found")["spendable"], spendable);
 }
+
+#[test]
+fn a_wallet_tells_its_ids_again_to_towers_that_have_all_lost_their_disks() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --id 4"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    assert!(up.stop(rustix::process::Signal::TERM).success());
+    for disk in std::fs::read_dir(shell.path("tallyfern-data/data")).unwrap().flatten() {
+        if disk.file_name().to_string_lossy().starts_with("tower-") {
+            std::fs::remove_dir_all(disk.path()).unwrap();
+        }
+    }
+    let _up = shell.up("");
+    let said = shell.ok(&format!("wallet pay -w alice {bob} 7 --wait 90"));
+    let said = said + &shell.ok("wallet sync -w alice --wait 90");
+
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    let repeat = shell.feed(&format!("wallet pay -w found {bob} 500 --id 4"), "");
+    assert!(repeat.expect_err(&said).contains("made an order with id 4"));
+}

@@ -1,7 +1,7 @@
 //! Telling the diary what only the stored history has, so that no id is lost with a page.
 //!
 //! Each chapter ends with every id that the wallet has used. A file from before 0.7.0 begins with them,
-//! and with its latest lines in full.
+//! and then tells its latest lines in full.
 
 use serde::{Deserialize, Serialize};
 
@@ -28,22 +28,25 @@ struct Portion {
 /// What is left to tell. It is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Retelling {
-    /// The history below this number, newest first. So many lines are still to be told `whole`.
-    Lines { before: u64, whole: u32 },
+    /// The ids of the history below `before`, newest first. The lines below `lines_before` follow.
+    Ids { before: u64, lines_before: u64 },
+    /// So many lines are `left` to be told whole, newest first.
+    Lines { before: u64, left: u32 },
     /// The ids that a restore has brought without their lines, from this run on.
     PastIds { first: usize },
 }
 
 impl Retelling {
-    pub const IDS: Self = Self::Lines { before: u64::MAX, whole: 0 };
+    pub const IDS: Self = Self::Ids { before: u64::MAX, lines_before: 0 };
 
     pub fn of_upgrade(before: u64) -> Self {
-        Self::Lines { before, whole: WHOLE_LINES }
+        Self::Ids { before, lines_before: before }
     }
 
     pub fn with_ids_only(self) -> Self {
         match self {
-            Self::Lines { before, .. } => Self::Lines { before, whole: 0 },
+            Self::Ids { before, .. } => Self::Ids { before, lines_before: 0 },
+            Self::Lines { .. } => Self::PastIds { first: 0 },
             Self::PastIds { .. } => self,
         }
     }
@@ -51,29 +54,41 @@ impl Retelling {
     /// Gives the next entries, and what is left after them.
     fn read(self, store: &Store, portion: Portion) -> Result<(Vec<Entry>, Option<Self>), Error> {
         let entry_of = |ids: IdSet| Vec::from_iter((!ids.is_empty()).then_some(Entry::Ids(ids)));
-        let (before, whole) = match self {
-            Self::Lines { before, whole } => (before, whole),
+        Ok(match self {
+            Self::Ids { before, lines_before } => {
+                let (lines, next) = finished_lines(store, before, portion.ids)?;
+                let whole = Self::Lines { before: lines_before, left: WHOLE_LINES };
+                let rest = next.map_or(whole, |before| Self::Ids { before, lines_before });
+                (entry_of(lines.iter().filter_map(id_of).collect()), Some(rest))
+            }
+            Self::Lines { before, left } => {
+                let limit = portion.lines.min(left);
+                let (lines, next) = finished_lines(store, before, limit)?;
+                let rest = next.map(|before| Self::Lines { before, left: left - limit });
+                let entries = lines.into_iter().flat_map(entries_of).collect();
+                (entries, rest.or(Some(Self::PastIds { first: 0 })))
+            }
             Self::PastIds { first } => {
                 let count = portion.ids as usize;
                 let ids = store.past_ids()?.part(first, count);
                 let rest = (!ids.is_empty()).then_some(Self::PastIds { first: first + count });
-                return Ok((entry_of(ids), rest));
+                (entry_of(ids), rest)
             }
-        };
-        let limit = if whole > 0 { portion.lines.min(whole) } else { portion.ids };
-        let mut lines = store.history(Some(before), limit)?;
-        let rest = lines.last().map_or(Self::PastIds { first: 0 }, |last| Self::Lines {
-            before: last.number(),
-            whole: whole.saturating_sub(limit),
-        });
-        // Each chapter is told of these as they change, and one that is only queued has used no id.
-        lines.retain(|it| !matches!(it, HistoryLine::Payment(it) if it.payment.is_open()));
-        let entries = match whole {
-            0 => entry_of(lines.iter().filter_map(id_of).collect()),
-            _ => lines.into_iter().flat_map(entries_of).collect(),
-        };
-        Ok((entries, Some(rest)))
+        })
     }
+}
+
+/// With the `before` of the next page, unless this one is empty.
+fn finished_lines(
+    store: &Store,
+    before: u64,
+    limit: u32,
+) -> Result<(Vec<HistoryLine>, Option<u64>), Error> {
+    let mut lines = store.history(Some(before), limit)?;
+    let next = lines.last().map(HistoryLine::number);
+    // Each chapter is told of these as they change, and one that is only queued has used no id.
+    lines.retain(|it| !matches!(it, HistoryLine::Payment(it) if it.payment.is_open()));
+    Ok((lines, next))
 }
 
 fn id_of(line: &HistoryLine) -> Option<OrderId> {
@@ -120,6 +135,11 @@ impl Pace {
 }
 
 impl Wallet {
+    /// Towers that have lost records have lost their pages of that time too.
+    pub(crate) fn doubt_diary(&mut self) {
+        self.account.edit().diary.writer.retell_ids();
+    }
+
     /// Call it before each `poll`. Without it no chapter ends, and towers keep every page.
     pub(crate) fn retell(&mut self, store: &Store, books: &Books) {
         let portion = if self.slow_round_trip_ms().is_some() { SLOW_PORTION } else { PORTION };

@@ -142,6 +142,12 @@ impl Writer {
         self.retelling = rest;
     }
 
+    /// For when the towers may lack some.
+    pub fn retell_ids(&mut self) {
+        self.chapter.has_all_ids = false;
+        self.retelling = Some(Retelling::IDS);
+    }
+
     pub fn print(&self, subject: Subject) -> Option<Print> {
         self.told.get(&subject).copied()
     }
@@ -179,8 +185,7 @@ impl Writer {
         self.told.remove(&Subject::Progress(number));
         self.began.remove(&number);
         if self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY {
-            self.chapter.has_all_ids = false;
-            self.retelling = Some(Retelling::IDS);
+            self.retell_ids();
             self.unwritten.remove(&Subject::Transfer(number));
             if self.unwritten.remove(&Subject::Payment(number)).is_some() {
                 self.unwritten.remove(&Subject::Progress(number));

@@ -120,6 +120,7 @@ impl Wallet {
     fn on_records_lost(&mut self, group: GroupId) {
         if !(self.home().replaced || self.home().cover.has_gap()) {
             self.account.edit_home().cover.note_gap();
+            self.doubt_diary();
             let news = "have lost records that guard this channel, so the wallet has it renewed";
             self.emit(Event::Delayed(format!("the towers of {group} {news}")));
         }

@@ -100,14 +100,15 @@ fn an_id_stays_in_the_diary_for_years_and_through_restores_and_the_diary_does_no
 }
 
 #[test]
-fn an_upgraded_file_tells_its_latest_lines_whole_and_the_ids_of_the_rest() {
+fn an_upgraded_file_tells_all_its_ids_first_and_then_its_latest_lines_whole() {
     let mut writer = Writer::default();
     writer.retell(Vec::new(), Some(Retelling::of_upgrade(PAID)));
-    let found = restored_from(&kept_pages(writer, &rig_that_has_paid(), &[0]));
-    let past = found.phone.store().past_ids().unwrap();
+    let pages = kept_pages(writer, &rig_that_has_paid(), &[0]);
+    let used = (0..PAID).map(|it| OrderId::Payment(scattered_id(it)));
+    assert_eq!(restored_from(&pages[..3]).phone.store().past_ids().unwrap(), used.collect());
+    let found = restored_from(&pages);
     for number in 0..PAID {
-        let (id, is_old) = (scattered_id(number), number < PAID - u64::from(WHOLE_LINES));
-        assert_eq!(past.contains(OrderId::Payment(id)), is_old);
-        assert_eq!(found.phone.sent(id).unwrap().is_none(), is_old);
+        let is_old = number < PAID - u64::from(WHOLE_LINES);
+        assert_eq!(found.phone.sent(scattered_id(number)).unwrap().is_none(), is_old);
     }
 }
