@@ -497,3 +497,31 @@ fn a_long_outbox_on_a_narrow_link_keeps_no_delivered_id_from_the_diary() {
     restore(&mut world);
     assert!(history(&world).iter().any(|it| it.0 == first.0), "its id would be paid again");
 }
+
+/// A payroll cannot send a row again that has ended as *elsewhere*.
+#[test]
+fn a_payment_ends_with_an_outcome_at_whichever_step_of_its_offer_the_phone_is_lost() {
+    let mut ends = BTreeSet::new();
+    for lost_after_ms in (0..600).step_by(40) {
+        let mut world = world();
+        world.env.shape.phone_rtt_ms = 100;
+        (0..100).for_each(|_| _ = world.pay(OWNER, OTHER, 1000, Expiry::After(100)).unwrap());
+        world.wake(OWNER);
+        world.run_for(lost_after_ms);
+        world.vanish(OWNER);
+        restore(&mut world);
+        world.wake(OTHER);
+        world.run_to_height(world.height() + 160);
+        let lines = history(&world);
+        let stages = Vec::from_iter(lines.iter().filter_map(|it| it.1.split([' ', '(']).next()));
+        let delivered = stages.iter().filter(|it| **it == "Delivered").count();
+        assert_eq!(delivered, shown!(world, OTHER, Received));
+        println!(
+            "DBG {lost_after_ms} {} {delivered} {:?}",
+            stages.len(),
+            BTreeSet::from_iter(&stages)
+        );
+        ends.extend(stages.into_iter().map(String::from));
+    }
+    assert_eq!(Vec::from_iter(ends), ["Delivered", "Rejected"]);
+}

@@ -191,7 +191,7 @@ impl Begun {
     pub fn of_sent(sent: &Outgoing) -> Self {
         let Outgoing { id, face, fee, .. } = *sent;
         let payee = match sent.origin {
-            Origin::Label(mark) => Some(mark),
+            Origin::Label(mark) | Origin::LabelInState(mark, _) => Some(mark),
             _ => sent.payee.as_ref().map(PayeeMark::of),
         };
         Self::Sent { id, face, fee, memo: sent.memo.clone(), payee }

@@ -51,6 +51,8 @@ pub(crate) enum Origin {
     Label(PayeeMark),
     /// An order that was offered for this relay, as its payee had left the invoice's.
     Redirected(Sealing, RelayId),
+    /// A label that also names the state of this channel in which the payment was offered.
+    LabelInState(PayeeMark, StateNumber),
 }
 
 /// Tells a payee from others, at whichever relay it is.
@@ -97,7 +99,9 @@ impl Outgoing {
     /// `None` if the wallet cannot tell.
     pub(crate) fn is_to(&self, payee: &Payee) -> Option<bool> {
         match self.origin {
-            Origin::Label(mark) => Some(mark == PayeeMark::of(payee)),
+            Origin::Label(mark) | Origin::LabelInState(mark, _) => {
+                Some(mark == PayeeMark::of(payee))
+            }
             _ => self.payee.map(|it| it.payment_key == payee.payment_key),
         }
     }
@@ -105,8 +109,14 @@ impl Outgoing {
     pub(crate) fn sealing(&self) -> Option<Sealing> {
         match self.origin {
             Origin::Order(sealing) | Origin::Redirected(sealing, _) => Some(sealing),
-            Origin::UnmarkedLabel | Origin::Label(_) => None,
+            Origin::UnmarkedLabel | Origin::Label(_) | Origin::LabelInState(..) => None,
         }
+    }
+
+    /// Whether its label shows that `state` is from before its hold, and so has its money.
+    pub(crate) fn is_offered_after(&self, state: StateNumber) -> bool {
+        self.stage == OutgoingStage::Queued
+            && matches!(self.origin, Origin::LabelInState(_, offered_in) if state <= offered_in)
     }
 
     /// Where its notice went first.

@@ -24,7 +24,7 @@ impl Wallet {
         receipts: &Receipts,
         SentBackup { face, fee, label, is_saved }: &SentBackup,
     ) {
-        let Some((id, memo, origin)) = self.open_label(face, *fee, label) else { return };
+        let Some((id, memo, origin)) = self.open_label(home, face, *fee, label) else { return };
         let back_from =
             self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
         if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
@@ -46,12 +46,22 @@ impl Wallet {
         }
     }
 
-    fn open_label(&self, face: &Face, fee: Amount, label: &[u8]) -> Option<(u64, String, Origin)> {
+    fn open_label(
+        &self,
+        home: &Home,
+        face: &Face,
+        fee: Amount,
+        label: &[u8],
+    ) -> Option<(u64, String, Origin)> {
         let (offered_in, sealed) = codec::decode::<(_, Vec<u8>)>(label).ok()?;
         let open = |kind| self.label_key(kind, face, fee, offered_in).open([0; 12], &[], &sealed);
         if let Some(plain) = open(MARKED) {
             let (id, memo, mark) = codec::decode(&plain).ok()?;
-            return Some((id, memo, Origin::Label(mark)));
+            let origin = match offered_in {
+                (index, state) if index == home.index => Origin::LabelInState(mark, state),
+                _ => Origin::Label(mark),
+            };
+            return Some((id, memo, origin));
         }
         let (id, memo) = codec::decode(&open(UNMARKED)?).ok()?;
         Some((id, memo, Origin::UnmarkedLabel))
