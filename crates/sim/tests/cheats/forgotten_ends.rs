@@ -14,18 +14,32 @@ const PHONE: Party = Party::Phone(PAYER);
 
 #[test]
 fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
-    assert_no_token_is_given(true);
+    assert_no_token_is_given(Pages::Carried);
 }
 
 #[test]
 fn a_restored_payer_gives_no_token_though_the_lost_ones_last_page_was_dropped() {
-    assert_no_token_is_given(false);
+    assert_no_token_is_given(Pages::Direct);
+}
+
+#[test]
+#[should_panic(expected = "a hold that was paid is left to the relay")]
+fn a_restored_payer_gives_no_token_though_no_tower_took_the_last_page() {
+    assert_no_token_is_given(Pages::Lost);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pages {
+    Carried,
+    /// The relay drops them, and the phone reaches its towers itself.
+    Direct,
+    Lost,
 }
 
 /// With the token the relay has the payment back from its payee, which has had no verdict. Nobody
 /// loses money, but the lost phone had shown *delivered*.
-fn assert_no_token_is_given(carries_pages: bool) {
-    let mut world = world();
+fn assert_no_token_is_given(pages: Pages) {
+    let (mut world, carries_pages) = (world(), pages == Pages::Carried);
     let expiry = hold(&mut world, FAR);
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
     let with_hold = world.hosted_channel(PAYER);
@@ -38,10 +52,14 @@ fn assert_no_token_is_given(carries_pages: bool) {
     [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
     let is_shown = |world: &World| shows(world, PAYER, |it| matches!(it, Event::Delivered { .. }));
     assert_eq!(is_shown(&world), carries_pages, "it is shown once towers have it");
+    if pages == Pages::Lost {
+        world.partition(&[&[PHONE], &TOWERS]);
+    }
     world.wake(PAYER);
     wait(&mut world, is_shown);
 
     lose_phone(&mut world, PAYER);
+    world.heal();
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Outcome(_))));
     world.partition(&[&[Party::Chain], &[RELAY]]);
     assert!(world.confirm_instead(Job::new(&with_hold).commitment(world.ledger())));
