@@ -21,6 +21,15 @@ The entries from 2000 on are of 0.7.0.
 | [2140](2140-hosts-are-checked-before-any-is-changed.md) | Every host is checked before any is changed |
 | [2141](2141-sites.md) | No site gets two nodes of a relay or a group |
 | [2170](2170-two-replicas-as-a-pair.md) | Two replicas carry on as a pair. Overturns part of [015](015-recovery-by-vote-floor.md) |
+| [2400](2400-the-relay-in-parts.md) | The relay's parts own its state, and a table says what each handler may change |
+| [2420](2420-ids-that-outlive-their-pages.md), [2421](2421-write-then-show.md) | A used id never leaves the diary, and a delivery is shown once the diary has it |
+| [2440](2440-a-retiring-tower-seals-its-store.md) | A retiring tower seals its store before its heirs finish |
+| [2460](2460-late-rungs.md) | Records get late rungs that pay their own fee, and towers keep their coins |
+| [2480](2480-who-leads.md), [2481](2481-detours.md) | One policy chooses a relay's leader, and followers carry its traffic round bad links |
+| [2500](2500-a-chain-of-three-replicas.md) | The chain has three replicas |
+| [2520](2520-a-daemon-for-businesses.md) | A wallet can stay online behind an HTTP interface |
+| [2540](2540-a-wire-that-can-grow.md), [2541](2541-replacing-keys.md) | The wire grows by optional features, and the directory replaces keys |
+| [2640](2640-causes-before-symptoms.md) | `status` and the dashboard show causes before symptoms |
 
 ## Open in 0.6.2
 

@@ -2,7 +2,7 @@
 
 use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
 
-use crate::{RelayStatus, Role, Status, TowerStatus};
+use crate::{LeaderStatus, RelayStatus, Role, Status, TowerStatus, Waiting};
 
 const RECOVERING: &str =
     "is recovering, for which both other replicas must be up, and at most one store lost";
@@ -55,6 +55,14 @@ impl RelayStatus {
             (leader.is_some_and(|it| it.reaches_no_group), Outage::NoTowers),
         ];
         checks.into_iter().filter_map(|(fails, outage)| fails.then_some(outage))
+    }
+}
+
+impl LeaderStatus {
+    /// Those that wait, if they are a hundredth of its phones. Fewer may just have slow links.
+    pub(crate) fn many_waiting(&self) -> Option<Waiting> {
+        let phones = self.phones_waiting.phones;
+        (phones > 0 && phones >= self.phones_online / 100).then_some(self.phones_waiting)
     }
 }
 

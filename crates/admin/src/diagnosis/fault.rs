@@ -21,6 +21,7 @@ pub enum Fault {
     LinkDown,
     ShortOfFunds,
     PastLossBound,
+    PhonesWaiting,
     QuotaFilling,
     NoPushes,
     NoSlack,
@@ -33,7 +34,11 @@ impl Fault {
     pub(super) fn is_urgent(self) -> bool {
         use Fault::*;
         let risks_money = matches!(self, Breach | MissedPenalty | RecordsLost | Summons);
-        risks_money || matches!(self, ChainDown | OldDisks | RelayDown | GroupDown | LinkDown)
+        risks_money
+            || matches!(
+                self,
+                ChainDown | OldDisks | RelayDown | GroupDown | LinkDown | PhonesWaiting
+            )
     }
 
     /// Its effect, and the next step.
@@ -102,6 +107,10 @@ impl Fault {
             Self::PastLossBound => (
                 "It turns new phones away.",
                 "If its phones are honest, raise max_daily_loss. Otherwise wait, as each loss counts for a day.",
+            ),
+            Self::PhonesWaiting => (
+                "They are paid late. What passes its cutoff meanwhile is refunded.",
+                "Mend any cause above. If there is none, check the relay's load, and add hosts or relays.",
             ),
             Self::QuotaFilling => (
                 "A full tower refuses records, which stops payments.",

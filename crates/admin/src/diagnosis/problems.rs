@@ -127,6 +127,9 @@ fn of_leader(
     checks.into_iter().filter(|it| it.0).for_each(|(_, fault, problem)| add(fault, problem));
     let lacks =
         |name: &dyn std::fmt::Display| format!("knows {name}, which this list of nodes lacks");
+    if let Some(waiting) = leader.many_waiting() {
+        add(Fault::PhonesWaiting, &format!("has {}", super::service::describe(waiting)));
+    }
     for peer in &leader.peers {
         // What is held for a relay that has been stopped follows its payee.
         let runs = overview.relays.iter().any(|it| it.id == peer.relay);

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use tallyfern_wire::RelayId;
 
-use crate::{Overview, RelayView};
+use crate::{Overview, RelayView, Waiting};
 
 const NAMED: usize = 3;
 
@@ -28,6 +28,8 @@ pub struct Service {
     pub stopped: Vec<RelayId>,
     /// Pairs of relays that both serve, and between which payments wait for a link.
     pub apart: BTreeSet<(RelayId, RelayId)>,
+    /// At the relays where many do.
+    pub waiting: Waiting,
 }
 
 impl Service {
@@ -42,16 +44,21 @@ impl Service {
             Vec::from_iter(waiting.map(|it| (relay.id.min(it.relay), relay.id.max(it.relay))))
         };
         let apart = BTreeSet::from_iter(serving().flat_map(cuts));
+        let waiting = serving().filter_map(|relay| relay.leader_status()?.many_waiting());
+        let waiting = waiting.fold(Waiting::default(), |sum, more| Waiting {
+            phones: sum.phones.saturating_add(more.phones),
+            payments: sum.payments.saturating_add(more.payments),
+        });
         let paid = if overview.reports().all(|report| report.replica().is_none()) {
             Paid::Unknown
         } else if serving().next().is_none() {
             Paid::Nobody
-        } else if stopped.is_empty() && apart.is_empty() {
+        } else if stopped.is_empty() && apart.is_empty() && waiting.phones == 0 {
             Paid::Everybody
         } else {
             Paid::NotEverybody
         };
-        Self { paid, stopped, apart }
+        Self { paid, stopped, apart, waiting }
     }
 
     fn sufferers(&self) -> Vec<String> {
@@ -59,7 +66,17 @@ impl Service {
         let apart = some_of(self.apart.iter().map(|(one, other)| format!("{one} and {other}")));
         let stopped = stopped.map(|relays| format!("the phones of {relays} are not served"));
         let apart = apart.map(|pairs| format!("payments wait between {pairs}"));
-        stopped.into_iter().chain(apart).collect()
+        let waiting = (self.waiting.phones > 0).then(|| describe(self.waiting));
+        stopped.into_iter().chain(apart).chain(waiting).collect()
+    }
+}
+
+pub(super) fn describe(Waiting { phones, payments }: Waiting) -> String {
+    let (seconds, plural) = (Waiting::AFTER_MS / 1000, |count| if count == 1 { "" } else { "s" });
+    let phones = format!("{phones} phone{} waiting over {seconds} s", plural(phones));
+    match payments {
+        0 => phones,
+        _ => format!("{phones} for {payments} payment{}", plural(payments)),
     }
 }
 

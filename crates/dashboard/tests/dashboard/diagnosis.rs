@@ -1,6 +1,6 @@
 //! An operator learns who is not paid, and the cause before its symptoms.
 
-use tallyfern_admin::{Fault, Paid, Peer, Role};
+use tallyfern_admin::{Fault, Paid, Peer, Role, Waiting};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::RelayStatus as Listing;
 
@@ -90,4 +90,16 @@ fn a_detour_is_no_problem_and_is_not_called_well() {
     let page = page_of(&nodes);
     assert!(page.contains("relay-0.0 reaches tower-1 through") && !page.contains("All is well"));
     assert!(nodes.problems().is_empty());
+}
+
+#[test]
+fn phones_that_wait_at_a_relay_that_serves_are_counted_unless_they_are_few() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| it.phones_waiting = Waiting { phones: 1, payments: 700 });
+    assert!(nodes.diagnosis().is_well());
+    nodes.edit_leader("relay-0.0", |it| it.phones_online = 2);
+    assert_eq!(faults(&nodes), [Fault::PhonesWaiting]);
+    assert!(
+        page_of(&nodes).contains("not being paid: 1 phone waiting over 10 s for 700 payments.")
+    );
 }
