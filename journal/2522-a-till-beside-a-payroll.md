@@ -22,3 +22,6 @@ Every run had all its orders paid, at 286 to 295 a second with the last sale's w
 In two of the clerk's runs the payroll no longer moves the median. The cause of the slow one was not traced: the machine's load swung more than the change did.
 
 What is left is the update's cost with many holds: the commitment's scripts (13%), `balance` (7%), the penalty record (6%) and the diary's state (5%).
+
+Two runs of 330 s gave no figures. In the first, the benchmark's client used a connection that the daemon had closed as idle; it now repeats that call. The second met a load of 300, and was stopped
+after 460 s with about 51,000 of its 99,000 sales. The daemon was still collecting then, past the start of its second wake.
