@@ -98,6 +98,20 @@ fn a_late_decision_is_excused_only_by_its_own_relays_outage() {
 }
 
 #[test]
+fn the_chains_replicas_excuse_a_late_decision_only_without_a_majority() {
+    let late = |dead: &[&str]| {
+        found(|it| {
+            it.script[0]["world"]["chain_replicas"] = 3.into();
+            it.line("refunded")["decided"] = 51.into();
+            it.line("refunded")["t"] = 52_000.into();
+            it.fault(45_000, "kill", dead);
+        })
+    };
+    assert_eq!(late(&["chain.0"]), [DecidedLate]);
+    assert_eq!(late(&["chain.0", "chain.2"]), []);
+}
+
+#[test]
 fn a_pair_is_excused_only_while_it_lacks_a_member() {
     let late = |faults: &[(i64, &str, &str)]| {
         found(|it| {

@@ -222,12 +222,7 @@ impl Faults {
             let mut shaken = Vec::new();
             if matches!(fault.op, FaultOp::Kill | FaultOp::Pause | FaultOp::Partition) {
                 let named = [fault.nodes, fault.sides.concat()].concat();
-                let nodes = expand(&named, world);
-                // No relay has the tip while the chain elects.
-                if nodes.iter().any(|node| matches!(node, Node::Chain(Some(_)))) {
-                    shaken.extend((0..world.relays).map(RelayId));
-                }
-                shaken.extend(nodes.into_iter().filter_map(relay_of));
+                shaken.extend(expand(&named, world).into_iter().filter_map(relay_of));
             }
             periods.push(Period { until: at, ..now });
             now = Period { from: at, until: NEVER, cluster, shaken };

@@ -98,6 +98,25 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
 }
 
 #[test]
+fn the_chains_replicas_excuse_a_late_outcome_only_without_a_majority() {
+    let late = || {
+        let mut run = Run::clean().edit(json!({"ev": "refunded"}), json!({"decided": 60}));
+        run.script[0]["world"]["chain_replicas"] = json!(3);
+        run
+    };
+    late().outage(&["chain.0", "chain.2"], 20.0, 118.0).finds(&[]);
+    for from_s in [20.0, 83.0] {
+        late().outage(&["chain.0"], from_s, 118.0).finds(&[DecidedLate]);
+    }
+    let cut_from = |replicas: &[&str]| {
+        let line = json!({"ev": "fault", "op": "partition", "nodes": [["relay-0"], replicas]});
+        late().with(at(20.0, line)).fault(118.0, "heal", &[])
+    };
+    cut_from(&["chain"]).finds(&[]);
+    cut_from(&["chain.0", "chain.1"]).finds(&[DecidedLate]);
+}
+
+#[test]
 fn a_payee_who_first_wakes_past_the_cutoff_is_not_paid() {
     let cutoff = |height: i32| {
         Run::clean().edit(json!({"ev": "saved"}), json!({"cutoff": height, "expiry": height + 30}))
