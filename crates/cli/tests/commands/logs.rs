@@ -29,7 +29,7 @@ fn full_log() -> (OwnedFd, UnixStream) {
 impl Unread {
     fn start(shell: &Shell, name: &str) -> Self {
         let (log, collector) = full_log();
-        let mut command = shell.command(name.split('-').next().unwrap());
+        let mut command = shell.command(name.split(['-', '.']).next().unwrap());
         command.arg("--config").arg(on_some_host(shell, &format!("config/{name}.toml")));
         let node = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
         Self { node, collector }
@@ -46,8 +46,8 @@ impl Drop for Unread {
 fn nodes_whose_logs_are_not_read_serve_and_end_if_they_fail() {
     let shell = Rehearsal::start("--block-ms 100");
     shell.ok("deploy stop chain relay-0 tower-0 tower-1 --force");
-    let names = ["chain", "relay-0.0", "relay-0.1", "relay-0.2", "tower-0", "tower-1"];
-    let _nodes = names.map(|name| Unread::start(&shell, name));
+    let names = "chain.0 chain.1 chain.2 relay-0.0 relay-0.1 relay-0.2 tower-0 tower-1";
+    let _nodes = Vec::from_iter(names.split(' ').map(|name| Unread::start(&shell, name)));
     eventually(|| shell.feed("status", ""));
 
     let mut second = Unread::start(&shell, "tower-0");

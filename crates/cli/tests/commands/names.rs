@@ -138,7 +138,7 @@ fn start_nodes(shell: &Shell, hosts: &str) -> Vec<(Running, String)> {
     let nodes = Vec::from_iter(configs.map(|config| {
         let path = config.unwrap().path();
         let name = path.file_stem().unwrap().to_str().unwrap().to_owned();
-        let role = name.split('-').next().unwrap();
+        let role = name.split(['-', '.']).next().unwrap();
         (shell.start(&format!("{role} --config '{}'", path.display())), name)
     }));
     eventually(|| shell.feed("deploy start --ssh true", ""));

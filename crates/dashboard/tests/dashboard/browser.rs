@@ -1,11 +1,13 @@
 //! Headless Chromium, driven over WebDriver.
 
 use std::io::{BufRead, BufReader};
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
+use tallyfern_net::Reservations;
 
 use crate::client;
 
@@ -19,11 +21,15 @@ pub struct Browser {
 
 impl Browser {
     pub fn open(url: &str) -> Self {
-        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
+        // Left to itself, it takes a port that is free for IPv6, and ends if IPv4 has that in use.
+        let mut ports = Reservations::default();
+        let port = ports.any_on(Ipv4Addr::LOCALHOST).unwrap().port();
+        let mut command = Command::new("chromedriver");
+        let driver = command.arg(format!("--port={port}")).stdout(Stdio::piped()).spawn();
         let mut driver = driver.expect("cannot start chromedriver");
-        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let started = lines.find(|line| line.contains("successfully")).unwrap();
-        let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
+        let lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let mut lines = lines.inspect(|line| println!("{line}"));
+        assert!(lines.any(|line| line.contains("successfully")), "chromedriver has ended");
         let mut browser = Self { driver, session: format!("http://127.0.0.1:{port}/session") };
 
         // Chromium refuses to run its sandbox as root.
