@@ -38,7 +38,9 @@ const CROWDED_HELLO_TIMEOUT: Duration = Duration::from_millis(250);
 const RUSH_HANDSHAKES: usize = 64;
 /// TCP has a backlog in the kernel. This is that of datagrams.
 const MAX_PENDING_DATAGRAMS: usize = 8192;
-const RUSH_THREADS: usize = 4;
+/// So many may be with those threads at once. A place comes free only when its task runs again, so
+/// with a few, a busy listener would shake hands ever more slowly.
+const RUSH_PLACES: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 #[derive(Debug, thiserror::Error)]
@@ -92,7 +94,7 @@ pub struct Listener {
     /// Hellos that came by datagram, and have not yet reached the owner.
     pending_datagrams: Arc<Semaphore>,
     crowded: Notify,
-    rush_threads: Semaphore,
+    rush_places: Semaphore,
     rooms: Mutex<HashMap<Limits, Room>>,
 }
 
@@ -116,7 +118,7 @@ impl Listener {
     pub fn new(switchboard: Switchboard, keys: OwnKeys, limits_for: LimitsFor) -> Arc<Self> {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let (crowded, rooms) = Default::default();
-        let rush_threads = Semaphore::new(RUSH_THREADS);
+        let rush_places = Semaphore::new(RUSH_PLACES);
         let pending_datagrams = Arc::new(Semaphore::new(MAX_PENDING_DATAGRAMS));
         Arc::new(Self {
             switchboard,
@@ -125,7 +127,7 @@ impl Listener {
             pending,
             pending_datagrams,
             crowded,
-            rush_threads,
+            rush_places,
             rooms,
         })
     }
@@ -134,12 +136,16 @@ impl Listener {
         self.pending_datagrams.clone().try_acquire_owned().ok()
     }
 
-    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+    pub fn is_in_rush(&self) -> bool {
         let free = self.pending.available_permits() + self.pending_datagrams.available_permits();
-        if MAX_PENDING_HANDSHAKES + MAX_PENDING_DATAGRAMS - free < RUSH_HANDSHAKES {
+        MAX_PENDING_HANDSHAKES + MAX_PENDING_DATAGRAMS - free >= RUSH_HANDSHAKES
+    }
+
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if !self.is_in_rush() {
             return work();
         }
-        let _thread = self.rush_threads.acquire().await;
+        let _place = self.rush_places.acquire().await;
         match spawn_blocking(work).await {
             Ok(result) => result,
             // The runtime is ending, and this task with it.

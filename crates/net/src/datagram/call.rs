@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use snow::HandshakeState;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::carrier::Carrier;
 use super::round_trip::{COPY_AFTER, RoundTrip};
@@ -30,6 +30,8 @@ use crate::{CloseCause, Dial, Switchboard};
 const TCP_AFTER: Duration = COPY_AFTER.saturating_add(Duration::from_millis(10));
 /// A radio may come up a little after the app thinks so.
 const NO_NETWORK_PATIENCE: Duration = Duration::from_secs(2);
+/// A dial rests this long, once, when a server has `Heard` it. Anyone on the path can say so.
+const HEARD_PAUSE: Duration = Duration::from_secs(3);
 
 /// How many datagrams carry the first hello, and their least size. The answer may be only three
 /// times as large.
@@ -67,12 +69,21 @@ async fn shake_hands(
     let call = Call::new(switchboard, dial, outlook)?;
     let id = call.hello(0, 0).id();
     let mut inbox = switchboard.post().inbox(id).expect("ephemeral keys do not repeat");
+    let mut rests_until = None;
     let answer = loop {
+        let rest = rests_until.filter(|&until| until > Instant::now());
         let answer = tokio::select! {
             biased;
-            answer = call.answer_by_datagram(&mut inbox) => Ok(answer),
-            answer = call.answer_by_pipe() => answer,
-            never = call.keep_sending() => match never {},
+            answer = call.answer_by_datagram(&mut inbox, rests_until.is_none()) => {
+                let Some(answer) = answer else {
+                    rests_until = Some(Instant::now() + HEARD_PAUSE);
+                    continue;
+                };
+                Ok(answer)
+            }
+            () = sleep_until(rest.unwrap_or(call.began)), if rest.is_some() => continue,
+            answer = call.answer_by_pipe(), if rest.is_none() => answer,
+            never = call.keep_sending(), if rest.is_none() => match never {},
         };
         match answer {
             Err(CloseCause::NoNetwork) if call.began.elapsed() < NO_NETWORK_PATIENCE => {}
@@ -194,7 +205,8 @@ impl<'a> Call<'a> {
         (0..datagrams).all(|_| socket.send(&hello, server))
     }
 
-    async fn answer_by_datagram(&self, inbox: &mut Inbox) -> Answer {
+    /// If it `may_rest`, it gives `None` once a server has the hello and needs time.
+    async fn answer_by_datagram(&self, inbox: &mut Inbox, may_rest: bool) -> Option<Answer> {
         loop {
             let arrival = inbox.next().await;
             let Source::Address(from) = arrival.source else { continue };
@@ -202,9 +214,10 @@ impl<'a> Call<'a> {
                 Datagram::Sealed(sealed @ Sealed { welcome: Some((mark, _)), .. }) => {
                     let target = self.targets().get(usize::from(mark)).copied();
                     if let Some((place, server)) = target.filter(|_| self.is_authentic(&sealed)) {
-                        return Answer { place, server, way: AnswerWay::Datagram(arrival) };
+                        return Some(Answer { place, server, way: AnswerWay::Datagram(arrival) });
                     }
                 }
+                Datagram::Notice(Notice::Heard, _) if may_rest => return None,
                 // It was a follower when the hello came.
                 Datagram::Notice(Notice::TakenOver, _) => {
                     let target = self.targets().iter().copied().find(|&(_, it)| it == from);

@@ -36,6 +36,8 @@ pub enum Notice {
     Gone = 12,
     /// As `Renew`, and the connection is in use just now.
     Busy = 16,
+    /// The hello waits for its handshake behind many others.
+    Heard = 17,
 }
 
 /// Only `message` is authenticated. The rest only times and directs the answer.
@@ -150,8 +152,9 @@ impl<'a> Datagram<'a> {
                 (Some((mark, message_2)), rest)
             }
             _ => {
-                use Notice::{Busy, Enlist, Gone, Receipt, Renew, TakenOver};
-                let mut notices = [Enlist, Renew, Receipt, TakenOver, Gone, Busy].into_iter();
+                use Notice::{Busy, Enlist, Gone, Heard, Receipt, Renew, TakenOver};
+                let mut notices =
+                    [Enlist, Renew, Receipt, TakenOver, Gone, Busy, Heard].into_iter();
                 let notice = notices.find(|&notice| notice as u8 == kind)?;
                 return rest.is_empty().then_some(Self::Notice(notice, id));
             }

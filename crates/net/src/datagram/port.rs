@@ -26,7 +26,8 @@ use crate::{CloseCause, Switchboard};
 /// Connections whose dialler has only sent a datagram, perhaps under a false address. They can fill
 /// under half of the phones' seats. Past it hellos are dropped, and phones come by TCP.
 const MAX_UNPROVEN: usize = 8192;
-const MAX_READS_AT_ONCE: usize = 128;
+/// As many as a pass has tasks. An acknowledgement that is left unread makes its flight go again.
+const MAX_READS_AT_ONCE: usize = 1024;
 /// Lets a follower's datagrams gather, so that one wake-up reads many.
 const FOLLOWERS_READ_PAUSE: Duration = Duration::from_millis(20);
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
@@ -122,9 +123,12 @@ impl Port {
             Datagram::Hello(hello) if !self.switchboard().may_accept_soon() => {
                 tokens.keep(hello.id(), from, Sign::Hello, stray.at);
             }
-            Datagram::Hello(_) => {
+            Datagram::Hello(hello) => {
                 let unproven = self.unproven.clone().try_acquire_owned().ok();
                 if let Some(place) = unproven.as_ref().and(self.listener.place_for_datagram()) {
+                    if self.listener.is_in_rush() {
+                        answer(Notice::Heard, hello.id());
+                    }
                     self.take_caller(stray, place, unproven);
                 }
             }
@@ -186,7 +190,7 @@ impl Port {
         });
     }
 
-    /// Nothing is sent before the owner's first frame: a leader that cannot answer must not win a dial.
+    /// No answer is sent before the owner's first frame: a leader that cannot answer must not win a dial.
     async fn greet(
         self: Arc<Self>,
         caller: Caller,

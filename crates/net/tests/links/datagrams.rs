@@ -7,7 +7,8 @@ use std::time::Duration;
 use tallyfern_net::datagram::{Datagram, MAX_FIRST_HELLO_BYTES, Notice, Outlook};
 use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::time::{Instant, timeout};
 
 use crate::frames::pattern;
 use crate::middlebox::{Middlebox, Seen, Tcp, free_address};
@@ -221,6 +222,36 @@ async fn a_dial_that_waits_for_an_election_is_answered_by_the_winner_and_stays()
     winner.answer(b"elected").await;
     assert_eq!(phone.frame(outbound).await, b"elected");
     stay_quiet(&mut [phone, winner], 2 * A_WHILE).await;
+}
+
+#[tokio::test]
+async fn a_dial_that_is_heard_rests_but_only_once() {
+    let (phone, address) = (Node::client(), free_address());
+    let udp = UdpSocket::bind(&address).await.unwrap();
+    let tcp = TcpListener::bind(&address).await.unwrap();
+    call(&phone, &[&address]);
+    let hear = async || {
+        let (mut buffer, began) = ([0; 1500], Instant::now());
+        let (length, from) = udp.recv_from(&mut buffer).await.unwrap();
+        let id = Datagram::read(&buffer[..length]).unwrap().id();
+        udp.send_to(&Notice::Heard.datagram(id), from).await.unwrap();
+        began.elapsed()
+    };
+    // An unheard dial repeats its hello every 2 s at least.
+    let rest = async { while hear().await < Duration::from_millis(2500) {} };
+    timeout(Duration::from_secs(30), rest).await.expect("the dial never rests");
+    // It may have begun one before it was heard.
+    drop(timeout(Duration::ZERO, tcp.accept()).await);
+    timeout(Duration::from_secs(30), async {
+        loop {
+            tokio::select! {
+                _ = tcp.accept() => break,
+                _ = hear() => {}
+            }
+        }
+    })
+    .await
+    .expect("the dial never turns to TCP");
 }
 
 #[tokio::test]
