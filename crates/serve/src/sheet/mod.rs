@@ -79,7 +79,7 @@ pub fn read(
     currency: Option<&Currency>,
     mark: Option<DecimalMark>,
 ) -> Result<Vec<Row>, Refusal> {
-    let (heading, rest) = find_heading(text)?;
+    let (heading, delimiter, rest) = find_heading(text)?;
     let lines: Vec<_> = rest.take(MAX_ROWS + 2).collect();
     let (total, rows) = match lines.split_last() {
         Some((last, others)) if last.says_total() => (Some(last), others),
@@ -90,7 +90,7 @@ pub fn read(
         .iter()
         .map(|it| (it.number, split_code(&numeral(it.get(heading.amount))).0.to_owned()));
     let mark = mark.map_or_else(|| DecimalMark::shown_by(numbers), |it| Ok(Some(it)))?;
-    let sheet = Sheet { heading, currency, mark };
+    let sheet = Sheet { heading, delimiter, currency, mark };
     if rows.iter().all(|it| sheet.units(it).is_empty()) {
         return Err(sheet.no_unit());
     }
@@ -105,25 +105,28 @@ pub fn read(
 }
 
 /// The delimiter is the one under which a row has the most columns that are known.
-fn find_heading(text: &str) -> Result<(Heading, impl Iterator<Item = Cells>), Refusal> {
+fn find_heading(text: &str) -> Result<(Heading, u8, impl Iterator<Item = Cells>), Refusal> {
     let under = |delimiter| {
         let mut rows = table(text, delimiter);
         let mut above = rows.by_ref().take(MAX_TITLE_ROWS).take_while(|it| !it.has_invoice());
-        Some((above.find(|it| Heading::known_columns(&it.cells) > 0)?, rows))
+        Some((above.find(|it| Heading::known_columns(&it.cells) > 0)?, delimiter, rows))
     };
     let found = DELIMITERS.into_iter().rev().filter_map(under);
-    let Some((row, rest)) = found.max_by_key(|(row, _)| Heading::known_columns(&row.cells)) else {
+    let Some((row, delimiter, rest)) =
+        found.max_by_key(|(row, ..)| Heading::known_columns(&row.cells))
+    else {
         return Err(Refusal::invalid(
             "no row above the payments names the columns. One must be headed \"invoice\", and one \
              \"amount\" with its unit; \"name\" and \"memo\" are optional",
         ));
     };
     let unclear = |cause| Refusal::invalid(format!("the heading in row {} {cause}", row.number));
-    Ok((Heading::read(&row.cells).map_err(unclear)?, rest))
+    Ok((Heading::read(&row.cells).map_err(unclear)?, delimiter, rest))
 }
 
 struct Sheet<'a> {
     heading: Heading,
+    delimiter: u8,
     currency: Option<&'a Currency>,
     mark: Option<DecimalMark>,
 }
@@ -134,6 +137,12 @@ impl Sheet<'_> {
         if cells.cells.len() > width {
             return Err(Refusal::invalid(
                 "it has more cells than the heading. A cell with a delimiter in it needs quotes",
+            ));
+        }
+        if self.has_split_amount(cells) {
+            return Err(Refusal::invalid(
+                "a comma may have split its amount into two cells. Write the amount with a point \
+                 and no comma, as in 1250.00",
             ));
         }
         let has_swallowed = |(at, cell): (_, &String)| {
@@ -153,6 +162,17 @@ impl Sheet<'_> {
         let amount = self.amount(cells)?.ok_or_else(|| Refusal::invalid("it has no amount"))?;
         let terms = Terms::new(cells.get(invoice), Some(amount), memo)?;
         Ok(Row { number: cells.number, name: cells.get(name).into(), terms })
+    }
+
+    /// A typed `1,250.50` has no quotes, and makes its row no longer if a later cell is left out.
+    fn has_split_amount(&self, cells: &Cells) -> bool {
+        let Heading { amount, name, memo, .. } = self.heading;
+        let (whole, rest) = (cells.get(amount), cells.get(amount + 1));
+        let joined = format!("{whole},{rest}");
+        self.delimiter == b','
+            && [name, memo].contains(&Some(amount + 1))
+            && !whole.contains(['.', ','])
+            && numbers::is_number(split_code(&joined).0)
     }
 
     /// All that the heading, the unit's column and the amount's cell name.

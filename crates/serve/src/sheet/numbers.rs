@@ -68,6 +68,12 @@ impl DecimalMark {
     }
 }
 
+/// With commas between thousands, or one before up to two decimals.
+pub fn is_number(text: &str) -> bool {
+    let has_cents = text.rsplit_once(',').is_some_and(|(_, decimals)| decimals.len() <= 2);
+    if has_cents { DecimalMark::Comma } else { DecimalMark::Point }.read(text).is_some()
+}
+
 /// In a unit with no decimals, commas part thousands unless `mark` says otherwise, as in a command.
 pub fn plain(
     number: &str,

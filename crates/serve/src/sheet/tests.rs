@@ -21,6 +21,8 @@ const INVOICE: &str = "tally1qyncc42lqru0khfprw0fgfvpmvkfjvs2kpgpl4hxhr86rhrv0tx
 fn a_file_is_read_however_a_spreadsheet_has_saved_it() {
     for text in [
         "invoice,amount (KES)\n@,1250.5\n@,25\n",
+        "invoice,amount (KES),memo\n@,1250.50,101\n@,25,2027\n",
+        "invoice;amount (KES);memo\n@;1250.50;101\n@;25;102\n",
         "Invoice;Amount KES\r\n@;1.250,50\r\n@;25,00",
         "sep=;\r\nINVOICE;amount_kes;\r\n@;1\u{a0}250,5;\r\n;;\r\n@;25;\r\n;;\r\n",
         "Wages, week 1\n\namount\tcurrency\tinvoice\n1'250.50\tKES\t@\n25\tkes\t@\n",
@@ -67,6 +69,9 @@ fn a_doubtful_file_is_refused_with_its_cause() {
         ("invoice,amount (KES),amount (USD)\n@,25,1", "two columns"),
         ("invoice,amount (KES)\n", "from 1 to 8192 rows"),
         ("invoice,amount (KES)\n@,1,250", "more cells than the heading"),
+        ("invoice,amount (KES),memo\n@,1,250.50,", "split its amount"),
+        ("invoice,amount (KES),memo\n@,1250,50", "split its amount"),
+        ("invoice,amount,name\n@,KES 12,500", "split its amount"),
         ("invoice,amount (KES),name\n@,1,\"Jo\n@,2,Al", "opens a quote"),
         ("invoice;amount (KES)\n@;1,50\n@;1.50", "in one way"),
         ("invoice,amount (KES)\n@,25.499999999", "up to 2 decimals"),
