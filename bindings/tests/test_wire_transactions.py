@@ -141,13 +141,16 @@ class Commitment:
         return [Tx(lock, [staged, ANCHOR], sequence=3)] if amount >= 6_000 else []
 
 
-def ladder(spent: tuple[bytes, Output], script: bytes, first_fee: int) -> bytes:
+def ladder(spent: tuple[bytes, Output], script: bytes, *, is_lock: bool = False) -> bytes:
     (value, form), victim = spent[1], pay(KEYS["guest"])
-    first = Tx([spent], [(value - first_fee, victim)])
+    first = Tx([spent], [(value - (160 if is_lock else 320), victim)])
     top = Tx([spent], [(value - 8_700, victim), ANCHOR])
+    late_fee = min(value - (max(value - BUDGET, 0) + 1) // 2, 360 * 160)
+    late = Tx([spent], [(value - late_fee, victim)], sequence=D - max(D // 32, 1))
+    rungs = [first, top, Tx([spent], [(value - 5_200, victim)]) if is_lock else late]
     if form == p2wsh(script):
-        return b"".join(sign_ecdsa(CHANNEL_KEY, it.bip143_all(script)) for it in [first, top])
-    return b"".join(sign(CHANNEL_KEY, it.bip341(script, flag=1)) for it in [first, top])
+        return b"".join(sign_ecdsa(CHANNEL_KEY, it.bip143_all(script)) for it in rungs)
+    return b"".join(sign(CHANNEL_KEY, it.bip341(script, flag=1)) for it in rungs)
 
 
 def test_an_opening_and_a_friendly_close() -> None:
@@ -195,13 +198,13 @@ def test_a_penalty_record_and_a_claim_record() -> None:
     host, guest = Commitment(STATE, "host"), Commitment(STATE, "guest")
     penalty, claim = (it["bytes"] for it in dec("list<Record>", TOWERS["records of state 1"]))
     timing = le(STATE["claims"][0]["timeout"], 4) + le(STATE["claims"][0]["window"], 2)
-    text = crypt(digest("penalty record 2", host.tx.txid), penalty)
+    text = crypt(digest("penalty record 3", host.tx.txid), penalty)
     assert sha(text[:32]) == STATE["revocation_hashes"]["host"]
     assert text[32:] == (
-        ladder(host.tx.output(0), host.penalty, 320)
+        ladder(host.tx.output(0), host.penalty)
         + (timing + le(380, 2))
-        + ladder(host.stage.output(0), host.revocable, 320)
-        + ladder(host.tx.output(3), host.penalty, 160)
+        + ladder(host.stage.output(0), host.revocable)
+        + ladder(host.tx.output(3), host.penalty, is_lock=True)
     )
     hosts_key, guests_key = (digest("claim record 3", it.tx.txid) for it in [host, guest])
     text = (
