@@ -134,7 +134,7 @@ def order(key: int, rival: int, wait: int, payees: list[User]) -> Line:
         "wait": wait,
         "body": {"rows": rows} if is_batch else rows[0],
         "is_limited": key % 2 == 0,
-        "pays": sorted([row["memo"], int(row["amount"]), row["to"]] for row in rows),
+        "pays": [[row["memo"], int(row["amount"]), row["to"]] for row in rows],
     }
 
 
@@ -205,14 +205,14 @@ def judge(record: dict[str, Any], verdict: Verdict) -> None:
         verdict.check("P37", len(set(memos)) == len(memos), "a key was paid twice", f"key {key}")
     for era in record["eras"]:
         judge_answers(era["answers"], paid, era is record["eras"][-1], verdict)
-        posts: dict[int, Line] = {}
-        for event in era["posted"]:
-            is_next = not posts or event["number"] <= max(posts) + 1
-            is_same = posts.setdefault(event["number"], event) == event
-            verdict.check("P38", is_next and is_same, "a post is out of order", str(event))
-    for number, event in enumerate(record["events"], 1):
-        verdict.check("P38", event["number"] == number, "the events have a gap", str(event))
-        is_posted = number <= record["hooked_after"] or posts.get(event["number"]) == event
+    posts: dict[int, Line] = {}
+    for event in (event for era in record["eras"] for event in era["posted"]):
+        if event["number"] > max(posts, default=0):
+            posts[event["number"]] = event
+        is_had = posts.get(event["number"]) == event
+        verdict.check("P38", is_had, "a receiver would pass over a new event", str(event))
+    for event in (it for it in record["events"] if it["number"] > record["hooked_after"]):
+        is_posted = posts.get(event["number"]) == event
         verdict.check("P38", is_posted, "an event was not posted", str(event))
     kinds = collections.Counter((event["kind"], event.get("memo")) for event in record["events"])
     for memo, *_ in (payment for payment in record["received"] if kinds["queued", payment[0]]):
@@ -235,9 +235,12 @@ def judge_answers(
         if code in (200, 201):
             is_same = accepted.setdefault(key, call["body"]) == call["body"]
             verdict.check("P37", is_same, "a key took two bodies", what)
-            statuses = {row["status"] for row in answer.get("rows", [answer])}
-            if is_last_era or statuses <= {"saved", "delivered"}:
-                verdict.check("P37", paid[key] == call["pays"], "a key was not paid", what)
+            statuses = [row["status"] for row in answer.get("rows", [answer])]
+            rows = zip(call["pays"], statuses, strict=True)
+            due = sorted(payment for payment, status in rows if status != "rejected")
+            if is_last_era or "queued" not in statuses:
+                verdict.check("P37", paid[key] == due, "a key was not paid", what)
         elif is_last_era:
             is_due = code == 409 or answer["code"] == "over_limit" and call["is_limited"]
-            verdict.check("P37", is_due and paid[key] != call["pays"], "a wrong refusal", what)
+            is_paid = any(payment in paid[key] for payment in call["pays"])
+            verdict.check("P37", is_due and not is_paid, "a wrong refusal", what)

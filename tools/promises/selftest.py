@@ -559,7 +559,12 @@ LIES: list[Lie] = [
     ),
     ("business", "P37", "a key was paid twice", lambda r: r["received"].append(r["received"][0])),
     ("business", "P37", "a key was not paid", lambda r: r["received"].pop()),
-    ("business", "P38", "the events have a gap", lambda r: r["events"].pop(-2)),
+    (
+        "business",
+        "P38",
+        "a receiver would pass over a new event",
+        lambda r: r["eras"][-1]["posted"][0].update(number=1),
+    ),
     ("business", "P38", "an event was not posted", lambda r: r["events"][-1].update(kind="lie")),
 ]
 
