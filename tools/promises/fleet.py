@@ -1,13 +1,14 @@
 """Plays a script with `tallyfern run`, and collects its record."""
 
 import json
+import signal
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
 import chain
-from cluster import Rig, own_subnet
+from cluster import Node, Rig, own_subnet, send
 from scripts import SCRIPTS
 
 REPROS = {path.stem: path for path in sorted(Path(__file__).parent.glob("repro/*.jsonl"))}
@@ -17,20 +18,26 @@ def read_lines(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def read_chain(rig: Rig, folder: Path) -> list[dict[str, Any]]:
-    address, config = f"{own_subnet()}.1:21000", rig.dir / "reader.toml"
-    config.write_text(f'listen = "{address}"\ndata_dir = "{folder}"\nblock_ms = 600000\n')
-    server = rig.spawn("chain", "--config", config, stderr=subprocess.DEVNULL)
+def read_chain(rig: Rig, out: Path) -> list[dict[str, Any]]:
+    nodes, host = [Node(rig, it) for it in sorted(out.glob("config/chain*.toml"))], own_subnet()
+    public, raft = ([f"{host}.{n + 1}:{port}" for n in range(3)] for port in (21000, 21001))
+    for node, address in zip(nodes, public, strict=False):
+        text = f'listen = "{address}"\ndata_dir = "{node.data}"\nblock_ms = 600000\n'
+        if place := node.settings.get("replicas"):
+            text += f'[replicas]\nindex = {place["index"]}\nkey = "{place["key"]}"\n'
+            text += f"addresses = {public}\nraft_addresses = {raft}\n"
+        node.config = rig.dir / node.config.name
+        node.config.write_text(text)
+        node.start()
     try:
         for _ in range(300):
             try:
-                return chain.transactions(address)
-            except ConnectionRefusedError:
+                return chain.transactions(public[0])
+            except (ConnectionError, chain.NoAnswerError):
                 time.sleep(0.1)
         raise RuntimeError("the run's chain does not start")
     finally:
-        server.kill()
-        server.wait()
+        send(nodes, signal.SIGKILL)
 
 
 def play(rig: Rig, name: str) -> dict[str, Any]:
@@ -62,7 +69,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
     return {
         "script": script,
         "history": read_lines(out / "history.jsonl"),
-        "chain": read_chain(rig, out / "chain"),
+        "chain": read_chain(rig, out),
         "crashes": report.get("crashes") or 0,
         "notes": notes,
     }

@@ -46,18 +46,27 @@ WAVES = [
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
-    ["slow-towers", "cut-short", "slow-leader", "leader-disk", "leader-log", "paired-fleet"],
+    [
+        "slow-towers",
+        "cut-short",
+        "slow-leader",
+        "leader-disk",
+        "leader-log",
+        "paired-fleet",
+        "failovers",
+    ],
 ]
-NEED_OLD = ("upgrade", "upgrade-by-deploy", "old-channels", "old-chain")
+NEED_OLD = ("upgrade", "upgrade-by-deploy", "old-channels", "old-chain", "conversion")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
-EXTRA_PARTS = ["outage", *fleet.REPROS]
+EXTRA_PARTS = ["outage", "conversion", *fleet.REPROS]
 PARTS = DEFAULT_PARTS + EXTRA_PARTS
 PLAYERS = dict.fromkeys(["probes", "leaving", "requests", "undone-leave"], probes.play)
 PLAYERS |= dict.fromkeys(["wallets", *wallets.OPERATIONS, *ORDEALS], wallets.play)
 PLAYERS |= dict.fromkeys(CHAINS, chain_replicas.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
-PLAYERS |= {"first-start": first_start.play, "cut-short": cut_short.play, "replaced": replaced.play}
+PLAYERS |= dict.fromkeys(["first-start", "conversion"], first_start.play)
+PLAYERS |= {"cut-short": cut_short.play, "replaced": replaced.play}
 PLAYERS |= {"business": business.play, "lost-phone": lost_phone.play}
 
 

@@ -523,6 +523,45 @@ def paired_fleet(seed: int) -> list[Line]:
     return s.end(106)
 
 
+def failovers(seed: int) -> list[Line]:
+    """Payees wake around cutoffs at which the chain's leader fails, and sleepers are breached.
+
+    Relays' leaders meanwhile get slow links, so they hand over or take detours.
+    """
+    s = Script("failovers", seed, phones=600, relays=2, towers=3, chain_replicas=3, links="frames")
+    rng, payees = s.rng, iter(range(100, 580))
+    for phone in range(100):
+        s.stay(0, 150, phone)
+        for _ in range(12):
+            payee = (phone + rng.randrange(1, 100)) % 100
+            s.pay(rng.uniform(1, 118), phone, payee, rng.randint(1, 5000))
+    servers = ["relay-0", "relay-1", "tower-0", "tower-1", "tower-2"]
+    s.at(1, "snapshot", node="chain")
+    for n, kind in enumerate(rng.sample(["pause", "pause", "cut", "kept", "old", "empty"], 6)):
+        t = 2 * (cutoff := 10 * (n + 1))
+        for phone in itertools.islice(payees, 80):
+            s.pay(-0.001, phone % 100, phone, rng.randint(1, 5000), expires_at=MARGIN + cutoff)
+            s.stay(t + rng.uniform(-6, 7), 20, phone, rtt_ms=rng.choice([50, 300]))
+        start = t - rng.uniform(0, 4)
+        if kind == "pause":
+            s.at(start, "pause", node="chain.leader")
+            s.at(start + 7, "resume", node="chain")
+        elif kind == "cut":
+            s.cut(start, 7, ["chain.leader"], servers)
+        else:
+            s.at(start, "kill", node="chain.leader")
+            s.at(start + 7, "start", node="chain", disk=kind)
+        relay, far = f"relay-{n % 2}", ["chain", f"relay-{1 - n % 2}", "tower-0"][n % 3]
+        s.at(t - 10, "delay", to=far, ms=rng.choice([600, 3000]), **{"from": f"{relay}.leader"})
+        s.at(t + 5, "delay", to=far, ms=0, **{"from": relay})
+    for phone in range(580, 600):
+        s.stay(0, 8, phone)
+        for at in (0.5, 3):
+            s.pay(at, phone % 100, phone, 50_000)
+    s.at(59, "breach", relay=0, channels=10, spread=True)
+    return s.end(152)
+
+
 def outage(seed: int) -> list[Line]:
     """A whole relay is dead from mid-traffic until past the expiries.
 
@@ -550,6 +589,7 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "breach": breach,
     "outage": outage,
     "paired-fleet": paired_fleet,
+    "failovers": failovers,
     "reveals": reveals,
     "letters": letters,
     "thief": thief,
