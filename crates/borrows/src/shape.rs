@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-/// The code of a module and its children, without their tests.
+/// The code of a module and its children, without their tests and comments.
 pub fn source(path: &Path) -> String {
     match fs::read_dir(path) {
         _ if path.file_stem().is_some_and(|it| it == "tests") => String::new(),
         Ok(entries) => entries.map(|it| source(&it.unwrap().path())).collect(),
-        Err(_) => fs::read_to_string(path).unwrap().split("mod tests {").next().unwrap().into(),
+        Err(_) => {
+            let text = fs::read_to_string(path).unwrap();
+            let lines = text.split("mod tests {").next().unwrap().split_inclusive('\n');
+            lines.filter(|line| !line.trim_start().starts_with("//")).collect()
+        }
     }
 }
 

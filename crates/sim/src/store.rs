@@ -38,7 +38,7 @@ impl PhoneStore {
             return Wallet::recover(setup);
         }
         let open = self.payments.values().filter(|payment| payment.is_open()).cloned();
-        let restored = Wallet::restore(setup, &self.account, open.collect());
+        let restored = Wallet::load(setup, &self.account, open.collect());
         let mut wallet = restored.expect("a wallet reads what it wrote");
         wallet.check_mark(mark);
         wallet

@@ -11,8 +11,10 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, TowerId};
 
-use crate::phone::Transfer;
-use crate::{IdSet, Mark, Payment};
+use crate::records::ids::IdSet;
+use crate::records::mark::Mark;
+use crate::records::payment::Payment;
+use crate::records::transfer::Transfer;
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -2,63 +2,108 @@
 //!
 //! [`Wallet`] is the logic alone: inputs in, and a [`Turn`] of writes, outputs and events out.
 //! [`phone::Phone`] runs it on a disk and a network.
+//!
+//! # The driver's loop
+//!
+//! The wallet reads no clock, socket, disk or random source, so a driver brings it all four.
+//!
+//! ```no_run
+//! use std::io::Result;
+//!
+//! use tallyfern_wallet::{Event, Input, Output, Turn, Wallet};
+//! use tallyfern_wire::PaymentHash;
+//!
+//! trait Surroundings {
+//!     fn now_ms(&self) -> u64;
+//!     /// `None` if `wake_at_ms` comes first.
+//!     fn next_input(&mut self, wake_at_ms: Option<u64>) -> Option<Input>;
+//!     fn has_stored(&self, repeat_key: &PaymentHash) -> Result<bool>;
+//!     /// Writes the account, directory and payments in one transaction, and then the mark.
+//!     fn store(&mut self, turn: &Turn) -> Result<()>;
+//!     fn carry_out(&mut self, output: Output);
+//!     fn show(&mut self, event: Event);
+//! }
+//!
+//! // The wallet comes from `Wallet::new`, or from `Wallet::load` and then `check_mark`.
+//! fn drive(io: &mut impl Surroundings, mut wallet: Wallet) -> Result<()> {
+//!     wallet.handle(io.now_ms(), Input::Online);
+//!     loop {
+//!         let turn = wallet.poll(io.now_ms(), |key| io.has_stored(key))?;
+//!         // Nothing of a turn is sent or shown until its writes are on the disk.
+//!         io.store(&turn)?;
+//!         turn.outputs.into_iter().for_each(|output| io.carry_out(output));
+//!         turn.events.into_iter().for_each(|event| io.show(event));
+//!         if wallet.is_synced() {
+//!             return Ok(());
+//!         }
+//!         if let Some(input) = io.next_input(turn.wake_at_ms) {
+//!             wallet.handle(io.now_ms(), input);
+//!         }
+//!     }
+//! }
+//! ```
+//!
+//! # Inside
+//!
+//! Each module uses only those below it.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `phone` | The driver: the file, the keystore, the radio and the books |
+//! | `wallet` | Routes each input, and fixes the order of a turn (`advance`) |
+//! | `handlers`, `queries` | The steps and the questions that span several parts |
+//! | `borrows` | The list of the parts that each of those may read and change |
+//! | `upgrade`, `account` | The layouts of earlier releases, and the current one |
+//! | `parts` | The state. Only a part's own methods change it. |
+//! | `effects`, `records`, `timing` | The turn so far; the values that are stored and shown; how long each wait is |
+//!
+//! | to add | change |
+//! | --- | --- |
+//! | A user's order | A method in `wallet/orders.rs`, which calls a handler |
+//! | A message | Its arm in `wallet/frames.rs`, which calls a part or a handler |
+//! | A stored field | Its part's record, and `account.rs` |
+//! | A part | `Parts`, and `part!` in `borrows` |
+//! | A handler, or a part that one needs | `borrows/table.rs` |
+//!
+//! At its payer, a payment passes through the handlers `ordering`, `offering`, `updating` and
+//! `paying`. At its payee, `claiming` takes the letter and judges the lock, `consulting` gives the
+//! towers its record, and `receiving` shows how it ended.
 
 mod account;
-mod attempts;
-mod canvass;
-mod choosing;
-mod closing;
-mod custody;
-mod diary;
-mod drafts;
-mod features;
-mod foresight;
-mod funds;
-mod halted;
-mod handover;
-mod ids;
+mod borrows;
+mod config;
+mod context;
+mod effects;
+mod handlers;
 mod invariants;
 mod io;
-mod link;
-mod mark;
-mod moving;
-mod opening;
-mod paying;
-mod payment;
+mod parts;
 pub mod phone;
-mod plain;
-mod reading;
-mod receipts;
-mod receiving;
-mod recovery;
-mod reorgs;
-mod repeats;
-mod scanning;
-mod seeking;
-mod session;
-mod signing;
-mod towers;
-mod update;
+mod queries;
+mod records;
+mod timing;
+mod upgrade;
 #[cfg(test)]
 mod vectors;
-mod visits;
-mod waking;
 mod wallet;
 
-pub use closing::{CloseError, CloseReport};
-pub use custody::ReadOnly;
-pub use features::Update;
-pub use funds::FundsError;
-pub use handover::{HandoverError, Heir};
-pub use ids::{IdSet, OrderId};
+pub use config::Setup;
 pub use invariants::Broken;
 pub use io::*;
-pub use mark::Mark;
-pub use opening::{OpenError, Opening};
-pub use paying::{
-    Expiry, Life, LifeError, Lifetime, Order, Outgoing, OutgoingStage, PayError, Span, SpanError,
-};
-pub use payment::{Direction, Payment};
-pub use receiving::{Incoming, IncomingStage};
-pub use waking::{WakeToken, WakeTokenTooLong};
-pub use wallet::{Balance, Setup, Wallet};
+pub use parts::link::waking::{WakeToken, WakeTokenTooLong};
+pub use records::balance::Balance;
+pub use records::custody::ReadOnly;
+pub use records::custody::{HandoverError, Heir};
+pub use records::ids::{IdSet, OrderId};
+pub use records::incoming::{Incoming, IncomingStage};
+pub use records::life::{Life, LifeError, Lifetime, Span, SpanError};
+pub use records::mark::Mark;
+pub use records::orders::CloseError;
+pub use records::orders::FundsError;
+pub use records::orders::Update;
+pub use records::orders::{OpenError, Opening};
+pub use records::orders::{Order, PayError};
+pub use records::outgoing::{Expiry, Outgoing, OutgoingStage};
+pub use records::payment::{Direction, Payment};
+pub use records::phase::CloseReport;
+pub use wallet::Wallet;

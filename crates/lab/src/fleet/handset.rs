@@ -87,7 +87,7 @@ impl Handset {
             let payments = self.payments.values().map(|bytes| Payment::decode(bytes));
             let restored = payments
                 .collect::<Result<_, _>>()
-                .and_then(|payments| Wallet::restore(setup(), &self.account, payments));
+                .and_then(|payments| Wallet::load(setup(), &self.account, payments));
             let mut wallet = restored.expect("a wallet reads what it wrote");
             wallet.check_mark(self.mark);
             Box::new(wallet)

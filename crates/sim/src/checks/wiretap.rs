@@ -130,7 +130,7 @@ impl Env {
     fn stored_wallet(&self, phone: usize) -> Option<Wallet> {
         let (directory, seed) = (self.directory.clone(), Secret([0; 32]));
         let account = &self.phone_stores[phone].account;
-        Wallet::restore(Setup { directory, seed, entropy: seed }, account, Vec::new()).ok()
+        Wallet::load(Setup { directory, seed, entropy: seed }, account, Vec::new()).ok()
     }
 
     pub(super) fn stored_channel(&self, phone: usize) -> Option<Channel> {

@@ -13,7 +13,8 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Tag, upgrade};
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
-use crate::account::{Home, Line, Wish};
+use crate::records::coins::Wish;
+use crate::records::home::{Home, Line};
 use crate::{
     CloseReport, Direction, Event, Incoming, IncomingStage, Outgoing, Payment, ReadOnly, Turn,
     Wallet,
@@ -74,10 +75,11 @@ struct CloseSight {
 impl CloseSight {
     fn of(wallet: &Wallet, home: &Home) -> Option<Self> {
         let report = home.report()?;
-        let sent = wallet.outgoing.iter().filter(|it| it.line == home.line).map(Outgoing::change);
+        let sent =
+            wallet.parts.outgoing.iter().filter(|it| it.line == home.line).map(Outgoing::change);
         // A pending payment is in the balance apart, even once its money has come.
         let is_counted = |it: &&Incoming| it.settled || it.stage == IncomingStage::Received;
-        let got = wallet.incoming.iter().filter(|it| it.line == home.line).filter(is_counted);
+        let got = wallet.parts.incoming.iter().filter(|it| it.line == home.line).filter(is_counted);
         let open: i64 = sent.chain(got.map(|it| it.face.amount.cast_signed())).sum();
         let due = if home.is_closed() { 0 } else { wallet.due_from_close(home) };
         // A payout that the wallet has found before the report shows it is no less the close's.
@@ -92,18 +94,17 @@ impl CloseSight {
 
 impl Sight {
     fn of(wallet: &Wallet) -> Self {
-        let account = &wallet.account;
         let close = |home: &Home| Some((home.line, CloseSight::of(wallet, home)?));
         Self {
             on_chain: wallet.plain_money(|_| true),
             at_address: wallet.plain_money(|own| own.channel.is_none()),
             chain_fees: wallet.chain_fees(),
             is_old_copy: wallet.read_only().is_some(),
-            scans: account.scans,
+            scans: wallet.parts.recovery.scans,
             is_in_reorg: wallet.is_in_reorg(),
             unseen_deposits: wallet
                 .plain_money(|own| own.channel.is_none() && !wallet.is_young(own.coin.outpoint)),
-            closes: account.homes().filter_map(close).collect(),
+            closes: wallet.parts.channels.homes().filter_map(close).collect(),
         }
     }
 }
@@ -163,8 +164,8 @@ impl Books {
             Topic::Withdrawal => true,
             Topic::Close(line) | Topic::Recalled(line) => now.closes.contains_key(line),
             Topic::Withdrawn(index) => {
-                let spares = wallet.account.unburied.spare_homes();
-                wallet.account.homes().chain(spares).any(|home| home.index == *index)
+                let spares = wallet.parts.unburied.spare_homes();
+                wallet.parts.channels.homes().chain(spares).any(|home| home.index == *index)
             }
             Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
@@ -181,7 +182,7 @@ impl Books {
         (mut transfer, closed): (Transfer, Option<Tag>),
         wallet: &Wallet,
     ) -> Transfer {
-        if let Some(home) = wallet.account.homes().find(|it| Some(it.ticket.tag) == closed)
+        if let Some(home) = wallet.parts.channels.homes().find(|it| Some(it.ticket.tag) == closed)
             && home.is_restored()
             && let Some(own) = self.open.remove(&Topic::Close(home.line))
         {
@@ -197,7 +198,7 @@ impl Books {
     pub(crate) fn closed_by(&self, transfer: &Transfer, wallet: &Wallet) -> Option<Tag> {
         let is_its =
             |home: &&Home| self.close(home.line).is_some_and(|it| it.number == transfer.number);
-        wallet.account.homes().find(is_its).map(|home| home.ticket.tag)
+        wallet.parts.channels.homes().find(is_its).map(|home| home.ticket.tag)
     }
 
     /// On the new phone the money has gone nowhere. Gives the number of the transfer that said so.
@@ -233,7 +234,7 @@ impl Page<'_> {
     fn write(&mut self, topic: Option<Topic>, edit: impl FnOnce(&mut Transfer)) {
         let old = topic.and_then(|topic| self.books.open.get(&topic).copied());
         let mut new = old.unwrap_or_else(|| {
-            let (number, status) = (self.wallet.account.take_number(), TransferStatus::Corrected);
+            let (number, status) = (self.wallet.parts.numbers.take(), TransferStatus::Corrected);
             Transfer { number, id: None, status, amount: 0, fee: 0, to: None }
         });
         edit(&mut new);
@@ -264,7 +265,8 @@ impl Page<'_> {
                 self.write(Some(Topic::Withdrawal), |it| {
                     (it.status, it.amount, it.fee) = (TransferStatus::Withdrawn, amount, fee)
                 });
-                let splice = self.wallet.account.home.as_ref().map(|it| Topic::Withdrawn(it.index));
+                let splice =
+                    self.wallet.parts.channels.home.as_ref().map(|it| Topic::Withdrawn(it.index));
                 let made = self.books.open.remove(&Topic::Withdrawal);
                 self.books.open.extend(splice.zip(made));
             } else {
@@ -294,7 +296,7 @@ impl Page<'_> {
     }
 
     fn follow_withdrawal(&mut self, id: Option<u64>) {
-        let (amount, to) = match self.wallet.account.wish {
+        let (amount, to) = match self.wallet.parts.funds.wish {
             Some(Wish::Withdraw { amount, to }) => (Some(amount), Some(to)),
             Some(Wish::PayOut(payout)) => (payout.amount, Some(payout.to)),
             Some(Wish::Leave { to }) => (None, Some(to)),
@@ -302,7 +304,7 @@ impl Page<'_> {
         };
         self.books.exit = to.filter(|_| amount.is_none()).or(self.books.exit);
         let awaited = self.wallet.awaited_withdrawal().checked_sub(SPLICE_FEE);
-        let is_in_doubt = std::mem::take(&mut self.wallet.doubts_withdrawal);
+        let is_in_doubt = self.wallet.parts.effects.take_doubt_of_withdrawal();
         match (awaited, self.books.open.contains_key(&Topic::Withdrawal)) {
             (Some(amount), false) => self.write(Some(Topic::Withdrawal), |it| {
                 (it.id, it.status, it.to) = (id, TransferStatus::Withdrawing, to);
@@ -337,7 +339,7 @@ impl Page<'_> {
             !(home.is_restored() && !home.is_closed() && home.report().is_some_and(is_bare))
                 || books.open.contains_key(&Topic::Close(home.line))
         };
-        let homes = self.wallet.account.homes().filter(is_followed).filter(has_line);
+        let homes = self.wallet.parts.channels.homes().filter(is_followed).filter(has_line);
         let closes: Vec<_> = homes.filter_map(|it| Some((it.line, close_of(it)?))).collect();
         let (exit, mut grown) = (books.exit, 0);
         for (line, (status, fee)) in closes {
@@ -347,7 +349,7 @@ impl Page<'_> {
                 grown += fee.saturating_sub(old.map_or(0, |it| it.fee));
                 continue;
             }
-            let restored = self.wallet.account.line(line).filter(|home| home.is_restored());
+            let restored = self.wallet.parts.channels.line(line).filter(|home| home.is_restored());
             let sent = restored.filter(|_| status == TransferStatus::Left).and_then(sent_by_leave);
             self.write(Some(Topic::Close(line)), |it| {
                 grown += fee.saturating_sub(it.fee);
@@ -362,9 +364,13 @@ impl Page<'_> {
     }
 
     fn is_recalled(&self, line: Line) -> bool {
-        let account = &self.wallet.account;
         !self.books.open.contains_key(&Topic::Close(line))
-            && account.line(line).is_some_and(|home| account.diary.has_end_of(home))
+            && self
+                .wallet
+                .parts
+                .channels
+                .line(line)
+                .is_some_and(|home| self.wallet.parts.diary.has_end_of(home))
     }
 
     fn follow_shortfall(&mut self) {
@@ -375,8 +381,8 @@ impl Page<'_> {
 
     fn unexplained(&self) -> i64 {
         let wallet = &self.wallet;
-        let sent = wallet.outgoing.iter().map(|sent| sent.change());
-        let open: i64 = sent.chain(wallet.incoming.iter().map(|got| got.change())).sum();
+        let sent = wallet.parts.outgoing.iter().map(|sent| sent.change());
+        let open: i64 = sent.chain(wallet.parts.incoming.iter().map(|got| got.change())).sum();
         wallet.holdings().total().cast_signed() - self.books.sum - open
     }
 
@@ -384,7 +390,8 @@ impl Page<'_> {
     fn add_to_close(&mut self, line: Line, amount: i64) {
         let is_inherited =
             |home: &Home| home.is_restored() && !home.report().is_some_and(is_breach);
-        if self.wallet.account.line(line).is_some_and(is_inherited) || self.is_recalled(line) {
+        if self.wallet.parts.channels.line(line).is_some_and(is_inherited) || self.is_recalled(line)
+        {
             self.add(Some(Topic::Restore), TransferStatus::BroughtForward, amount, 0);
         } else if self.books.open.contains_key(&Topic::Close(line)) {
             self.write(Some(Topic::Close(line)), |it| it.amount += amount);
@@ -419,8 +426,10 @@ impl Page<'_> {
         }
         if now.is_in_reorg || self.books.seen.is_in_reorg {
             // A leave pays away whenever it becomes final, so its own line takes that back.
-            let (mut leaves, account) = (now.clone(), &self.wallet.account);
-            let is_leave = |line| account.line(line).is_some_and(|it| it.farewell.is_some());
+            let mut leaves = now.clone();
+            let is_leave = |line| {
+                self.wallet.parts.channels.line(line).is_some_and(|it| it.farewell.is_some())
+            };
             leaves.closes.retain(|&line, _| is_leave(line));
             self.explain_closes(&leaves, payments);
             // One line, so that what only goes and comes back leaves no trace.
@@ -451,7 +460,7 @@ impl Page<'_> {
         match fresh {
             Some(line) => self.add_to_close(line, rest),
             None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
-            None if is_restoring || self.wallet.account.homes().any(is_read) => {
+            None if is_restoring || self.wallet.parts.channels.homes().any(is_read) => {
                 self.add(Some(Topic::Restore), TransferStatus::BroughtForward, rest, 0)
             }
             None if now.on_chain != seen.on_chain => {
@@ -466,7 +475,12 @@ impl Page<'_> {
             let closed = self.books.closed_by(&transfer, self.wallet);
             // The turn's pages have left already.
             if self.wallet.note_transfer(transfer, closed) {
-                turn.wake_at_ms = self.wallet.coverage.as_ref().map(|_| self.wallet.now_ms);
+                turn.wake_at_ms = self
+                    .wallet
+                    .parts
+                    .context
+                    .is_online()
+                    .then(|| self.wallet.parts.context.now_ms());
             }
         }
         // New transfers have taken numbers.

@@ -9,37 +9,14 @@ use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
-use super::{Address, Error, Intent, Phone, Status};
-use crate::account::{OwnCoin, Wish};
-use crate::{OpenError, Opening, Wallet};
+use super::{Error, Intent, Phone};
+use crate::records::coins::{OwnCoin, Wish};
+use crate::records::orders::{OpenError, Opening};
+use crate::records::status::Status;
 
 /// What a new channel asks its relay to put in, so that the first payments need no splice.
 pub const FIRST_ROOM: Amount = 1_000_000;
-/// Anyone can send dust to an address, and every coin is part of each write.
-const MAX_FOUND_COINS: usize = 512;
 const FAUCET_PAUSE: Duration = Duration::from_millis(100);
-
-impl Wallet {
-    /// It never changes.
-    pub fn address(&self) -> Address {
-        Address(self.setup.seed.coin_key().public())
-    }
-
-    fn knows_coin(&self, coin: &Coin) -> bool {
-        self.is_young(coin.outpoint) || self.coins().any(|it| it.outpoint == coin.outpoint)
-    }
-
-    fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
-        // A payout's change confirms before its coins are known to be gone.
-        if matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
-            return;
-        }
-        coins.sort_by_key(|coin| std::cmp::Reverse(coin.amount));
-        for coin in coins.into_iter().take(MAX_FOUND_COINS) {
-            self.keep_coin(OwnCoin { coin, channel: None });
-        }
-    }
-}
 
 impl Phone {
     pub(super) fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
@@ -54,7 +31,7 @@ impl Phone {
         if self.wallet.status() != Status::NoChannel {
             return Err(OpenError::Exists.into());
         }
-        let id = self.wallet.setup.seed.derive("faucet", &[&balance.to_le_bytes()]);
+        let id = self.wallet.parts.settings.seed.derive("faucet", &[&balance.to_le_bytes()]);
         let coins = if balance > 0 { self.draw_coin(id, balance).await? } else { Vec::new() };
         self.open_channel(Opening { coins, balance, room })
     }
@@ -81,7 +58,7 @@ impl Phone {
     ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
         self.call_off_leave()?;
         let order = [id, amount].map(u64::to_le_bytes);
-        let id = self.wallet.setup.seed.derive("faucet order", &[order.as_flattened()]);
+        let id = self.wallet.parts.settings.seed.derive("faucet order", &[order.as_flattened()]);
         let coin = self.draw_coin(id, amount);
         Ok(async { coin.await.map(drop) })
     }
@@ -115,7 +92,7 @@ impl Phone {
         }
         // A leave that is called off still sends all that the wallet knows of.
         let is_called_off = self.exit.is_none()
-            && matches!(self.wallet.account.wish, Some(Wish::PayOut(it)) if it.amount.is_none());
+            && matches!(self.wallet.parts.funds.wish, Some(Wish::PayOut(it)) if it.amount.is_none());
         if !is_called_off {
             self.keep_found_coins(coins);
         }
@@ -127,7 +104,7 @@ impl Phone {
             self.wallet.keep_payouts(page, found);
             self.finish_turn()?;
         }
-        while self.wallet.account.scans {
+        while self.wallet.parts.recovery.scans {
             let page = self.wallet.page_to_scan();
             let keys = self.wallet.payout_keys(page.clone());
             let found = self.chain.look(Vec::new(), &[], &keys).await?.coins;
@@ -143,7 +120,7 @@ impl Phone {
     }
 
     pub(super) fn opening_with_coins(&self) -> Opening {
-        let at_address = self.wallet.account.coins.iter().filter(|own| own.channel.is_none());
+        let at_address = self.wallet.parts.funds.coins.iter().filter(|own| own.channel.is_none());
         let own: Vec<_> = at_address.copied().take(MAX_FUNDING_COINS).collect();
         let coins = own.iter().map(|own| own.coin).collect();
         Opening { coins, balance: OwnCoin::sum(&own), room: FIRST_ROOM }

@@ -14,7 +14,7 @@ use tallyfern_wire::directory::Directory;
 
 use super::store::{Extras, Papers};
 use super::{Error, Phone};
-use crate::custody::Role;
+use crate::records::custody::Role;
 use crate::{HandoverError, Heir};
 
 const CODE_PREFIX: Hrp = Hrp::parse_unchecked("tallyheir");
@@ -104,7 +104,7 @@ impl Phone {
     /// The code for the old phone's [`Self::hand_over`]. It is the same until [`Self::inherit`].
     pub fn heir(&self) -> Result<Heir, Error> {
         self.check_disk()?;
-        if self.wallet.account.is_disowned() {
+        if self.wallet.parts.ownership.is_disowned {
             self.wallet.check_writer()?;
         }
         Ok(self.wallet.heir().ok_or(HandoverError::NotAwaiting)?)
@@ -120,15 +120,16 @@ impl Phone {
     /// The file for the new phone, once this one is read-only. It can be asked for again.
     pub fn estate(&mut self) -> Result<Option<Vec<u8>>, Error> {
         self.check_disk()?;
-        let Role::HandedOver(heir) = self.wallet.account.role else { return Ok(None) };
+        let Role::HandedOver(heir) = self.wallet.parts.ownership.role else { return Ok(None) };
         let directory = self.directory().encode();
         let estate = self.wallet.estate(self.store.papers()?.encode());
-        Ok(estate.map(|estate| Will { heir, directory, estate }.seal(&self.wallet.setup.seed)))
+        Ok(estate
+            .map(|estate| Will { heir, directory, estate }.seal(&self.wallet.parts.settings.seed)))
     }
 
     /// Becomes the wallet that the old phone was, in one write. A repeat changes nothing.
     pub fn inherit(&mut self, file: &[u8]) -> Result<(), Error> {
-        let will = Will::open(&self.wallet.setup.seed, file)?;
+        let will = Will::open(&self.wallet.parts.settings.seed, file)?;
         if self.store.inherited()?.is_some_and(|it| it.is_same_phone(&will.heir)) {
             return Ok(self.wallet.check_writer()?);
         }
@@ -142,8 +143,8 @@ impl Phone {
         let mut wallet = self.store.wallet_on(&*self.keystore)?;
         if theirs.is_later_than(wallet.directory()) && theirs.follows_signer_of(wallet.directory())
         {
-            wallet.setup.directory = Arc::new(theirs);
-            wallet.turn.directory = Some(wallet.setup.directory.clone());
+            wallet.parts.directory = Arc::new(theirs);
+            wallet.parts.effects.store_directory(wallet.parts.directory.clone());
         }
         let papers = Papers::decode(&wallet.inherit(&will.estate)?).map_err(unreadable)?;
         let (mut books, exit) = papers.books_and_exit().map_err(unreadable)?;

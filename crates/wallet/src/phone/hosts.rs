@@ -13,7 +13,7 @@ impl Phone {
     /// Why a call to the chain has had no answer yet, if that lies with the name servers.
     pub fn chains_name_trouble(&self) -> Option<String> {
         self.wallet
-            .setup
+            .parts
             .directory
             .chain_addresses()
             .find_map(names::trouble)
@@ -25,7 +25,7 @@ impl Phone {
     }
 
     pub(super) fn keep_hosts(&self) {
-        let hosts = names::known(self.wallet.setup.directory.addresses());
+        let hosts = names::known(self.wallet.parts.directory.addresses());
         if !self.write_failed
             && hosts != self.stored_hosts()
             && let Err(error) = self.store.set_hosts(&hosts)

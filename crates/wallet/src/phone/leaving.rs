@@ -4,8 +4,9 @@ use bitcoin::OutPoint;
 use tallyfern_wire::Amount;
 
 use super::{Address, Error, Holdings, Phone, Status};
-use crate::account::{Home, Wish};
-use crate::choosing::was_cheated;
+use crate::records::coins::Wish;
+use crate::records::home::Home;
+use crate::records::home::was_cheated;
 use crate::{Event, FundsError, Outgoing};
 
 const DEPOSIT_WAITS: &str = "a deposit was found while the wallet is leaving. It stays at the \
@@ -39,7 +40,7 @@ impl Phone {
     /// coins at its address, and what closes have yet to pay out. Safe to repeat, afterwards too.
     pub fn leave(&mut self, to: Address) -> Result<(), Error> {
         self.wallet.check_writer()?;
-        if self.wallet.account.wish != Some(Wish::Leave { to: to.0 }) {
+        if self.wallet.parts.funds.wish != Some(Wish::Leave { to: to.0 }) {
             let is_idle = matches!(
                 self.wallet.status(),
                 Status::NoChannel | Status::Closing | Status::Closed
@@ -68,28 +69,28 @@ impl Phone {
     /// Whether a close may yet pay this wallet. One that has paid all can stay open for the relay's part.
     pub fn awaits_payout(&self) -> bool {
         let Holdings { closing, pending, .. } = self.wallet.holdings();
-        let is_sending = self.wallet.outgoing.iter().any(Outgoing::is_undecided);
+        let is_sending = self.wallet.parts.outgoing.iter().any(Outgoing::is_undecided);
         let is_open_ended = |home: &Home| {
             home.phase.is_unconfirmed() || (home.phase.is_closing() && was_cheated(home))
         };
         self.wallet.is_closing()
             && (closing + pending > 0
                 || is_sending
-                || self.wallet.account.homes().any(is_open_ended))
+                || self.wallet.parts.channels.homes().any(is_open_ended))
     }
 
     /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.
     pub fn has_sent_all(&self) -> bool {
         self.wallet.status() == Status::Closed
-            && self.wallet.account.wish.is_none()
+            && self.wallet.parts.funds.wish.is_none()
             && self.wallet.has_read_chain()
-            && !self.wallet.is_canvassing()
+            && !self.wallet.is_fetching_backups()
             && self.next_errand().is_none()
     }
 
     /// Where the latest channel has sent its balance and how much, if `leave` ended it.
     pub fn paid_at_farewell(&self) -> Option<(Address, Amount)> {
-        let left = self.books.close(self.wallet.account.ended.last()?.line)?;
+        let left = self.books.close(self.wallet.parts.channels.ended.last()?.line)?;
         Some((left.address()?, left.amount.unsigned_abs()))
     }
 
@@ -117,7 +118,7 @@ impl Phone {
     /// it was ordered, as that needs no coverage.
     pub(super) fn hold_back(&mut self, deposits: Vec<OutPoint>) -> Result<(), Error> {
         if deposits.iter().any(|it| !self.deposits.contains(it)) {
-            self.wallet.emit(Event::Trouble(DEPOSIT_WAITS.into()));
+            self.wallet.parts.effects.emit(Event::Trouble(DEPOSIT_WAITS.into()));
         }
         self.store_exit(self.exit, deposits)
     }
@@ -130,7 +131,7 @@ impl Phone {
         };
         let must_collect = wallet.has_unshown_letters() && !errands.has_reopened;
         match (status, self.exit) {
-            _ if wallet.account.wish.is_some() || wallet.read_only().is_some() => None,
+            _ if wallet.parts.funds.wish.is_some() || wallet.read_only().is_some() => None,
             (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
                 Some(Errand::Look)
             }
@@ -145,7 +146,7 @@ impl Phone {
             {
                 Some(Errand::Finish)
             }
-            (Status::Closed, _) if must_collect && wallet.account.next.is_none() => {
+            (Status::Closed, _) if must_collect && wallet.parts.channels.next.is_none() => {
                 Some(Errand::Reopen)
             }
             // The leave goes on from the next relay.
@@ -159,7 +160,7 @@ impl Phone {
         let wallet = &self.wallet;
         wallet.is_sought_at_ended_relay()
             && wallet.serving_relays().next().is_some()
-            && wallet.account.next.is_none()
+            && wallet.parts.channels.next.is_none()
             && !self.errands.has_reopened
     }
 

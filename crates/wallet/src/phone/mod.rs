@@ -1,6 +1,5 @@
 //! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
 
-mod address;
 mod books;
 mod clock;
 mod coins;
@@ -14,14 +13,12 @@ mod orders;
 mod qr;
 mod queueing;
 mod radio;
+mod retelling;
 mod standstill;
-mod status;
 mod store;
 mod summary;
 #[cfg(test)]
 pub(crate) mod tests;
-pub mod text;
-mod transfer;
 mod words;
 
 use std::collections::VecDeque;
@@ -37,7 +34,9 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tokio::time::{Instant, sleep_until, timeout};
 
-pub use address::{Address, AddressError};
+pub use crate::records::address::{Address, AddressError};
+pub use crate::records::status::{Obstacle, Status};
+pub use crate::records::text;
 pub use books::Books;
 pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
@@ -46,10 +45,11 @@ pub use keystore::{FolderKeystore, Keystore};
 pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
-pub use status::{Obstacle, Status};
 pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
-pub use summary::{Holdings, PaymentStatus, PaymentSummary};
-pub use transfer::{Transfer, TransferStatus};
+pub use summary::{PaymentStatus, PaymentSummary};
+
+pub use crate::records::balance::Holdings;
+pub use crate::records::transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
 
 use self::clock::Clock;
@@ -152,7 +152,7 @@ impl Phone {
 
     /// Removes the file of an unused wallet, unless a relay has yet to answer its restore. Tells whether.
     pub fn discard_if_unused(self) -> Result<bool, Error> {
-        let is_unused = self.is_unused()? && self.wallet.account.unasked.is_empty();
+        let is_unused = self.is_unused()? && self.wallet.parts.recovery.unasked.is_empty();
         if is_unused { self.store.remove().map(|()| true) } else { Ok(false) }
     }
 
@@ -164,7 +164,7 @@ impl Phone {
 
     fn with_store(store: Store, keystore: Arc<dyn Keystore>) -> Result<Self, Error> {
         let (wallet, mark) = store.wallet_and_mark(&keystore)?;
-        let (chain, clock) = (ChainClient::on_phone(&wallet.setup.directory.chain), Clock::now());
+        let (chain, clock) = (ChainClient::on_phone(&wallet.parts.directory.chain), Clock::now());
         let (books, exit, deposits) = (store.books()?, store.exit()?, store.deposits()?);
         let (errands, radio, wake_at, events, write_failed) = Default::default();
         let mut phone = Self {
@@ -186,7 +186,7 @@ impl Phone {
             write_failed,
         };
         phone.recall_hosts();
-        if phone.wallet.account.is_unsaved() {
+        if phone.wallet.parts.is_unsaved() {
             phone.finish_turn()?;
         }
         Ok(phone)

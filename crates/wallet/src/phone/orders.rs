@@ -6,7 +6,7 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, codec};
 
 use super::{Address, Error, Phone, Problem, Store, Transfer, TransferStatus};
-use crate::account::Line;
+use crate::records::home::Line;
 use crate::{OrderId, OutgoingStage, Wallet};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
@@ -108,7 +108,7 @@ impl Phone {
         {
             return Ok(OwnId { id, is_taken: true });
         }
-        let (seed, terms) = (&self.wallet.setup.seed, intent.encode());
+        let (seed, terms) = (&self.wallet.parts.settings.seed, intent.encode());
         for attempt in 0_u64.. {
             let id = own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &terms]));
             match self.is_live(intent, id)? {
@@ -153,15 +153,15 @@ impl Phone {
 
     /// A wallet numbers its channels in rising order, and a splice keeps the number.
     pub fn channel_number(&self) -> Option<u32> {
-        self.wallet.account.home.as_ref().map(|home| home.line)
+        self.wallet.parts.channels.home.as_ref().map(|home| home.line)
     }
 
     /// The number of the last channel whose close was ordered, here or on a lost phone.
     pub fn last_closed_number(&self) -> Result<Option<u32>, Error> {
-        if let Some(number) = self.wallet.account.last_closed {
+        if let Some(number) = self.wallet.parts.channels.last_closed {
             return Ok(Some(number));
         }
-        let Some(line) = self.wallet.account.ended.last().map(|it| it.line) else {
+        let Some(line) = self.wallet.parts.channels.ended.last().map(|it| it.line) else {
             return Ok(None);
         };
         Ok(self.store.noted(&Intent(Kind::UnreportedClose { line }))?.map(|_| line))
@@ -172,10 +172,16 @@ impl Phone {
         if self.channel_number() == Some(number) {
             return self.close_channel();
         }
-        if self.wallet.account.line(number).is_some_and(|it| it.is_restored() && it.is_stuck()) {
+        if self
+            .wallet
+            .parts
+            .channels
+            .line(number)
+            .is_some_and(|it| it.is_restored() && it.is_stuck())
+        {
             return Err(Error::StuckChannel);
         }
-        let newest = self.wallet.account.homes().map(|home| home.line).max();
+        let newest = self.wallet.parts.channels.homes().map(|home| home.line).max();
         let is_past = newest.max(self.last_closed_number()?).is_some_and(|it| number <= it);
         if is_past { Ok(()) } else { Err(Error::UnknownChannel(number)) }
     }

@@ -7,24 +7,11 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::Amount;
 
-use super::{Address, Error, Phone};
-use crate::{FundsError, Order, OrderId, Outgoing, OutgoingStage, Wallet};
-
-impl Wallet {
-    /// The ids of the payments that no relay has saved yet.
-    pub fn outbox(&self) -> impl Iterator<Item = u64> {
-        self.outgoing.iter().filter(|it| it.stage == OutgoingStage::Queued).map(|it| it.id)
-    }
-}
-
-fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
-    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
-    match sent.is_to(&order.invoice.payee) {
-        Some(true) if has_same_terms => Ok(()),
-        None if has_same_terms => Err(Error::IdUnchecked(order.id)),
-        _ => Err(Error::IdTaken(order.id)),
-    }
-}
+use super::{Error, Phone};
+use crate::records::address::Address;
+use crate::records::ids::OrderId;
+use crate::records::orders::{FundsError, Order};
+use crate::records::outgoing::Outgoing;
 
 impl Phone {
     /// The stored payment with the order's id. An error if that has other terms.
@@ -53,7 +40,7 @@ impl Phone {
                 new.push(order);
             }
         }
-        for sent in self.wallet.outgoing.iter() {
+        for sent in self.wallet.parts.outgoing.iter() {
             places.get(&sent.id).map(|&at| check_is_repeat(sent, &new[at])).transpose()?;
         }
         self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
@@ -76,7 +63,7 @@ impl Phone {
     }
 
     pub fn store_queued(&mut self) -> Result<(), Error> {
-        if self.wallet.account.is_unsaved() { self.finish_turn() } else { self.check_disk() }
+        if self.wallet.parts.is_unsaved() { self.finish_turn() } else { self.check_disk() }
     }
 
     /// Goes online, or else waits for the next turn and takes it. [`Self::take_events`] has its events.
@@ -86,5 +73,14 @@ impl Phone {
             return self.go_online();
         }
         if self.run_errand().await? { Ok(()) } else { self.next_turn().await }
+    }
+}
+
+fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
+    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
+    match sent.is_to(&order.invoice.payee) {
+        Some(true) if has_same_terms => Ok(()),
+        None if has_same_terms => Err(Error::IdUnchecked(order.id)),
+        _ => Err(Error::IdTaken(order.id)),
     }
 }

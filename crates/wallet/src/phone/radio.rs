@@ -65,8 +65,8 @@ impl Radio {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 tracing::trace!(?link, ?addresses, "dialling");
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                let relay = wallet.setup.directory.relay_with_key(&peer_key);
-                let relay = relay.filter(|_| !wallet.is_seeking_link(link));
+                let relay = wallet.parts.directory.relay_with_key(&peer_key);
+                let relay = relay.filter(|_| !wallet.parts.directory_lookup.has_link(link));
                 let link = Link { id: link, relay, is_answered: false };
                 self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
             }
@@ -108,7 +108,7 @@ impl Radio {
     pub fn unanswered_dial(&self, wallet: &Wallet) -> Option<String> {
         let relay =
             self.links.values().find_map(|link| link.relay.filter(|_| !link.is_answered))?;
-        let addresses = &wallet.setup.directory.relay(relay)?.addresses;
+        let addresses = &wallet.parts.directory.relay(relay)?.addresses;
         let cause = addresses.iter().find_map(|address| names::trouble(address));
         let cause =
             cause.map_or("nothing has come back, by UDP or TCP".into(), |it| it.to_string());

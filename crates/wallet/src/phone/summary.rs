@@ -1,12 +1,12 @@
 //! A wallet's payments and money as a user is shown them.
 
-use serde::Serialize;
-use tallyfern_wire::{Amount, Height, PaymentHash};
+use tallyfern_wire::{Amount, PaymentHash};
 
-use super::{Entry, Status};
-use crate::{
-    Balance, Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage, Payment, Wallet,
-};
+use super::Entry;
+use crate::io::Event;
+use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::outgoing::{Outgoing, OutgoingStage};
+use crate::records::payment::{Direction, Payment};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
@@ -82,16 +82,6 @@ impl Payment {
     }
 }
 
-/// So that an app that waits for a payment's last event always gets one.
-pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
-    let hash = match &payment.direction {
-        Direction::Outgoing(sent) => sent.face.hash,
-        Direction::Incoming(got) => got.face.hash,
-    };
-    let is_over = payment.status() == PaymentStatus::Elsewhere && !payment.is_open();
-    is_over.then(|| Event::Elsewhere { id: payment.order_id(), hash })
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentSummary {
     pub number: u64,
@@ -129,77 +119,14 @@ impl From<Entry> for PaymentSummary {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Holdings {
-    pub status: Status,
-    pub spendable: Amount,
-    pub sending: Amount,
-    pub pending: Amount,
-    pub withdrawing: Amount,
-    pub closing: Amount,
-    /// The part of `closing` that waits for a relay to close a channel from before a restore.
-    pub stuck: Amount,
-    pub on_chain: Amount,
-    /// Once that relay is summoned: the block from which a sync takes the channel without it.
-    pub exit_height: Option<Height>,
-}
-
-impl Holdings {
-    /// All that is not on its way out. The history's lines add up to it.
-    pub fn total(&self) -> Amount {
-        self.spendable + self.pending + self.closing + self.on_chain
-    }
-}
-
-impl Wallet {
-    /// Whether a sync has nothing left to send or to collect. A wallet that has left can still be
-    /// paid, so it needs its relay's word too, unless that is retired or abandoned.
-    pub fn is_up_to_date(&self) -> bool {
-        let is_cut_off = matches!(self.status(), Status::Closed | Status::NoChannel)
-            && self.directory().status(self.relay()).has_ended();
-        (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.is_settled())
-    }
-
-    pub fn has_reached_relay(&self) -> bool {
-        self.session().is_some_and(|session| session.is_welcomed())
-    }
-
-    pub fn holdings(&self) -> Holdings {
-        self.count_holdings().0
-    }
-
-    /// With how much of the pending money is nowhere in the wallet, as `leave` has sent it on.
-    pub(super) fn count_holdings(&self) -> (Holdings, Amount) {
-        let Balance { spendable, sending, pending, channel, stuck, .. } = self.balance();
-        let (status, withdrawing) = (self.status(), self.awaited_withdrawal());
-        let mut closing = self.awaited_from_closes();
-        // The restored wallet spends these coins, and this file no longer looks at them.
-        let is_written_off = status == Status::Superseded && !self.is_closing();
-        let mut on_chain =
-            if is_written_off { 0 } else { self.plain_money(|_| true) + self.spliced_in() };
-        // Pending money and a withdrawal are shown apart, wherever they lie.
-        let mut apart = (self.held_back() + withdrawing).saturating_sub(channel + self.coming());
-        let has_channel = self.account.home.is_some();
-        let mut pots = [&mut on_chain, &mut closing];
-        pots.rotate_left(has_channel.into());
-        for pot in pots {
-            let taken = apart.min(*pot);
-            (*pot, apart) = (*pot - taken, apart - taken);
-        }
-        let stuck = stuck.min(closing);
-        let holdings = Holdings {
-            status,
-            spendable,
-            sending,
-            pending,
-            withdrawing,
-            closing,
-            stuck,
-            on_chain,
-            exit_height: self.exit_height(),
-        };
-        (holdings, if self.read_only().is_some() { 0 } else { apart })
-    }
+/// So that an app that waits for a payment's last event always gets one.
+pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
+    let hash = match &payment.direction {
+        Direction::Outgoing(sent) => sent.face.hash,
+        Direction::Incoming(got) => got.face.hash,
+    };
+    let is_over = payment.status() == PaymentStatus::Elsewhere && !payment.is_open();
+    is_over.then(|| Event::Elsewhere { id: payment.order_id(), hash })
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use tallyfern_wire::{Amount, GroupId, Preimage, RefundToken, TowerId};
 use tempfile::TempDir;
 
 use super::*;
-use crate::payment::Book;
+use crate::parts::book::Book;
 use crate::{Incoming, IncomingStage, Turn};
 
 pub const KEY: Key = Key::Raw(Secret([7; 32]));
@@ -137,7 +137,7 @@ fn a_later_directory_is_stored() {
     let mut rig = Rig::new();
     let directory = Some(Arc::new(Directory { serial: 7, ..rig.phone.directory().clone() }));
     rig.phone.store.write(&Turn { directory, ..Turn::default() }, &Booked::default(), 0).unwrap();
-    assert_eq!(rig.phone.store.wallet().unwrap().setup.directory.serial, 7);
+    assert_eq!(rig.phone.store.wallet().unwrap().parts.directory.serial, 7);
 }
 
 #[test]
@@ -178,12 +178,16 @@ async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
 async fn what_was_heard_before_a_suspension_is_dropped_with_its_coverage() {
     let (mut rig, sleep) = (Rig::new(), Duration::from_secs(600));
     rig.phone.go_online().unwrap();
-    rig.phone.wallet.covered().chain.up_to_date = true;
+    rig.phone.wallet.parts.chain.on_followed(true, &[], 0);
+    assert!(rig.phone.wallet.parts.chain.is_up_to_date());
     rig.phone.clock = Clock::behind_by(sleep);
     let asleep_ms = rig.phone.clock.unix_ms();
     rig.phone.finish_turn().unwrap();
-    assert!(!rig.phone.wallet.covered().chain.up_to_date);
-    assert!(rig.phone.wallet.covered().since_ms >= asleep_ms + sleep.as_millis() as u64 / 2);
+    assert!(!rig.phone.wallet.parts.chain.is_up_to_date());
+    assert!(
+        rig.phone.wallet.parts.context.online_since_ms()
+            >= asleep_ms + sleep.as_millis() as u64 / 2
+    );
 }
 
 #[test]
@@ -296,13 +300,13 @@ async fn found_of_a_payout(channel: u32) -> Amount {
     while phone.chain.coins(&key).await.unwrap().is_empty() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let has_begun = |it: &Phone| it.wallet.account.generation > 0;
+    let has_begun = |it: &Phone| it.wallet.parts.recovery.generation > 0;
     assert!(phone.run_until(Duration::from_secs(60), drop, has_begun).await.unwrap());
     // As once another relay has answered, and it has outwaited this one.
-    phone.wallet.start_scan();
+    phone.wallet.parts.recovery.start_scan();
     phone.find_coins().await.unwrap();
     server.stop().await;
-    phone.wallet.account.coins.iter().map(|it| it.coin.amount).sum()
+    phone.wallet.parts.funds.coins.iter().map(|it| it.coin.amount).sum()
 }
 
 #[tokio::test]
@@ -320,7 +324,7 @@ async fn a_restore_finds_a_payout_that_is_1200_channels_away() {
 fn what_is_stored_offline_after_a_suspension_has_the_present_time() {
     let (mut rig, before_ms) = (Rig::new(), Clock::now().unix_ms());
     rig.phone.clock = Clock::behind_by(Duration::from_secs(28_800));
-    rig.phone.wallet.emit(Event::Opened);
+    rig.phone.wallet.parts.effects.emit(Event::Opened);
     rig.phone.finish_turn().unwrap();
     assert!(rig.phone.store.events(1).unwrap()[0].created_ms >= before_ms);
 }

@@ -1,7 +1,7 @@
 //! Makes the test vectors of `docs/wire.md` again, and compares them with the published ones.
 
 mod messages;
-mod story;
+pub(crate) mod story;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -19,8 +19,9 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Preimage, RefundToken, RelayId, TowerId, codec};
 
 use super::assert_published;
-use crate::opening::{payout_secret, uploader};
 use crate::phone::Words;
+use crate::records::coins::payout_secret;
+use crate::records::home::uploader;
 use crate::{Setup, Wallet};
 
 const WORDS: &str = "legal winner thank year wave sausage worth useful legal winner thank yellow";
@@ -37,7 +38,7 @@ fn encoded(value: &impl Serialize) -> String {
     hex::encode(codec::encode(value))
 }
 
-fn directory() -> Directory {
+pub(crate) fn directory() -> Directory {
     let tower = |id| TowerEntry {
         id: TowerId(id),
         group: GroupId(0),

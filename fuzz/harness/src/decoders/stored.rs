@@ -89,13 +89,13 @@ pub fn wallet(dice: &mut Dice) -> Option<()> {
         (disk.account.clone()?, payment.map(Payment::encode).unwrap_or_default())
     };
     let payment = Payment::decode(&spoiled(payment, dice));
-    Wallet::restore(setup, &spoiled(account, dice), Vec::from_iter(payment)).ok().map(drop)
+    Wallet::load(setup, &spoiled(account, dice), Vec::from_iter(payment)).ok().map(drop)
 }
 
 pub fn books(dice: &mut Dice) -> Option<()> {
     let mut disks = opening();
     let (setup, account) = (disks.wallet_setup(0), disks.phones[0].account.clone()?);
-    let mut wallet = Wallet::restore(setup, &account, Vec::new()).ok()?;
+    let mut wallet = Wallet::load(setup, &account, Vec::new()).ok()?;
     let mut books = Books::default();
     let Ok(mut turn) = wallet.poll(0, |_| Ok::<_, std::convert::Infallible>(false));
     turn.account = Some(account);

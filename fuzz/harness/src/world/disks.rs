@@ -195,7 +195,7 @@ impl Disks {
             (self.wallet_setup(phone), &self.phones[phone]);
         let open = payments.values().filter(|payment| payment.is_open()).cloned().collect();
         match account {
-            Some(account) => Wallet::restore(setup, account, open).unwrap(),
+            Some(account) => Wallet::load(setup, account, open).unwrap(),
             None => Wallet::new(setup, RelayId(relay_of(phone) as u16)),
         }
     }

@@ -110,7 +110,7 @@ impl Store {
         limit: u32,
     ) -> Result<Vec<HistoryLine>, Error> {
         let (mut lines, mut wallet) = (self.history(before, limit)?, self.wallet_on(keystore)?);
-        if wallet.account.is_disowned() {
+        if wallet.parts.ownership.is_disowned {
             let mut turn = Turn { account: Some(Vec::new()), ..Turn::default() };
             let created_ms = lines.first().map_or(0, HistoryLine::created_ms);
             for transfer in self.books()?.follow(&mut wallet, &mut turn, None) {

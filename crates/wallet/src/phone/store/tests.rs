@@ -4,7 +4,7 @@ use tallyfern_wire::{PaymentHash, RelayId, TowerId};
 use tempfile::TempDir;
 
 use super::*;
-use crate::payment::Book;
+use crate::parts::book::Book;
 use crate::phone::Phone;
 use crate::phone::tests::{KEY, Rig, keystore, turn};
 use crate::{Direction, Event, Outgoing, OutgoingStage};
@@ -106,7 +106,7 @@ fn a_received_payment_is_found_by_its_hash_whether_it_was_upgraded_written_or_in
     check_and_forget(&store);
     store.write(&Turn { payments, ..Turn::default() }, &Booked::default(), 0).unwrap();
     check_and_forget(&store);
-    let (directory, seed) = (store.wallet().unwrap().setup.directory, store.seed);
+    let (directory, seed) = (store.wallet().unwrap().parts.directory, store.seed);
     let heir = Wallet::await_handover(Setup { directory, seed, entropy: seed }).heir().unwrap();
     let extras = Extras { inheritance: Some((heir, store.papers().unwrap())), mark_name: None };
     store.write_with(&turn(9..10, &[]), &Booked::default(), &extras, 0).unwrap();
@@ -265,7 +265,7 @@ pub(super) fn saved(number: u8, id: u64, amount: u8) -> Turn {
         memo: String::new(),
         stage: OutgoingStage::Saved,
         line: 0,
-        origin: crate::paying::Origin::UnmarkedLabel,
+        origin: crate::records::outgoing::Origin::UnmarkedLabel,
         outcome: None,
         returned_after: None,
         safe: false,
@@ -286,7 +286,7 @@ fn a_payment_from_a_late_backup_does_not_overwrite_another_with_its_id() {
         rig.phone.store.write(&saved(number, 7, number), &Booked::default(), 0).unwrap();
     }
     let wallet = rig.phone.store.wallet().unwrap();
-    let amounts: Vec<_> = wallet.outgoing.iter().map(|sent| sent.face.amount).collect();
+    let amounts: Vec<_> = wallet.parts.outgoing.iter().map(|sent| sent.face.amount).collect();
     assert_eq!(amounts, [2, 3], "the open payments of the next start");
 }
 

@@ -7,7 +7,7 @@ use tallyfern_wire::phone::Rejection;
 use tempfile::TempDir;
 
 use super::*;
-use crate::payment::Book;
+use crate::parts::book::Book;
 use crate::phone::Phone;
 use crate::phone::store::tests::{cut_index_short, problem, saved};
 use crate::phone::store::{Booked, Key};
@@ -34,7 +34,7 @@ impl Closed {
     fn store(&self, turn: Turn) -> Phone {
         let mut phone = self.open();
         phone.store.write(&turn, &Booked::default(), 0).unwrap();
-        phone.wallet.account.edit();
+        phone.wallet.parts.ownership.own();
         phone.finish_turn().unwrap();
         phone
     }
@@ -59,7 +59,7 @@ impl Closed {
         let backup = fs::read(wallet.path("")).unwrap();
         wallet.store(lost);
         let mut phone = wallet.store(last);
-        phone.wallet.account.edit().generation = generation;
+        phone.wallet.parts.recovery.set_generation(generation);
         phone.finish_turn().unwrap();
         wallet.kill(phone, Some(&backup));
         wallet
@@ -161,7 +161,7 @@ fn opening_a_wallet_and_looking_up_a_new_id_reads_little_of_a_long_history() {
         let (before, mut phone) = (bytes_read(), wallet.open());
         assert!(phone.sent(7).unwrap().is_none() && phone.store.withdrawal(7).unwrap().is_none());
         // As a transfer that has come to nothing does, after a handover.
-        phone.wallet.account.take_number();
+        phone.wallet.parts.numbers.take();
         phone.finish_turn().unwrap();
         drop(phone);
         assert!(!wallet.is_copy());

@@ -1,0 +1,116 @@
+//! What every step may add to: the turn that the driver gets next.
+
+use std::sync::Arc;
+
+use tallyfern_wire::Tag;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+
+use crate::context::Context;
+use crate::io::{Event, LinkId, Output, Turn};
+use crate::records::ids::IdSet;
+use crate::records::transfer::Transfer;
+
+pub(crate) struct Effects {
+    turn: Turn,
+    seed: Secret,
+    entropy: Secret,
+    draws: u64,
+    /// For the books: the withdrawal has just ended, and may yet be paid.
+    doubts_withdrawal: bool,
+}
+
+impl Effects {
+    pub fn new(seed: Secret, entropy: Secret) -> Self {
+        Self { turn: Turn::default(), seed, entropy, draws: 0, doubts_withdrawal: false }
+    }
+
+    pub fn take_turn(&mut self) -> Turn {
+        std::mem::take(&mut self.turn)
+    }
+
+    /// A secret that this wallet has never drawn before, even if its storage is old.
+    pub fn draw(&mut self) -> Secret {
+        self.draws += 1;
+        self.seed.derive("draw", &[&self.entropy.0, &self.draws.to_le_bytes()])
+    }
+
+    pub fn draw_bytes<const N: usize>(&mut self) -> [u8; N] {
+        *self.draw().0.first_chunk().expect("a secret is longer")
+    }
+
+    pub fn new_link(&mut self) -> LinkId {
+        self.draws += 1;
+        LinkId(self.draws)
+    }
+
+    /// Whether `at_ms` has come. If not, the wallet asks to be polled then.
+    pub fn is_due(&mut self, context: &Context, at_ms: u64) -> bool {
+        if at_ms > context.now_ms() {
+            self.turn.wake_at_ms = Some(self.turn.wake_at_ms.map_or(at_ms, |ms| ms.min(at_ms)));
+        }
+        at_ms <= context.now_ms()
+    }
+
+    pub fn wake_now(&mut self, context: &Context) {
+        self.turn.wake_at_ms = Some(context.now_ms());
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.turn.outputs.push(output);
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.turn.events.push(event);
+    }
+
+    pub fn emit_all(&mut self, events: impl IntoIterator<Item = Event>) {
+        self.turn.events.extend(events);
+    }
+
+    /// Those of this turn so far.
+    pub fn events(&self) -> &[Event] {
+        &self.turn.events
+    }
+
+    pub fn retain_events(&mut self, is_kept: impl FnMut(&Event) -> bool) {
+        self.turn.events.retain(is_kept);
+    }
+
+    pub fn withdraw_event(&mut self, at: usize) {
+        self.turn.events.remove(at);
+    }
+
+    pub fn store_directory(&mut self, directory: Arc<Directory>) {
+        self.turn.directory = Some(directory);
+    }
+
+    /// The history's line `number` comes from the diary, and began at `began_ms`.
+    pub fn recall_line(&mut self, number: u64, began_ms: u64) {
+        self.turn.recalled_ms.insert(number, began_ms);
+    }
+
+    pub fn is_recalled(&self, number: u64) -> bool {
+        self.turn.recalled_ms.contains_key(&number)
+    }
+
+    pub fn recall_ids(&mut self, ids: IdSet) {
+        self.turn.recalled_ids = ids;
+    }
+
+    pub fn recall_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) {
+        self.turn.recalled_transfers.push((transfer, closed));
+    }
+
+    pub fn prove_transfer(&mut self, transfer: Transfer) {
+        self.turn.proved_transfers.push(transfer);
+    }
+
+    pub fn doubt_withdrawal(&mut self) {
+        self.doubts_withdrawal = true;
+    }
+
+    pub fn take_doubt_of_withdrawal(&mut self) -> bool {
+        std::mem::take(&mut self.doubts_withdrawal)
+    }
+}

@@ -1,0 +1,49 @@
+//! Taking letters in, and releasing their payments.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::payment::Letter;
+
+use crate::borrows::ClaimingHandler;
+use crate::records::home::Claims;
+
+impl ClaimingHandler<'_> {
+    pub fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
+        self.link.talk().inbox.require_room()?;
+        match self.incoming.get(&letter.face.hash) {
+            Some(got) if self.channels.is_open(got.line) => {}
+            Some(_) => self.link.talk().inbox.take_early(letter),
+            None => {
+                let seed = self.settings.seed;
+                let refusal = self.link.talk().inbox.take(letter, &seed);
+                refusal.iter().for_each(|refusal| self.link.say(refusal));
+            }
+        }
+        Ok(())
+    }
+
+    fn sort_letters(&mut self) {
+        let session = self.link.session_mut();
+        let refusals = session.map(|it| it.inbox.sort(self.incoming, &self.settings.seed));
+        refusals.iter().flatten().for_each(|refusal| self.link.say(refusal));
+    }
+
+    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
+    pub fn release_letters(&mut self) {
+        self.sort_letters();
+        let is_due =
+            self.conversation().trading_session().is_some_and(|it| it.inbox.has_unreleased());
+        let home = self.channels.usable_home().filter(|home| self.unburied.may_trade(home));
+        let Some(home) = home.filter(|_| is_due && self.heights().reckoned_height().is_some())
+        else {
+            return;
+        };
+        // A letter in a claim lock needs its release only if that is cancelled.
+        let claimed = home.channel.newest_state().claimed_hashes();
+        let claimed: BTreeSet<_> =
+            claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
+        let releases = self.link.talk().inbox.release_all_but(&claimed);
+        releases.iter().for_each(|release| self.link.say(release));
+    }
+}

@@ -1,0 +1,62 @@
+//! Declining the letter of a payment that has been paid before. A relay that offers one again
+//! would pay it again, and the user would take one payment for two. Nor does a backup bring back
+//! what the history has ended.
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::payment::Face;
+
+use crate::borrows::DecliningHandler;
+use crate::io::Event;
+use crate::records::home::Home;
+use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::outgoing::Outgoing;
+use crate::records::repeats::{is_kept, kept_key};
+
+impl DecliningHandler<'_> {
+    pub fn decline_ended_orders(&mut self, mut has_ended: impl FnMut(&Outgoing) -> bool) {
+        self.reading().recall_if_due();
+        for listed in self.outgoing.take_restored().into_iter().filter(|it| has_ended(it)) {
+            self.outgoing.discard(&listed.face.hash);
+            self.effects.retain_events(|event| match event {
+                Event::Saved { id, .. }
+                | Event::Delivered { id, .. }
+                | Event::Refunded { id, .. }
+                | Event::Rejected { id, .. } => *id != listed.id,
+                _ => true,
+            });
+        }
+    }
+
+    pub fn decline_repeats<E>(
+        &mut self,
+        mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        self.reading().recall_if_due();
+        for Incoming { face: Face { hash, .. }, stage, .. } in self.incoming.take_restored() {
+            // One that is received already is from the diary, and no claim that is made again.
+            if (stage == IncomingStage::Received || !self.claims().may_be_undone(hash))
+                && is_stored(&hash)?
+            {
+                self.incoming.discard_repeat(hash, self.effects);
+            }
+        }
+        self.incoming.doubt_second_lapses(&mut is_stored, self.effects)?;
+        let mut hashes = self.unopened.new_locked_letters();
+        hashes.extend(self.link.session_mut().into_iter().flat_map(|it| it.inbox.take_new()));
+        // One that came while its payment was open is judged again by how that ends.
+        hashes.extend(self.link.session().into_iter().flat_map(|it| it.inbox.freed(self.incoming)));
+        for hash in hashes {
+            let is_received =
+                |got: &Incoming| got.face.hash == hash && got.stage == IncomingStage::Received;
+            let is_just_kept =
+                self.incoming.finished().any(|got| got.face.hash == hash && is_kept(got));
+            // No channel lists these, so any reorg may have taken one back.
+            let has_kept = !self.channels.homes().any(Home::was_undone)
+                && (is_just_kept || is_stored(&kept_key(&hash))?);
+            if has_kept || self.incoming.finished().any(is_received) || is_stored(&hash)? {
+                self.acknowledging().decline_repeat(hash);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeping one live connection to the relay's leader: dialling, pinging and backing off.
+
+use tallyfern_wire::codec;
+use tallyfern_wire::phone::Hello;
+
+use crate::borrows::DiallingHandler;
+use crate::io::Output;
+use crate::timing::PASSING_MS;
+
+/// An earlier relay is passed over after this many failures.
+const GIVE_UP_AFTER: u32 = 1;
+
+impl DiallingHandler<'_> {
+    pub fn keep_link(&mut self) {
+        // A relay has one session for each phone.
+        let would_displace = self.ownership.read_only().is_some()
+            || self.recovery.restore.is_some()
+            || self.backup_fetch.is_calling(self.conversation().dialled_relay());
+        if would_displace && self.link.relay_link().is_none() {
+            return;
+        }
+        if self.conversation().is_visiting() {
+            let until_ms = self.link.began_ms().map(|ms| ms + PASSING_MS);
+            let (is_courtesy, usual) = (self.is_last_courtesy(), self.link_history.round_trip);
+            let allowed = if is_courtesy { 0 } else { GIVE_UP_AFTER };
+            // The silences that showed a relay to be gone are no reason to wait longer for it.
+            let silent_ms = self.link.undoubled_due_ms(usual).filter(|_| is_courtesy);
+            if until_ms
+                .into_iter()
+                .chain(silent_ms)
+                .any(|at_ms| self.effects.is_due(self.context, at_ms))
+                || (self.link.failures() > allowed && self.link.session().is_none())
+            {
+                self.visiting().end_visit();
+            }
+        }
+        if self.link.may_be_gone() {
+            self.visiting().make_put_off_visits();
+        }
+        let (now_ms, usual) = (self.context.now_ms(), self.link_history.round_trip);
+        if !self.link.due_ms(usual).is_some_and(|at_ms| self.effects.is_due(self.context, at_ms)) {
+            return;
+        }
+        if let Some(link) = self.link.on_due(now_ms) {
+            self.effects.output(Output::Close { link });
+        }
+        if self.link.relay_link().is_none() {
+            self.dial();
+        }
+        self.keep_link();
+    }
+
+    fn dial(&mut self) {
+        let (link, since_ms) = (self.effects.new_link(), self.context.now_ms());
+        self.link.on_dial(link, since_ms);
+        let next = self.channels.next.as_ref().map(|next| &next.home);
+        let home =
+            self.channels.home.as_ref().or(next).filter(|_| !self.conversation().is_visiting());
+        let channel = home.map(|home| (home.ticket.tag, home.channel.state().number));
+        let mut hello = Hello {
+            has_signed_next: home.is_some_and(|home| home.channel.pending_changes().is_some()),
+            attempt: self.attempts.take(self.reserved_attempts),
+            channel,
+            question: self.consulting().first_question(),
+            directory: self.directory.serial,
+            lookups: self.outgoing.lookups(),
+            generation: self.backups().generation(),
+            features: self.wake_token.features(),
+            ..Hello::default()
+        };
+        self.offering().offer_early(&mut hello);
+        let seed = self.settings.seed;
+        let own_key = self.link.key(&seed);
+        let relay = self
+            .directory
+            .relay(self.conversation().dialled_relay())
+            .expect("relays keep their numbers");
+        let (addresses, peer_key) = (relay.addresses.clone(), relay.link_key);
+        self.effects.output(Output::Dial {
+            link,
+            addresses,
+            own_key,
+            peer_key,
+            hello: codec::encode(&hello),
+        });
+    }
+
+    /// Whether the visit is for the sake of a relay that has ended, and has probably been switched off.
+    fn is_last_courtesy(&self) -> bool {
+        let relay = self.conversation().dialled_relay();
+        self.directory.status(relay).has_ended()
+            && !self.standing().awaited_relays().contains(&relay)
+    }
+}

@@ -1,0 +1,138 @@
+//! How a claimed payment ends for its payee: received, lapsed or elsewhere.
+
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::phone::{ToRelay, Verdict};
+use tallyfern_wire::{Height, PaymentHash, Preimage};
+
+use crate::borrows::ReceivingHandler;
+use crate::io::Event;
+use crate::parts::payee::Progress;
+use crate::parts::payee::unopened::is_mortal;
+use crate::records::home::Home;
+use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict};
+
+/// R5: with no refund token for 30 days, the payee keeps the money.
+const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+
+impl ReceivingHandler<'_> {
+    pub fn time_verdicts(&mut self) {
+        let is_claiming = self.incoming.has_unfinished_claims();
+        let due_ms = self.waits.time_verdicts(is_claiming, self.context.now_ms());
+        if due_ms < u64::MAX && self.incoming.len() > 0 {
+            self.effects.is_due(self.context, due_ms);
+        }
+    }
+
+    pub fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
+        match (verdict, self.incoming.get(&hash)) {
+            // A backup that is still to come may have the payment.
+            (_, None)
+                if self.recovery.unasked.contains_key(&self.conversation().dialled_relay()) =>
+            {
+                return;
+            }
+            (_, None) => {}
+            (_, Some(got)) if !self.conversation().is_here(got.line) => {}
+            // The relay keeps it for a restored wallet until the payment is shown.
+            (Verdict::Delivered, Some(got)) if got.stage == IncomingStage::Pending => {
+                return self.note_progress(&hash, Progress::Delivered);
+            }
+            (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
+                // No relay can check a token, so an honest one passes on a payer's forgery too.
+                if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
+                    return self.effects.emit(Event::Trouble("a refund token is forged".into()));
+                }
+                if got.refund_hash.is_none() {
+                    self.leave_unproved(&hash);
+                    return self.acknowledging().acknowledge(&ToRelay::VerdictStored(hash));
+                }
+                let waits = self.channels.is_open(got.line);
+                // R19: a lock that stands opens only with all its preimages. The chain ends it.
+                let is_locked =
+                    !got.settled && self.channels.line(got.line).is_some_and(|it| !it.is_closed());
+                self.incoming.show_lapsed(&hash, self.effects);
+                if waits {
+                    return self.offer_repayment(hash);
+                }
+                if !is_locked {
+                    self.incoming.finish(&hash);
+                }
+            }
+            _ => {}
+        }
+        self.acknowledging().acknowledge(&ToRelay::VerdictStored(hash));
+    }
+
+    /// R18: whatever the claim has paid is kept, and nothing is said of the payer.
+    pub fn leave_unproved(&mut self, hash: &PaymentHash) {
+        self.incoming
+            .leave_unproved(hash, |line| self.channels.line(line).is_none_or(Home::is_closed));
+    }
+
+    /// The relay denies a claim that it has paid, and so must have had the preimage.
+    pub fn on_paid_claim_denied(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, Progress::KnownToRelay);
+    }
+
+    pub fn on_revealed(&mut self, preimage: &Preimage) {
+        self.link.talk().expect_news();
+        self.note_progress(&preimage.hash(), Progress::KnownToRelay);
+    }
+
+    pub fn on_claim_guarded(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, Progress::Guarded);
+    }
+
+    /// R5: the relay's word alone shows nothing, as it could still time the claim out.
+    fn note_progress(&mut self, hash: &PaymentHash, progress: Progress) {
+        if self.incoming.note(hash, progress) {
+            self.show_received(hash);
+        }
+    }
+
+    pub fn show_received(&mut self, hash: &PaymentHash) {
+        let pending = self.incoming.get(hash).filter(|got| got.stage == IncomingStage::Pending);
+        if let Some((is_told, line)) = pending.map(|got| (got.delivered, got.line)) {
+            // Its letter may have come again while it was pending.
+            self.acknowledging().decline_repeat(*hash);
+            if is_told && self.conversation().is_here(line) {
+                self.acknowledging().acknowledge(&ToRelay::VerdictStored(*hash));
+            }
+        }
+        self.effects.emit_all(self.incoming.receive(hash));
+    }
+
+    pub fn on_claim_settled(&mut self, hash: &PaymentHash) {
+        if self.incoming.settle(hash) {
+            self.offer_repayment(*hash);
+        }
+    }
+
+    fn offer_repayment(&mut self, hash: PaymentHash) {
+        let settled = self.incoming.get(&hash).filter(|got| got.settled);
+        match settled.map(|got| (got.refund_hash, got.line)) {
+            Some((Some(_), line)) if self.channels.is_open(line) => {
+                self.link.say(&ToRelay::Repay(hash))
+            }
+            Some(_) => self.incoming.finish(&hash),
+            None => {}
+        }
+    }
+
+    /// Time proves nothing: the payer may have been refunded, and be asleep.
+    pub fn keep_unclaimed_money(&mut self, height: Height) {
+        // Its close may yet show a claim that is buried.
+        let is_paying_out = |home: &Home| {
+            home.phase.is_closing() && home.report().is_some_and(|it| it.ending.is_some())
+        };
+        let unclaimed = |got: &Incoming| {
+            let is_overdue = height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS);
+            // Only releases before 0.5.0 have claimed such a letter.
+            let never_expires = !is_mortal(got.face, height);
+            awaits_only_verdict(got)
+                && (is_overdue || never_expires)
+                && !self.channels.line(got.line).is_some_and(is_paying_out)
+        };
+        self.incoming.select(unclaimed).iter().for_each(|hash| self.leave_unproved(hash));
+    }
+}

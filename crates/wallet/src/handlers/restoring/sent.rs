@@ -1,0 +1,91 @@
+//! Taking a payment back from a relay's backup, by the label that its offer carried.
+
+use tallyfern_wire::backup::SentBackup;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Amount, PaymentHash, StateNumber, Tag, codec};
+
+use crate::borrows::RestoringHandler;
+use crate::handlers::offering::MARKED;
+use crate::parts::payer::Terms;
+use crate::records::home::Home;
+use crate::records::outgoing::Origin;
+use crate::records::receipts::{Kind, Receipts};
+
+const UNMARKED: &str = "label key";
+
+impl RestoringHandler<'_> {
+    /// A hold that the backup's states lack needs a receipt for its return. Otherwise the relay could
+    /// have any old payment called refunded.
+    pub(super) fn restore_sent(
+        &mut self,
+        home: &Home,
+        receipts: &Receipts,
+        SentBackup { face, fee, label, is_saved }: &SentBackup,
+    ) {
+        let Some((id, memo, origin)) = self.open_label(home, face, *fee, label) else { return };
+        let back_from =
+            self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
+        if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
+            return;
+        }
+        let (line, is_restored) =
+            (home.line, |it| self.channels.line(it).is_some_and(Home::is_restored));
+        match self.outgoing.get(&face.hash) {
+            Some(sent) if !is_restored(sent.line) => {}
+            Some(_) => self.outgoing.rejoin(&face.hash, line, back_from),
+            None if self.channels.has_shown(home, &face.hash) => {}
+            None => {
+                let terms = Terms { id, face: *face, fee: *fee, memo, line };
+                self.outgoing.recover(self.numbers.take(), terms, origin, back_from);
+            }
+        }
+        if *is_saved && home.channel.state().lock(&face.hash).is_some() {
+            self.offering().mark_saved(&face.hash);
+        }
+    }
+
+    fn open_label(
+        &self,
+        home: &Home,
+        face: &Face,
+        fee: Amount,
+        label: &[u8],
+    ) -> Option<(u64, String, Origin)> {
+        let (offered_in, sealed) = codec::decode::<(_, Vec<u8>)>(label).ok()?;
+        let open = |kind| {
+            self.payments().label_key(kind, face, fee, offered_in).open([0; 12], &[], &sealed)
+        };
+        if let Some(plain) = open(MARKED) {
+            let (id, memo, mark) = codec::decode(&plain).ok()?;
+            let origin = match offered_in {
+                (index, state) if index == home.index => Origin::LabelInState(mark, state),
+                _ => Origin::Label(mark),
+            };
+            return Some((id, memo, origin));
+        }
+        let (id, memo) = codec::decode(&open(UNMARKED)?).ok()?;
+        Some((id, memo, Origin::UnmarkedLabel))
+    }
+
+    /// The first state of `tag` that the lost phone has vouched for.
+    pub(super) fn vouched_from(
+        &self,
+        (kind, tag): (Kind, Tag),
+        receipts: &Receipts,
+        hash: PaymentHash,
+    ) -> Option<StateNumber> {
+        self.vouched_states((kind, tag), receipts, hash).min()
+    }
+
+    pub(super) fn vouched_states(
+        &self,
+        (kind, tag): (Kind, Tag),
+        receipts: &Receipts,
+        hash: PaymentHash,
+    ) -> impl Iterator<Item = StateNumber> {
+        let given = receipts.of(hash);
+        given
+            .filter(move |it| **it == self.payments().receipt(kind, tag, hash, it.state))
+            .map(|it| it.state)
+    }
+}

@@ -1,0 +1,79 @@
+//! Whether this file may still act for its words, and what its user can do if not (R8).
+
+use crate::borrows::YieldingHandler;
+use crate::io::Event;
+use crate::records::custody::Role;
+use crate::records::outgoing::{Outgoing, OutgoingStage};
+
+impl YieldingHandler<'_> {
+    /// From here on this file can revoke nothing, and sends nothing from its outbox.
+    pub fn forswear_channels(&mut self) {
+        if let Some(home) = &self.channels.home {
+            self.incoming.doubt_guards(home.line);
+        }
+        let is_known_old = self.ownership.role == Role::Outdated;
+        let spliced_line = self.channels.forswear(is_known_old);
+        self.unburied.forswear(is_known_old);
+        self.ownership.take_role(Role::Writer);
+        self.funds.drop_wish();
+        if let Some(line) = spliced_line {
+            self.outgoing.count_states_afresh(line);
+            self.incoming.count_states_afresh(line);
+        }
+        self.scanning().drop_opening();
+        let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
+        let over =
+            self.outgoing.select(|sent| self.channels.is_unsigned(sent) || is_delivered(sent));
+        over.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
+    }
+
+    /// `proof` must be something that only another copy of this file can have brought about.
+    pub fn on_later_copy(&mut self, proof: &str) {
+        self.ownership.take_role(Role::Outdated);
+        self.warn_read_only(proof);
+    }
+
+    /// Whoever has the words now opens the next channel, and hears the relay's news.
+    pub fn on_superseded(&mut self, proof: &str) {
+        if self.ownership.read_only().is_some() {
+            return;
+        }
+        self.ownership.take_role(Role::Superseded);
+        self.funds.drop_wish();
+        self.recovery.ask_nobody();
+        self.relays.forget_owed_visits();
+        self.scanning().drop_opening();
+        self.redialling().hang_up();
+        self.backup_fetch.end_calls(self.effects);
+        self.close_if_superseded();
+        self.warn_read_only(proof);
+    }
+
+    /// Also for a channel that it had signed for before it heard.
+    pub fn close_if_superseded(&mut self) {
+        if self.ownership.role == Role::Superseded {
+            self.funds.want_channel(false);
+            self.closing().begin_closing(false);
+        }
+    }
+
+    /// Once its channels have paid out, a superseded wallet has nothing more to learn.
+    pub fn leave_news_to_successor(&mut self) {
+        if self.ownership.role == Role::Superseded && !self.channels.is_closing() {
+            self.outgoing
+                .select(|_| true)
+                .iter()
+                .for_each(|hash| self.outgoing.leave_to_other_copy(hash));
+            self.incoming
+                .select(|_| true)
+                .iter()
+                .for_each(|hash| self.receiving().leave_unproved(hash));
+        }
+    }
+
+    fn warn_read_only(&mut self, proof: &str) {
+        let advice = "Use the other copy, or restore this one";
+        self.effects
+            .emit(Event::Trouble(format!("this wallet is now read-only, as {proof}. {advice}")));
+    }
+}

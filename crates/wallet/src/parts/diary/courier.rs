@@ -1,0 +1,219 @@
+//! Getting pages onto two towers of a group: through the relay, and failing that directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::envelope::{Finding, Subject};
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{GroupId, TowerId};
+
+use crate::io::LinkId;
+use crate::parts::towers::route::Route;
+use crate::timing::{GAP_MS, PAGE_PAUSE_MS};
+
+/// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
+const QUICK_FAILURES: u32 = 4;
+const MAX_HELD_BACK: usize = 4096;
+
+/// For one spell of coverage.
+#[derive(Default)]
+pub(crate) struct Courier {
+    route: Route,
+    /// The index of the channel for which that was chosen.
+    channel: Option<u32>,
+    failures: u32,
+    not_before_ms: u64,
+    /// When the pages that have gone directly have had their gaps.
+    paced_until_ms: u64,
+    /// Since when a page has been waiting for a session.
+    waiting_since_ms: Option<u64>,
+    last_request: u32,
+    errands: BTreeMap<u32, Errand>,
+    /// The groups that have had their notice in this coverage.
+    noticed: BTreeSet<GroupId>,
+    /// What lets a relay forget an outcome, each with its session, until towers have that outcome.
+    held_back: Vec<(LinkId, ToRelay)>,
+    /// Each with whether its first frame has come.
+    links: BTreeMap<LinkId, (TowerId, bool)>,
+}
+
+pub(crate) struct Errand {
+    pub page: PageId,
+    pub subject: Subject,
+    pub group: GroupId,
+    pub route: Route,
+    /// The session that carries it, unless it goes directly.
+    pub through: Option<LinkId>,
+    /// It only tells a group which pages may go, so nothing waits for it.
+    pub is_notice: bool,
+    /// `None` once it has been given up. A late quorum still counts.
+    pub until_ms: Option<u64>,
+    pub findings: BTreeMap<TowerId, Finding>,
+}
+
+pub(crate) enum Result {
+    Stored(PageId, GroupId),
+    /// Another copy of the wallet has written a page with this id.
+    Taken,
+}
+
+impl Courier {
+    pub fn route(&self) -> Route {
+        self.route
+    }
+
+    /// A relay that carried no pages for want of a funded channel is tried again.
+    pub fn follow_channel(&mut self, channel: Option<u32>) {
+        if std::mem::replace(&mut self.channel, channel) != channel {
+            self.route = Route::default();
+        }
+    }
+
+    pub fn has_sent(&self) -> bool {
+        self.last_request > 0
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.failures >= QUICK_FAILURES
+    }
+
+    pub fn not_before_ms(&self) -> u64 {
+        self.not_before_ms.max(self.paced_until_ms)
+    }
+
+    pub fn wait_for_session(&mut self, now_ms: u64) -> u64 {
+        *self.waiting_since_ms.get_or_insert(now_ms)
+    }
+
+    /// Tells whether it has room.
+    pub fn hold_back(&mut self, session: LinkId, message: &ToRelay) -> bool {
+        let has_room = self.held_back.len() < MAX_HELD_BACK;
+        self.held_back.extend(has_room.then(|| (session, message.clone())));
+        has_room
+    }
+
+    /// A relay tells an outcome again in each session, so those of earlier ones are dropped.
+    pub fn release(&mut self, session: Option<LinkId>) -> Vec<ToRelay> {
+        let own = self.held_back.drain(..).filter(|(link, _)| Some(*link) == session);
+        own.map(|(_, message)| message).collect()
+    }
+
+    pub fn is_carrying(&self, page: &DiaryPage) -> bool {
+        self.errands.values().any(|it| it.page == page.id && !it.is_notice && it.until_ms.is_some())
+    }
+
+    /// Tells whether the group has yet to be sent its notice in this coverage.
+    pub fn lacks_notice(&self, group: GroupId) -> bool {
+        !self.noticed.contains(&group)
+    }
+
+    pub fn add(&mut self, errand: Errand, now_ms: u64) -> u32 {
+        if errand.through.is_none() {
+            self.paced_until_ms = self.paced_until_ms.max(now_ms) + GAP_MS;
+        }
+        self.noticed.extend(errand.is_notice.then_some(errand.group));
+        self.waiting_since_ms = self.waiting_since_ms.filter(|_| errand.through.is_none());
+        // Only the last try that was given up is kept.
+        let mut earlier = self.errands.iter().rev().filter(|(_, it)| it.page == errand.page);
+        if let Some((&number, _)) = earlier.nth(1).filter(|_| !errand.is_notice) {
+            self.errands.remove(&number);
+        }
+        self.last_request += 1;
+        self.errands.insert(self.last_request, errand);
+        self.last_request
+    }
+
+    pub fn errand(&self, number: u32) -> Option<&Errand> {
+        self.errands.get(&number)
+    }
+
+    /// Gives up those that are overdue, and forgets those whose session has ended. Gives the next limit.
+    pub fn tend(&mut self, now_ms: u64, session: Option<LinkId>) -> Option<u64> {
+        let is_cut = |it: &Errand| it.through.is_some() && it.through != session;
+        let is_over = |it: &Errand| it.until_ms.is_some_and(|ms| ms <= now_ms || is_cut(it));
+        let over = self.errands.iter().filter(|(_, it)| is_over(it)).map(|(&number, _)| number);
+        Vec::from_iter(over).into_iter().for_each(|number| self.give_up(number, now_ms));
+        self.errands.retain(|_, it| !is_cut(it));
+        self.errands.values().filter_map(|it| it.until_ms).min()
+    }
+
+    pub fn give_up(&mut self, number: u32, now_ms: u64) {
+        let Some(errand) = self.errands.get_mut(&number) else { return };
+        if errand.until_ms.take().is_some() && !errand.is_notice && errand.route >= self.route {
+            (self.route, self.failures) = (errand.route.next(), self.failures + 1);
+            if let Some(slow) = self.failures.checked_sub(QUICK_FAILURES) {
+                self.not_before_ms = now_ms + (PAGE_PAUSE_MS.0 << slow.min(8)).min(PAGE_PAUSE_MS.1);
+            }
+        }
+    }
+
+    /// For an answer that is genuine, or for a link that has ended without one.
+    pub fn count(
+        &mut self,
+        number: u32,
+        (tower, finding): (TowerId, Finding),
+        (directory, now_ms): (&Directory, u64),
+    ) -> Option<Result> {
+        let errand = self.errands.get_mut(&number)?;
+        errand.findings.entry(tower).or_insert(finding);
+        let count = |of| errand.findings.values().filter(|&&it| it == of).count();
+        let (size, quorum) =
+            (directory.group(errand.group).count(), directory.quorum(errand.group));
+        if count(Finding::Good) >= quorum {
+            let Errand { page, group, is_notice, route, .. } = self.errands.remove(&number)?;
+            if !is_notice {
+                self.errands.retain(|_, it| it.page != page);
+                (self.route, self.failures, self.not_before_ms) = (route.restarted(), 0, 0);
+            }
+            return Some(Result::Stored(page, group));
+        }
+        // A relay can have a page denied, by giving it a bad ticket.
+        let is_taken = errand.through.is_none() && count(Finding::Denied) > size - quorum;
+        if errand.findings.len() - count(Finding::Good) > size - quorum {
+            self.give_up(number, now_ms);
+        }
+        is_taken.then_some(Result::Taken)
+    }
+
+    pub fn link_to(&self, tower: TowerId) -> Option<LinkId> {
+        self.links.iter().find(|(_, it)| it.0 == tower).map(|(&link, _)| link)
+    }
+
+    pub fn has_link(&self, link: LinkId) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    pub fn on_dial(&mut self, link: LinkId, tower: TowerId) {
+        self.links.insert(link, (tower, false));
+    }
+
+    /// Gives the tower, and whether this is the link's first frame.
+    pub fn on_frame(&mut self, link: LinkId) -> Option<(TowerId, bool)> {
+        let (tower, is_heard) = self.links.get_mut(&link)?;
+        Some((*tower, !std::mem::replace(is_heard, true)))
+    }
+
+    pub fn on_closed(&mut self, link: LinkId, (directory, now_ms): (&Directory, u64)) {
+        let Some(tower) = self.links.remove(&link).and_then(|it| directory.tower(it.0)) else {
+            return;
+        };
+        let is_asked = |it: &Errand| it.through.is_none() && it.group == tower.group;
+        let asked = self.errands.iter().filter(|(_, it)| is_asked(it)).map(|(&number, _)| number);
+        for number in Vec::from_iter(asked) {
+            self.count(number, (tower.id, Finding::Behind), (directory, now_ms));
+        }
+    }
+
+    /// All of them once no page goes directly, as a tower has few places for phones.
+    pub fn take_idle_links(&mut self) -> Vec<LinkId> {
+        if self.errands.values().any(|it| it.through.is_none()) {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.links).into_keys().collect()
+    }
+
+    pub fn into_links(self) -> impl Iterator<Item = LinkId> {
+        self.links.into_keys()
+    }
+}

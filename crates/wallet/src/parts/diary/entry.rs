@@ -1,0 +1,286 @@
+//! What a diary says. A later entry replaces an earlier one with the same subject in its volume.
+//!
+//! Pages outlive releases, so a new kind of entry goes at the end and no kind's fields change.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::Terms;
+use tallyfern_wire::channel::ExitSignatures;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber, Tag};
+
+use crate::parts::channels::{Channels, ChannelsRecord};
+use crate::parts::diary::Diary;
+use crate::parts::diary::states::BriefState;
+use crate::parts::funds::Funds;
+use crate::parts::recovery::Recovery;
+use crate::parts::relays::Relays;
+use crate::records::home::Line;
+use crate::records::ids::IdSet;
+use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
+use crate::records::transfer::{Transfer, TransferStatus};
+
+/// A channel's line and index, as its volume's writer had them.
+pub(crate) type ChannelName = (Line, u32);
+
+/// In the order in which they are written, so that no page names a payment that a later one begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Head,
+    Channel(ChannelName),
+    /// By the number that the volume's writer gave it.
+    Payment(u64),
+    Progress(u64),
+    Transfer(u64),
+    Standing(ChannelName),
+    /// These add up, and replace nothing.
+    Ids,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Head(Head),
+    Channel(ChannelName, Box<ChannelTerms>),
+    /// With the Unix time in seconds at which it began.
+    Payment(u64, u64, Begun),
+    Progress(u64, Progress),
+    /// Likewise. The line of a close names its channel, so that a restore enters it once.
+    Transfer(u64, Transfer, Option<Tag>),
+    Standing(ChannelName, Standing),
+    Ids(IdSet),
+}
+
+impl Entry {
+    pub fn subject(&self) -> Subject {
+        match *self {
+            Self::Head(_) => Subject::Head,
+            Self::Channel(name, _) => Subject::Channel(name),
+            Self::Payment(number, ..) => Subject::Payment(number),
+            Self::Progress(number, _) => Subject::Progress(number),
+            Self::Transfer(_, transfer, _) => Subject::Transfer(transfer.number),
+            Self::Standing(name, _) => Subject::Standing(name),
+            Self::Ids(_) => Subject::Ids,
+        }
+    }
+}
+
+/// Where the wallet is, and where its printed invoices may point.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub relay: RelayId,
+    pub next_channel: u32,
+    pub room: Amount,
+    pub past_relays: Vec<RelayId>,
+    pub moves: u32,
+    /// False while its writer, restored with no diary, has yet to hear from a relay.
+    pub names_all: bool,
+    pub last_closed: Option<Line>,
+}
+
+impl Head {
+    pub fn of(
+        channels: &Channels,
+        funds: &Funds,
+        relays: &Relays,
+        recovery: &Recovery,
+        diary: &Diary,
+    ) -> Self {
+        let ChannelsRecord { next_channel, last_closed, .. } = **channels;
+        let (relay, moves, room) = (relays.relay, relays.moves, funds.room);
+        let names_all = diary.names_all() || recovery.unasked.is_empty();
+        Self {
+            relay,
+            next_channel,
+            room,
+            past_relays: relays.past_relays.clone(),
+            moves,
+            names_all,
+            last_closed,
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ChannelTerms {
+    pub terms: Terms,
+    pub ticket: Ticket,
+    /// Only a channel from before 0.7.0 has none.
+    pub exit: Option<ExitSignatures>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub stage: ChannelStage,
+    /// The one that the phone would publish comes first.
+    pub states: Vec<BriefState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum ChannelStage {
+    /// Only the chain can tell whether it has the money: it is signed, or a reorg may bring it back.
+    Possible,
+    /// Likewise, and its funding pays the withdrawal that is under way.
+    Withdrawing,
+    Funded,
+    Over,
+}
+
+/// What never changes in a payment. A sent one has no key with which it could be offered again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Begun {
+    Sent {
+        id: u64,
+        face: Face,
+        fee: Amount,
+        memo: String,
+        payee: Option<PayeeMark>,
+    },
+    Claimed {
+        preimage: Preimage,
+        amount: Amount,
+        expiry: Height,
+        memo: String,
+        refund_hash: Option<RefundHash>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub line: Line,
+    pub is_open: bool,
+    pub step: Step,
+}
+
+/// The fields of [`Outgoing`] and [`Incoming`] that change.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Sent {
+        stage: OutgoingStage,
+        outcome: Option<Outcome>,
+        returned_after: Option<StateNumber>,
+        safe: bool,
+        back_from: Option<StateNumber>,
+    },
+    Claimed {
+        stage: IncomingStage,
+        settled: bool,
+        guarded: bool,
+        delivered: bool,
+        known_to_relay: bool,
+        paid_from: Option<StateNumber>,
+    },
+}
+
+impl Step {
+    pub fn of_sent(sent: &Outgoing) -> Self {
+        let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
+        let stage =
+            sent.delivery().map_or(stage, |(_, decided)| OutgoingStage::Delivered { decided });
+        Self::Sent { stage, outcome, returned_after, safe, back_from }
+    }
+
+    pub fn of_claimed(got: &Incoming) -> Self {
+        let Incoming { stage, settled, guarded, delivered, known_to_relay, paid_from, .. } = *got;
+        Self::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from }
+    }
+
+    pub fn is_delivery(self) -> bool {
+        matches!(self, Self::Sent { stage: OutgoingStage::Delivered { .. }, .. })
+    }
+
+    /// Whether its user has been shown how it ended.
+    pub fn has_outcome(self) -> bool {
+        !matches!(
+            self,
+            Self::Sent { stage: OutgoingStage::Queued | OutgoingStage::Saved, .. }
+                | Self::Claimed { stage: IncomingStage::Pending, .. }
+        )
+    }
+}
+
+impl Begun {
+    pub fn of_sent(sent: &Outgoing) -> Self {
+        let Outgoing { id, face, fee, .. } = *sent;
+        let payee = match sent.origin {
+            Origin::Label(mark) | Origin::LabelInState(mark, _) => Some(mark),
+            _ => sent.payee.as_ref().map(PayeeMark::of),
+        };
+        Self::Sent { id, face, fee, memo: sent.memo.clone(), payee }
+    }
+
+    pub fn of_claimed(got: &Incoming) -> Self {
+        let Incoming { face: Face { amount, expiry, .. }, preimage, refund_hash, .. } = *got;
+        Self::Claimed { preimage, amount, expiry, memo: got.memo.clone(), refund_hash }
+    }
+
+    pub fn face(&self) -> Face {
+        match *self {
+            Self::Sent { face, .. } => face,
+            Self::Claimed { preimage, amount, expiry, .. } => {
+                Face { hash: preimage.hash(), amount, expiry }
+            }
+        }
+    }
+
+    pub fn sent(&self, Progress { line, step, .. }: Progress) -> Option<Outgoing> {
+        let (
+            &Self::Sent { id, face, fee, ref memo, payee },
+            Step::Sent { stage, outcome, returned_after, safe, back_from },
+        ) = (self, step)
+        else {
+            return None;
+        };
+        Some(Outgoing {
+            id,
+            payee: None,
+            face,
+            fee,
+            memo: memo.clone(),
+            stage,
+            line,
+            origin: payee.map_or(Origin::UnmarkedLabel, Origin::Label),
+            outcome,
+            returned_after,
+            safe,
+            back_from,
+        })
+    }
+
+    pub fn claimed(&self, Progress { line, step, .. }: Progress) -> Option<Incoming> {
+        let (
+            &Self::Claimed { preimage, ref memo, refund_hash, .. },
+            Step::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from },
+        ) = (self, step)
+        else {
+            return None;
+        };
+        Some(Incoming {
+            face: self.face(),
+            memo: memo.clone(),
+            stage,
+            preimage,
+            line,
+            refund_hash,
+            settled,
+            guarded,
+            delivered,
+            known_to_relay,
+            paid_from,
+            paid_until: None,
+        })
+    }
+}
+
+/// The books of a restored wallet work the other kinds out again.
+pub(crate) fn is_told(transfer: &Transfer) -> bool {
+    use TransferStatus::*;
+    match transfer.status {
+        Deposited | ChainFee | Withdrawing | Withdrawn | Cancelled | Left | Closed | Penalized => {
+            true
+        }
+        Elsewhere => transfer.id.is_some(),
+        BroughtForward | Closing | Reversed | Corrected => false,
+    }
+}

@@ -1,0 +1,86 @@
+//! The keys of a diary, which the words alone give, and sealing its pages.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyfern_wire::crypto::{
+    DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, SignKey, Signature, VerifyKey,
+};
+use tallyfern_wire::diary::{self, DiaryPage, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId, PageUpload};
+use tallyfern_wire::directory::{Directory, TowerEntry};
+use tallyfern_wire::envelope::PairKey;
+use tallyfern_wire::{GroupId, codec};
+
+use crate::parts::diary::entry::Entry;
+
+const PAGE_VERSION: u8 = 1;
+const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
+/// Beside the version and two bytes for the number of entries.
+pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 3;
+/// What the smallest page holds.
+pub(crate) const FEW_ENTRY_BYTES: usize = MAX_ENTRY_BYTES - (MAX_PAGE_BYTES - MIN_PAGE_BYTES);
+
+pub(crate) struct DiaryKeys {
+    sealing: Secret,
+    signer: SignKey,
+    link: Arc<DhKey>,
+    /// By the tower's link key, which a later directory may replace.
+    pairs: BTreeMap<DhPublic, PairKey>,
+}
+
+impl DiaryKeys {
+    pub fn new(seed: &Secret) -> Self {
+        let root = seed.derive("diary", &[]);
+        let (signer, link) = (root.identity_key(), root.link_key().into());
+        Self { sealing: root.derive("pages", &[]), signer, link, pairs: BTreeMap::new() }
+    }
+
+    pub fn name(&self) -> VerifyKey {
+        self.signer.public()
+    }
+
+    pub fn link(&self) -> Arc<DhKey> {
+        self.link.clone()
+    }
+
+    pub fn group_order(&self, directory: &Directory) -> Vec<GroupId> {
+        directory.group_order(&diary::tag(&self.name()))
+    }
+
+    /// `None` for a tower whose key is of low order.
+    pub fn pair(&mut self, tower: &TowerEntry) -> Option<PairKey> {
+        if !self.pairs.contains_key(&tower.link_key) {
+            self.pairs.insert(
+                tower.link_key,
+                diary::pair_key(&self.link, &tower.link_key, &self.name())?,
+            );
+        }
+        self.pairs.get(&tower.link_key).copied()
+    }
+
+    pub fn reading_proof(&self, tower: &TowerEntry) -> Signature {
+        self.signer.sign(diary::reading_digest(&tower.link_key))
+    }
+
+    pub fn upload(&self, page: DiaryPage) -> PageUpload {
+        PageUpload { diary: self.name(), writer: self.link.public(), page }
+    }
+
+    /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
+    pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
+        let mut plain = codec::encode_versioned(PAGE_VERSION, entries);
+        let bytes = (plain.len() + SEALING_BYTES).next_power_of_two().max(MIN_PAGE_BYTES);
+        plain.resize(bytes - SEALING_BYTES, 0);
+        let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
+        DiaryPage::new(&self.signer, id, keep_from, sealed)
+    }
+
+    /// `None` unless these words wrote it. One that only a later release can read has no entries.
+    pub fn open(&self, page: &DiaryPage) -> Option<Vec<Entry>> {
+        let (nonce, sealed) =
+            page.sealed.split_first_chunk().filter(|_| page.is_of(&self.name()))?;
+        let plain = self.sealing.open(*nonce, &[], sealed)?;
+        let read = codec::decode_padded::<(u8, Vec<Entry>)>(&plain).ok();
+        Some(read.filter(|it| it.0 == PAGE_VERSION).map(|it| it.1).unwrap_or_default())
+    }
+}

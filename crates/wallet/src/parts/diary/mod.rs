@@ -1,0 +1,265 @@
+//! The diary: sealed pages at the towers, which tell a restored wallet what the lost one knew.
+//!
+//! The handler `noting` turns the wallet's changes into entries, the `writer` makes pages of them, and
+//! the `courier` gets those stored. After a restore the `reader` gathers pages into a `reading`, and
+//! the handler `recalling` takes that into the wallet. See `docs/diary.md`.
+
+pub(crate) mod calls;
+pub(crate) mod courier;
+pub(crate) mod entry;
+pub(crate) mod keys;
+pub(crate) mod overtaking;
+pub(crate) mod reader;
+pub(crate) mod reading;
+pub(crate) mod retelling;
+pub(crate) mod states;
+pub(crate) mod transfers;
+pub(crate) mod writer;
+
+use bitcoin::OutPoint;
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::Nonce;
+use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::{GroupId, Height, Tag, TowerId};
+
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
+use crate::parts::diary::keys::DiaryKeys;
+use crate::parts::diary::reading::{Reading, RecalledChannel};
+use crate::parts::diary::retelling::Retelling;
+use crate::parts::diary::transfers::RecalledTransfers;
+use crate::parts::diary::writer::{Haste, Print, Writer};
+use crate::parts::stored::Stored;
+use crate::records::home::Home;
+use crate::records::payment::Payment;
+use crate::records::transfer::{Transfer, TransferStatus};
+
+/// What the account stores.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Diary {
+    pub writer: Writer,
+    /// From a restore until a quorum of every group has shown its pages.
+    pub reading: Option<Box<Reading>>,
+    /// The lost phone's channels that have the money only if the chain has their funding.
+    pub possible_homes: Vec<Home>,
+    /// The last restore has read a diary that names every channel which these words have had.
+    names_all: bool,
+    pub transfers: RecalledTransfers,
+}
+
+impl Diary {
+    /// For a file whose history, up to this number, is from before diaries.
+    pub fn of_upgrade(next_number: u64) -> Self {
+        let mut diary = Self::default();
+        diary.writer.retell(Vec::new(), Some(Retelling::of_upgrade(next_number)));
+        diary
+    }
+
+    /// If so, a silent relay can have no channel that the wallet does not know.
+    pub fn names_all(&self) -> bool {
+        self.names_all
+    }
+
+    /// Whether the history that was read has this channel's close already.
+    pub fn has_end_of(&self, home: &Home) -> bool {
+        home.is_restored() && self.transfers.has_close_of(home.ticket.tag)
+    }
+
+    pub fn possible_homes(&self) -> impl Iterator<Item = &Home> {
+        self.possible_homes.iter()
+    }
+
+    /// Whether two towers have what a restore needs to get this channel's money.
+    pub fn has_channel(&self, home: &Home) -> bool {
+        self.writer.has_stored_channel((home.line, home.index))
+    }
+
+    /// How many entries about channels two towers have yet to get.
+    pub fn unstored_channels(&self) -> usize {
+        self.writer.unstored_channels()
+    }
+
+    /// Whether a restore has yet to take in what towers have.
+    pub fn is_unread(&self) -> bool {
+        self.reading.as_ref().is_some_and(|it| !it.is_recalled())
+    }
+
+    /// Whether two towers have a page that this restore has written.
+    pub fn has_stored_volume(&self) -> bool {
+        self.reading.as_ref().is_none_or(|it| it.is_for_close()) && self.writer.has_stored_volume()
+    }
+}
+
+pub(crate) struct PaymentNews {
+    pub number: u64,
+    pub begun: Option<Begun>,
+    pub progress: Progress,
+    pub print: Print,
+    pub haste: Haste,
+}
+
+/// The lost phone had drafted its splice, so it is paid if the chain has that funding.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct DoubtedWithdrawal {
+    pub funding: OutPoint,
+    pub transfer: Transfer,
+    pub began_s: u64,
+}
+
+pub(crate) type StoredDiary = Stored<Diary>;
+
+impl StoredDiary {
+    /// The turn's finished payments have been noted for the last time.
+    pub fn end_in_diary(&mut self, payments: &[Payment]) {
+        let ended = payments.iter().filter(|it| !it.is_open()).map(|it| it.number);
+        let writer = &self.writer;
+        let ended: Vec<_> =
+            ended.filter(|&it| writer.print(Subject::Progress(it)).is_some()).collect();
+        ended.into_iter().for_each(|number| self.edit().writer.end(number));
+    }
+
+    /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.
+    pub fn read_diary_for_close(&mut self, context: &Context, effects: &mut Effects) {
+        self.read_for_close();
+        effects.wake_now(context);
+    }
+
+    /// Towers that have lost records have lost their pages of that time too.
+    pub fn doubt_diary(&mut self) {
+        self.edit().writer.retell_ids();
+    }
+
+    pub fn tell(
+        &mut self,
+        payments: Vec<PaymentNews>,
+        others: Vec<(Entry, Option<Print>, Haste)>,
+        now_s: u64,
+    ) {
+        let writer = &mut self.edit().writer;
+        for PaymentNews { number, begun, progress, print, haste } in payments {
+            if let Some(begun) = begun {
+                let began_s = writer.begin(number, now_s);
+                writer.tell(Entry::Payment(number, began_s, begun), None, haste);
+            }
+            writer.tell(Entry::Progress(number, progress), Some(print), haste);
+        }
+        for (entry, print, haste) in others {
+            if let (Entry::Standing(name, _), None) = (&entry, print) {
+                writer.forget_channel(*name);
+            }
+            writer.tell(entry, print, haste);
+        }
+    }
+
+    pub fn tell_transfer(&mut self, transfer: Transfer, closed: Option<Tag>, now_s: u64) {
+        let writer = &mut self.edit().writer;
+        let began_s = writer.begin(transfer.number, now_s);
+        writer.tell(Entry::Transfer(began_s, transfer, closed), None, Haste::Soon);
+        if transfer.status != TransferStatus::Withdrawing {
+            writer.end(transfer.number);
+        }
+    }
+
+    pub fn finish_tower(&mut self, tower: TowerId) {
+        self.edit().reading.iter_mut().for_each(|it| it.finish_tower(tower));
+    }
+
+    /// `None` if the diary is not being read.
+    pub fn add_read_page(
+        &mut self,
+        page: &DiaryPage,
+        entries: Vec<Entry>,
+        group: GroupId,
+    ) -> Option<()> {
+        self.edit().reading.as_mut()?.add(page, entries, group);
+        Some(())
+    }
+
+    pub fn read_for_close(&mut self) {
+        self.edit().reading.get_or_insert_with(|| Box::new(Reading::for_close()));
+    }
+
+    /// Goes on from where the lost phone stopped.
+    pub fn resume(&mut self, reading: &Reading, channels: &[RecalledChannel]) {
+        let ticket = channels.last().map(|it| it.channel.ticket);
+        self.edit().writer.resume(ticket, reading.groups());
+        self.edit().transfers.note_ended(channels);
+    }
+
+    pub fn keep_possible_home(&mut self, home: Home) {
+        let (tag, possible) = (home.ticket.tag, &mut self.edit().possible_homes);
+        possible.retain(|it| it.ticket.tag != tag);
+        possible.push(home);
+    }
+
+    /// The history has the lines before `next_number` already.
+    pub fn begin_reading(&mut self, next_number: u64) {
+        let diary = self.edit();
+        diary.reading = Some(Box::new(Reading::new((diary.writer.volume(), next_number))));
+        diary.names_all = false;
+        diary.transfers.forget_closes();
+    }
+
+    pub fn take_reading(&mut self) -> Option<Box<Reading>> {
+        self.edit().reading.take()
+    }
+
+    pub fn read_on(&mut self, reading: Box<Reading>) {
+        self.edit().reading = Some(reading);
+    }
+
+    pub fn on_recalled(&mut self, names_all: bool) {
+        self.edit().names_all = names_all;
+    }
+
+    pub fn reopen_line(&mut self, number: u64, began_s: u64) {
+        self.edit().writer.begin(number, began_s);
+    }
+
+    pub fn take_possible_home(&mut self, at: usize) -> Home {
+        self.edit().possible_homes.remove(at)
+    }
+
+    pub fn keep_spliced_home(&mut self, old: Home) {
+        self.edit().possible_homes.push(old);
+    }
+
+    pub fn retell(&mut self, entries: Vec<Entry>, rest: Option<Retelling>) {
+        self.edit().writer.retell(entries, rest);
+    }
+
+    pub fn turn_chapter(&mut self, height: Height) {
+        self.edit().writer.turn_chapter(height);
+    }
+
+    pub fn write_page(&mut self, keys: &DiaryKeys, nonce: Nonce, most_bytes: usize) {
+        self.edit().writer.write_page(keys, nonce, most_bytes);
+    }
+
+    pub fn on_stored(&mut self, page: PageId, group: GroupId, home: GroupId) {
+        self.edit().writer.on_stored(page, group, home);
+    }
+
+    pub fn begin_volume(&mut self, volume: u64) {
+        self.edit().writer.begin_volume(volume);
+    }
+
+    pub fn recall_close(&mut self, closed: Option<Tag>) {
+        self.edit().transfers.closes.extend(closed);
+    }
+
+    pub fn doubt_withdrawal(
+        &mut self,
+        fundings: impl Iterator<Item = OutPoint>,
+        transfer: Transfer,
+        began_s: u64,
+    ) {
+        let in_doubt = &mut self.edit().transfers.in_doubt;
+        in_doubt.extend(fundings.map(|funding| DoubtedWithdrawal { funding, transfer, began_s }));
+    }
+
+    pub fn end_doubt(&mut self, at: usize) {
+        self.edit().transfers.in_doubt.remove(at);
+    }
+}

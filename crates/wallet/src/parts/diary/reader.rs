@@ -1,0 +1,169 @@
+//! The calls that read the diary back. Only one tower sends pages at a time.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::TowerId;
+use tallyfern_wire::diary::{MAX_PAGE_BYTES, MAX_READ_BYTES, PageId};
+use tallyfern_wire::directory::TowerEntry;
+
+use crate::io::LinkId;
+use crate::timing::{GAP_MS, QUICK_READ_MS, READ_PATIENCE_MS, READ_PAUSE_MS};
+
+const AT_ONCE: usize = 12;
+const FIRST_BYTES: u32 = 2048;
+
+/// For one spell of coverage.
+#[derive(Default)]
+pub(crate) struct Reader {
+    calls: BTreeMap<LinkId, Call>,
+    /// For each tower that has failed: when to try again, and the last pause.
+    pauses: BTreeMap<TowerId, (u64, u64)>,
+    /// 0 until a tower has answered.
+    heard_ms: u64,
+    /// When the chain first answered.
+    networked_ms: Option<u64>,
+    /// The pages are to be taken in, and whether they are all.
+    recall: Option<bool>,
+    doublings: u32,
+}
+
+struct Call {
+    tower: TowerId,
+    is_greeted: bool,
+    asked_ms: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// It has been asked whether it has any page that is wanted.
+    Probed,
+    /// It has this one, and waits for its turn.
+    Has(PageId),
+    Sending(PageId),
+}
+
+impl Reader {
+    pub fn has_link(&self, link: LinkId) -> bool {
+        self.calls.contains_key(&link)
+    }
+
+    pub fn into_links(self) -> impl Iterator<Item = LinkId> {
+        self.calls.into_keys()
+    }
+
+    pub fn fail(&mut self, link: LinkId, now_ms: u64) {
+        let Some(call) = self.calls.remove(&link) else { return };
+        let (at_ms, pause_ms) = self.pauses.entry(call.tower).or_default();
+        *pause_ms = (2 * *pause_ms).clamp(READ_PAUSE_MS.0, READ_PAUSE_MS.1);
+        *at_ms = now_ms + *pause_ms;
+    }
+
+    pub fn portion_bytes(&self) -> u32 {
+        (FIRST_BYTES << self.doublings.min(8)).min(MAX_READ_BYTES)
+    }
+
+    /// A portion is allowed 4 kbit/s.
+    fn until_ms(&self, call: &Call) -> Option<u64> {
+        let transfer_ms = match call.stage {
+            Stage::Probed => 0,
+            Stage::Has(_) => return None,
+            Stage::Sending(_) => 2 * (u64::from(self.portion_bytes()) + MAX_PAGE_BYTES as u64),
+        };
+        Some(call.asked_ms.max(self.heard_ms) + READ_PATIENCE_MS + transfer_ms)
+    }
+
+    /// One that has failed holds nothing up by what it only says.
+    pub fn expects_pages(&self) -> bool {
+        let has_failed = |call: &Call| self.pauses.contains_key(&call.tower);
+        self.calls.values().any(|call| call.stage != Stage::Probed && !has_failed(call))
+    }
+
+    /// The call whose turn it is to send pages, unless one is sending.
+    pub fn next_turn(&self) -> Option<(LinkId, TowerId, PageId, u64)> {
+        let is_free = self.calls.values().all(|it| !matches!(it.stage, Stage::Sending(_)));
+        let waiting = self.calls.iter().filter_map(|(&link, call)| match call.stage {
+            Stage::Has(from) if is_free => Some((link, call, from)),
+            _ => None,
+        });
+        let (link, call, from) = waiting.min_by_key(|(_, call, _)| self.has_failed(call.tower))?;
+        Some((link, call.tower, from, call.asked_ms + GAP_MS))
+    }
+
+    /// Leaves out the towers that are being called, and puts those that have failed last.
+    pub fn order_calls(&self, unread: &mut Vec<&TowerEntry>) {
+        unread.retain(|tower| self.calls.values().all(|call| call.tower != tower.id));
+        unread.sort_by_key(|tower| self.pauses.get(&tower.id).copied());
+    }
+
+    pub fn give_turn(&mut self, link: LinkId, from: PageId, now_ms: u64) {
+        let call = self.calls.get_mut(&link).expect("it was just found");
+        (call.stage, call.asked_ms) = (Stage::Sending(from), now_ms);
+    }
+
+    /// Tells whether the frame is a greeting.
+    pub fn take_greeting(&mut self, link: LinkId, now_ms: u64) -> bool {
+        let Some(call) = self.calls.get_mut(&link) else { return false };
+        if !std::mem::replace(&mut call.is_greeted, true) {
+            self.heard_ms =
+                if self.pauses.contains_key(&call.tower) { self.heard_ms } else { now_ms };
+            return true;
+        }
+        false
+    }
+
+    /// When each call has taken too long.
+    pub fn deadlines(&self) -> Vec<(LinkId, u64)> {
+        self.calls.iter().filter_map(|(&link, it)| Some((link, self.until_ms(it)?))).collect()
+    }
+
+    pub fn has_failed(&self, tower: TowerId) -> bool {
+        self.pauses.contains_key(&tower)
+    }
+
+    pub fn heard_ms(&self) -> u64 {
+        self.heard_ms
+    }
+
+    /// Gives since when the phone has been known to have a network.
+    pub fn note_network(&mut self, now_ms: u64) -> u64 {
+        *self.networked_ms.get_or_insert(now_ms)
+    }
+
+    pub fn recall_soon(&mut self, is_whole: bool) {
+        self.recall = Some(is_whole);
+    }
+
+    pub fn take_recall(&mut self) -> Option<bool> {
+        self.recall.take()
+    }
+
+    pub fn not_before_ms(&self, tower: TowerId) -> u64 {
+        self.pauses.get(&tower).map_or(0, |it| it.0)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.calls.len() < AT_ONCE
+    }
+
+    pub fn on_dial(&mut self, link: LinkId, tower: TowerId, asked_ms: u64) {
+        self.calls.insert(link, Call { tower, is_greeted: false, asked_ms, stage: Stage::Probed });
+    }
+
+    pub fn call_on(&self, link: LinkId) -> Option<(TowerId, Stage)> {
+        self.calls.get(&link).map(|call| (call.tower, call.stage))
+    }
+
+    /// The call is over if its tower has no `next` page.
+    pub fn on_excerpt(&mut self, link: LinkId, next: Option<PageId>, now_ms: u64) {
+        let Some(call) = self.calls.get_mut(&link) else { return };
+        if call.stage != Stage::Probed && now_ms < call.asked_ms + QUICK_READ_MS {
+            self.doublings = (self.doublings + 1).min(8);
+        }
+        self.heard_ms = now_ms;
+        match next {
+            Some(next) => call.stage = Stage::Has(next),
+            None => _ = self.calls.remove(&link),
+        }
+    }
+}

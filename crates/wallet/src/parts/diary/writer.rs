@@ -1,0 +1,373 @@
+//! What the wallet has told its diary, and what two towers have yet to get. It is stored.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::{Nonce, sha256};
+use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{GroupId, Height, codec};
+
+use crate::parts::diary::entry::{ChannelName, Entry, Subject};
+use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
+use crate::parts::diary::retelling::Retelling;
+
+/// Ninety days. A page may go once all that it says has been over for so long.
+pub(crate) const KEPT_BLOCKS: Height = 90 * 43_200;
+/// Pages on their way. Further entries wait, and those with one subject then merge.
+const MAX_UNSTORED_PAGES: usize = 6;
+/// Beside those of open payments. Past this, towers have been away for long, and only ids are kept.
+const MAX_UNWRITTEN_HISTORY: usize = 8192;
+const CHANNELS: Range<Subject> = Subject::Channel((0, 0))..Subject::Payment(0);
+
+/// When an entry needs a page.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Haste {
+    /// A restore would work it out, so it waits for some other entry's page.
+    #[default]
+    None,
+    /// Once no page is on its way.
+    Soon,
+    /// It leaves in the same flight as the update that it tells of.
+    Now,
+}
+
+/// Stands for the last entry about something that is still open.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Print([u8; 4]);
+
+impl Print {
+    pub fn of(value: &impl Serialize) -> Self {
+        Self(*sha256(&codec::encode(value)).first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// Pages from `first` on have all that was open when it was written, and all that has come since.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Chapter {
+    first: PageId,
+    /// `None` until the wallet has learnt a height in it.
+    began: Option<Height>,
+    /// It has every id that the wallet has used, once the retelling is over.
+    has_all_ids: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Writer {
+    next: PageId,
+    keep_from: PageId,
+    chapter: Chapter,
+    /// Empty until the chapter has been told all that is open.
+    told: BTreeMap<Subject, Print>,
+    /// The Unix second at which each open payment or transfer began, by its number.
+    began: BTreeMap<u64, u64>,
+    unwritten: BTreeMap<Subject, Entry>,
+    haste: Haste,
+    retelling: Option<Retelling>,
+    /// Each with the channels that it begins.
+    unstored: VecDeque<(DiaryPage, Vec<ChannelName>)>,
+    /// Of the latest channel. Towers take no diary without one.
+    ticket: Option<Ticket>,
+    /// The last page that each group has been seen to store.
+    groups: BTreeMap<GroupId, PageId>,
+    /// The first page with the latest `keep_from`, and the groups that have older pages and lack it.
+    notice: Option<(DiaryPage, BTreeSet<GroupId>)>,
+}
+
+impl Writer {
+    pub fn volume(&self) -> u64 {
+        self.next.volume
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.ticket
+    }
+
+    /// What is not yet on a page goes into the new volume. Its pages are left to their writer.
+    pub fn begin_volume(&mut self, volume: u64) {
+        self.next = PageId { volume, number: 0 };
+        self.unstored.clear();
+        self.begin_chapter(None);
+    }
+
+    /// Takes up what a restore has read.
+    pub fn resume(&mut self, ticket: Option<Ticket>, groups: &BTreeMap<GroupId, PageId>) {
+        self.ticket = self.ticket.or(ticket);
+        if !groups.is_empty() {
+            // Another copy of this file has told its lines, which would be there twice.
+            self.retelling = self.retelling.map(Retelling::with_ids_only);
+        }
+        groups.iter().for_each(|(&group, &last)| self.note_group(group, last));
+    }
+
+    fn begin_chapter(&mut self, began: Option<Height>) {
+        self.chapter = Chapter { first: self.next, began, has_all_ids: false };
+        self.told.clear();
+    }
+
+    pub fn has_told_all(&self) -> bool {
+        !self.told.is_empty()
+    }
+
+    pub fn is_chapter_due(&self, height: Height) -> bool {
+        let is_over = |began: Height| height.saturating_sub(began) >= KEPT_BLOCKS;
+        self.has_told_all()
+            && self.is_written()
+            && self.retelling.is_none()
+            && self.chapter.began.is_none_or(is_over)
+    }
+
+    /// The chapter before the one that ends here has been over for `KEPT_BLOCKS`, so it may go.
+    /// But this one must have all its ids first, and is then due again.
+    pub fn turn_chapter(&mut self, height: Height) {
+        if self.chapter.began.is_none() {
+            self.chapter.began = Some(height);
+        } else if !std::mem::replace(&mut self.chapter.has_all_ids, true) {
+            self.retelling = Some(Retelling::IDS);
+        } else {
+            self.keep_from = self.chapter.first;
+            self.begin_chapter(Some(height));
+        }
+    }
+
+    /// The past waits until towers have all the news.
+    pub fn due_retelling(&self) -> Option<Retelling> {
+        self.retelling.filter(|_| self.has_told_all() && self.is_written())
+    }
+
+    pub fn retell(&mut self, entries: Vec<Entry>, rest: Option<Retelling>) {
+        entries.into_iter().for_each(|entry| self.tell(entry, None, Haste::Soon));
+        self.retelling = rest;
+    }
+
+    /// For when the towers may lack some.
+    pub fn retell_ids(&mut self) {
+        self.chapter.has_all_ids = false;
+        self.retelling = Some(Retelling::IDS);
+    }
+
+    pub fn print(&self, subject: Subject) -> Option<Print> {
+        self.told.get(&subject).copied()
+    }
+
+    pub fn open_channels(&self) -> impl Iterator<Item = ChannelName> {
+        let all = self.told.range(CHANNELS);
+        all.filter_map(|(it, _)| if let Subject::Channel(name) = it { Some(*name) } else { None })
+    }
+
+    /// `print` is `None` for the last entry about its subject.
+    pub fn tell(&mut self, entry: Entry, print: Option<Print>, haste: Haste) {
+        let subject = entry.subject();
+        match print {
+            Some(print) => self.told.insert(subject, print),
+            None => self.told.remove(&subject),
+        };
+        if let Entry::Channel(_, channel) = &entry {
+            self.ticket = Some(channel.ticket);
+        }
+        self.haste = self.haste.max(haste);
+        self.unwritten.insert(subject, entry);
+    }
+
+    pub fn forget_channel(&mut self, name: ChannelName) {
+        self.told.remove(&Subject::Channel(name));
+    }
+
+    /// Gives the time at which it began, which is `now_s` if that is not known yet.
+    pub fn begin(&mut self, number: u64, now_s: u64) -> u64 {
+        *self.began.entry(number).or_insert(now_s)
+    }
+
+    /// The payment or transfer has had its last entry.
+    pub fn end(&mut self, number: u64) {
+        self.told.remove(&Subject::Progress(number));
+        self.began.remove(&number);
+        if self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY {
+            self.retell_ids();
+            self.unwritten.remove(&Subject::Transfer(number));
+            if self.unwritten.remove(&Subject::Payment(number)).is_some() {
+                self.unwritten.remove(&Subject::Progress(number));
+            }
+        }
+    }
+
+    /// Whether two towers have all that needs a page.
+    pub fn is_written(&self) -> bool {
+        self.haste == Haste::None && self.unstored.is_empty()
+    }
+
+    /// Whether a payment is delivered that no page has begun.
+    pub fn lacks_delivered_order(&self) -> bool {
+        let progress = self.unwritten.range(Subject::Progress(0)..Subject::Transfer(0));
+        progress.into_iter().any(|(_, entry)| {
+            matches!(entry, Entry::Progress(number, it) if it.step.is_delivery()
+                && self.unwritten.contains_key(&Subject::Payment(*number)))
+        })
+    }
+
+    pub fn has_stored_volume(&self) -> bool {
+        self.groups.values().any(|last| last.volume == self.next.volume)
+    }
+
+    pub fn has_stored_channel(&self, name: ChannelName) -> bool {
+        let subject = Subject::Channel(name);
+        self.told.contains_key(&subject)
+            && !self.unwritten.contains_key(&subject)
+            && self.unstored.iter().all(|(_, channels)| !channels.contains(&name))
+    }
+
+    pub fn unstored_channels(&self) -> usize {
+        let on_pages: usize = self.unstored.iter().map(|(_, channels)| channels.len()).sum();
+        on_pages + self.unwritten.range(CHANNELS).count()
+    }
+
+    /// On a slow link one page goes at a time, unless a funding waits for the next.
+    pub fn is_page_due(&self, is_slow: bool) -> bool {
+        let has_channel = self.unwritten.range(CHANNELS).next().is_some();
+        match self.haste {
+            Haste::None => false,
+            Haste::Now if has_channel || !is_slow => self.unstored.len() < MAX_UNSTORED_PAGES,
+            Haste::Soon | Haste::Now => self.unstored.is_empty(),
+        }
+    }
+
+    /// A single payment and the state that holds it do. One larger page would show towers who pays.
+    fn fits_two_small_pages(&self) -> bool {
+        let mut sizes = self.unwritten.values().map(|entry| codec::encode(entry).len());
+        sizes.next_back().is_some_and(|last| last <= FEW_ENTRY_BYTES)
+            && sizes.try_fold(FEW_ENTRY_BYTES, usize::checked_sub).is_some()
+    }
+
+    /// Makes a page of the first entries. It has `most_bytes` of them, or else only one.
+    pub fn write_page(&mut self, keys: &DiaryKeys, nonce: Nonce, most_bytes: usize) {
+        let most_bytes = if self.fits_two_small_pages() { FEW_ENTRY_BYTES } else { most_bytes };
+        let (mut entries, mut used) = (Vec::new(), 0);
+        while let Some(first) = self.unwritten.first_entry() {
+            let bytes = codec::encode(first.get()).len();
+            if used > 0 && used + bytes > most_bytes.min(MAX_ENTRY_BYTES) {
+                break;
+            }
+            // Only a state with thousands of scattered holds is too large. The last one then stands.
+            if let entry = first.remove()
+                && bytes <= MAX_ENTRY_BYTES
+            {
+                entries.push(entry);
+                used += bytes;
+            }
+        }
+        self.haste = if self.unwritten.is_empty() { Haste::None } else { self.haste };
+        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
+        self.next.number += 1;
+        let channel =
+            |it: &Entry| if let Entry::Channel(name, _) = it { Some(*name) } else { None };
+        self.unstored.push_back((page, entries.iter().filter_map(channel).collect()));
+    }
+
+    pub fn unstored(&self) -> impl Iterator<Item = &DiaryPage> {
+        self.unstored.iter().map(|(page, _)| page)
+    }
+
+    /// Where pages begin that this file has not seen stored.
+    pub fn first_unstored(&self) -> PageId {
+        self.unstored().next().map_or(self.next, |page| page.id)
+    }
+
+    /// Whether this file cannot have written it, though it is of this file's volume (R7).
+    pub fn is_by_another(&self, page: &DiaryPage) -> bool {
+        page.id.volume == self.volume()
+            && (page.id >= self.next || self.unstored().any(|it| it.id == page.id && it != page))
+    }
+
+    /// The group that stored the latest page.
+    pub fn last_group(&self) -> Option<GroupId> {
+        self.groups.iter().max_by_key(|(_, last)| **last).map(|(group, _)| *group)
+    }
+
+    /// The page that tells groups which pages may go, and each group that has yet to hear.
+    pub fn notices(&self) -> impl Iterator<Item = (&DiaryPage, GroupId)> {
+        self.notice.iter().flat_map(|(page, groups)| groups.iter().map(move |it| (page, *it)))
+    }
+
+    /// A quorum of `group` has the page. `home` has inherited the pages of groups that have retired.
+    pub fn on_stored(&mut self, id: PageId, group: GroupId, home: GroupId) {
+        let at = self.unstored.iter().position(|(page, _)| page.id == id);
+        if let Some((page, _)) = at.and_then(|at| self.unstored.remove(at)) {
+            let told = self.notice.as_ref().map(|(page, _)| page.keep_from).unwrap_or_default();
+            if page.keep_from > told {
+                self.notice = Some((page, self.groups.keys().copied().chain([home]).collect()));
+            }
+            self.note_group(group, id);
+        }
+        if let Some((page, groups)) = &mut self.notice
+            && id >= page.id
+            && groups.remove(&group)
+            && self.groups.get(&group).is_some_and(|&last| last < page.keep_from)
+        {
+            self.groups.remove(&group);
+        }
+    }
+
+    fn note_group(&mut self, group: GroupId, page: PageId) {
+        let last = self.groups.entry(group).or_default();
+        *last = page.max(*last);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::RelayId;
+    use tallyfern_wire::crypto::Secret;
+
+    use super::*;
+    use crate::parts::diary::entry::Head;
+
+    const HOME: GroupId = GroupId(0);
+    const SPILL: GroupId = GroupId(1);
+
+    /// Writes one page, which `group` stores.
+    fn write(writer: &mut Writer, group: GroupId) -> DiaryPage {
+        let head = Head {
+            relay: RelayId(0),
+            next_channel: 0,
+            room: 0,
+            past_relays: Vec::new(),
+            moves: 0,
+            names_all: true,
+            last_closed: None,
+        };
+        writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
+        writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
+        let page = writer.unstored().last().unwrap().clone();
+        writer.on_stored(page.id, group, HOME);
+        page
+    }
+
+    fn pass(writer: &mut Writer, height: Height) -> bool {
+        while writer.is_chapter_due(height) {
+            writer.turn_chapter(height);
+            writer.retell(Vec::new(), None);
+        }
+        !writer.has_told_all()
+    }
+
+    #[test]
+    fn a_page_is_let_go_only_ninety_days_after_all_that_was_open_has_been_written_again() {
+        let mut writer = Writer::default();
+        write(&mut writer, SPILL);
+        assert!(!pass(&mut writer, 50) && !pass(&mut writer, 49 + KEPT_BLOCKS));
+        assert!(pass(&mut writer, 50 + KEPT_BLOCKS), "all that is open is told again");
+        assert!(!writer.is_chapter_due(10 * KEPT_BLOCKS), "that is not stored yet");
+        let second = write(&mut writer, HOME);
+        assert_eq!((second.keep_from, writer.notices().count()), (PageId::default(), 0));
+
+        assert!(
+            !pass(&mut writer, 49 + 2 * KEPT_BLOCKS) && pass(&mut writer, 50 + 2 * KEPT_BLOCKS)
+        );
+        let third = write(&mut writer, HOME);
+        assert_eq!(third.keep_from, second.id);
+        assert!(writer.notices().eq([(&third, SPILL)]), "a group that it has left is told too");
+        writer.on_stored(third.id, SPILL, HOME);
+        assert_eq!((writer.notices().count(), writer.last_group()), (0, Some(HOME)));
+    }
+}

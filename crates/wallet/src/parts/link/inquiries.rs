@@ -1,0 +1,56 @@
+//! What one session has asked about closes, so that it asks nothing twice or too often.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::{PaymentHash, StateNumber};
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    asked_to_leave: Option<StateNumber>,
+    next_for_news_ms: u64,
+    asked_letters: BTreeSet<PaymentHash>,
+    awaits_waivers: bool,
+    next_for_waivers_ms: u64,
+}
+
+impl Inquiries {
+    /// Tells whether this is the first time in that state.
+    pub fn ask_to_leave(&mut self, state: StateNumber) -> bool {
+        self.asked_to_leave.replace(state) != Some(state)
+    }
+
+    /// The spliced channel counts its states afresh.
+    pub fn switch_channel(&mut self) {
+        self.asked_to_leave = None;
+    }
+
+    /// Tells whether this is the first time.
+    pub fn ask_for_letter(&mut self, hash: PaymentHash) -> bool {
+        self.asked_letters.insert(hash)
+    }
+
+    pub fn awaits_waivers(&self) -> bool {
+        self.awaits_waivers
+    }
+
+    /// `None` while a question is out.
+    pub fn next_for_waivers_ms(&self) -> Option<u64> {
+        (!self.awaits_waivers).then_some(self.next_for_waivers_ms)
+    }
+
+    pub fn ask_for_waivers(&mut self) {
+        self.awaits_waivers = true;
+    }
+
+    pub fn on_waivers(&mut self, next_ms: u64) {
+        (self.awaits_waivers, self.next_for_waivers_ms) = (false, next_ms);
+    }
+
+    pub fn next_for_news_ms(&self) -> u64 {
+        self.next_for_news_ms
+    }
+
+    pub fn pause_news(&mut self, until_ms: u64) {
+        self.next_for_news_ms = until_ms;
+    }
+}

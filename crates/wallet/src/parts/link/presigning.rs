@@ -1,0 +1,33 @@
+//! Whether the relay's next update is to be guessed in this turn.
+
+/// Why the phone's last guess no longer holds, weakest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cue {
+    #[default]
+    None,
+    /// An offer, or the end of an update.
+    Change,
+    /// After which the relay resolves holds even if nothing else is to be done.
+    Greeting,
+}
+
+/// Whether a session has a guess to make.
+#[derive(Default)]
+pub(crate) struct Presigning {
+    cue: Cue,
+}
+
+impl Presigning {
+    pub fn cue(&self) -> Cue {
+        self.cue
+    }
+
+    /// Of several cues in one turn, the strongest counts.
+    pub fn give(&mut self, cue: Cue) {
+        self.cue = self.cue.max(cue);
+    }
+
+    pub fn clear(&mut self) {
+        self.cue = Cue::None;
+    }
+}

@@ -1,0 +1,119 @@
+//! What lasts as long as one conversation. Each concern owns its part.
+
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::phone::{ChannelStatus, ToRelay};
+
+use crate::invariants::{Broken, holds};
+use crate::parts::channels::application::Application;
+use crate::parts::link::announcement::Announcement;
+use crate::parts::link::drafts::Drafts;
+use crate::parts::link::inquiries::Inquiries;
+use crate::parts::link::presigning::Presigning;
+use crate::parts::link::waking::Waking;
+use crate::parts::payee::answers::ClaimAnswers;
+use crate::parts::payee::inbox::Inbox;
+use crate::parts::payer::lookups::Lookups;
+use crate::parts::payer::offers::Offers;
+
+#[derive(Default)]
+pub(crate) struct Session {
+    frames: Frames,
+    welcomed: bool,
+    owes_ready: bool,
+    /// The relay has the channel that the hello named, and so can reach its towers.
+    named: bool,
+    /// The relay will take updates on the phone's channel.
+    trading: bool,
+    /// The relay may have news later that this session cannot have acknowledged.
+    expects_news: bool,
+    pub offers: Offers,
+    pub lookups: Lookups,
+    pub inbox: Inbox,
+    pub answers: ClaimAnswers,
+    pub drafts: Drafts,
+    pub presigning: Presigning,
+    pub application: Application,
+    pub announcement: Announcement,
+    pub inquiries: Inquiries,
+    pub waking: Waking,
+}
+
+impl Session {
+    pub fn is_welcomed(&self) -> bool {
+        self.welcomed
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.named
+    }
+
+    pub fn is_trading(&self) -> bool {
+        self.trading
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.welcomed
+            && self.inbox.is_empty()
+            && self.application.is_idle()
+            && !self.inquiries.awaits_waivers()
+    }
+
+    /// Tells whether this welcome is the first. A visit gets no further.
+    pub fn welcome(&mut self) -> bool {
+        !std::mem::replace(&mut self.welcomed, true)
+    }
+
+    /// The welcome was from the phone's own relay.
+    pub fn enter(&mut self, status: &ChannelStatus) {
+        self.owes_ready = true;
+        self.named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
+        self.trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
+    }
+
+    /// A splice stops all updates until the switch.
+    pub fn on_channel_signed(&mut self, is_splice: bool) {
+        (self.named, self.trading) = (true, !is_splice);
+    }
+
+    /// Letters and their releases carry over a splice. Offers are made again.
+    pub fn switch_channel(&mut self) {
+        self.trading = true;
+        self.offers.switch_channel();
+        self.answers.switch_channel();
+        self.drafts = Drafts::default();
+        self.application.switch_channel();
+        self.inquiries.switch_channel();
+    }
+
+    pub fn expect_news(&mut self) {
+        self.expects_news = true;
+    }
+
+    pub fn expects_news(&self) -> bool {
+        self.expects_news
+    }
+
+    pub fn say(&mut self, message: &ToRelay) {
+        self.frames.push(message);
+    }
+
+    /// For a message of an optional feature.
+    pub fn say_wrapped(&mut self, message: &ToRelay) {
+        self.frames.push_wrapped(message);
+    }
+
+    /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
+    pub fn take_frames(&mut self) -> Vec<Vec<u8>> {
+        if std::mem::take(&mut self.owes_ready) {
+            self.frames.push(&ToRelay::Ready);
+        }
+        self.frames.take().collect()
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        holds(!self.owes_ready, "a welcome is answered in its turn")?;
+        holds(self.welcomed || !self.named, "only a welcome names the channel")?;
+        holds(self.named || !self.trading, "only a named channel trades")?;
+        holds(self.welcomed || !self.application.is_under_way(), "a request follows the welcome")
+    }
+}

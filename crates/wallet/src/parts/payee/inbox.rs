@@ -1,0 +1,197 @@
+//! The letters that one session has been shown, until each is claimed, declined or withdrawn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
+use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
+use tallyfern_wire::phone::{Release, ToRelay};
+
+use crate::invariants::{Broken, holds};
+use crate::parts::payee::IncomingPayments;
+
+const MAX_LETTERS: usize = 2 * MAX_ANNOUNCED_LETTERS;
+
+pub(crate) struct OpenLetter {
+    pub face: Face,
+    pub(super) secret: PaymentSecret,
+    pub(super) note: Note,
+}
+
+impl OpenLetter {
+    pub fn new(letter: &Letter, key: &DhKey) -> Option<Self> {
+        letter.open(key).map(|(secret, note)| Self { face: letter.face, secret, note })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    payment_key: Option<DhKey>,
+    letters: BTreeMap<PaymentHash, OpenLetter>,
+    unreleased: Vec<PaymentHash>,
+    /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
+    early: BTreeMap<PaymentHash, Letter>,
+    /// Those of this turn, for `Wallet::decline_repeats`.
+    new: Vec<PaymentHash>,
+    has_declined: bool,
+    /// The relay has letters that it has yet to show.
+    has_more: bool,
+}
+
+impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.letters.is_empty()
+    }
+
+    pub fn face(&self, hash: &PaymentHash) -> Option<Face> {
+        self.letters.get(hash).map(|letter| letter.face)
+    }
+
+    pub fn faces(&self) -> impl ExactSizeIterator<Item = Face> {
+        self.letters.values().map(|letter| letter.face)
+    }
+
+    /// Whether a lock may be for a letter that the relay has yet to show.
+    pub fn may_follow(&self, hash: &PaymentHash) -> bool {
+        !self.has_declined && !self.letters.contains_key(hash)
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.has_more
+    }
+
+    pub fn expect_more(&mut self, has_more: bool) {
+        self.has_more = has_more;
+    }
+
+    pub fn open(&mut self, letter: &Letter, seed: &Secret) -> Option<OpenLetter> {
+        OpenLetter::new(letter, self.payment_key.get_or_insert_with(|| seed.payment_key()))
+    }
+
+    pub fn require_room(&self) -> Result<(), Violation> {
+        require(self.letters.len() + self.early.len() < MAX_LETTERS, "too many letters at once")
+    }
+
+    /// Gives the refusal of a letter that does not open.
+    #[must_use]
+    pub fn take(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
+        self.new.push(letter.face.hash);
+        self.keep(letter, seed)
+    }
+
+    /// It waits until its payment has ended in an earlier channel.
+    pub fn take_early(&mut self, letter: &Letter) {
+        self.new.push(letter.face.hash);
+        self.early.insert(letter.face.hash, letter.clone());
+    }
+
+    fn keep(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
+        let hash = letter.face.hash;
+        let Some(opened) = self.open(letter, seed) else { return Some(self.refusal(hash)) };
+        if self.letters.insert(hash, opened).is_none() {
+            self.unreleased.push(hash);
+        }
+        None
+    }
+
+    fn refusal(&mut self, hash: PaymentHash) -> ToRelay {
+        self.has_declined = true;
+        ToRelay::Decline(hash)
+    }
+
+    pub fn take_new(&mut self) -> Vec<PaymentHash> {
+        std::mem::take(&mut self.new)
+    }
+
+    /// The early letters whose payments have ended.
+    pub fn freed(&self, incoming: &IncomingPayments) -> impl Iterator<Item = PaymentHash> {
+        self.early.keys().copied().filter(|hash| incoming.get(hash).is_none())
+    }
+
+    /// Opens the early letters whose payments have ended, and gives the refusals.
+    #[must_use]
+    pub fn sort(&mut self, incoming: &IncomingPayments, seed: &Secret) -> Vec<ToRelay> {
+        self.new.clear();
+        let freed: Vec<_> = self.early.extract_if(.., |it, _| incoming.get(it).is_none()).collect();
+        freed.iter().filter_map(|(_, letter)| self.keep(letter, seed)).collect()
+    }
+
+    pub fn has_unreleased(&self) -> bool {
+        !self.unreleased.is_empty()
+    }
+
+    /// Each letter is released once.
+    #[must_use]
+    pub fn release_all_but(&mut self, kept: &BTreeSet<PaymentHash>) -> Vec<ToRelay> {
+        let release =
+            |hash| Some(Release { hash, token: self.letters.get(&hash)?.secret.release_token() });
+        let due = self.unreleased.extract_if(.., |hash| !kept.contains(hash));
+        due.filter_map(release).map(ToRelay::Release).collect()
+    }
+
+    /// No other lock can be paid by it after this.
+    pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
+        self.unreleased.retain(|it| it != hash);
+        self.letters.remove(hash)
+    }
+
+    /// Tells whether there was such a letter.
+    pub fn withdraw(&mut self, hash: &PaymentHash) -> bool {
+        self.claim(hash).is_some() | self.early.remove(hash).is_some()
+    }
+
+    #[must_use]
+    pub fn decline(&mut self, hash: PaymentHash) -> Option<ToRelay> {
+        self.withdraw(&hash).then(|| self.refusal(hash))
+    }
+
+    pub fn check(&self, incoming: &IncomingPayments) -> Result<(), Broken> {
+        holds(self.letters.len() + self.early.len() <= MAX_LETTERS, "letters are bounded")?;
+        let is_kept = |hash| self.letters.contains_key(hash);
+        holds(
+            self.unreleased.iter().all(is_kept),
+            "only a letter that is kept awaits its release",
+        )?;
+        holds(self.new.is_empty(), "each letter is sorted in the turn that brings it")?;
+        let is_unclaimed = |hash| incoming.get(hash).is_none();
+        holds(self.letters.keys().all(is_unclaimed), "no letter is of a payment that is open")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::invoice::Payee;
+    use tallyfern_wire::payment::Notice;
+    use tallyfern_wire::{RefundToken, RelayId, codec};
+
+    use super::*;
+
+    const SEED: Secret = Secret([1; 32]);
+
+    fn letter() -> Letter {
+        let (phone, identity) = (SEED.link_key().public(), SEED.identity_key().public());
+        let fields = ([0u8; 4], RelayId(0), phone, SEED.payment_key().public(), identity);
+        let payee: Payee = codec::decode(&codec::encode(&fields)).unwrap();
+        let (ephemeral, relay) = (DhKey::new(Secret([2; 32])), Secret([3; 32]).link_key());
+        let secret = PaymentSecret::for_payer(&ephemeral, &payee).unwrap();
+        let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
+        let note = Note { refund_hash: RefundToken([4; 32]).hash(), memo: String::new() };
+        let to = (&relay.public(), &payee.phone, &payee.identity_key);
+        let (notice, _) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
+        notice.open(&relay, face).unwrap().1
+    }
+
+    #[test]
+    fn a_letter_that_is_shown_and_withdrawn_over_and_over_is_released_once() {
+        let (mut inbox, letter) = (Inbox::default(), letter());
+        for _ in 0..3 {
+            assert_eq!(inbox.take(&letter, &SEED), None);
+            assert!(inbox.withdraw(&letter.face.hash));
+        }
+        assert!(!inbox.has_unreleased());
+        assert_eq!(inbox.take(&letter, &SEED), None);
+        assert_eq!(inbox.release_all_but(&BTreeSet::new()).len(), 1);
+    }
+}

@@ -1,0 +1,324 @@
+//! The open payments that this wallet makes, and every step by which one of them changes.
+//!
+//! A step that the user is to be shown gives its event, so that no stage changes in silence.
+
+pub(crate) mod early;
+pub(crate) mod lookups;
+pub(crate) mod offers;
+pub(crate) mod pace;
+
+use std::collections::BTreeSet;
+use std::ops::Deref;
+
+use tallyfern_channel::State;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::forwarding::{Bucket, MAX_LOOKUPS};
+use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::{Ending, Outcome, Rejection};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber};
+
+use crate::effects::Effects;
+use crate::invariants::{Broken, holds};
+use crate::io::Event;
+use crate::parts::book::Book;
+use crate::records::home::Line;
+use crate::records::outgoing::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
+use crate::records::payment::{Direction, Payment};
+
+#[derive(Default)]
+pub(crate) struct OutgoingPayments(Book<Outgoing>);
+
+/// What an order and a backup both say of a payment.
+pub(crate) struct Terms {
+    pub id: u64,
+    pub face: Face,
+    pub fee: Amount,
+    pub memo: String,
+    pub line: Line,
+}
+
+impl Terms {
+    fn queued(self) -> Outgoing {
+        let Terms { id, face, fee, memo, line } = self;
+        Outgoing {
+            id,
+            payee: None,
+            face,
+            fee,
+            memo,
+            stage: OutgoingStage::Queued,
+            line,
+            origin: Origin::UnmarkedLabel,
+            outcome: None,
+            returned_after: None,
+            safe: false,
+            back_from: None,
+        }
+    }
+}
+
+impl Deref for OutgoingPayments {
+    type Target = Book<Outgoing>;
+
+    fn deref(&self) -> &Book<Outgoing> {
+        &self.0
+    }
+}
+
+impl OutgoingPayments {
+    pub fn load(&mut self, number: u64, sent: Outgoing) {
+        self.0.load(sent.face.hash, number, sent);
+    }
+
+    pub fn to_records(&self) -> impl Iterator<Item = Payment> {
+        self.0.records(direction)
+    }
+
+    pub fn store_all(&mut self) {
+        self.0.store_all();
+    }
+
+    pub fn take_writes(&mut self, writes: &mut Vec<Payment>) {
+        self.0.take_writes(direction, writes);
+    }
+
+    fn selected(&mut self, hash: &PaymentHash) -> &mut Outgoing {
+        self.0.edit(hash).expect("the caller has seen it open")
+    }
+
+    #[must_use]
+    pub fn queue(&mut self, number: u64, terms: Terms, payee: Payee, sealing: Sealing) -> Event {
+        let Terms { id, face, fee, .. } = terms;
+        let sent =
+            Outgoing { payee: Some(payee), origin: Origin::Order(sealing), ..terms.queued() };
+        self.0.add(face.hash, number, sent);
+        Event::Queued { id, amount: face.amount, fee }
+    }
+
+    /// For an offer that is made at `height`.
+    pub fn fix_expiry(&mut self, hash: &PaymentHash, height: Height) -> &Outgoing {
+        let sent = self.selected(hash);
+        sent.face.expiry = match sent.sealing().expect("only an order is offered").expiry {
+            Expiry::After(blocks) => height.saturating_add(blocks),
+            Expiry::At(expiry) => expiry.max(1),
+        };
+        sent
+    }
+
+    /// An offer in a hello goes by the invoice alone, so that undoes nothing.
+    pub fn note_payees_relay(&mut self, hash: &PaymentHash, relay: RelayId) {
+        let sent = self.selected(hash);
+        let has_moved = sent.payee.is_some_and(|payee| payee.relay != relay);
+        if let Some(sealing) = sent.sealing().filter(|_| has_moved) {
+            sent.origin = Origin::Redirected(sealing, relay);
+        }
+    }
+
+    #[must_use]
+    pub fn save(&mut self, hash: &PaymentHash, margins: Margins) -> Option<Event> {
+        let sent = self.0.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued)?;
+        sent.stage = OutgoingStage::Saved;
+        let (id, fee, expiry) = (sent.id, sent.fee, sent.face.expiry);
+        Some(Event::Saved { id, hash: *hash, expiry, cutoff: margins.cutoff(expiry), fee })
+    }
+
+    #[must_use]
+    pub fn reject(&mut self, hash: &PaymentHash, reason: Rejection) -> Option<Event> {
+        let sent = self.0.edit(hash)?;
+        sent.stage = OutgoingStage::Rejected(reason);
+        let id = sent.id;
+        self.0.finish(hash);
+        Some(Event::Rejected { id, reason })
+    }
+
+    /// Keeps the relay's word of a refund until the money is safe. Gives the payment's stage.
+    pub fn hear(&mut self, outcome: Outcome) -> Option<OutgoingStage> {
+        let sent = self.0.edit(&outcome.ending.hash())?;
+        let is_refund = !matches!(outcome.ending, Ending::Delivered(_));
+        if is_refund && sent.is_undecided() && sent.delivery().is_none() {
+            sent.outcome = Some(outcome);
+        }
+        Some(sent.stage)
+    }
+
+    /// Keeps the proof of a delivery, which shows so far only that the payment was saved.
+    #[must_use]
+    pub fn hear_delivery(
+        &mut self,
+        preimage: &Preimage,
+        decided: Height,
+        margins: Margins,
+    ) -> Option<Event> {
+        let hash = preimage.hash();
+        let saved = self.save(&hash, margins);
+        if let Some(sent) =
+            self.0.edit(&hash).filter(|it| it.is_undecided() && it.delivery().is_none())
+        {
+            sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
+        }
+        saved
+    }
+
+    /// `None` unless it has been heard of, and not yet shown.
+    #[must_use]
+    pub fn deliver(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let sent = self.0.edit(hash).filter(|sent| sent.is_undecided())?;
+        let (_, decided) = sent.delivery()?;
+        sent.stage = OutgoingStage::Delivered { decided };
+        Some(Event::Delivered { id: sent.id, decided })
+    }
+
+    /// The phone has signed `state`, or the chain has shown it, and it gives the hold back.
+    pub fn prove_return(&mut self, hash: &PaymentHash, state: StateNumber) {
+        self.0.edit(hash).into_iter().for_each(|sent| sent.back_from = Some(state));
+    }
+
+    /// The update that gives the hold back is complete.
+    pub fn return_hold(&mut self, hash: &PaymentHash, last_state: StateNumber, decided: Height) {
+        let Some(sent) = self.0.edit(hash) else { return };
+        if !sent.is_undecided() {
+            return self.0.finish(hash);
+        }
+        sent.returned_after = Some(last_state);
+        sent.outcome.get_or_insert(Outcome { ending: Ending::Refunded(*hash), decided });
+    }
+
+    pub fn make_safe(&mut self, hash: &PaymentHash) {
+        let sent = self.selected(hash);
+        (sent.safe, sent.back_from) = (true, sent.back_from.or(Some(0)));
+    }
+
+    pub fn lose_sight_of_hold(&mut self, hash: &PaymentHash) {
+        let sent = self.selected(hash);
+        (sent.safe, sent.back_from) = (true, None);
+    }
+
+    /// One that is in doubt stays open until its relay has the refund token.
+    #[must_use]
+    pub fn refund(
+        &mut self,
+        Outcome { ending, decided }: Outcome,
+        margins: Margins,
+    ) -> [Option<Event>; 2] {
+        let hash = ending.hash();
+        let saved = self.save(&hash, margins);
+        let sent = self.selected(&hash);
+        sent.stage = OutgoingStage::Refunded { decided };
+        let refunded = Event::Refunded { id: sent.id, decided };
+        if !matches!(ending, Ending::RefundedInDoubt(_)) {
+            self.0.finish(&hash);
+        }
+        [saved, Some(refunded)]
+    }
+
+    /// Nothing more is to be done for a payment that is decided.
+    pub fn finish(&mut self, hash: &PaymentHash) {
+        self.0.finish(hash);
+    }
+
+    /// One that is undecided ends as *elsewhere*.
+    pub fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
+        let undecided = self.0.edit(hash).filter(|sent| sent.is_undecided());
+        undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
+        self.0.finish(hash);
+    }
+
+    /// Takes in one that only a backup knows.
+    pub fn recover(
+        &mut self,
+        number: u64,
+        terms: Terms,
+        origin: Origin,
+        back_from: Option<StateNumber>,
+    ) {
+        let hash = terms.face.hash;
+        self.0.add(hash, number, Outgoing { origin, back_from, ..terms.queued() });
+        self.0.note_restored(&hash);
+    }
+
+    pub fn recall(&mut self, number: u64, sent: Outgoing, is_open: bool) {
+        self.0.recall(sent.face.hash, number, sent, is_open);
+    }
+
+    /// Ends one that is undecided as the diary has it, since a later copy has seen that.
+    #[must_use]
+    pub fn end_as(&mut self, ended: Outgoing) -> Option<Event> {
+        let (id, hash, sent) = (ended.id, ended.face.hash, self.selected(&ended.face.hash));
+        *sent = Outgoing { payee: sent.payee, origin: sent.origin, line: sent.line, ..ended };
+        let event = match sent.stage {
+            OutgoingStage::Delivered { decided } => Some(Event::Delivered { id, decided }),
+            OutgoingStage::Refunded { decided } => Some(Event::Refunded { id, decided }),
+            OutgoingStage::Rejected(reason) => Some(Event::Rejected { id, reason }),
+            OutgoingStage::Queued | OutgoingStage::Saved | OutgoingStage::Elsewhere => None,
+        };
+        self.0.finish(&hash);
+        event
+    }
+
+    pub fn take_restored(&mut self) -> Vec<Outgoing> {
+        self.0.take_restored()
+    }
+
+    /// For one that has not been stored yet.
+    pub fn discard(&mut self, hash: &PaymentHash) {
+        self.0.discard(hash, |sent| sent.face.hash == *hash);
+    }
+
+    /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.
+    pub fn rejoin(&mut self, hash: &PaymentHash, line: Line, back_from: Option<StateNumber>) {
+        let sent = self.selected(hash);
+        // The chain is read again for what the file alone could not prove.
+        let has_moved = std::mem::replace(&mut sent.line, line) != line;
+        let is_refunded = matches!(sent.stage, OutgoingStage::Refunded { .. });
+        if !is_refunded && (has_moved || sent.back_from.is_none()) {
+            (sent.safe, sent.back_from) = (false, None);
+        }
+        sent.back_from = sent.back_from.or(back_from);
+    }
+
+    /// Its hold has gone into a splice that a restored wallet knows as `line`.
+    pub fn carry_over(&mut self, hash: &PaymentHash, line: Line) {
+        self.selected(hash).line = line;
+    }
+
+    /// A splice starts again at state 0, with all that the old channel had returned.
+    pub fn count_states_afresh(&mut self, line: Line) {
+        for hash in self.select(|it| it.line == line && it.back_from.is_some()) {
+            self.prove_return(&hash, 0);
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        self.iter().try_for_each(|sent| {
+            let is_over =
+                matches!(sent.stage, OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere);
+            holds(!is_over, "a payment that is rejected or elsewhere is finished")?;
+            sent.check()
+        })
+    }
+
+    pub fn lookups(&self) -> Vec<Bucket> {
+        let queued = self.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
+        let payees = queued.filter_map(|sent| sent.payee);
+        let buckets: BTreeSet<_> =
+            payees.map(|payee| Bucket::of(&payee.identity_key, payee.relay)).collect();
+        buckets.into_iter().take(MAX_LOOKUPS).collect()
+    }
+
+    pub fn unsaved_in(&self, state: &State) -> Vec<PaymentHash> {
+        self.select(|sent| {
+            sent.stage == OutgoingStage::Queued
+                && sent.outcome.is_none()
+                && state.lock(&sent.face.hash).is_some()
+        })
+    }
+
+    pub fn show_rejected(&mut self, hash: &PaymentHash, reason: Rejection, effects: &mut Effects) {
+        effects.emit_all(self.reject(hash, reason));
+    }
+}
+
+fn direction(sent: Outgoing) -> Direction {
+    Direction::Outgoing(Box::new(sent))
+}

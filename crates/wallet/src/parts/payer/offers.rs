@@ -1,0 +1,109 @@
+//! What one session has offered, and what it has been told of the outcomes.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::Changes;
+
+use crate::invariants::{Broken, holds};
+use crate::parts::payer::OutgoingPayments;
+use crate::parts::payer::pace::Pace;
+
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// Offered in this session, and not yet in a complete update.
+    standing: BTreeSet<PaymentHash>,
+    /// The payments whose outcome the relay has told in its greeting.
+    told: BTreeSet<PaymentHash>,
+    /// Delivered since the greeting. A busy relay leaves their holds for its next update.
+    lingering: BTreeSet<PaymentHash>,
+    /// The relay has outcomes that it has yet to tell.
+    has_more_outcomes: bool,
+    /// The standing holds whose outcome it has told in this session.
+    ended: BTreeSet<PaymentHash>,
+    pace: Pace,
+}
+
+impl Offers {
+    pub fn has_more_outcomes(&self) -> bool {
+        self.has_more_outcomes
+    }
+
+    pub fn expect_more_outcomes(&mut self, has_more: bool) {
+        self.has_more_outcomes = has_more;
+    }
+
+    pub fn note_ended(&mut self, hash: PaymentHash) {
+        self.ended.insert(hash);
+    }
+
+    /// Whether the relay leaves a hold to a later portion, though the phone may know its outcome.
+    pub fn is_put_off(&self, hash: &PaymentHash) -> bool {
+        self.has_more_outcomes && !self.ended.contains(hash)
+    }
+
+    /// How many may stand.
+    pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
+        self.pace.most(dial_took_ms, has_letters)
+    }
+
+    /// Tells whether a ping is to time it.
+    pub fn on_full_batch(&mut self, now_ms: u64, round_trip_ms: u64) -> bool {
+        self.pace.on_sent(self.standing.len(), now_ms, round_trip_ms)
+    }
+
+    pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
+        self.pace.on_pong(pinged_ms, now_ms);
+    }
+
+    pub fn standing(&self) -> &BTreeSet<PaymentHash> {
+        &self.standing
+    }
+
+    pub fn make(&mut self, hash: PaymentHash) {
+        self.standing.insert(hash);
+    }
+
+    /// Tells whether it stood.
+    pub fn forget(&mut self, hash: &PaymentHash) -> bool {
+        self.standing.remove(hash)
+    }
+
+    pub fn on_update(&mut self, changes: &Changes) {
+        changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
+        for hash in changes.resolved() {
+            self.lingering.remove(&hash);
+            self.ended.remove(&hash);
+        }
+    }
+
+    /// They are made again in the spliced channel.
+    pub fn switch_channel(&mut self) {
+        self.standing.clear();
+    }
+
+    pub fn note_told(&mut self, hash: PaymentHash) {
+        self.told.insert(hash);
+    }
+
+    pub fn end_greeting(&mut self) -> BTreeSet<PaymentHash> {
+        std::mem::take(&mut self.told)
+    }
+
+    pub fn let_linger(&mut self, hash: PaymentHash) {
+        self.lingering.insert(hash);
+    }
+
+    pub fn lingers(&self, hash: &PaymentHash) -> bool {
+        self.lingering.contains(hash)
+    }
+
+    pub fn check(&self, is_welcomed: bool, outgoing: &OutgoingPayments) -> Result<(), Broken> {
+        holds(!is_welcomed || self.told.is_empty(), "the welcome ends what a greeting tells")?;
+        holds(is_welcomed || self.lingering.is_empty(), "no hold lingers before the welcome")?;
+        let mut offered = self.standing.iter().filter_map(|hash| outgoing.get(hash));
+        holds(offered.all(|sent| sent.face.expiry > 0), "an offer has an expiry")?;
+        let mut lingering = self.lingering.iter().filter_map(|hash| outgoing.get(hash));
+        holds(lingering.all(|sent| sent.outcome.is_some()), "only a decided payment's hold lingers")
+    }
+}

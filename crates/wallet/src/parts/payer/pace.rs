@@ -1,0 +1,59 @@
+//! How many offers may stand at once, so that a long outbox goes in updates that each finish soon.
+
+use tallyfern_wire::limits::MAX_BATCH;
+
+use crate::timing::{LEAST_TOOK_MS, NARROW_DIAL_MS, OFFER_BATCH_MS};
+
+/// At 8 kbit/s they take about that long.
+const LEAST_OFFERS: usize = 12;
+/// A slow dial does not show that the link is narrow too. Beside letters, nothing is risked on that.
+const FIRST_OFFERS: usize = 2 * LEAST_OFFERS;
+/// A dial and its answer are about as long as this many offers.
+const DIAL_OFFERS: usize = 4;
+/// While a payment is coming in on a slow link, a batch is this many times smaller.
+const BESIDE_LETTERS: usize = 3;
+/// Unless the link has been timed at this many.
+const WIDE_OFFERS: usize = 60;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// `None` until a batch has been timed.
+    offers: Option<usize>,
+    timed: Option<Batch>,
+}
+
+struct Batch {
+    offers: usize,
+    sent_ms: u64,
+    round_trip_ms: u64,
+}
+
+impl Pace {
+    pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
+        let first = if has_letters { LEAST_OFFERS } else { FIRST_OFFERS };
+        let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(first));
+        if has_letters && dial_took_ms >= NARROW_DIAL_MS && most < WIDE_OFFERS {
+            most / BESIDE_LETTERS
+        } else {
+            most
+        }
+    }
+
+    /// `offers` stand. Tells whether the batch is to be timed, by a ping behind it.
+    pub fn on_sent(&mut self, offers: usize, sent_ms: u64, round_trip_ms: u64) -> bool {
+        let is_timed = self.timed.is_none();
+        self.timed.get_or_insert(Batch { offers, sent_ms, round_trip_ms });
+        is_timed
+    }
+
+    /// The relay has answered a ping of `pinged_ms`.
+    pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
+        let Some(batch) = self.timed.take_if(|it| it.sent_ms <= pinged_ms) else { return };
+        let took_ms = now_ms.saturating_sub(batch.sent_ms + batch.round_trip_ms);
+        self.offers = Some(in_a_batch(batch.offers, took_ms.max(LEAST_TOOK_MS)));
+    }
+}
+
+fn in_a_batch(offers: usize, took_ms: u64) -> usize {
+    (offers * OFFER_BATCH_MS as usize / took_ms.max(1) as usize).clamp(LEAST_OFFERS, MAX_BATCH)
+}

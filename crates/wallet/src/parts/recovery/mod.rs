@@ -1,0 +1,156 @@
+//! How far a restore from the words has come (R8).
+
+pub(crate) mod backup_fetch;
+pub(crate) mod backup_starts;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::backup::Generation;
+use tallyfern_wire::{Height, RelayId};
+
+use crate::parts::relays::spend_try;
+use crate::parts::stored::Stored;
+
+/// A retired relay may be gone for good. Any other is asked until it answers.
+pub(crate) const RETIRED_TRIES: u8 = 64;
+/// By which a generation counts on from the last.
+pub(crate) const MAX_STEP: u64 = 1 << 16;
+/// Puts generations above those of 0.4.0, which were the clock's milliseconds.
+pub(crate) const CLOCK_ERA_BLOCKS: Height = 1024;
+const PAGE_KEYS: u32 = 64;
+/// Past the last index that a relay has named, in case one that knew more is gone.
+const SPARE_KEYS: u32 = 32;
+/// The first this many are looked at, and as many up to each named index. Only a lie leaves a gap.
+const END_KEYS: u32 = 8192;
+
+pub(crate) type Recovery = Stored<RecoveryRecord>;
+
+pub(crate) struct RecoveryRecord {
+    pub restore: Option<Restore>,
+    /// A restored wallet has yet to look for its coins.
+    pub scans: bool,
+    /// Relays that have yet to give a restored wallet their backup, likewise.
+    pub unasked: BTreeMap<RelayId, u8>,
+    /// The channel index that the look for coins has reached.
+    pub scanned: u32,
+    /// The last index that each relay has named. Any of them may be a lie, so the look takes in all.
+    pub named_indexes: BTreeMap<RelayId, u32>,
+    /// 0 until the words are restored, and higher with each restore.
+    pub generation: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Restore {
+    /// A generation needs the chain's height, which comes with the first coverage.
+    pub has_generation: bool,
+    /// The last relay that knew the phone.
+    pub known_at: Option<RelayId>,
+}
+
+impl Recovery {
+    pub fn unasked_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.unasked.keys().copied()
+    }
+
+    /// The diary shows the generations that relays may be unable to tell of.
+    pub fn count_generations_from(&mut self, last: u64) {
+        if self.awaits_generation() {
+            self.edit().generation = last.max(self.generation);
+        }
+    }
+
+    /// The height of the last restore, once that has stopped waiting for relays.
+    pub fn restored_at(&self) -> Option<Height> {
+        let blocks = (self.generation >> 32) as Height;
+        self.restore.is_none().then(|| blocks.saturating_sub(CLOCK_ERA_BLOCKS))
+    }
+
+    pub fn awaits_generation(&self) -> bool {
+        self.restore.as_ref().is_some_and(|it| !it.has_generation)
+    }
+
+    pub fn ask_later(&mut self, relay: RelayId) {
+        self.edit().unasked.insert(relay, RETIRED_TRIES);
+    }
+
+    pub fn start_scan(&mut self) {
+        let record = self.edit();
+        (record.scans, record.scanned) = (true, 0);
+    }
+
+    /// An earlier phone can close its channel at any time, and a silent relay does not tell of it.
+    pub fn scan_again(&mut self) {
+        if self.generation > 0 && self.restore.is_none() && !self.scans {
+            self.start_scan();
+        }
+    }
+
+    /// The channel indexes to look at next.
+    pub fn page_to_scan(&self) -> Range<u32> {
+        let first = self.scanned;
+        first..first + if self.scans { PAGE_KEYS } else { 0 }
+    }
+
+    pub fn spend_try(&mut self, relay: RelayId) {
+        spend_try(&mut self.edit().unasked, relay);
+    }
+
+    pub fn ask_nobody(&mut self) {
+        self.edit().unasked.clear();
+    }
+
+    /// A restore that `is_written` down has been overtaken, and ends. Any other takes a new generation.
+    pub fn on_later_generation(&mut self, later: Generation, is_written: bool) {
+        let record = self.edit();
+        // A restore that has read this one's page counts on from it, and so is the later of the two.
+        if is_written && later.number - record.generation <= MAX_STEP {
+            record.restore = None;
+        }
+        record.generation = later.number;
+        record.restore.iter_mut().for_each(|it| it.has_generation = false);
+    }
+
+    /// Takes `number`, or goes a `step` past the last generation if that is no lower.
+    pub fn begin_generation(&mut self, number: u64, step: u64) {
+        let record = self.edit();
+        let last = record.generation;
+        record.generation = if number > last { number } else { last.saturating_add(step) };
+        record.restore.iter_mut().for_each(|it| it.has_generation = true);
+    }
+
+    pub fn begin(&mut self, known_at: Option<RelayId>) {
+        self.edit().restore = Some(Restore { has_generation: false, known_at });
+    }
+
+    /// Outside a restore it changes nothing.
+    pub fn find_at(&mut self, relay: RelayId) {
+        self.edit().restore.iter_mut().for_each(|it| it.known_at = Some(relay));
+    }
+
+    pub fn finish(&mut self) {
+        self.edit().restore = None;
+    }
+
+    /// `named` is the last channel index that the relay knows of.
+    pub fn on_backup(&mut self, relay: RelayId, named: Option<u32>) {
+        self.edit().unasked.remove(&relay);
+        self.edit().named_indexes.extend(named.map(|index| (relay, index)));
+    }
+
+    /// Moves the look for coins past `page`, or ends it.
+    pub fn on_page_scanned(&mut self, page: &Range<u32>, next_channel: u32) {
+        let record = self.edit();
+        let ends = record.named_indexes.values().map(|it| it + 1).chain([next_channel]);
+        let next_end = ends.filter(|end| page.end < end + SPARE_KEYS).min();
+        let last_ones = next_end.map_or(0, |end| end.saturating_sub(END_KEYS));
+        record.scanned = if page.end < END_KEYS { page.end } else { page.end.max(last_ones) };
+        record.scans = next_end.is_some();
+    }
+
+    #[cfg(test)]
+    pub fn set_generation(&mut self, generation: u64) {
+        self.edit().generation = generation;
+    }
+}

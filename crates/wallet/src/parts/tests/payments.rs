@@ -1,0 +1,66 @@
+//! The payer's and the payee's open payments.
+
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::{PaymentHash, Preimage, RelayId};
+
+use super::{SEED, parts_at};
+use crate::io::Event;
+use crate::parts::payee::{IncomingPayments, Progress};
+use crate::parts::payer::{OutgoingPayments, Terms};
+use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::orders::{Order, PayError};
+use crate::records::outgoing::{Expiry, Origin};
+
+const HASH: PaymentHash = PaymentHash([7; 32]);
+const FACE: Face = Face { hash: HASH, amount: 900, expiry: 50 };
+
+fn claimed() -> Incoming {
+    Incoming {
+        face: FACE,
+        memo: String::new(),
+        stage: IncomingStage::Pending,
+        preimage: Preimage([3; 32]),
+        line: 0,
+        refund_hash: None,
+        settled: false,
+        guarded: false,
+        delivered: false,
+        known_to_relay: false,
+        paid_from: None,
+        paid_until: None,
+    }
+}
+
+#[test]
+fn a_claim_is_received_once_it_is_both_delivered_and_guarded() {
+    let mut incoming = IncomingPayments::default();
+    incoming.load(0, claimed());
+    assert!(!incoming.note(&HASH, Progress::Delivered));
+    assert!(incoming.note(&HASH, Progress::Guarded));
+    assert!(matches!(incoming.receive(&HASH), Some(Event::Received { amount: 900, .. })));
+    assert!(incoming.receive(&HASH).is_none() && incoming.lapse(&HASH).is_none());
+}
+
+#[test]
+fn a_rejected_payment_is_shown_and_written_once() {
+    let (mut outgoing, mut writes) = (OutgoingPayments::default(), Vec::new());
+    let terms = Terms { id: 4, face: FACE, fee: 1, memo: String::new(), line: 0 };
+    outgoing.recover(0, terms, Origin::UnmarkedLabel, None);
+    let events = [(); 2].map(|()| outgoing.reject(&HASH, Rejection::Lapsed));
+    assert!(matches!(events, [Some(Event::Rejected { id: 4, .. }), None]));
+    outgoing.take_writes(&mut writes);
+    outgoing.take_writes(&mut writes);
+    assert!(matches!(&writes[..], [only] if !only.is_open()));
+}
+
+#[test]
+fn an_order_without_a_channel_changes_nothing() {
+    let mut parts = parts_at(RelayId(0));
+    let invoice = Invoice::new(&parts.directory, RelayId(0), &SEED);
+    let order =
+        Order { id: 1, invoice, amount: 9, memo: String::new(), expiry: Expiry::After(2000) };
+    assert_eq!(parts.ordering().pay(order), Err(PayError::NoChannel));
+    assert!(!parts.is_unsaved() && parts.effects.events().is_empty());
+}

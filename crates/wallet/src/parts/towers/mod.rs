@@ -1,0 +1,93 @@
+//! The phone's side of its towers: the height, and the requests that are under way.
+
+pub(crate) mod closed_claims;
+pub(crate) mod direct;
+pub(crate) mod heights;
+pub(crate) mod keys;
+pub(crate) mod requests;
+pub(crate) mod route;
+pub(crate) mod silences;
+
+use tallyfern_wire::{Height, StateNumber};
+
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::io::Output;
+use crate::parts::towers::direct::Direct;
+use crate::parts::towers::heights::KnownHeight;
+use crate::parts::towers::keys::Keys;
+use crate::parts::towers::requests::{Requests, Wait};
+use crate::parts::towers::route::Routing;
+
+/// For one channel and one spell of coverage.
+#[derive(Default)]
+pub(crate) struct Towers {
+    pub routing: Routing,
+    pub requests: Requests,
+    pub height: KnownHeight,
+    pub keys: Keys,
+    pub direct: Direct,
+    /// The last state whose claim record a group has called late.
+    late_claim: Option<StateNumber>,
+}
+
+impl Towers {
+    pub fn has_tower_links(&self) -> bool {
+        self.direct.has_links()
+    }
+
+    /// Towers give a closed channel no height.
+    pub fn note_awake_at(&mut self, tip: Height) {
+        self.height.note_awake_at(tip);
+    }
+
+    pub fn forget_height(&mut self) {
+        self.height.forget();
+    }
+
+    /// The relay's welcome waits a moment for the towers, so without a quorum one is not coming.
+    pub fn give_up_first_question(&mut self, context: &Context) {
+        let waits = self.requests.waits().into_iter();
+        waits
+            .filter(|it| it.1 == Wait::UntilWelcome)
+            .for_each(|(number, _)| self.give_up(number, context));
+    }
+
+    /// The directory has opened or retired a group.
+    pub fn on_regrouping(&mut self) {
+        self.routing.start_over();
+    }
+
+    /// Keys and answers belong to one channel.
+    pub fn forget_towers(&mut self, context: &Context, effects: &mut Effects) {
+        let mut fresh = Towers { requests: self.requests.emptied(), ..Towers::default() };
+        fresh.height.hear_otherwise(context.now_ms());
+        self.height.woke_by().inspect(|&height| fresh.height.note_awake_at(height));
+        let links = std::mem::replace(self, fresh).direct.into_links();
+        links.for_each(|link| effects.output(Output::Close { link }));
+    }
+
+    pub fn give_up(&mut self, number: u32, context: &Context) {
+        let (now_ms, towers) = (context.now_ms(), self);
+        for sent in towers.requests.give_up(number) {
+            towers.routing.on_failure(sent.route, sent.errand.is_upload(), now_ms);
+        }
+    }
+
+    /// It saves the phone a wait that the relay could have made it sit through, and does no more.
+    pub fn on_group_unreached(&mut self, number: u32, context: &Context) {
+        let requests = &mut self.requests;
+        if requests.sent(number).is_some_and(|sent| !sent.route.is_direct()) {
+            requests.call_reserve(number);
+            self.give_up(number, context);
+        }
+    }
+
+    pub fn late_claim(&self) -> Option<StateNumber> {
+        self.late_claim
+    }
+
+    pub fn note_late_claim(&mut self, state: Option<StateNumber>) {
+        self.late_claim = self.late_claim.max(state);
+    }
+}

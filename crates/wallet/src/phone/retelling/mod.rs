@@ -1,0 +1,107 @@
+//! Reading from the stored history what the diary has to be told again.
+
+#[cfg(test)]
+mod tests;
+
+use crate::parts::diary::entry::{Begun, Entry, Progress, Step, is_told};
+use crate::parts::diary::retelling::{Portion, Retelling};
+use crate::phone;
+use crate::phone::{Books, Error, HistoryLine, Store};
+use crate::records::ids::{IdSet, OrderId};
+use crate::records::payment::Direction;
+use crate::wallet::Wallet;
+
+/// Of a file from before 0.7.0. Older lines give only their ids.
+const WHOLE_LINES: u32 = 1000;
+/// A portion fills about one page.
+const PORTION: Portion = Portion { lines: 50, ids: 750, in_a_spell: 64 };
+const SLOW_PORTION: Portion = Portion { lines: 6, ids: 80, in_a_spell: 1 };
+
+impl Retelling {
+    /// Gives the next entries, and what is left after them.
+    fn read(self, store: &Store, portion: Portion) -> Result<(Vec<Entry>, Option<Self>), Error> {
+        let entry_of = |ids: IdSet| Vec::from_iter((!ids.is_empty()).then_some(Entry::Ids(ids)));
+        Ok(match self {
+            Self::Ids { before, lines_before } => {
+                let (lines, next) = finished_lines(store, before, portion.ids)?;
+                let whole = Self::Lines { before: lines_before, left: WHOLE_LINES };
+                let rest = next.map_or(whole, |before| Self::Ids { before, lines_before });
+                (entry_of(lines.iter().filter_map(id_of).collect()), Some(rest))
+            }
+            Self::Lines { before, left } => {
+                let limit = portion.lines.min(left);
+                let (lines, next) = finished_lines(store, before, limit)?;
+                let rest = next.map(|before| Self::Lines { before, left: left - limit });
+                let entries = lines.into_iter().flat_map(entries_of).collect();
+                (entries, rest.or(Some(Self::PastIds { first: 0 })))
+            }
+            Self::PastIds { first } => {
+                let count = portion.ids as usize;
+                let ids = store.past_ids()?.part(first, count);
+                let rest = (!ids.is_empty()).then_some(Self::PastIds { first: first + count });
+                (entry_of(ids), rest)
+            }
+        })
+    }
+}
+
+impl Wallet {
+    /// Call it before each `poll`. Without it no chapter ends, and towers keep every page.
+    pub(crate) fn retell(&mut self, store: &Store, books: &Books) {
+        let portion =
+            if self.parts.link.slow_round_trip_ms().is_some() { SLOW_PORTION } else { PORTION };
+        let now_ms = self.parts.context.now_ms();
+        while self.parts.backups().keeps_diary()
+            && self.parts.conversation().has_reached_relay()
+            && let Some(retelling) = self.parts.diary.writer.due_retelling()
+            && self.parts.diary_calls.pace.take(portion, now_ms)
+        {
+            // A damaged line must not stop the wallet. The pages that have its id then stay.
+            let Ok((mut entries, rest)) = retelling.read(store, portion) else { return };
+            for entry in &mut entries {
+                if let Entry::Transfer(_, transfer, closed) = entry {
+                    *closed = books.closed_by(transfer, self);
+                }
+            }
+            self.parts.diary.retell(entries, rest);
+        }
+    }
+}
+
+/// With the `before` of the next page, unless this one is empty.
+fn finished_lines(
+    store: &Store,
+    before: u64,
+    limit: u32,
+) -> Result<(Vec<HistoryLine>, Option<u64>), Error> {
+    let mut lines = store.history(Some(before), limit)?;
+    let next = lines.last().map(HistoryLine::number);
+    // Each chapter is told of these as they change, and one that is only queued has used no id.
+    lines.retain(|it| !matches!(it, HistoryLine::Payment(it) if it.payment.is_open()));
+    Ok((lines, next))
+}
+
+fn id_of(line: &HistoryLine) -> Option<OrderId> {
+    match line {
+        HistoryLine::Payment(entry) => entry.payment.order_id().map(OrderId::Payment),
+        HistoryLine::Transfer { transfer, .. } => transfer.id.map(OrderId::Withdrawal),
+    }
+}
+
+fn entries_of(line: HistoryLine) -> Vec<Entry> {
+    match line {
+        HistoryLine::Payment(phone::Entry { created_ms, payment }) => {
+            let (begun, line, step) = match &payment.direction {
+                Direction::Outgoing(it) => (Begun::of_sent(it), it.line, Step::of_sent(it)),
+                Direction::Incoming(it) => (Begun::of_claimed(it), it.line, Step::of_claimed(it)),
+            };
+            vec![
+                Entry::Payment(payment.number, created_ms / 1000, begun),
+                Entry::Progress(payment.number, Progress { line, is_open: false, step }),
+            ]
+        }
+        HistoryLine::Transfer { created_ms, transfer } => Vec::from_iter(
+            is_told(&transfer).then_some(Entry::Transfer(created_ms / 1000, transfer, None)),
+        ),
+    }
+}

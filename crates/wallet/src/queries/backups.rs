@@ -1,0 +1,70 @@
+//! What a restore still waits for, and what the diary has yet to store.
+
+use tallyfern_wire::backup::Generation;
+
+use crate::borrows::BackupsQuery;
+use crate::records::home::Home;
+use crate::records::outgoing::OutgoingStage;
+
+impl BackupsQuery<'_> {
+    pub fn is_fetching_backups(&self) -> bool {
+        let has_failed = |relay| self.backup_fetch.has_failed(relay);
+        self.recovery.unasked_relays().any(|relay| !has_failed(relay))
+    }
+
+    pub fn awaits_backups(&self) -> bool {
+        self.recovery.unasked_relays().any(|it| !self.directory.status(it).has_ended())
+    }
+
+    /// A restore writes nothing until it has a volume of its own.
+    pub fn keeps_diary(&self) -> bool {
+        self.ownership.read_only().is_none() && !self.recovery.awaits_generation()
+    }
+
+    pub fn has_pages_to_store(&self) -> bool {
+        let writer = &self.diary.writer;
+        self.keeps_diary()
+            && writer.ticket().is_some()
+            && !writer.is_written()
+            && !self.diary_calls.courier.is_stuck()
+    }
+
+    /// On a slow link, payments that wait for their turn come before any page but a new channel's.
+    /// Outcomes come in portions from the greeting on, before the link's width is known.
+    pub fn is_link_needed(&self) -> bool {
+        if self.is_reopening_after_restore() {
+            return true;
+        }
+        // Its relay is about to forget it, and a restore would then pay its id again.
+        if self.diary.writer.lacks_delivered_order() {
+            return false;
+        }
+        let session =
+            self.conversation().trading_session().filter(|it| !it.application.is_committed());
+        session.is_some_and(|session| {
+            let has_work = || {
+                !session.inbox.is_empty()
+                    || session.inbox.has_more()
+                    || self.incoming.iter().any(|got| !got.guarded && !got.settled)
+                    || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+            };
+            session.offers.has_more_outcomes()
+                || (self.link.slow_round_trip_ms().is_some() && has_work())
+        })
+    }
+
+    /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.
+    pub fn is_reopening_after_restore(&self) -> bool {
+        self.channels.home.is_none()
+            && (self.recovery.restore.is_some() || self.funds.stays)
+            && self.channels.ended.iter().any(Home::is_restored)
+            && self.diary.writer.has_stored_volume()
+            && self.link.session().is_none_or(|session| !session.application.is_committed())
+    }
+
+    /// Every hello carries it.
+    pub fn generation(&self) -> Option<Generation> {
+        let number = self.recovery.generation;
+        (number > 0).then(|| Generation::new(&self.settings.seed, number))
+    }
+}

@@ -1,0 +1,13 @@
+//! The questions that span several parts. They change nothing.
+
+mod backups;
+mod claims;
+mod closes;
+mod conversation;
+mod features;
+mod heights;
+mod money;
+mod payments;
+mod reorgs;
+mod speed;
+mod standing;

@@ -1,0 +1,30 @@
+//! How long things may take on the phone's link.
+
+use crate::borrows::SpeedQuery;
+use crate::parts::link::connection::{Connection, transfer_ms};
+
+impl SpeedQuery<'_> {
+    /// A restore calls many servers at once, and has no session that could tell how wide its link is.
+    pub fn is_link_unmeasured(&self) -> bool {
+        self.recovery.restore.is_some() || self.backup_fetch.is_calling(self.relays.relay)
+    }
+
+    /// How long an answer that needs `round_trips` may take.
+    pub fn patience_ms(&self, round_trips: u64) -> u64 {
+        let usual = self.link_history.round_trip;
+        self.link.patience_ms(round_trips, usual)
+    }
+
+    /// How long the phone's link may take over sending `bytes`.
+    pub fn transfer_ms(&self, bytes: u64) -> u64 {
+        // A backup comes down meanwhile, and the answers wait behind it.
+        if self.is_link_unmeasured() {
+            return 2 * transfer_ms(bytes, true);
+        }
+        let was_narrow = self.link.is_narrow();
+        transfer_ms(
+            bytes,
+            was_narrow || self.link.connection().is_some_and(Connection::may_be_narrow),
+        )
+    }
+}

@@ -1,0 +1,85 @@
+//! The stored record of a payment that this wallet claims.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Preimage, RefundHash, StateNumber};
+
+use crate::invariants::{Broken, holds};
+use crate::records::home::Line;
+
+/// A receipt proves the amount, and names no state.
+pub(crate) const NO_STATE: StateNumber = StateNumber::MAX;
+
+/// A payment whose preimage the wallet has sent out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub face: Face,
+    pub memo: String,
+    pub stage: IncomingStage,
+    pub(crate) preimage: Preimage,
+    pub(crate) line: Line,
+    /// `None` for a payment that 0.2.0 took from a backup.
+    pub(crate) refund_hash: Option<RefundHash>,
+    /// The money is in this phone's balance, or in its coins on chain.
+    pub(crate) settled: bool,
+    /// Towers or the chain keep the relay from taking the money back.
+    pub(crate) guarded: bool,
+    /// The relay's word, which is not yet shown if the money is not yet guarded.
+    pub(crate) delivered: bool,
+    /// The relay has shown the preimage.
+    pub(crate) known_to_relay: bool,
+    /// The first state known to have the money in this phone's balance (R18), or `NO_STATE`.
+    pub(crate) paid_from: Option<StateNumber>,
+    /// The last such state, if it is later. One after that may have handed the money back.
+    pub(crate) paid_until: Option<StateNumber>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IncomingStage {
+    Pending,
+    Received,
+    /// The payer was refunded.
+    Lapsed,
+    /// This wallet has no proof of how it ended. What the claim paid is kept.
+    Elsewhere,
+}
+
+impl Incoming {
+    /// Whether a phone with these words is known to have claimed this very amount.
+    pub(crate) fn is_vouched(&self) -> bool {
+        self.paid_from.is_some()
+    }
+
+    pub(crate) fn paying_state(&self) -> Option<StateNumber> {
+        self.paid_from.filter(|&state| state != NO_STATE)
+    }
+
+    /// As [`Self::paying_state`], for a wallet that has not seen every update up to `published`.
+    pub(crate) fn paying_state_up_to(&self, published: StateNumber) -> Option<StateNumber> {
+        let is_kept = |from: StateNumber| published <= self.paid_until.unwrap_or(0).max(from);
+        self.paying_state().map(|from| if is_kept(from) { from } else { NO_STATE })
+    }
+
+    /// Whether a phone with these words had gone past `state` for good while it had this claim. It
+    /// signs one state ahead of the one that it can publish, and no further.
+    pub(crate) fn has_outlived(&self, state: StateNumber) -> bool {
+        let signed = self.paying_state().map(|from| from.max(self.paid_until.unwrap_or(0)));
+        signed.is_some_and(|signed| state < signed.saturating_sub(1))
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Broken> {
+        holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")?;
+        holds(
+            self.stage != IncomingStage::Pending || !(self.delivered && self.guarded),
+            "a payment that is delivered and guarded is shown",
+        )
+    }
+}
+
+pub(crate) fn awaits_only_verdict(got: &Incoming) -> bool {
+    got.stage == IncomingStage::Pending && got.settled && got.guarded
+}
+
+pub(crate) fn is_owed_back(got: &Incoming) -> bool {
+    got.stage == IncomingStage::Lapsed && got.settled
+}

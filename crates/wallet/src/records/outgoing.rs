@@ -1,0 +1,177 @@
+//! The stored record of a payment that this wallet makes.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::backup::PAYEE_MARK_BYTES;
+use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::crypto::{Secret, digest};
+use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::payment::{Face, PaymentSecret};
+use tallyfern_wire::phone::{Ending, Outcome, Rejection};
+use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber};
+
+use crate::invariants::{Broken, holds};
+use crate::records::home::Line;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// Blocks from the moment of locking.
+    After(Height),
+    At(Height),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub id: u64,
+    /// `None` for a payment that came back from a backup.
+    pub payee: Option<Payee>,
+    /// Its expiry is 0 until the payment is first offered.
+    pub face: Face,
+    pub fee: Amount,
+    pub memo: String,
+    pub stage: OutgoingStage,
+    pub(crate) line: Line,
+    pub(crate) origin: Origin,
+    /// The relay's word, which is shown once a refund's money is safe, or the diary has a delivery.
+    pub(crate) outcome: Option<Outcome>,
+    /// The last state with the hold, once an update has given the hold back.
+    pub(crate) returned_after: Option<StateNumber>,
+    /// The hold's money is back, and the relay can no longer take it.
+    pub(crate) safe: bool,
+    /// The first state known to have given the hold back. In a restored channel, a `safe` payment
+    /// without it has only left the channel, perhaps as paid (R18).
+    pub(crate) back_from: Option<StateNumber>,
+}
+
+/// The first two are stored as the two cases of an `Option` once were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// A backup whose label does not mark the payee, as up to 0.4.0.
+    UnmarkedLabel,
+    Order(Sealing),
+    Label(PayeeMark),
+    /// An order that was offered for this relay, as its payee had left the invoice's.
+    Redirected(Sealing, RelayId),
+    /// A label that also names the state of this channel in which the payment was offered.
+    LabelInState(PayeeMark, StateNumber),
+}
+
+/// Tells a payee from others, at whichever relay it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PayeeMark([u8; PAYEE_MARK_BYTES]);
+
+impl PayeeMark {
+    pub fn of(payee: &Payee) -> Self {
+        let whole = digest("payee mark", &[&payee.payment_key.0]);
+        Self(*whole.first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// What it takes to offer a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sealing {
+    pub expiry: Expiry,
+    pub ephemeral: Secret,
+    pub secret: PaymentSecret,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutgoingStage {
+    /// In the outbox, or offered and not yet acknowledged.
+    Queued,
+    Saved,
+    Delivered {
+        decided: Height,
+    },
+    Refunded {
+        decided: Height,
+    },
+    Rejected(Rejection),
+    /// This wallet has no proof of how it ended. Nothing is held for it any more.
+    Elsewhere,
+}
+
+impl Outgoing {
+    /// What the payment takes from the balance.
+    pub fn total(&self) -> Amount {
+        self.face.amount + self.fee
+    }
+
+    /// `None` if the wallet cannot tell.
+    pub(crate) fn is_to(&self, payee: &Payee) -> Option<bool> {
+        match self.origin {
+            Origin::Label(mark) | Origin::LabelInState(mark, _) => {
+                Some(mark == PayeeMark::of(payee))
+            }
+            _ => self.payee.map(|it| it.payment_key == payee.payment_key),
+        }
+    }
+
+    pub(crate) fn sealing(&self) -> Option<Sealing> {
+        match self.origin {
+            Origin::Order(sealing) | Origin::Redirected(sealing, _) => Some(sealing),
+            Origin::UnmarkedLabel | Origin::Label(_) | Origin::LabelInState(..) => None,
+        }
+    }
+
+    /// Whether its label shows that `state` is from before its hold, and so has its money.
+    pub(crate) fn is_offered_after(&self, state: StateNumber) -> bool {
+        self.stage == OutgoingStage::Queued
+            && matches!(self.origin, Origin::LabelInState(_, offered_in) if state <= offered_in)
+    }
+
+    /// Where its notice went first.
+    pub(crate) fn payees_relay(&self) -> Option<RelayId> {
+        match self.origin {
+            Origin::Redirected(_, relay) => Some(relay),
+            _ => self.payee.map(|payee| payee.relay),
+        }
+    }
+
+    pub(crate) fn hold(&self) -> Lock {
+        let Face { hash, expiry, .. } = self.face;
+        Lock { hash, amount: self.total(), expiry, offered_by: Side::Guest }
+    }
+
+    /// Its money is back, and only the relay's word is missing.
+    pub(crate) fn awaits_outcome(&self) -> bool {
+        self.is_undecided() && self.safe && self.outcome.is_none()
+    }
+
+    /// The proof that it is delivered and the height of that, whether or not this is shown yet.
+    pub(crate) fn delivery(&self) -> Option<(Preimage, Height)> {
+        let Outcome { ending: Ending::Delivered(preimage), decided } = self.outcome? else {
+            return None;
+        };
+        Some((preimage, decided))
+    }
+
+    pub(crate) fn is_undecided(&self) -> bool {
+        matches!(self.stage, OutgoingStage::Queued | OutgoingStage::Saved)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Broken> {
+        let ending = self.outcome.map(|outcome| outcome.ending);
+        holds(ending.is_none_or(|it| it.hash() == self.face.hash), "an outcome is its payment's")?;
+        holds(
+            self.stage == OutgoingStage::Saved
+                || matches!(self.stage, OutgoingStage::Delivered { .. })
+                    == self.delivery().is_some(),
+            "a payment ends as delivered exactly when its preimage is known",
+        )?;
+        holds(
+            !matches!(self.stage, OutgoingStage::Refunded { .. })
+                || (self.safe && ending.is_some()),
+            "a refund is shown only with its money safe and its outcome told",
+        )?;
+        holds(self.returned_after.is_none() || ending.is_some(), "a returned hold has an outcome")?;
+        let was_saved = matches!(
+            self.stage,
+            OutgoingStage::Saved | OutgoingStage::Delivered { .. } | OutgoingStage::Refunded { .. }
+        );
+        holds(!was_saved || self.face.expiry > 0, "only a payment that was offered is saved")?;
+        holds(
+            self.payee.is_some() == self.sealing().is_some(),
+            "an order has all that its offer takes",
+        )
+    }
+}

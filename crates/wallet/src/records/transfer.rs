@@ -1,0 +1,92 @@
+//! The lines of a history that are not payments.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Amount, upgrade};
+
+use crate::records::address::Address;
+
+const TRANSFER_VERSION: u8 = 2;
+
+/// A wallet's file keeps these, so a new one goes at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferStatus {
+    /// What the wallet had before its history: at a restore, or from an earlier release.
+    BroughtForward,
+    /// Coins were found at the wallet's address.
+    Deposited,
+    /// For taking coins into the channel, or for calling a stuck channel off.
+    ChainFee,
+    Withdrawing,
+    Withdrawn,
+    /// The channel closed before the withdrawal, and no money moved.
+    Cancelled,
+    /// Sent by `leave`.
+    Left,
+    /// The amount can change until the channel has paid out.
+    Closing,
+    Closed,
+    /// A close with a revoked state. The amount is what its penalty won or lost.
+    Penalized,
+    /// Left to another copy of this wallet.
+    Elsewhere,
+    /// What a reorg has undone, or coins that another copy has spent.
+    Reversed,
+    /// A change that no other line explains.
+    Corrected,
+}
+
+impl TransferStatus {
+    pub fn name(self) -> String {
+        match self {
+            Self::BroughtForward => "brought_forward".into(),
+            Self::ChainFee => "chain_fee".into(),
+            _ => format!("{self:?}").to_lowercase(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Its place in the history, among the payments.
+    pub number: u64,
+    /// Of a withdrawal's order.
+    pub id: Option<u64>,
+    pub status: TransferStatus,
+    /// Into the wallet, or if negative out of it.
+    pub amount: i64,
+    pub fee: Amount,
+    pub(crate) to: Option<VerifyKey>,
+}
+
+impl Transfer {
+    /// What it adds to [`super::Holdings::total`].
+    pub fn change(&self) -> i64 {
+        match self.status {
+            TransferStatus::Cancelled => 0,
+            _ => self.amount - self.fee.cast_signed(),
+        }
+    }
+
+    /// Where it was sent.
+    pub fn address(&self) -> Option<Address> {
+        self.to.map(Address)
+    }
+
+    /// A correction, a reversal or a sum brought forward that has come to nothing is taken out of the history.
+    pub fn is_void(&self) -> bool {
+        matches!(
+            self.status,
+            TransferStatus::Corrected | TransferStatus::Reversed | TransferStatus::BroughtForward
+        ) && self.amount == 0
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_versioned(TRANSFER_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        upgrade::decode_versioned(TRANSFER_VERSION, bytes)
+    }
+}

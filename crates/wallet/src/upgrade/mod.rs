@@ -1,0 +1,44 @@
+//! Reading the accounts of earlier releases. The rest of the crate sees only the current layout.
+
+mod layouts;
+
+use tallyfern_wire::codec::DecodeError;
+use tallyfern_wire::upgrade;
+
+use crate::account::{ACCOUNT_VERSION, Account};
+use crate::parts::diary::Diary;
+
+pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
+    let mut account: Account = match bytes {
+        [1, fields @ ..] => layouts::decode_version_1(fields)?,
+        [2, fields @ ..] => layouts::decode_version_2(fields)?,
+        [3, fields @ ..] => layouts::decode_version_3(fields)?,
+        [4, fields @ ..] => layouts::decode_version_4(fields)?,
+        // It lacks only the newest kind of channel.
+        [5, fields @ ..] => upgrade::decode(fields)?,
+        _ => upgrade::decode_versioned(ACCOUNT_VERSION, bytes)?,
+    };
+    if bytes[0] < ACCOUNT_VERSION {
+        account.diary = Diary::of_upgrade(account.next_number);
+    }
+    Ok(account)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::{RelayId, codec};
+
+    use super::*;
+    use crate::parts::tests::parts_at;
+
+    #[test]
+    fn the_last_release_is_told_that_the_account_is_newer_and_older_ones_still_open() {
+        let refusal =
+            codec::decode_versioned::<Account>(6, &parts_at(RelayId(3)).encode_account()).err();
+        assert!(matches!(refusal, Some(DecodeError::Version { .. })));
+        for version in [5, 6] {
+            let bytes = upgrade::encode_versioned(version, &Account::new(RelayId(3)));
+            assert_eq!(decode_account(&bytes).unwrap().relay, RelayId(3));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Where each frame and each of the relay's messages goes.
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::frame;
+use tallyfern_wire::phone::ToPhone;
+
+use crate::io::{LinkId, Output};
+use crate::parts::link::connection::Connection;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    pub(super) fn on_diary_frame(&mut self, link: LinkId, bytes: &[u8]) {
+        self.parts.writing().on_courier_frame(link, bytes);
+        self.parts.reading().on_reader_frame(link, bytes);
+        self.parts.reading().on_later_pages(link, bytes);
+    }
+
+    pub(super) fn on_relay_frame(&mut self, bytes: &[u8]) {
+        let (now_ms, usual) = (self.parts.context.now_ms(), self.parts.link_history.round_trip);
+        let link = self.parts.link.relay_link();
+        if self.parts.link.take_delay(bytes, now_ms) {
+            let left = link.filter(|_| self.parts.link.relay_link().is_none());
+            return left
+                .into_iter()
+                .for_each(|link| self.parts.effects.output(Output::Close { link }));
+        }
+        self.parts.link.on_frame(bytes, now_ms, usual);
+        self.parts.offering().adopt_early_offers();
+        let messages = frame::messages(bytes).map_err(|error| error.to_string());
+        let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));
+        self.remember_round_trip();
+        if let Err(cause) = outcome {
+            self.parts.redialling().on_violation(cause);
+        }
+    }
+
+    fn hear(&mut self, message: ToPhone) -> Result<(), String> {
+        if matches!(message, ToPhone::Step(_) | ToPhone::Draft(_) | ToPhone::Invitation) {
+            self.parts.funding().follow_switch();
+        }
+        let (now_ms, is_inert, bustle) = (
+            self.parts.context.now_ms(),
+            self.parts.ownership.is_inert(),
+            self.parts.link_history.bustle,
+        );
+        let Some(connection) = self.parts.link.connection_mut().filter(|_| !is_inert) else {
+            return Ok(());
+        };
+        if message == ToPhone::Pong {
+            connection.on_pong(now_ms);
+        }
+        let ends_greeting = matches!(message, ToPhone::Welcome(_));
+        let new_bustle = match message {
+            ToPhone::Welcome { .. } => bustle.after_welcome(),
+            ToPhone::Letter(_) => bustle.after_letters(connection.count_letter()),
+            _ => bustle,
+        };
+        if new_bustle != bustle {
+            self.parts.link_history.note_bustle(new_bustle);
+        }
+        self.on_message(message).map_err(|violation| violation.to_string())?;
+        if ends_greeting {
+            self.parts.opening().weigh_invitation();
+        }
+        Ok(())
+    }
+
+    fn remember_round_trip(&mut self) {
+        let measured_ms = self.parts.link.connection().map(Connection::round_trip_ms);
+        if let Some(new) =
+            measured_ms.and_then(|ms| self.parts.link_history.round_trip.replaced_by(ms))
+        {
+            self.parts.link_history.note_round_trip(new);
+        }
+    }
+
+    fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
+        match message {
+            ToPhone::Directory(signed) => return self.parts.learning().on_directory(&signed),
+            ToPhone::BackupPart(_) | ToPhone::BackupResumed => {
+                return Err(Violation("a backup that was not asked for"));
+            }
+            ToPhone::Welcome(status) => self.parts.greeting().on_welcome(status),
+            ToPhone::Outcome(outcome) => self.parts.paying().on_outcome(outcome),
+            ToPhone::Deliveries(all) => self.parts.paying().on_deliveries(all),
+            ToPhone::Verdict(hash, verdict) => self.parts.receiving().on_verdict(hash, verdict),
+            ToPhone::Revealed(preimage) => self.parts.receiving().on_revealed(&preimage),
+            ToPhone::Unclaimed(hash) => self.parts.inquiring().on_unclaimed(&hash),
+            ToPhone::LockedLetter(hash, letter) => {
+                self.parts.unlocking().on_locked_letter(hash, letter.as_deref())
+            }
+            ToPhone::Waivers(given) => self.parts.inquiring().on_waivers(given),
+            ToPhone::TokenStored(hash) => self.parts.paying().on_token_stored(&hash),
+            ToPhone::Forgotten(hash) => self.parts.paying().on_forgotten(&hash),
+            ToPhone::Pong if self.parts.conversation().is_visiting() => {
+                self.parts.visiting().complete_visit()
+            }
+            ToPhone::Pong | ToPhone::LongFrame(_) | ToPhone::Busy(_) | ToPhone::ComeBack(_) => {}
+            ToPhone::PageAttestation { request, tower, attestation } => {
+                self.parts.writing().on_page_attestation(request, tower, &attestation)
+            }
+            ToPhone::PageUncarried(request) => {
+                self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
+            }
+            ToPhone::Halted => self.parts.abandoning().on_relay_halted(),
+            ToPhone::ReportedUnclaimed(by, hash, expiry) => {
+                self.parts.abandoning().on_report(by, hash, expiry)
+            }
+            ToPhone::Superseded(later) => {
+                return self.parts.recovering().on_later_generation(later);
+            }
+            ToPhone::Stale(last) => {
+                self.parts.attempts.skip(&mut self.parts.reserved_attempts, last);
+                self.parts.redialling().hang_up();
+            }
+            ToPhone::LookAgain(_) if self.parts.conversation().is_visiting() => {
+                self.parts.link.talk().expect_news()
+            }
+            ToPhone::MoreLetters(more) if self.parts.conversation().is_visiting() => {
+                self.parts.visits.note_letters_behind(more)
+            }
+            // An earlier relay has no say on the current channel.
+            _ if self.parts.conversation().is_visiting() => {}
+            ToPhone::Features(features) => self.parts.link.talk().waking.on_features(features),
+            ToPhone::WakeTokenStored => self.parts.waking().on_wake_token_stored(),
+            ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
+            ToPhone::LastRevoked(state, secret) => {
+                self.parts.greeting().on_last_revoked(state, secret)
+            }
+            ToPhone::Ticket(ticket) => self.parts.link.talk().application.keep_ticket(*ticket),
+            ToPhone::Open(message) => return self.parts.opening().on_open(*message),
+            ToPhone::OpenRefused(reason) => self.parts.opening().on_open_refused(&reason),
+            ToPhone::Invitation => self.parts.link.talk().application.invite(),
+            // Another copy of the wallet has spliced the channel.
+            ToPhone::LastSecret(_) if self.parts.channels.next.is_none() => {
+                self.parts.suspecting().suspect_close()
+            }
+            ToPhone::LastSecret(secret) => {
+                self.parts.link.talk().application.keep_last_secret(secret)
+            }
+            ToPhone::Farewell(payout, signature) => {
+                return self.parts.funding().on_farewell(payout, signature);
+            }
+            ToPhone::Closing => self.parts.closing().begin_closing(false),
+            ToPhone::Step(step) => return self.parts.updating().on_relays_step(*step),
+            ToPhone::Draft(step) => return self.parts.updating().on_draft(*step),
+            ToPhone::Saved(state) => self.parts.offering().on_saved(state),
+            ToPhone::Rejected(hash, reason) => self.parts.offering().on_rejected(hash, reason),
+            ToPhone::Forwarding(record) => return self.parts.link.talk().lookups.keep(*record),
+            ToPhone::Bucket(bucket, version) => {
+                return self.parts.link.talk().lookups.set_version(bucket, version);
+            }
+            ToPhone::LookAgain(hash) => drop(self.parts.link.talk().offers.forget(&hash)),
+            ToPhone::MoveStored => self.parts.announcing().on_move_stored(),
+            ToPhone::Letter(letter) => return self.parts.claiming().on_letter(&letter),
+            ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),
+            ToPhone::MoreOutcomes(more) => self.parts.link.talk().offers.expect_more_outcomes(more),
+            ToPhone::LetterWithdrawn(hash) => drop(self.parts.link.talk().inbox.withdraw(&hash)),
+            ToPhone::Unreached(request) => {
+                self.parts.towers.on_group_unreached(request, &self.parts.context)
+            }
+            ToPhone::Attestation { request, tower, attestation } => {
+                self.parts.attesting().on_attestation(request, tower, &attestation)
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! The root. It routes each input, and fixes the order of a turn.
+
+mod checks;
+mod frames;
+mod orders;
+mod progress;
+mod questions;
+mod status;
+mod storing;
+
+use tallyfern_wire::PaymentHash;
+
+use crate::io::{Input, Turn};
+use crate::parts::Parts;
+
+/// One phone's logic, with no clock, socket or disk. The crate's page shows how to drive it.
+pub struct Wallet {
+    pub(crate) parts: Parts,
+}
+
+impl Wallet {
+    /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
+    pub fn handle(&mut self, now_ms: u64, input: Input) {
+        self.parts.context.set_time(now_ms);
+        match input {
+            Input::Online if self.parts.context.is_online() => {}
+            Input::Online => self.start_coverage(),
+            Input::Offline => self.parts.end_coverage(),
+            _ if !self.parts.context.is_online() => {}
+            Input::Chain(_) if self.parts.ownership.is_inert() => {
+                self.parts.watching().on_chain_answer(None)
+            }
+            _ if self.parts.ownership.is_inert() => {}
+            Input::Frame { link, bytes } if self.parts.link.is_relay_link(link) => {
+                self.on_relay_frame(&bytes)
+            }
+            Input::Frame { link, bytes } if self.parts.backup_fetch.has_link(link) => {
+                self.parts.fetching().on_backup_frame(link, &bytes)
+            }
+            Input::Frame { link, bytes } if self.parts.directory_lookup.has_link(link) => {
+                self.parts.locating().on_source_frame(link, &bytes)
+            }
+            Input::Frame { link, bytes } if self.parts.closed_claims.has_link(link) => {
+                self.parts.guarding().on_closed_claim_frame(link, &bytes)
+            }
+            Input::Frame { link, bytes } if self.parts.diary_calls.has_link(link) => {
+                self.on_diary_frame(link, &bytes)
+            }
+            Input::Frame { link, bytes } => self.parts.attesting().on_tower_frame(link, &bytes),
+            Input::Closed { link } if self.parts.link.is_relay_link(link) => {
+                self.parts.redialling().lose_link()
+            }
+            Input::Closed { link } if self.parts.backup_fetch.has_link(link) => {
+                self.parts.fetching().fail_call(link)
+            }
+            Input::Closed { link } if self.parts.directory_lookup.has_link(link) => {
+                self.parts.directory_lookup.on_source_closed(link)
+            }
+            Input::Closed { link } if self.parts.closed_claims.has_link(link) => {
+                self.parts.closed_claims.on_closed(link)
+            }
+            Input::Closed { link } if self.parts.diary_calls.has_link(link) => {
+                self.parts.diary_calls.on_closed(link, &self.parts.directory, now_ms)
+            }
+            Input::Closed { link } => self.parts.attesting().on_tower_closed(link),
+            Input::Chain(answer) => self.parts.watching().on_chain_answer(answer),
+        }
+    }
+
+    /// Does all that is due. Call it after `handle`, `open`, `pay` and `close`, and at `wake_at_ms`.
+    /// The wallet keeps no finished payment, so `is_received` tells whether a stored one has that
+    /// `Payment::repeat_key`. If it fails, drop the wallet.
+    pub fn poll<E>(
+        &mut self,
+        now_ms: u64,
+        is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<Turn, E> {
+        self.parts.declining().decline_repeats(is_received)?;
+        Ok(self.take_turn(now_ms))
+    }
+
+    pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
+        self.parts.context.set_time(now_ms);
+        if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
+            self.parts.funding().finish_splice();
+            // A wallet that hands over in this turn does not advance, and its heir inherits the debt.
+            if self.parts.ownership.named_heir().is_some() {
+                self.parts.visiting().owe_visits();
+            }
+        }
+        self.parts.bequeathing().finish_handover();
+        if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
+            self.advance();
+        }
+        if self.parts.ownership.is_inert() {
+            self.parts.redialling().fall_silent();
+        }
+        let is_unsaved = self.parts.is_unsaved();
+        self.parts.noting().note_in_diary(is_unsaved);
+        let mut turn = self.parts.effects.take_turn();
+        if self.parts.ownership.is_disowned {
+            return turn;
+        }
+        self.parts.recovering().note_shown_payments();
+        self.parts.outgoing.take_writes(&mut turn.payments);
+        self.parts.incoming.take_writes(&mut turn.payments);
+        self.parts.diary.end_in_diary(&turn.payments);
+        self.store_account(&mut turn);
+        turn
+    }
+
+    /// The steps of a turn. Each sees what those before it have changed.
+    fn advance(&mut self) {
+        // 1. Take in what has arrived, and let a restore go on. Its end decides the relay.
+        self.parts.unlocking().take_locked_letters();
+        self.parts.reading().read_diary();
+        self.parts.recovering().advance_recovery();
+
+        // 2. Choose the relay, and keep a link to it.
+        self.parts.choosing().choose_relay();
+        self.parts.dialling().keep_link();
+        self.parts.locating().look_up_directory();
+
+        // 3. Begin any close that is due, so that nothing below signs in that channel.
+        self.parts.abandoning().leave_abandoned_relays();
+        self.parts.closing().close_if_due();
+        self.parts.reading().ask_for_later_pages();
+
+        // 4. Answer claim locks and drafts. The towers come next, as both leave records owed to them.
+        self.parts.claiming().decide_claims();
+        self.parts.vouching().leave_claim_receipts();
+        self.parts.vouching().vouch_for_ended_claims();
+        self.parts.receiving().time_verdicts();
+        self.parts.updating().answer_draft();
+        self.parts.consulting().consult_towers();
+
+        // 5. Ask for the next update. The guess comes last, as it covers the offers.
+        self.parts.claiming().release_letters();
+        self.parts.offering().remember_height();
+        self.parts.paying().drop_lapsed_offers();
+        self.parts.offering().offer_payments();
+        self.parts.presigning().presign();
+
+        // 6. Ask the relay for anything else.
+        self.parts.opening().apply_for_channel();
+        self.parts.announcing().announce_move();
+        self.parts.waking().leave_wake_token();
+        self.parts.funding().ask_to_leave();
+        self.parts.inquiring().ask_for_news();
+
+        // 7. End the payments that will get no more news, and plan the calls to other relays.
+        self.parts.paying().end_unproved_refunds();
+        self.parts.yielding().leave_news_to_successor();
+        self.parts.visiting().owe_visits();
+        self.parts.visiting().revisit();
+        self.parts.fetching().fetch_backups();
+
+        // 8. Ask the chain about all of the above, and tell the diary.
+        self.parts.watching().watch_chain();
+        let is_unsaved = self.parts.is_unsaved();
+        self.parts.writing().write_diary(is_unsaved);
+
+        // 9. Send all that the turn has said to the relay together.
+        self.parts.redialling().flush_link();
+    }
+
+    fn start_coverage(&mut self) {
+        let was_silent = self.parts.patience.waited_ms > 0;
+        self.parts.begin_coverage(was_silent);
+        self.parts.visiting().plan_visits();
+        if was_silent {
+            self.parts.visiting().put_visits_off_at_times();
+        }
+        self.parts.scanning().scan_for_silent_relays();
+    }
+}

@@ -1,0 +1,131 @@
+//! The calls that change the wallet. Each goes to one handler or part.
+
+use std::ops::Range;
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Amount, Tag};
+
+use crate::parts::link::waking::WakeToken;
+use crate::records::custody::{HandoverError, Heir, ReadOnly};
+use crate::records::mark::Mark;
+use crate::records::orders::{CloseError, FundsError, OpenError, Opening, Order, PayError};
+use crate::records::outgoing::Outgoing;
+use crate::records::transfer::Transfer;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    /// A number that no hello of this wallet's has had.
+    pub fn next_attempt(&mut self) -> u64 {
+        self.parts.attempts.take(&mut self.parts.reserved_attempts)
+    }
+
+    /// Publishes the current state. The balance then waits out the penalty window, while the wallet
+    /// opens a new channel. A channel of 0.2.0 is spliced first, as other copies can revoke in it (R8).
+    pub fn close(&mut self) -> Result<(), CloseError> {
+        self.parts.closing().close()
+    }
+
+    /// The last resort when the relay is gone and the channel is from before 0.7.0, so that it has no
+    /// exit: for a copy of a wallet's file, or a channel of 0.2.0. If any other copy has used the
+    /// channel since, it is forfeited.
+    pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
+        self.parts.overruling().close_unchecked()
+    }
+
+    /// Goes on as a wallet restored from these words, with this file's history. The relay closes the
+    /// channel, its payout opens the next, and any other phone with the words turns read-only.
+    pub fn take_over(&mut self) {
+        self.parts.overruling().take_over()
+    }
+
+    /// `closed` is the channel whose close it is. Tells whether the diary takes it.
+    pub(crate) fn note_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) -> bool {
+        self.parts.noting().note_transfer(transfer, closed)
+    }
+
+    /// Takes coins of the seed's coin key into the channel, for `SPLICE_FEE`.
+    pub fn deposit(&mut self, coins: &[Coin]) -> Result<(), FundsError> {
+        self.parts.ordering().deposit(coins)
+    }
+
+    /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`. With no channel it is paid from
+    /// the wallet's coins, and needs no relay.
+    pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
+        self.parts.ordering().withdraw(amount, to)
+    }
+
+    /// Closes the channel as friends once every payment has ended, and pays the balance to `to`.
+    /// With no channel it pays the wallet's coins there, for `SPLICE_FEE`, and opens none.
+    pub fn leave(&mut self, to: VerifyKey) -> Result<(), FundsError> {
+        self.parts.ordering().leave(to)
+    }
+
+    /// On the old phone. The splice needs coverage, and `Event::HandedOver` follows. It is safe to
+    /// repeat, and another heir can be named until the splice is signed.
+    pub fn hand_over(&mut self, heir: Heir) -> Result<(), HandoverError> {
+        self.parts.bequeathing().hand_over(heir)
+    }
+
+    /// Call it after `load`, with what the keystore holds, before anything else. A file that
+    /// does not match is [`crate::ReadOnly::Copy`].
+    pub fn check_mark(&mut self, kept: Option<Mark>) {
+        self.parts.ownership.check_mark(kept)
+    }
+
+    /// It must have been verified. One that is no later changes nothing.
+    pub fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
+        self.parts.learning().take_directory(newer)
+    }
+
+    /// The channel opens with the next coverage, and `Event::Opened` follows. From then on the
+    /// wallet keeps a channel open by itself, until `leave`.
+    pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
+        self.parts.opening().open(opening)
+    }
+
+    /// Puts a payment into the outbox. It needs no coverage.
+    pub fn pay(&mut self, order: Order) -> Result<(), PayError> {
+        self.parts.ordering().pay(order)
+    }
+
+    /// Puts all of them into the outbox, or none.
+    pub fn pay_all(&mut self, orders: Vec<Order>) -> Result<(), PayError> {
+        self.parts.ordering().pay_all(orders)
+    }
+
+    pub(crate) fn keep_found_coins(&mut self, coins: Vec<Coin>) {
+        self.parts.scanning().keep_found_coins(coins)
+    }
+
+    /// Call it before each `poll`. `has_ended` tells whether a stored payment `is_end_of` one that a
+    /// backup has just listed, which is then left as the history has it.
+    pub fn decline_ended_orders(&mut self, has_ended: impl FnMut(&Outgoing) -> bool) {
+        self.parts.declining().decline_ended_orders(has_ended)
+    }
+
+    /// An earlier phone can close its channel at any time, and a silent relay does not tell of it.
+    pub(crate) fn scan_again(&mut self) {
+        self.parts.recovery.scan_again()
+    }
+
+    pub(crate) fn keep_payouts(
+        &mut self,
+        indexes: impl IntoIterator<Item = u32>,
+        found: Vec<Vec<Coin>>,
+    ) {
+        self.parts.scanning().keep_payouts(indexes, found)
+    }
+
+    pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
+        self.parts.scanning().on_scan(page, found)
+    }
+
+    /// Gives the wallet the feature *wake*. A sync leaves the token with its relay, once that has the
+    /// feature on, and with each relay that it moves to.
+    pub fn set_wake_token(&mut self, token: WakeToken) -> Result<(), ReadOnly> {
+        self.parts.waking().set_wake_token(token)
+    }
+}

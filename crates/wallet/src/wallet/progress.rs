@@ -1,0 +1,172 @@
+//! Whether the wallet has anything left to do.
+
+use tallyfern_wire::directory::TowerEntry;
+
+use crate::parts::diary::keys::DiaryKeys;
+use crate::parts::link::session::Session;
+use crate::records::coins::Wish;
+use crate::records::home::Custody;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    /// Whether a backup has begun to come. On a narrow link, other calls may time out behind it.
+    pub fn is_receiving_backup(&self) -> bool {
+        self.parts.backup_fetch.has_heard_any()
+            || self
+                .parts
+                .recovery
+                .unasked_relays()
+                .any(|relay| !self.parts.backup_starts.of(relay).is_empty())
+    }
+
+    /// Whether staying online takes the wallet from its silent relay to another.
+    pub fn is_outwaiting_relay(&self) -> bool {
+        self.parts.search.has_met_silence()
+            && self.parts.chain.covered_tip().is_some()
+            && self.parts.channels.home.is_none()
+    }
+
+    /// Whether this coverage may yet get pages stored, or bring those that a close needs.
+    fn has_diary_work(&self) -> bool {
+        self.parts.backups().has_pages_to_store() || self.expects_pages_for_close()
+    }
+
+    /// A tower that has failed once in this coverage is not waited for.
+    fn expects_pages_for_close(&self) -> bool {
+        let reading = self.parts.diary.reading.as_ref().filter(|it| it.is_for_close());
+        let Some(reading) = reading.filter(|_| self.parts.context.is_online()) else {
+            return false;
+        };
+        let (reader, unread) =
+            (&self.parts.diary_calls.reader, reading.unread_towers(&self.parts.directory));
+        let is_awaited = |tower: &&TowerEntry| !reader.has_failed(tower.id);
+        self.parts.ownership.read_only().is_none()
+            && (reading.is_whole(&self.parts.directory) || unread.iter().any(is_awaited))
+    }
+
+    /// Whether a restore has yet to read a group that is likely to have pages, so that an order's id
+    /// may have been used. A diary goes past its first two groups only while both are down.
+    pub fn may_lack_ids(&self) -> bool {
+        let directory = &self.parts.directory;
+        self.parts.diary.reading.as_ref().filter(|it| !it.is_for_close()).is_some_and(|reading| {
+            let order = DiaryKeys::new(&self.parts.settings.seed).group_order(directory);
+            !reading.is_recalled()
+                || order.iter().take(2).any(|&it| !reading.has_quorum_of(it, directory))
+        })
+    }
+
+    /// Whether it would be worth staying online for a moment, so that towers get the latest page.
+    pub fn is_writing_diary(&self) -> bool {
+        self.parts.backups().has_pages_to_store()
+            && self.parts.conversation().has_reached_relay()
+            && !self.parts.backups().is_link_needed()
+    }
+
+    pub(crate) fn has_read_chain(&self) -> bool {
+        self.parts.context.is_online()
+            && (self.parts.chain.recheck_at_ms().is_some() || self.parts.unburied.is_empty())
+            && !self.parts.chain.is_suspicious()
+            && !self.parts.recovery.scans
+            && (!self.parts.channels.is_closing() || self.parts.chain.is_up_to_date())
+    }
+
+    fn has_receiving_work(&self) -> bool {
+        let is_early = !self.parts.context.is_online()
+            || self.parts.context.now_ms() < self.parts.waits.verdicts_due_ms();
+        self.parts.incoming.has_unfinished_claims() || (self.parts.incoming.len() > 0 && is_early)
+    }
+
+    /// Whether the phone has yet to learn if its silent relay was replaced, or is leaving one that was.
+    pub fn may_leave_silent_relay(&self) -> bool {
+        let is_asking = self.parts.directory_lookup.is_in_first_round();
+        let can_move = match &self.parts.channels.home {
+            Some(home) => !home.is_usable() || self.parts.chain.is_suspicious(),
+            None if self.parts.funds.stays || self.parts.funds.opening.is_some() => true,
+            None => !self.parts.channels.ended.is_empty() && self.is_sought_at_ended_relay(),
+        };
+        let has_choice = self.parts.money().serving_relays().next().is_some();
+        is_asking || (self.parts.directory_lookup.has_doubted() && can_move && has_choice)
+    }
+
+    /// Whether payers may still be led to a relay that has ended.
+    pub(crate) fn is_sought_at_ended_relay(&self) -> bool {
+        let has_ended = |&relay| self.parts.directory.status(relay).has_ended();
+        // A `leave` can call off the channel that was to tell of the move.
+        let is_untold = !self.parts.relays.move_is_stored
+            && self.parts.relays.past_relays.iter().any(has_ended);
+        has_ended(&self.parts.relays.relay) || is_untold
+    }
+
+    /// Whether no payment, update, tower record, opening, splice or close is unfinished.
+    pub fn is_settled(&self) -> bool {
+        if self.parts.ownership.is_inert() {
+            return true;
+        }
+        self.parts.outgoing.len() + self.parts.incoming.len() == 0
+            && self.parts.funds.wish.is_none()
+            && !self.parts.channels.is_closing()
+            && !self.parts.backups().awaits_backups()
+            && !self.parts.standing().owes_first_visit()
+            && !self.has_funding_work()
+            && !self.parts.channels.has_channel_work()
+    }
+
+    /// Whether the phone is online and has done all that it can do now.
+    pub fn is_synced(&self) -> bool {
+        if self.parts.ownership.read_only().is_some() {
+            return self.parts.ownership.is_inert()
+                || (self.has_read_chain() && !self.parts.channels.has_channel_work());
+        }
+        let can_leave = self.parts.money().farewell_payout().is_some()
+            && self
+                .parts
+                .channels
+                .home
+                .as_ref()
+                .is_some_and(|home| !self.parts.money().has_payments(home.line));
+        self.parts.link.session().is_some_and(Session::is_idle)
+            && !self.parts.conversation().is_visiting()
+            && !self.parts.standing().owes_first_visit()
+            && !self.parts.backups().is_fetching_backups()
+            && !self.has_diary_work()
+            && self.parts.conversation().owed_wake_token().is_none()
+            && !can_leave
+            && self.parts.funds.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
+            && !self.has_funding_work()
+            && !self.parts.channels.has_channel_work()
+            && !self.has_payment_work()
+            && self.has_read_chain()
+    }
+
+    fn has_funding_work(&self) -> bool {
+        let is_ending = self
+            .parts
+            .channels
+            .home
+            .as_ref()
+            .is_some_and(|home| home.farewell.is_some() || home.phase.will_publish());
+        self.parts.funds.opening.is_some()
+            || self.parts.channels.next.is_some()
+            || self.parts.recovery.restore.is_some()
+            || is_ending
+            || self.parts.unburied.has_undone()
+            || self.parts.money().lacks_channel()
+            || self.parts.ownership.named_heir().is_some()
+            || self.parts.channels.usable_home().is_some_and(|home| {
+                home.custody == Custody::Shared
+                    || self.parts.unburied.has_lost_splice(home)
+                    || !self.parts.relays.move_is_stored
+                    || self.parts.funds.has_coins_to_deposit()
+            })
+    }
+
+    fn has_payment_work(&self) -> bool {
+        self.has_receiving_work()
+            || self
+                .parts
+                .channels
+                .homes()
+                .any(|home| self.parts.unopened.lacks_locked_letters(home.line))
+            || self.parts.payments().has_paying_work()
+    }
+}
