@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tallyfern_wire::Tag;
-use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::directory::{Directory, RelayEntry, TowerEntry};
+use tallyfern_wire::phone::Hello;
+use tallyfern_wire::{Tag, codec};
 
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
@@ -58,6 +59,31 @@ impl Effects {
 
     pub fn output(&mut self, output: Output) {
         self.turn.outputs.push(output);
+    }
+
+    pub fn dial_relay(
+        &mut self,
+        link: LinkId,
+        relay: &RelayEntry,
+        own_key: Arc<DhKey>,
+        hello: &Hello,
+    ) {
+        let (addresses, peer_key, hello) =
+            (relay.addresses.clone(), relay.link_key, codec::encode(hello));
+        self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+    }
+
+    /// The tower's greeting brings its directory, if that is later than `known`.
+    pub fn dial_tower(
+        &mut self,
+        link: LinkId,
+        tower: &TowerEntry,
+        own_key: Arc<DhKey>,
+        known: &Directory,
+    ) {
+        let (addresses, peer_key, hello) =
+            (vec![tower.address.clone()], tower.link_key, codec::encode(&known.serial));
+        self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
     }
 
     pub fn emit(&mut self, event: Event) {

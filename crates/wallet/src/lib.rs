@@ -70,6 +70,7 @@
 //! towers its record, and `receiving` shows how it ended.
 
 mod account;
+mod backoff;
 mod borrows;
 mod config;
 mod context;

@@ -1,5 +1,7 @@
 //! How long the wallet waits for each thing.
 
+use crate::backoff::Backoff;
+
 // The link to the relay
 
 /// What a healthy relay may add to a round trip.
@@ -25,9 +27,8 @@ pub(crate) const BUSY_PONG_MS: u64 = 3000;
 pub(crate) const SOONEST_RETURN_MS: u16 = 1000;
 /// A connection that has lasted this long shows that earlier silences had another cause.
 pub(crate) const STEADY_MS: u64 = 5000;
-/// The pause before another dial grows from this to `MAX_RETRY_MS`.
-pub(crate) const FIRST_RETRY_MS: u64 = 100;
-pub(crate) const MAX_RETRY_MS: u64 = 5000;
+/// The pause before another dial doubles within these bounds.
+pub(crate) const DIAL_BACKOFF: Backoff = Backoff::between(100, 5000);
 /// For a wallet that has never reached its relay.
 pub(crate) const GUESS_MS: u64 = 500;
 /// The longest that promise 3 covers. A longer one was more likely an outage than the link.
@@ -63,9 +64,9 @@ pub(crate) const GLANCE_MS: (u64, u64) = (200, 800);
 /// What such a wake stores as its wait, if nothing else has. After any wait the next wake asks at once.
 pub(crate) const SILENT_WAKE_MS: u64 = 1;
 /// The pause after a round's last call doubles within these bounds.
-pub(crate) const LOOKUP_PAUSE_MS: (u64, u64) = (10_000, 80_000);
+pub(crate) const LOOKUP_BACKOFF: Backoff = Backoff::between(10_000, 80_000);
 /// The pause between visits in one coverage doubles within these bounds.
-pub(crate) const VISIT_PAUSE_MS: (u64, u64) = (2000, 64_000);
+pub(crate) const VISIT_BACKOFF: Backoff = Backoff::between(2000, 64_000);
 
 // Paying and receiving
 
@@ -124,14 +125,14 @@ pub(crate) const SILENCE_LAPSE_MS: u64 = 7 * 24 * 3_600_000;
 /// What a call for a backup may take, beside the time for its bytes.
 pub(crate) const BACKUP_PATIENCE_MS: u64 = 10_000;
 /// The pause after a failure doubles within these bounds.
-pub(crate) const BACKUP_PAUSE_MS: (u64, u64) = (1000, 16_000);
+pub(crate) const BACKUP_BACKOFF: Backoff = Backoff::between(1000, 16_000);
 /// Once one relay has known the phone, the silent ones are waited for only this long.
 pub(crate) const BACKUP_STRAGGLERS_MS: u64 = 3000;
 
 // The diary
 
 /// The pause between tries to store a page doubles within these bounds.
-pub(crate) const PAGE_PAUSE_MS: (u64, u64) = (1000, 16_000);
+pub(crate) const PAGE_BACKOFF: Backoff = Backoff::between(1000, 16_000);
 /// From the last answer of any tower, as all of them share the phone's link.
 pub(crate) const READ_PATIENCE_MS: u64 = 6000;
 /// Once every group has a quorum. The last tower has more only if one of those lies or has lost pages.
@@ -139,7 +140,7 @@ pub(crate) const READ_STRAGGLERS_MS: u64 = 500;
 /// A tower is as near as the chain. If none has answered so long after that, a restore goes on.
 pub(crate) const ALL_SILENT_MS: u64 = 1500;
 /// The pause after a failure doubles within these bounds.
-pub(crate) const READ_PAUSE_MS: (u64, u64) = (1000, 64_000);
+pub(crate) const READ_BACKOFF: Backoff = Backoff::between(1000, 64_000);
 /// A portion that comes within this time is followed by one of twice its size.
 pub(crate) const QUICK_READ_MS: u64 = 2500;
 /// A tower closes the link of a phone that asks 64 times in a second.

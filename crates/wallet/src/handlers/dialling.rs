@@ -1,6 +1,5 @@
 //! Keeping one live connection to the relay's leader: dialling, pinging and backing off.
 
-use tallyfern_wire::codec;
 use tallyfern_wire::phone::Hello;
 
 use crate::borrows::DiallingHandler;
@@ -75,14 +74,7 @@ impl DiallingHandler<'_> {
             .directory
             .relay(self.conversation().dialled_relay())
             .expect("relays keep their numbers");
-        let (addresses, peer_key) = (relay.addresses.clone(), relay.link_key);
-        self.effects.output(Output::Dial {
-            link,
-            addresses,
-            own_key,
-            peer_key,
-            hello: codec::encode(&hello),
-        });
+        self.effects.dial_relay(link, relay, own_key, &hello);
     }
 
     /// Whether the visit is for the sake of a relay that has ended, and has probably been switched off.

@@ -5,7 +5,7 @@
 use tallyfern_channel::Violation;
 use tallyfern_wire::backup::BackupStart;
 use tallyfern_wire::phone::{Hello, ToPhone};
-use tallyfern_wire::{RelayId, codec, frame};
+use tallyfern_wire::{RelayId, frame};
 
 use crate::borrows::FetchingHandler;
 use crate::io::{Event, LinkId, Output};
@@ -65,11 +65,9 @@ impl FetchingHandler<'_> {
             backup_start,
             ..Hello::default()
         };
-        let hello = codec::encode(&hello);
+
         let entry = self.directory.relay(relay).expect("relays keep their numbers");
-        let (addresses, peer_key) = (entry.addresses.clone(), entry.link_key);
-        let own_key = self.settings.seed.link_key().into();
-        self.effects.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        self.effects.dial_relay(link, entry, self.settings.seed.link_key().into(), &hello);
         self.backup_fetch.on_dial(link, relay, start, since_ms);
         self.effects.is_due(self.context, since_ms + BACKUP_PATIENCE_MS);
     }

@@ -47,15 +47,7 @@ impl GuardingHandler<'_> {
         let mut links = BTreeMap::new();
         for ((tower, pair), key) in towers.iter().zip(pairs).zip(keys) {
             let (link, own_key) = (self.effects.new_link(), Arc::clone(&own_key));
-            let (addresses, hello) =
-                (vec![tower.address.clone()], codec::encode(&directory.serial));
-            self.effects.output(Output::Dial {
-                link,
-                addresses,
-                own_key,
-                peer_key: tower.link_key,
-                hello,
-            });
+            self.effects.dial_tower(link, tower, own_key, &directory);
             let (request, ticket) = (RequestId { session: 0, number }, Box::new(ticket));
             let bytes = codec::encode(&ToTower::Upload {
                 request,

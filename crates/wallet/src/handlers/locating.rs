@@ -127,19 +127,18 @@ impl LocatingHandler<'_> {
             return;
         };
         let directory = self.directory.clone();
-        let (addresses, peer_key, hello) = match source {
+        let (link, own_key) = (self.effects.new_link(), DhKey::new(self.effects.draw()).into());
+        match source {
             Source::Tower(id) => {
                 let tower = directory.tower(id).expect("towers keep their numbers");
-                (vec![tower.address.clone()], tower.link_key, codec::encode(&directory.serial))
+                self.effects.dial_tower(link, tower, own_key, &directory);
             }
             Source::Relay(id) => {
                 let relay = directory.relay(id).expect("relays keep their numbers");
                 let hello = Hello { attempt: 1, directory: directory.serial, ..Hello::default() };
-                (relay.addresses.clone(), relay.link_key, codec::encode(&hello))
+                self.effects.dial_relay(link, relay, own_key, &hello);
             }
-        };
-        let (link, own_key) = (self.effects.new_link(), DhKey::new(self.effects.draw()).into());
-        self.effects.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        }
         let next_call_ms =
             self.context.now_ms() + SILENCE_MS + 2 * self.link_history.round_trip_ms();
         self.directory_lookup.on_dial(link, source, next_call_ms);

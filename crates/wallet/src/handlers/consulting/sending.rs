@@ -121,9 +121,7 @@ impl ConsultingHandler<'_> {
             if self.towers.direct.link_to(tower.id).is_none() {
                 let (keys, home) = self.keys();
                 let (own_key, link) = (keys.uploader(home), self.effects.new_link());
-                let (addresses, peer_key) = (vec![tower.address.clone()], tower.link_key);
-                let hello = codec::encode(&self.directory.serial);
-                self.effects.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+                self.effects.dial_tower(link, tower, own_key, &self.directory);
                 self.towers.direct.on_dial(tower.id, link);
             }
         }

@@ -141,9 +141,7 @@ impl ReadingHandler<'_> {
     pub fn dial_for_diary(&mut self, tower: &TowerEntry) -> LinkId {
         let (link, own_key) =
             (self.effects.new_link(), self.diary_calls.keys(&self.settings.seed).link());
-        let (addresses, peer_key) = (vec![tower.address.clone()], tower.link_key);
-        let hello = codec::encode(&self.directory.serial);
-        self.effects.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        self.effects.dial_tower(link, tower, own_key, &self.directory);
         link
     }
 }

@@ -10,7 +10,7 @@ use tallyfern_wire::{GroupId, TowerId};
 
 use crate::io::LinkId;
 use crate::parts::towers::route::Route;
-use crate::timing::{GAP_MS, PAGE_PAUSE_MS};
+use crate::timing::{GAP_MS, PAGE_BACKOFF};
 
 /// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
 const QUICK_FAILURES: u32 = 4;
@@ -143,7 +143,7 @@ impl Courier {
         if errand.until_ms.take().is_some() && !errand.is_notice && errand.route >= self.route {
             (self.route, self.failures) = (errand.route.next(), self.failures + 1);
             if let Some(slow) = self.failures.checked_sub(QUICK_FAILURES) {
-                self.not_before_ms = now_ms + (PAGE_PAUSE_MS.0 << slow.min(8)).min(PAGE_PAUSE_MS.1);
+                self.not_before_ms = now_ms + PAGE_BACKOFF.doubled_ms(slow);
             }
         }
     }

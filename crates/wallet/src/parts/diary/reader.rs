@@ -6,8 +6,9 @@ use tallyfern_wire::TowerId;
 use tallyfern_wire::diary::{MAX_PAGE_BYTES, MAX_READ_BYTES, PageId};
 use tallyfern_wire::directory::TowerEntry;
 
+use crate::backoff::Pauses;
 use crate::io::LinkId;
-use crate::timing::{GAP_MS, QUICK_READ_MS, READ_PATIENCE_MS, READ_PAUSE_MS};
+use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE_MS};
 
 const AT_ONCE: usize = 12;
 const FIRST_BYTES: u32 = 2048;
@@ -17,7 +18,7 @@ const FIRST_BYTES: u32 = 2048;
 pub(crate) struct Reader {
     calls: BTreeMap<LinkId, Call>,
     /// For each tower that has failed: when to try again, and the last pause.
-    pauses: BTreeMap<TowerId, (u64, u64)>,
+    pauses: Pauses<TowerId>,
     /// 0 until a tower has answered.
     heard_ms: u64,
     /// When the chain first answered.
@@ -54,9 +55,7 @@ impl Reader {
 
     pub fn fail(&mut self, link: LinkId, now_ms: u64) {
         let Some(call) = self.calls.remove(&link) else { return };
-        let (at_ms, pause_ms) = self.pauses.entry(call.tower).or_default();
-        *pause_ms = (2 * *pause_ms).clamp(READ_PAUSE_MS.0, READ_PAUSE_MS.1);
-        *at_ms = now_ms + *pause_ms;
+        self.pauses.on_failure(call.tower, READ_BACKOFF, now_ms);
     }
 
     pub fn portion_bytes(&self) -> u32 {
@@ -75,7 +74,7 @@ impl Reader {
 
     /// One that has failed holds nothing up by what it only says.
     pub fn expects_pages(&self) -> bool {
-        let has_failed = |call: &Call| self.pauses.contains_key(&call.tower);
+        let has_failed = |call: &Call| self.has_failed(call.tower);
         self.calls.values().any(|call| call.stage != Stage::Probed && !has_failed(call))
     }
 
@@ -93,7 +92,7 @@ impl Reader {
     /// Leaves out the towers that are being called, and puts those that have failed last.
     pub fn order_calls(&self, unread: &mut Vec<&TowerEntry>) {
         unread.retain(|tower| self.calls.values().all(|call| call.tower != tower.id));
-        unread.sort_by_key(|tower| self.pauses.get(&tower.id).copied());
+        unread.sort_by_key(|tower| self.pauses.of(tower.id));
     }
 
     pub fn give_turn(&mut self, link: LinkId, from: PageId, now_ms: u64) {
@@ -106,7 +105,7 @@ impl Reader {
         let Some(call) = self.calls.get_mut(&link) else { return false };
         if !std::mem::replace(&mut call.is_greeted, true) {
             self.heard_ms =
-                if self.pauses.contains_key(&call.tower) { self.heard_ms } else { now_ms };
+                if self.pauses.of(call.tower).is_some() { self.heard_ms } else { now_ms };
             return true;
         }
         false
@@ -118,7 +117,7 @@ impl Reader {
     }
 
     pub fn has_failed(&self, tower: TowerId) -> bool {
-        self.pauses.contains_key(&tower)
+        self.pauses.of(tower).is_some()
     }
 
     pub fn heard_ms(&self) -> u64 {
@@ -139,7 +138,7 @@ impl Reader {
     }
 
     pub fn not_before_ms(&self, tower: TowerId) -> u64 {
-        self.pauses.get(&tower).map_or(0, |it| it.0)
+        self.pauses.not_before_ms(tower)
     }
 
     pub fn has_room(&self) -> bool {

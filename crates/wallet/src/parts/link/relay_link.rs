@@ -20,7 +20,7 @@ use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::records::home::Home;
-use crate::timing::{FIRST_RETRY_MS, GUESS_MS, MAX_RETRY_MS, SERVICE_MS, STEADY_MS};
+use crate::timing::{DIAL_BACKOFF, GUESS_MS, SERVICE_MS, STEADY_MS};
 
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
@@ -201,8 +201,7 @@ impl RelayLink {
     }
 
     pub fn on_loss(&mut self, now_ms: u64, jitter: u8) {
-        let doublings = self.failures.saturating_sub(QUICK_RETRIES).min(16);
-        let delay_ms = (FIRST_RETRY_MS << doublings).min(MAX_RETRY_MS);
+        let delay_ms = DIAL_BACKOFF.doubled_ms(self.failures.saturating_sub(QUICK_RETRIES));
         let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
         (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
         self.is_in_line = false;

@@ -6,9 +6,10 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::backup::MAX_BACKUP_BYTES;
 
+use crate::backoff::Pauses;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::{BACKUP_PATIENCE_MS, BACKUP_PAUSE_MS};
+use crate::timing::{BACKUP_BACKOFF, BACKUP_PATIENCE_MS};
 
 const AT_ONCE: usize = 8;
 /// A backup is allowed 2 kbit/s, as it shares the link with three towers.
@@ -20,7 +21,7 @@ const MAX_ANNOUNCED_BYTES: u32 = 12_000;
 pub(crate) struct BackupFetch {
     calls: BTreeMap<LinkId, Call>,
     /// For each relay that has failed in this coverage: when to try again, and the last pause.
-    pauses: BTreeMap<RelayId, (u64, u64)>,
+    pauses: Pauses<RelayId>,
     answered_ms: Option<u64>,
 }
 
@@ -61,7 +62,7 @@ impl BackupFetch {
 
     /// A sync no longer waits for `relay`, though its call goes on.
     pub fn stop_waiting_for(&mut self, relay: RelayId) {
-        self.pauses.entry(relay).or_default();
+        self.pauses.doubt(relay);
     }
 
     pub fn has_heard_any(&self) -> bool {
@@ -90,7 +91,7 @@ impl BackupFetch {
     }
 
     pub fn has_failed(&self, relay: RelayId) -> bool {
-        self.pauses.contains_key(&relay)
+        self.pauses.of(relay).is_some()
     }
 
     pub fn has_room(&self) -> bool {
@@ -98,7 +99,7 @@ impl BackupFetch {
     }
 
     pub fn not_before_ms(&self, relay: RelayId) -> u64 {
-        self.pauses.get(&relay).map_or(0, |&(at_ms, _)| at_ms)
+        self.pauses.not_before_ms(relay)
     }
 
     pub fn relay_of(&self, link: LinkId) -> RelayId {
@@ -117,9 +118,7 @@ impl BackupFetch {
     /// Ends the call, and puts the next one to its relay off.
     pub fn fail(&mut self, link: LinkId, now_ms: u64) -> Option<RelayId> {
         let relay = self.calls.remove(&link)?.relay;
-        let (at_ms, pause_ms) = self.pauses.entry(relay).or_default();
-        *pause_ms = (2 * *pause_ms).clamp(BACKUP_PAUSE_MS.0, BACKUP_PAUSE_MS.1);
-        *at_ms = now_ms + *pause_ms;
+        self.pauses.on_failure(relay, BACKUP_BACKOFF, now_ms);
         Some(relay)
     }
 

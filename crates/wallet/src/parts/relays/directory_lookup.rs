@@ -8,7 +8,7 @@ use tallyfern_wire::{RelayId, TowerId};
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::LOOKUP_PAUSE_MS;
+use crate::timing::LOOKUP_BACKOFF;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
@@ -58,8 +58,7 @@ impl DirectoryLookup {
     }
 
     pub fn put_next_round_off(&mut self, context: &Context) {
-        let pause_ms =
-            (LOOKUP_PAUSE_MS.0 << self.rounds.saturating_sub(1).min(8)).min(LOOKUP_PAUSE_MS.1);
+        let pause_ms = LOOKUP_BACKOFF.doubled_ms(self.rounds.saturating_sub(1));
         self.next_round_ms = context.now_ms() + pause_ms;
     }
 

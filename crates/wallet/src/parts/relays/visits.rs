@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyfern_wire::RelayId;
 
 use crate::context::Context;
-use crate::timing::VISIT_PAUSE_MS;
+use crate::timing::VISIT_BACKOFF;
 
 #[derive(Default)]
 pub(crate) struct Revisit {
@@ -66,7 +66,7 @@ impl Visits {
     }
 
     fn next_pause_ms(&self) -> u64 {
-        (2 * self.revisit.pause_ms).clamp(VISIT_PAUSE_MS.0, VISIT_PAUSE_MS.1)
+        VISIT_BACKOFF.next_ms(self.revisit.pause_ms)
     }
 
     /// Gives when the next round of visits is due. Its pause begins with the first call.
