@@ -12,12 +12,12 @@ use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash};
 
 use crate::borrows::FollowingHandler;
-use crate::handlers::judging::timely_claim;
 use crate::io::Event;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::summons::WayOut;
 use crate::parts::chain::unburied::PATIENCE_BLOCKS;
 use crate::records::coins::OwnCoin;
+use crate::records::evidence::timely_claim;
 use crate::records::home::{Home, Line, funding_txid};
 use crate::records::phase::CloseReport;
 

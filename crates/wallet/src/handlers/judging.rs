@@ -3,82 +3,15 @@
 use std::collections::BTreeSet;
 
 use bitcoin::Txid;
-use tallyfern_channel::closing::{Ending, Fate, Published, Resolution, Standing};
+use tallyfern_channel::closing::{Ending, Fate, Resolution};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
-use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
+use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::borrows::JudgingHandler;
+use crate::records::evidence::{ClaimProof, End, HoldProof, timely_claim};
 use crate::records::home::{Home, Line};
 use crate::records::incoming::{Incoming, IncomingStage};
-
-/// A final spend of a funding, and what has become of it.
-struct End<'a> {
-    resolution: &'a Resolution,
-    /// `None` for a friendly close or a splice.
-    published: Option<Published>,
-    tip: Height,
-    is_restored: bool,
-    /// The published state is revoked, and no tower has its record. So it is kept if it has holds.
-    is_uncovered: bool,
-    /// A void channel's gains are proved only by their payment.
-    lacks_amends: bool,
-}
-
-impl End<'_> {
-    fn is_live(&self) -> bool {
-        self.published.is_some_and(|it| it.standing == Standing::Live)
-    }
-
-    fn is_forfeited(&self) -> bool {
-        self.published.is_some_and(|it| it.by == Side::Guest && it.standing == Standing::Revoked)
-    }
-
-    /// An empty vault is never taken, so no penalty shows a restored wallet that its own commitment
-    /// was revoked. Its receipt does, which no backup can make up.
-    fn has_forfeited(&self, got: &Incoming) -> bool {
-        let is_outlived = |it: Published| {
-            (it.by, it.standing) == (Side::Guest, Standing::Unknown) && got.has_outlived(it.state)
-        };
-        self.is_restored && !self.lacks_amends && self.published.is_some_and(is_outlived)
-    }
-
-    /// What a revoked commitment leaves out comes back only with the penalty.
-    fn has_paid_out(&self) -> bool {
-        self.resolution.done || (self.is_live() && !self.lacks_amends)
-    }
-
-    /// Whether the phone has been paid money that was in its balance `from` that state on.
-    fn has_paid(&self, from: Option<StateNumber>) -> bool {
-        let is_punished =
-            |fate| matches!(fate, Fate::Penalized { height } if self.is_final(height));
-        if self.lacks_amends {
-            return false;
-        }
-        let Some(published) = self.published else { return !self.is_restored };
-        from.is_some_and(|from| from <= published.state)
-            || (self.resolution.penalty.is_some_and(is_punished) && self.penalty_pays(from))
-            || (!self.is_restored && self.is_live())
-            // A phone that cheats has been paid, and has forfeited that.
-            || ((self.is_forfeited() || self.resolution.penalty_suffered > 0)
-                && self.penalty_pays(from))
-    }
-
-    /// A penalty takes only what the relay has left. A backup may be from before the payment went
-    /// the relay's way, so a restored wallet needs its receipt too.
-    fn penalty_pays(&self, from: Option<StateNumber>) -> bool {
-        !self.is_restored || from.is_some()
-    }
-
-    fn is_all_stolen(&self) -> bool {
-        matches!(self.resolution.penalty, Some(Fate::Stolen { .. }))
-            && self.resolution.penalty_taken == 0
-    }
-
-    fn is_final(&self, height: Height) -> bool {
-        is_final(height, self.tip)
-    }
-}
 
 impl JudgingHandler<'_> {
     pub fn record_fates(&mut self, line: Line, resolution: &Resolution, tip: Height) {
@@ -117,7 +50,7 @@ impl JudgingHandler<'_> {
         claimed.iter().for_each(|hash| self.follow_claim(hash, &end));
         self.follow_paid_claims(line, &end);
         let unproved = self.incoming.select(|got| got.line == line && got.settled && !got.guarded);
-        unproved.iter().for_each(|hash| self.follow_settled(hash, &end));
+        unproved.iter().for_each(|hash| self.follow_claim(hash, &end));
     }
 
     /// With no verdict, its relay may not have seen the claim, and would not offer it again (R22).
@@ -172,90 +105,34 @@ impl JudgingHandler<'_> {
 
     fn follow_hold(&mut self, hash: &PaymentHash, end: &End) {
         let Some(sent) = self.outgoing.get(hash) else { return };
-        let is_gone = match end.resolution.locks.get(hash).copied().unwrap_or(Fate::Absent) {
-            Fate::Succeeded { preimage, height } => {
+        match end.of_hold(hash, sent.back_from) {
+            Some(HoldProof::Taken { preimage, height }) => {
                 // A relay takes a hold long after it has decided.
                 let decided = height.min(sent.face.expiry);
                 self.paying().show_delivered(&preimage, decided);
-                return self.outgoing.finish(hash);
+                self.outgoing.finish(hash);
             }
-            Fate::Penalized { height } if end.is_final(height) => {
-                return match end.penalty_pays(sent.back_from) {
-                    true => self.paying().on_money_safe(hash),
-                    false => self.paying().on_hold_vanished(hash),
-                };
-            }
-            Fate::TimedOut { height } | Fate::Returned { height } if end.is_final(height) => {
-                return self.paying().on_money_safe(hash);
-            }
-            // The state was from before the hold.
-            Fate::Stolen { height } => {
-                end.is_final(height) && (end.is_uncovered || end.is_restored)
-            }
-            Fate::Absent => end.has_paid_out(),
-            // A hold that is not worth its fee, or a commitment that the phone has no record of.
-            Fate::Open => end.resolution.done,
-            _ => false,
-        };
-        let stands = end.is_live() && end.resolution.locks.get(hash) == Some(&Fate::Open);
-        match is_gone {
-            true if !end.is_restored || stands || end.has_paid(sent.back_from) => {
-                self.paying().on_money_safe(hash)
-            }
-            true => self.paying().on_hold_vanished(hash),
-            false => {}
+            Some(HoldProof::Back) => self.paying().on_money_safe(hash),
+            Some(HoldProof::Vanished) => self.paying().on_hold_vanished(hash),
+            None => {}
         }
     }
 
     fn follow_claim(&mut self, hash: &PaymentHash, end: &End) {
-        let is_forfeited =
-            end.is_forfeited() || self.incoming.get(hash).is_some_and(|got| end.has_forfeited(got));
-        match end.resolution.claims.get(hash).copied().unwrap_or(Fate::Absent) {
-            Fate::Succeeded { height, .. } if end.is_final(height) => {
+        match self.incoming.get(hash).and_then(|got| end.of_claim(got)) {
+            Some(ClaimProof::Taken) => {
                 self.receiving().on_claim_guarded(hash);
                 self.receiving().on_claim_settled(hash);
             }
-            Fate::Penalized { height } if end.is_final(height) => {
-                self.receiving().on_claim_settled(hash)
+            Some(ClaimProof::Settled) => self.receiving().on_claim_settled(hash),
+            Some(ClaimProof::PaidOut) => self.receiving().on_claim_guarded(hash),
+            Some(ClaimProof::Lost) => self.incoming.on_claim_lost(hash, self.effects),
+            Some(ClaimProof::Unproved) => self.receiving().leave_unproved(hash),
+            Some(ClaimProof::Unprovable) => {
+                self.receiving().leave_unproved(hash);
+                self.incoming.finish(hash);
             }
-            Fate::Absent if end.has_paid_out() => self.receiving().on_claim_settled(hash),
-            // The relay may never take its penalty, and can offer the payment again already.
-            Fate::Open if is_forfeited => self.receiving().on_claim_settled(hash),
-            // The lock of a live state stands, and it is too late to take it (R4).
-            Fate::Open if end.resolution.done && end.is_live() => {
-                self.incoming.on_claim_lost(hash, self.effects)
-            }
-            Fate::Open if end.resolution.done => self.receiving().on_claim_settled(hash),
-            Fate::TimedOut { height } if end.is_final(height) => {
-                self.incoming.on_claim_lost(hash, self.effects)
-            }
-            Fate::Stolen { height } if end.is_final(height) => self.on_claim_stolen(hash, end),
-            _ => {}
-        }
-    }
-
-    fn follow_settled(&mut self, hash: &PaymentHash, end: &End) {
-        let paying_state = |got: &Incoming| match end.published.filter(|_| end.is_restored) {
-            Some(published) => got.paying_state_up_to(published.state),
-            None => got.paying_state(),
-        };
-        let is_paid = |got: &Incoming| end.has_paid(paying_state(got)) || end.has_forfeited(got);
-        if self.incoming.get(hash).is_some_and(is_paid) {
-            self.receiving().on_claim_guarded(hash);
-        } else if end.resolution.done && end.is_all_stolen() {
-            self.on_claim_stolen(hash, end);
-        } else if end.has_paid_out() {
-            self.receiving().leave_unproved(hash);
-        }
-    }
-
-    /// A backup can make any swept commitment look revoked, and that one may have paid the payment.
-    fn on_claim_stolen(&mut self, hash: &PaymentHash, end: &End) {
-        if end.is_restored {
-            self.receiving().leave_unproved(hash);
-            self.incoming.finish(hash);
-        } else {
-            self.incoming.on_claim_lost(hash, self.effects);
+            None => {}
         }
     }
 
@@ -264,14 +141,6 @@ impl JudgingHandler<'_> {
             .void_homes()
             .any(|home| home.line == line && self.reorgs().unpaid_amends(home) > 0)
     }
-}
-
-/// R5: the height of a pending payment's claim, if the payer's relay sees that before it could refund.
-pub(crate) fn timely_claim(got: &Incoming, resolution: &Resolution) -> Option<Height> {
-    let &Fate::Succeeded { height, .. } = resolution.claims.get(&got.face.hash)? else {
-        return None;
-    };
-    (got.stage == IncomingStage::Pending && is_final(height, got.face.expiry)).then_some(height)
 }
 
 fn returned_unheard(home: &Home, txid: Txid) -> BTreeSet<PaymentHash> {

@@ -5,6 +5,7 @@ pub(crate) mod balance;
 pub(crate) mod coins;
 pub(crate) mod cover;
 pub(crate) mod custody;
+pub(crate) mod evidence;
 pub(crate) mod home;
 pub(crate) mod ids;
 pub(crate) mod incoming;

@@ -1,6 +1,7 @@
 //! Single parts and handlers, with no relay, tower or chain.
 
 mod calls;
+mod evidence;
 mod layers;
 mod payments;
 mod stored;

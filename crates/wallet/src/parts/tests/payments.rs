@@ -16,7 +16,7 @@ use crate::records::outgoing::{Expiry, Origin};
 const HASH: PaymentHash = PaymentHash([7; 32]);
 const FACE: Face = Face { hash: HASH, amount: 900, expiry: 50 };
 
-fn claimed() -> Incoming {
+pub(super) fn claimed() -> Incoming {
     Incoming {
         face: FACE,
         memo: String::new(),
