@@ -16,7 +16,7 @@ use tallyfern_wire::crypto::Secret;
 use tokio::net::TcpStream;
 
 use crate::server::NODE_TIMEOUT;
-use crate::{Status, Trace};
+use crate::{Books, Status, Trace};
 
 const TIMEOUT: Duration = NODE_TIMEOUT.saturating_add(Duration::from_secs(1));
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -49,6 +49,11 @@ impl Endpoint {
 
     pub async fn trace(&self, reference: Reference) -> Result<Trace> {
         self.get(&format!("/payments/{reference}")).await
+    }
+
+    /// `None` while the replica is still adding them up.
+    pub(crate) async fn books(&self) -> Result<Option<Books>> {
+        self.get("/books").await
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -3,6 +3,7 @@
 //! A node [`serve`]s a [`Status`] over HTTP. An [`Endpoint`] asks one node, and an [`Overview`] asks
 //! a whole network. Nothing is gathered until somebody asks.
 
+mod books;
 mod breaches;
 mod client;
 mod diagnosis;
@@ -21,6 +22,7 @@ mod search;
 mod server;
 mod status;
 
+pub use books::{Books, DAY_SECONDS, Day, Flows, Holdings, Money};
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
 pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};

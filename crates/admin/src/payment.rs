@@ -12,7 +12,7 @@ pub struct Trace {
     pub outgoing: Option<Sighting<Outgoing>>,
     /// The payee is.
     pub incoming: Option<Sighting<Incoming>>,
-    /// From the replica's receipts, which outlast the records.
+    /// From the relay's receipts, which outlast the records.
     pub ended: Option<Ended>,
 }
 
@@ -57,6 +57,9 @@ pub enum Incoming {
 pub struct Ended {
     pub ending: Ending,
     pub height: Height,
+    pub amount: Amount,
+    /// Charged only if it was delivered.
+    pub fee: Amount,
 }
 
 /// Receipts store the variant's number.

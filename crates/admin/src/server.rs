@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::http::{self, Answer, Handler, Request, answer, text};
-use crate::{Access, Disk, Role, Status, Trace, metrics};
+use crate::{Access, Books, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
@@ -60,6 +60,11 @@ pub trait Source: Send + Sync + 'static {
     /// Only relays know of payments.
     fn trace(&self, _: Reference) -> impl Future<Output = Result<Trace>> + Send {
         async { Ok(Trace::default()) }
+    }
+
+    /// `None` while they are still being added up.
+    fn books(&self) -> impl Future<Output = Result<Option<Books>>> + Send {
+        async { anyhow::bail!("only a relay keeps books") }
     }
 }
 
@@ -163,6 +168,7 @@ impl<S: Source> Desk<S> {
         }
         Ok(match path {
             "/status" => json(&self.status().await?)?,
+            "/books" => json(&self.source.books().await?)?,
             "/metrics" => answer(
                 StatusCode::OK,
                 metrics::CONTENT_TYPE,
@@ -172,9 +178,10 @@ impl<S: Source> Desk<S> {
                 [] => text(StatusCode::OK, "ok"),
                 problems => text(StatusCode::SERVICE_UNAVAILABLE, &problems.join("\n")),
             },
-            _ => {
-                text(StatusCode::NOT_FOUND, "try /status, /health, /metrics or /payments/REFERENCE")
-            }
+            _ => text(
+                StatusCode::NOT_FOUND,
+                "try /status, /health, /metrics, /books or /payments/REFERENCE",
+            ),
         })
     }
 

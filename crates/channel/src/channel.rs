@@ -206,6 +206,11 @@ impl Channel {
         [&self.current].into_iter().chain(later.map(|update| &update.next))
     }
 
+    /// What leads to each live state after the first.
+    pub fn live_changes(&self) -> impl Iterator<Item = &Changes> {
+        self.updates.pending().into_iter().chain(self.updates.draft()).map(|update| &update.changes)
+    }
+
     /// The one state that this side can publish: signed by the other, and not revoked by this one.
     /// A recalled channel has none, and gives its last.
     pub fn publishable(&self) -> &LiveState {

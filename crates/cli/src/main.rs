@@ -53,6 +53,8 @@ enum Command {
     Deploy(operator::deploy::Options),
     /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
     Status(operator::status::Options),
+    /// Show what the relays have earned, spent and lost, and check that against what they hold.
+    Books(operator::books::Options),
     /// Say where a payment is, from the reference that a wallet shows.
     Payment(operator::payment::Options),
     /// Serve a live web page of a running cluster, to this machine only.
@@ -96,6 +98,7 @@ impl Command {
             Self::Generate(_)
             | Self::Status(_)
             | Self::Payment(_)
+            | Self::Books(_)
             | Self::Run { .. }
             | Self::Scenario(_)
             | Self::Remote(_)
@@ -113,6 +116,7 @@ impl Command {
             Self::Groups(options) => groups::run(&options),
             Self::Deploy(options) => operator::deploy::run(&options),
             Self::Status(options) => operator::status::run(&options),
+            Self::Books(options) => operator::books::run(&options),
             Self::Payment(options) => operator::payment::run(&options),
             Self::Dashboard(options) => operator::dashboard::run(options),
             Self::Chain(options) => node::chain(&options),

@@ -5,6 +5,7 @@ use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::treasury::WithdrawalOrder;
 use tallyfern_wire::{Amount, RelayId};
 
 use crate::config::Settings;
@@ -30,6 +31,10 @@ impl Settings {
 
     pub(crate) fn own_status(&self) -> RelayStatus {
         self.directory.status(self.id)
+    }
+
+    pub(crate) fn withdrawal(&self) -> Option<&WithdrawalOrder> {
+        self.directory.withdrawal_of(self.id)
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {

@@ -383,6 +383,7 @@ impl Driver {
             }
             let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
             term.relay.handle_all(self.now_ms(), inputs);
+            term.relay.set_date(std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()));
             let polled_ms = self.now_ms();
             let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
@@ -391,9 +392,8 @@ impl Driver {
                 pusher.push(turn.pushes);
             }
             turn.outputs.into_iter().for_each(|output| self.perform(output));
-            if let Some(Proposal { sequence, batch, receipts }) = turn.proposal {
+            if let Some(Proposal { sequence, batch }) = turn.proposal {
                 self.replica.propose(number, sequence, batch);
-                self.desk.on_proposed(sequence, receipts);
             }
             self.desk.look_for_halt(&term.relay, term.gate.last_proposal());
             took_ms = self.now_ms() - started_ms;

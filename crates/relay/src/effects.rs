@@ -37,6 +37,7 @@ pub(crate) enum Timer {
 #[derive(Default)]
 pub(crate) struct Effects {
     turn: Turn,
+    receipts: Vec<Receipt>,
     timers: BTreeSet<(u64, Timer)>,
     deadlines: BTreeSet<(Height, Due)>,
     packages: Vec<Vec<Transaction>>,
@@ -94,11 +95,11 @@ impl Effects {
     }
 
     pub fn file_receipt(&mut self, receipt: Receipt) {
-        self.turn.receipts.push(receipt);
+        self.receipts.push(receipt);
     }
 
     pub fn take_receipts(&mut self) -> Vec<Receipt> {
-        std::mem::take(&mut self.turn.receipts)
+        std::mem::take(&mut self.receipts)
     }
 
     pub fn broadcast(&mut self, packages: impl IntoIterator<Item = Vec<Transaction>>) {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::Batch;
 
-use crate::io::{Output, Receipt, Turn};
+use crate::io::{Output, Turn};
 
 /// One for each term. It is the only way to a turn's outputs, and those that it holds end with it.
 #[derive(Default)]
@@ -34,27 +34,16 @@ pub struct Cleared {
 pub struct Proposal {
     pub sequence: u64,
     pub batch: Batch,
-    /// The payments that it ends.
-    pub receipts: Vec<Receipt>,
 }
 
 impl Gate {
     pub fn pass(&mut self, turn: Turn) -> Cleared {
-        let Turn {
-            at_ms,
-            batch,
-            after_commit,
-            at_once,
-            summons,
-            pushes,
-            read_tip,
-            receipts,
-            wake_at_ms,
-        } = turn;
+        let Turn { at_ms, batch, after_commit, at_once, summons, pushes, read_tip, wake_at_ms } =
+            turn;
         let proposal = (!batch.is_empty() || !after_commit.is_empty()).then(|| {
             self.proposals += 1;
             self.held.push_back((self.proposals, at_ms, after_commit));
-            Proposal { sequence: self.proposals, batch, receipts }
+            Proposal { sequence: self.proposals, batch }
         });
         Cleared { outputs: at_once, proposal, summons, pushes, read_tip, wake_at_ms }
     }

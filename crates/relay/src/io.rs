@@ -11,11 +11,11 @@ use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::{Amount, ConnectionId, Height, Preimage, Reference, RelayId, TowerId};
 
-/// How one payment ended, for the operator's support.
+/// How one payment ended, for the operator's support and books.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    pub(crate) reference: Reference,
-    pub(crate) ended: Ended,
+pub(crate) struct Receipt {
+    pub reference: Reference,
+    pub ended: Ended,
 }
 
 /// A server that this relay has a link to.
@@ -127,6 +127,5 @@ pub struct Turn {
     pub(crate) summons: Vec<TakeoverToken>,
     pub(crate) pushes: Vec<Vec<u8>>,
     pub(crate) read_tip: Option<u64>,
-    pub(crate) receipts: Vec<Receipt>,
     pub(crate) wake_at_ms: Option<u64>,
 }

@@ -37,8 +37,8 @@ impl Sentry {
         };
         let mail =
             state.scan(&[Prefix::Mail as u8]).filter(|it| it.as_ref().map_or(true, is_active));
-        let whole =
-            [Prefix::Channels, Prefix::Coins, Prefix::Cursor].map(|it| state.scan(&[it as u8]));
+        let whole = [Prefix::BooksByDay, Prefix::Channels, Prefix::Coins, Prefix::Cursor]
+            .map(|it| state.scan(&[it as u8]));
         let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
         let relay = Relay::load(settings, &copy, 0)?.into_sentry();
         let (log_end, first_block) = (state.log_end()?, relay.cursor());

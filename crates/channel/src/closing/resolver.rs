@@ -14,7 +14,7 @@ use super::current::Current;
 use super::opening::Opener;
 use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
-use crate::tx::fees::{HOLD_WAIVER_FEE, LOCK_SPEND_FEE, lock_costs};
+use crate::tx::fees::{HOLD_WAIVER_FEE, LOCK_SPEND_FEE, lock_cost, lock_costs};
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
 use crate::tx::sweep::{Take, vbytes};
@@ -137,10 +137,11 @@ impl<'a> Resolver<'a> {
         let (by, state) = (outline.publisher, outline.number);
         let values = spend.tx.output.iter().map(|output| output.value.to_sat());
         let paid_out = values.fold(0, Amount::saturating_add);
-        let mut fees = terms.capacity.saturating_sub(paid_out);
-        if self.is_trunk() {
-            fees += (spend.tx.output.len() as u64 - u64::from(FIRST_LOCK)) * LOCK_SPEND_FEE;
-        }
+        let locks =
+            if self.is_trunk() { spend.tx.output.len() as u64 - u64::from(FIRST_LOCK) } else { 0 };
+        let fees = terms.capacity.saturating_sub(paid_out) + locks * LOCK_SPEND_FEE;
+        // A victim cannot see whose the locks were, so both sides count them all as the cheater's.
+        let in_breach = if by == Side::Guest { locks * lock_cost(terms.kind) } else { 0 };
         self.wins(by.other(), outline.value(OTHER_BALANCE));
 
         let secret = (by != side).then(|| their_secret(state)).flatten();
@@ -151,11 +152,7 @@ impl<'a> Resolver<'a> {
         let known = known
             .filter(|(_, commitment)| commitment.txid() == outline.txid)
             .max_by_key(|(live, _)| (live.their_commitment.is_some(), live.their_splits.is_some()));
-        // A commitment does not show whose its locks are, so those of a forgotten one count as the host's.
-        let guests =
-            known.as_ref().map_or(0, |(it, _)| lock_costs(terms.kind, &it.state, Side::Guest));
-        self.wins(Side::Guest, guests);
-        self.wins(Side::Host, fees.saturating_sub(guests));
+        let offered = known.as_ref().map(|(it, _)| lock_costs(terms.kind, &it.state, Side::Guest));
         if let Some((secret, vault)) = penalty {
             self.punish(&outline, spend.height, &secret, vault);
             if let Some((live, commitment)) = known {
@@ -164,6 +161,7 @@ impl<'a> Resolver<'a> {
                     &commitment,
                 );
             }
+            self.share_fees(fees, in_breach);
             return Some(Published { by, state, standing: Standing::Revoked });
         }
         let standing = match known {
@@ -179,7 +177,17 @@ impl<'a> Resolver<'a> {
                 if old { Standing::Revoked } else { Standing::Unknown }
             }
         };
+        self.share_fees(
+            fees,
+            offered.filter(|_| self.out.penalty_suffered == 0).unwrap_or(in_breach),
+        );
         Some(Published { by, state, standing })
+    }
+
+    /// The guest bears `guests` of a commitment's `fees`, and the host the rest.
+    fn share_fees(&mut self, fees: Amount, guests: Amount) {
+        self.wins(Side::Guest, guests);
+        self.wins(Side::Host, fees.saturating_sub(guests));
     }
 
     pub fn is_trunk(&self) -> bool {

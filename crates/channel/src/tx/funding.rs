@@ -63,6 +63,17 @@ pub fn splice_cost(
     cost.saturating_add(old_channels_fee(old_kind, guest_fee)).saturating_sub(brought)
 }
 
+/// What a splice with this many inputs costs its host on chain. A bell counts as spent once it is made.
+pub fn splice_chain_fee(
+    (old, new): (ChannelKind, ChannelKind),
+    guest_fee: Amount,
+    inputs: usize,
+) -> Amount {
+    let coins = inputs.saturating_sub(1 + usize::from(old.has_bell()));
+    (host_cost(new, 0, coins) - reserve(new) + old_channels_fee(old, guest_fee))
+        .saturating_sub(bell_cost(old))
+}
+
 /// What the old channel adds to a splice's fee. Where the guest pays, `SPLICE_FEE` must cover a
 /// deposit, so the old bell's input and the new one's output lower the rate instead.
 fn old_channels_fee(old_kind: ChannelKind, guest_fee: Amount) -> Amount {

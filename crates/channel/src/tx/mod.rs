@@ -23,6 +23,8 @@ pub use exit::Exit;
 pub use farewell::Farewell;
 pub use fees::{BELL_VALUE, BUDGET, lock_cost, reserve};
 pub(crate) use funding::channel_digest;
-pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
+pub use funding::{
+    Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_chain_fee, splice_cost,
+};
 pub use view::{ChainView, FeeCoin, Spends};
 pub use waiving::waive_holds;

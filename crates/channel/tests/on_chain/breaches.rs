@@ -68,26 +68,20 @@ fn a_state_that_is_still_kept_is_punished_once_its_secret_is_known() {
 
 #[test]
 fn a_trunk_cheater_keeps_at_most_the_old_locks() {
-    // A victim cannot see whose the locks were, so it books the guest's 246 to the host.
-    for (kind, cheater, misbooked) in [
-        (HOST_PAID_TRUNK, Host, 0),
-        (HOST_PAID_TRUNK, Guest, 0),
-        (TRUNK, Host, -246),
-        (TRUNK, Guest, 246),
-    ] {
+    for (kind, cheater) in
+        [(HOST_PAID_TRUNK, Host), (HOST_PAID_TRUNK, Guest), (TRUNK, Host), (TRUNK, Guest)]
+    {
         let (mut ledger, channel) = open(kind);
         let locks = vec![lock(1, 400_000, 30, Host), lock(2, 500_000, 30, Guest)];
         let state = channel.state(4_000_000, locks, vec![]);
         let thief = channel.node(cheater, &state).knowing([1, 2]).publishing();
         let [victim, thief] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
         assert!((890_000..=900_000).contains(&received(&thief)));
-        let capacity = channel.terms.capacity.strict_add_signed(misbooked);
-        assert_eq!(won(&victim) + won(&thief), capacity);
+        assert_eq!(won(&victim) + won(&thief), channel.terms.capacity);
     }
 }
 
 #[test]
-#[should_panic(expected = "the books are off")]
 fn the_books_of_a_trunk_breach_add_up_whoever_offered_its_locks() {
     let (mut ledger, channel) = open(TRUNK);
     let locks = vec![lock(1, 400_000, 30, Host), lock(2, 500_000, 30, Guest)];

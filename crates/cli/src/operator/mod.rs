@@ -1,5 +1,6 @@
 //! The commands of those who run a network.
 
+pub mod books;
 pub mod dashboard;
 pub mod deploy;
 pub mod payment;

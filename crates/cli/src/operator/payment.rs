@@ -42,7 +42,10 @@ fn page(reference: Reference, findings: &Findings) -> String {
     let mut lines = vec![format!("Payment {reference} {}", story(findings))];
     let terms = findings.outgoing.map(|it| (it.amount, it.cutoff));
     let terms = terms.or(findings.incoming.map(|it| (it.amount, it.cutoff)));
-    lines.extend(terms.map(|(amount, _)| format!("  amount   {}", money(amount))));
+    let amount = findings.ended.map(|it| it.amount).or(terms.map(|(amount, _)| amount));
+    lines.extend(amount.map(|amount| format!("  amount   {}", money(amount))));
+    let delivered = findings.ended.filter(|it| it.ending == Ending::Delivered);
+    lines.extend(delivered.map(|it| format!("  fee      {}", money(it.fee))));
     let side = |name, relay: Option<RelayId>, is_online: Option<bool>| {
         let phone = is_online.map_or("", |is| if is { ", online" } else { ", offline" });
         relay.map(|relay| format!("  {name}    at {relay}{phone}"))
@@ -65,7 +68,7 @@ fn page(reference: Reference, findings: &Findings) -> String {
         lines.extend(unlisted.map(|it| format!("{it} was not asked, and may have it.")));
         let stopped = findings.stopped.iter();
         lines.extend(stopped.map(|it| format!("{it} has been stopped, and may have had it.")));
-        if !findings.silent.is_empty() {
+        if !findings.silent.is_empty() && !findings.leaderless.is_empty() {
             lines.push(format!(
                 "These did not answer, and may have its receipt: {}.",
                 harmless(&findings.silent.join(", "))
@@ -103,7 +106,7 @@ fn story(findings: &Findings) -> String {
     .into()
 }
 
-fn ending(Ended { ending, height }: Ended, findings: &Findings) -> String {
+fn ending(Ended { ending, height, .. }: Ended, findings: &Findings) -> String {
     let what = match ending {
         Ending::Delivered => format!("was delivered at block {height}."),
         Ending::Refunded => format!("was refunded at block {height}, with its fee."),

@@ -15,6 +15,7 @@ use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 
+use crate::month;
 use crate::old_disks::on_some_host;
 use crate::rig::{Rehearsal, Shell, eventually, new_id, wait_for_page};
 use crate::theft::PENALTY_WINDOW;
@@ -129,7 +130,7 @@ impl<'a> Phones<'a> {
     }
 }
 
-fn status(shell: &Shell) -> Value {
+pub fn status(shell: &Shell) -> Value {
     serde_json::from_slice(&shell.command("status --json").output().unwrap().stdout).unwrap()
 }
 
@@ -137,7 +138,7 @@ fn leader(relay: &Value) -> &Value {
     &relay["replicas"][relay["leader"].as_u64().unwrap_or(0) as usize]["status"]["leader"]
 }
 
-fn wipe(shell: &Shell, node: &str) {
+pub fn wipe(shell: &Shell, node: &str) {
     let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
     let mut disks = hosts.map(|host| host.unwrap().path().join("data").join(node));
     fs::remove_dir_all(disks.find(|disk| disk.exists()).unwrap()).unwrap();
@@ -232,6 +233,14 @@ async fn a_deployed_relay_is_replaced_while_its_phones_pay() {
     shell.fails("deploy remove relay-1", 1, "must run until nothing is left");
     shell.ok("deploy apply");
     phones.settle();
+    eventually(|| {
+        let leader = leader(&status(&shell)["relays"][1]).clone();
+        (leader["channels"] == 0).then_some(()).ok_or(leader.to_string())
+    });
+    shell.ok(&format!("deploy withdraw relay-1 all {} --id last --key signing.key", month::bank()));
+    assert_eq!(month::at_bank(&shell).await.len(), 1);
+    assert_eq!(shell.json("books relay-1")[0]["held"]["total_held"], 0);
+    month::assert_nothing_is_lost_or_won(&shell);
     eventually(|| shell.feed("deploy remove relay-1", ""));
     shell.ok("deploy apply");
     assert!(!eventually(|| shell.feed("status", "")).contains("relay-1"));

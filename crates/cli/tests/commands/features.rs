@@ -8,13 +8,12 @@ use std::sync::mpsc::{Receiver, channel};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::deploying::Phones;
 use crate::rig::{PATIENCE, Rehearsal, Shell, eventually};
 
 const TURN_ON: &str = "deploy feature wake --key signing.key";
 
 /// Its URL, and the tokens that it is sent. It fails its first request.
-fn push_gateway() -> (String, Receiver<String>) {
+pub fn push_gateway() -> (String, Receiver<String>) {
     let (socket, (sender, tokens)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
     let url = format!("http://{}/wake", socket.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -39,31 +38,31 @@ fn set_gateway(shell: &Shell, url: &str) {
     shell.ok("deploy apply");
 }
 
-#[tokio::test]
-async fn a_feature_is_rolled_out_under_load_with_no_close_and_wakes_a_phone() {
-    let (shell, (url, pushes)) = (Rehearsal::start("--block-ms 300"), push_gateway());
-    let phones = Phones::new(&shell);
+pub fn give_tokens(shell: &Shell) {
     shell.ok("wallet new -w sleeper --relay 1 --balance 0 --wait 90");
     ["p0", "p1"].iter().for_each(|it| drop(shell.ok(&format!("wallet wake-token -w {it} busy"))));
     shell.ok("wallet wake-token -w sleeper zz");
     shell.fails(&format!("wallet wake-token -w sleeper {}", "z".repeat(513)), 2, "at most 512");
-    phones.pay_during(|| {
-        set_gateway(&shell, &url);
-        shell.ok("deploy restart relay-0 relay-1.0 relay-1.1");
-        shell.fails(TURN_ON, 1, "relay-1.2 runs without wake");
-        shell.ok("deploy restart relay-1.2");
-        shell.ok(TURN_ON);
-        shell.ok("deploy apply");
-    });
-    assert_eq!(phones.settle(), 0);
+}
+
+/// A rolling upgrade, after which the feature is turned on.
+pub fn roll_out(shell: &Shell, url: &str) {
+    set_gateway(shell, url);
+    shell.ok("deploy restart relay-0 relay-1.0 relay-1.1");
+    shell.fails(TURN_ON, 1, "relay-1.2 runs without wake");
+    shell.ok("deploy restart relay-1.2");
+    shell.ok(TURN_ON);
+    shell.ok("deploy apply");
+}
+
+pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
     shell.sync_until("sleeper", |_| true);
     let status = eventually(|| shell.feed("status", ""));
     let words = Vec::from_iter(status.split_whitespace()).join(" ");
-    assert!(words.contains("FEATURES PHONES none 2 wake 3"), "{status}");
+    assert!(words.contains("FEATURES PHONES none 4 wake 3"), "{status}");
 
     shell.ok(&format!("wallet pay -w p2 {} 70 --wait 90", shell.invoice("sleeper")));
     while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
-    assert_eq!(shell.force_closes().await, 0);
 }
 
 #[tokio::test]

@@ -22,6 +22,7 @@ mod keys;
 mod leaving;
 mod logs;
 mod marks;
+mod month;
 mod names;
 mod old_disks;
 mod outages;

@@ -238,6 +238,8 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         let closer = shell.sync_until("closer", |it| it["closing"] == 0 && it["spendable"] != 0);
         assert!(closer["spendable"].as_u64().unwrap() > 995_000, "{closer}");
         assert_eq!(shell.force_closes().await, 2, "the closer's, and the restore's");
+        assert!(crate::month::total(shell, "brought_forward") > 0);
+        crate::month::assert_nothing_is_lost_or_won(shell);
         for name in ["payee", "splicer", "mover", "payer", "found", "closer"] {
             let transfers = shell.transfers(name);
             assert!(transfers.iter().all(|it| it.0 != "corrected"), "{name}: {transfers:?}");
@@ -398,6 +400,7 @@ async fn claims_and_updates_that_were_cut_short_under_a_release_are_finished_wit
         network.each("payer-", |name| {
             shell.sync_until(name, |it| it["sending"] == 0 && it["spendable"] == 999_499);
         });
+        crate::month::assert_nothing_is_lost_or_won(shell);
         assert_eq!(shell.force_closes().await, 0);
     }
 }

@@ -7,7 +7,6 @@ use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 
-use crate::deploying::Phones;
 use crate::old_disks::on_some_host;
 use crate::rig::{Rehearsal, Shell};
 
@@ -18,7 +17,7 @@ fn link_keys(directory: &Directory) -> Vec<String> {
 
 /// Two phones that sleep from now on: one has been paid 300, and the other has queued 500 for it.
 /// Gives the payee's invoice.
-fn put_to_sleep(shell: &Shell) -> String {
+pub fn put_to_sleep(shell: &Shell) -> String {
     shell.ok("wallet new -w payee --relay 1 --balance 0 --wait 90");
     shell.ok("wallet new -w payer --relay 0 --wait 90");
     let printed = shell.invoice("payee");
@@ -27,34 +26,27 @@ fn put_to_sleep(shell: &Shell) -> String {
     printed
 }
 
-fn wake_up(shell: &Shell) {
+pub fn wake_up(shell: &Shell) {
     shell.sync_until("payer", |_| true);
     shell.sync_until("payee", |it| it["spendable"] == 800);
     shell.sync_until("payer", |it| it["sending"] == 0);
     assert_eq!(shell.statuses("payer"), ["delivered"; 2]);
 }
 
-#[tokio::test]
-async fn a_relays_key_is_replaced_under_load_though_the_command_and_the_relay_are_killed() {
-    let shell = Rehearsal::start("--block-ms 300");
-    let (phones, before) = (Phones::new(&shell), link_keys(&shell.directory()));
-    put_to_sleep(&shell);
-    phones.pay_during(|| {
-        let line = "deploy rotate relay-1 tower-2 --key signing.key";
-        let mut rotating = shell.start(line);
-        rotating.read_until("Taking directory 2");
-        rotating.read_until("Restarting relay-1");
-        rotating.stop(Signal::KILL);
-        shell.ok("deploy stop --force relay-1");
-        shell.ok(line);
-    });
+/// The command is killed on the way, and the whole relay stopped.
+pub fn replace_two_keys_with_kills(shell: &Shell, first: &Directory) {
+    let before = link_keys(first);
+    let line = "deploy rotate relay-1 tower-2 --key signing.key";
+    let mut rotating = shell.start(line);
+    rotating.read_until("Taking directory 2");
+    rotating.read_until("Restarting relay-1");
+    rotating.stop(Signal::KILL);
+    shell.ok("deploy stop --force relay-1");
+    shell.ok(line);
     let directory = shell.directory();
     let is_new = before.iter().zip(link_keys(&directory)).map(|(old, new)| *old != new);
     assert_eq!(Vec::from_iter(is_new), [false, true, false, false, true]);
     assert_eq!((directory.serial, directory.rotations), (3, Default::default()));
-    wake_up(&shell);
-    assert_eq!(phones.settle(), 0);
-    assert_eq!(shell.force_closes().await, 0);
 }
 
 #[tokio::test]

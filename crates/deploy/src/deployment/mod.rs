@@ -10,6 +10,7 @@ mod installing;
 mod key_file;
 mod machines;
 mod merging;
+mod money;
 mod node_config;
 mod outdated;
 mod preflight;
@@ -27,6 +28,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 pub use machines::Machine;
+pub use money::{WithdrawalEnd, WithdrawalWish};
 pub use preflight::check_host;
 pub use remote::Shell;
 pub use running::Operation;
@@ -39,6 +41,7 @@ use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::features::FeatureRules;
 
+use self::money::MoneyOrders;
 use self::rotation::NewKeys;
 use self::settings::Settings;
 use super::admin::NodeList;
@@ -79,6 +82,8 @@ struct State {
     features: FeatureRules,
     #[serde(default)]
     new_keys: NewKeys,
+    #[serde(default)]
+    money: MoneyOrders,
     #[serde(rename = "site")]
     hosting: Hosting,
     plan: Plan,
@@ -94,6 +99,7 @@ impl State {
             ..listed
         };
         self.new_keys.list_in(&mut directory);
+        self.money.list_in(&mut directory);
         directory
     }
 }
@@ -139,6 +145,7 @@ impl Deployment {
             settings: None,
             features: FeatureRules::default(),
             new_keys: NewKeys::default(),
+            money: MoneyOrders::default(),
             hosting,
             plan,
         };

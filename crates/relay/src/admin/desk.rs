@@ -1,27 +1,22 @@
 //! Between the admin interface and the driver, which answers in between its turns.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Role, Source, Trace};
+use tallyfern_admin::{self as admin, Books, LeaderStatus, RelayStatus, Role, Source, Trace};
 use tallyfern_replica::{Observer, Replica};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::receipts::ReceiptFiles;
+use super::auditor::Auditor;
 use crate::config::{Config, Settings};
-use crate::io::Receipt;
+use crate::parts::archive::Archive;
 use crate::relay::Relay;
 use crate::sentry::Sentry;
 
 const QUEUED_QUESTIONS: usize = 16;
-/// Receipts past this are dropped: a slow disk must not hold up payments.
-const QUEUED_RECEIPTS: usize = 1 << 16;
-const WRITE_PAUSE: Duration = Duration::from_millis(100);
 
 /// A replica that does not lead drops it.
 pub(crate) enum Question {
@@ -31,7 +26,6 @@ pub(crate) enum Question {
 
 /// What must not be told before it is committed.
 enum News {
-    Receipts(Vec<Receipt>),
     Trace(Trace, oneshot::Sender<Trace>),
     Status(Box<LeaderStatus>, oneshot::Sender<LeaderStatus>),
     Halt(String),
@@ -43,7 +37,6 @@ pub(crate) struct Desk {
     held: VecDeque<(u64, News)>,
     committed: u64,
     has_seen_halt: bool,
-    receipts: mpsc::Sender<Receipt>,
     summons_blocks_left: watch::Sender<Option<Height>>,
     _server: admin::Server,
 }
@@ -51,9 +44,6 @@ pub(crate) struct Desk {
 impl Desk {
     pub async fn open(config: &Config, settings: &Settings, replica: &Replica) -> Result<Self> {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
-        let (receipts, unwritten) = mpsc::channel(QUEUED_RECEIPTS);
-        let files = ReceiptFiles::new(&config.data_dir);
-        tokio::spawn(write_receipts(files.clone(), unwritten));
         let summons_blocks_left = watch::Sender::new(None);
         let clerk = Clerk {
             settings: settings.clone(),
@@ -62,7 +52,7 @@ impl Desk {
             observer: replica.observer(),
             questions: asked,
             summons_blocks_left: summons_blocks_left.subscribe(),
-            receipts: Arc::new(Mutex::new(files)),
+            auditor: Auditor::default(),
         };
         let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
         Ok(Self {
@@ -70,7 +60,6 @@ impl Desk {
             held: VecDeque::new(),
             committed: 0,
             has_seen_halt: false,
-            receipts,
             summons_blocks_left,
             _server,
         })
@@ -122,19 +111,10 @@ impl Desk {
         self.on_committed(self.committed);
     }
 
-    pub fn on_proposed(&mut self, proposal: u64, receipts: Vec<Receipt>) {
-        if !receipts.is_empty() {
-            self.held.push_back((proposal, News::Receipts(receipts)));
-        }
-    }
-
     pub fn on_committed(&mut self, proposal: u64) {
         self.committed = proposal;
         while let Some((_, news)) = self.held.pop_front_if(|(held, _)| *held <= proposal) {
             match news {
-                News::Receipts(all) => {
-                    all.into_iter().for_each(|it| _ = self.receipts.try_send(it))
-                }
                 News::Trace(trace, asker) => _ = asker.send(trace),
                 News::Status(status, asker) => _ = asker.send(*status),
                 News::Halt(proof) => {
@@ -145,19 +125,6 @@ impl Desk {
     }
 }
 
-async fn write_receipts(files: ReceiptFiles, mut unwritten: mpsc::Receiver<Receipt>) {
-    let (mut batch, mut was_written) = (Vec::new(), true);
-    while unwritten.recv_many(&mut batch, QUEUED_RECEIPTS).await > 0 {
-        let (files, batch) = (files.clone(), std::mem::take(&mut batch));
-        let Ok(written) = spawn_blocking(move || files.append(&batch)).await else { return };
-        if let (true, Err(error)) = (std::mem::replace(&mut was_written, written.is_ok()), written)
-        {
-            tracing::warn!(%error, "cannot write receipts");
-        }
-        tokio::time::sleep(WRITE_PAUSE).await;
-    }
-}
-
 struct Clerk {
     settings: Settings,
     replica: usize,
@@ -165,8 +132,7 @@ struct Clerk {
     observer: Observer,
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
-    /// One search at a time.
-    receipts: Arc<Mutex<ReceiptFiles>>,
+    auditor: Auditor,
 }
 
 impl Clerk {
@@ -206,13 +172,17 @@ impl Source for Clerk {
         }))
     }
 
+    async fn books(&self) -> Result<Option<Books>> {
+        self.auditor.books(&self.observer, &self.settings).await
+    }
+
     async fn trace(&self, reference: Reference) -> Result<Trace> {
         let trace = self.ask(|asker| Question::Trace(reference, asker)).await.unwrap_or_default();
         if trace.outgoing.is_some() {
             return Ok(trace);
         }
-        let files = self.receipts.clone().lock_owned().await;
-        let ended = spawn_blocking(move || files.find(reference)).await?;
+        let (state, is_serving) = (self.observer.applied(), trace.height.is_some());
+        let ended = spawn_blocking(move || Archive::find(&state, reference, is_serving)).await?;
         Ok(Trace { ended: ended.context("cannot read the receipts")?, ..trace })
     }
 }

@@ -1,7 +1,7 @@
 //! What a relay tells its operator. None of it is replicated, and none of it decides anything.
 
+mod auditor;
 mod desk;
-mod receipts;
 mod remains;
 
 pub(crate) use self::desk::{Desk, Question};

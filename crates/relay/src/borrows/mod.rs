@@ -7,6 +7,7 @@ tallyfern_borrows::lent_parts!();
 #[rustfmt::skip]
 macro_rules! part {
     (amends) => { crate::parts::amends::Amends };
+    (books) => { crate::parts::books::Books };
     (chain) => { crate::parts::chain::Chain };
     (channels) => { crate::parts::channels::Channels };
     (closes) => { crate::parts::closes::Closes };
@@ -31,6 +32,7 @@ macro_rules! part {
     (towers) => { crate::parts::towers::Towers };
     (utxos) => { crate::parts::utxos::UtxoPool };
     (wakes) => { crate::parts::wakes::Wakes };
+    (withdrawals) => { crate::parts::withdrawals::Withdrawals };
 }
 
 mod table;

@@ -30,6 +30,25 @@ query! {
 }
 
 handler! {
+    clearing: ClearingHandler;
+    changes mail, payments;
+    reads channels;
+}
+
+handler! {
+    booking: BookingHandler;
+    changes books, mail, payments;
+    reads amends, chain, channels, closes, recent, utxos, withdrawals;
+    calls clearing;
+}
+
+handler! {
+    withdrawing: WithdrawingHandler;
+    changes utxos, withdrawals;
+    reads amends, chain, channels, payments, recent, rollback;
+}
+
+handler! {
     wishing: WishingHandler;
     changes peers;
     reads chain, channels, mail, payments, recent;
@@ -124,7 +143,7 @@ handler! {
     changes channels, mail, pace, sessions;
     lends closes, gauges, liquidity, loans, payments, peers, receipts, signatures, utxos;
     reads chain, forwardings, members, recent, releases, rollback, servers;
-    calls admitting, claiming, closing, mailing, paying, signing, watching;
+    calls admitting, claiming, clearing, closing, mailing, paying, signing, watching;
 }
 
 handler! {
@@ -291,17 +310,17 @@ handler! {
     changes channels, closes, payments, peers;
     lends gauges, liquidity, loans, mail, members, receipts, seeds, sessions, signatures, utxos;
     reads chain, forwardings, recent, releases, rollback, servers;
-    calls closing, mailing, paying, planning, signing, wishing;
+    calls clearing, closing, mailing, paying, planning, signing, wishing;
 }
 
 handler! {
     resolving: ResolvingHandler;
-    changes closes, gauges, loans, peers, utxos;
+    changes books, closes, gauges, loans, peers, utxos;
     lends channels, liquidity, mail, members, pace, payments, receipts, seeds, sessions, signatures,
         towers;
-    reads chain, forwardings, recent, releases, rollback, servers;
-    calls bidding, closing, deleting, funding, lending, paying, phasing, revealing, trunking,
-        watching;
+    reads amends, chain, forwardings, recent, releases, rollback, servers, withdrawals;
+    calls bidding, booking, closing, deleting, funding, lending, paying, phasing, revealing,
+        trunking, watching;
 }
 
 handler! {
@@ -338,6 +357,8 @@ handler! {
 /// Those that the root calls.
 impl Parts {
     invariants!(pub);
+    booking!(pub);
+    withdrawing!(pub);
     wishing!(pub);
     paying!(pub);
     mailing!(pub);

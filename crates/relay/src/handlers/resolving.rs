@@ -67,6 +67,7 @@ impl ResolvingHandler<'_> {
         let last_spend = resolution.last_spend.unwrap_or(tip);
         if is_final(last_spend, tip) {
             self.collect(tag, &resolution.coins);
+            self.booking().book_close(tag, &resolution);
             // A void channel has cost no fee, and must not use up the place of the one that it replaced.
             if self.channels.void_since(&tag, self.recent).is_none() {
                 let is_own = self.channels.close(&tag).is_some_and(Close::is_own);
@@ -135,6 +136,7 @@ impl ResolvingHandler<'_> {
         let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
             return;
         };
+        self.booking().book_fates(tag, resolution);
         let is_live = ending.commitment.is_none_or(|it| it.standing == Standing::Live)
             && self.channels.void_since(&tag, self.recent).is_none();
         let settled =
@@ -209,6 +211,9 @@ impl ResolvingHandler<'_> {
             if self.channels.close(&tag).is_some_and(|close| !close.has_collected(&coin.outpoint)) {
                 self.closing().edit_close(tag).collect(coin.outpoint);
                 let secret = self.channels.seen(&tag).channel.keys().signing_secret();
+                if self.utxos.worth_of(&coin.outpoint).is_none() {
+                    self.books.take_out(tag, coin.amount.into());
+                }
                 self.utxos.add(coin.outpoint, coin.amount, Some(secret));
             }
         }

@@ -26,6 +26,12 @@ impl Amends {
         Table::load(state, Prefix::Amends).map(Self)
     }
 
+    /// Those that no transaction pays yet.
+    pub fn owed(&self) -> Amount {
+        let unpaid = self.iter().filter(|(_, it)| it.txid.is_none());
+        unpaid.map(|(_, it)| it.amount).fold(0, Amount::saturating_add)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&Tag, &Compensation)> {
         self.0.iter()
     }

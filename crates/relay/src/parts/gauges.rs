@@ -8,7 +8,7 @@ use tallyfern_admin::{
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
-use tallyfern_wire::{ConnectionId, Height, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, Tag};
 
 use crate::io::Receipt;
 use crate::parts::channels::Channels;
@@ -39,8 +39,8 @@ impl Gauges {
         self.saved += 1;
     }
 
-    pub fn on_ended(&mut self, face: Face, outcome: Outcome) -> Receipt {
-        let (ended, payment) = (ended(outcome), Tally::one(face.amount));
+    pub fn on_ended(&mut self, face: Face, fee: Amount, outcome: Outcome) -> Receipt {
+        let (ended, payment) = (ended(face, fee, outcome), Tally::one(face.amount));
         match ended.ending {
             Ending::Delivered => self.delivered += payment,
             Ending::Refunded => self.refunded += payment,
@@ -136,12 +136,12 @@ impl Gauges {
     }
 }
 
-pub(crate) fn ended(outcome: Outcome) -> Ended {
+pub(crate) fn ended(face: Face, fee: Amount, outcome: Outcome) -> Ended {
     let ending = match outcome.ending {
         phone::Ending::Delivered(_) => Ending::Delivered,
         phone::Ending::Refunded(_) => Ending::Refunded,
         phone::Ending::RefundedInDoubt(_) => Ending::RefundedInDoubt,
         phone::Ending::NeverSaved(_) => Ending::NeverSaved,
     };
-    Ended { ending, height: outcome.decided }
+    Ended { ending, height: outcome.decided, amount: face.amount, fee }
 }

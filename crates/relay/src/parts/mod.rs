@@ -3,11 +3,14 @@
 //! A part knows no handler. If it needs to read another part, its method takes that as an argument.
 
 pub(crate) mod amends;
+pub(crate) mod archive;
+pub(crate) mod books;
 pub(crate) mod chain;
 pub(crate) mod channels;
 pub(crate) mod closes;
 pub(crate) mod forwardings;
 pub(crate) mod gauges;
+mod leftovers;
 pub(crate) mod liquidity;
 pub(crate) mod loans;
 pub(crate) mod mail;
@@ -29,6 +32,7 @@ mod tests;
 pub(crate) mod towers;
 pub(crate) mod utxos;
 pub(crate) mod wakes;
+pub(crate) mod withdrawals;
 
 use std::thread;
 
@@ -40,6 +44,8 @@ use crate::config::Settings;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::parts::amends::Amends;
+use crate::parts::archive::Archive;
+use crate::parts::books::Books;
 use crate::parts::chain::Chain;
 use crate::parts::channels::Channels;
 use crate::parts::closes::Closes;
@@ -63,6 +69,7 @@ use crate::parts::signatures::Signatures;
 use crate::parts::towers::Towers;
 use crate::parts::utxos::UtxoPool;
 use crate::parts::wakes::Wakes;
+use crate::parts::withdrawals::Withdrawals;
 use crate::store::{LoadError, Paging, Prefix, Stored, Table, joined, stored};
 use crate::upgrade::Sunset;
 
@@ -84,6 +91,7 @@ pub(crate) struct Parts {
     pub releases: Releases,
     pub mail: Mailboxes,
     pub receipts: PhoneReceipts,
+    pub archive: Archive,
 
     // Channels.
     pub channels: Channels,
@@ -96,6 +104,8 @@ pub(crate) struct Parts {
     pub utxos: UtxoPool,
     pub liquidity: Liquidity,
     pub loans: Loans,
+    pub books: Books,
+    pub withdrawals: Withdrawals,
 
     // The chain.
     pub chain: Chain,
@@ -115,7 +125,7 @@ pub(crate) struct Parts {
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, wakes, paging
+    chain, recent, amends, rollback, wakes, archive, books, withdrawals, paging
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -140,7 +150,7 @@ impl Parts {
             let wakes = scope.spawn(|| Wakes::load(state));
             (Channels::load(state), joined(payments), joined(mail), joined(members), joined(wakes))
         });
-        let ((mut channels, hosted), (payments, mut sent), (mail, mut received)) =
+        let ((mut channels, hosted), (mut payments, mut sent), (mut mail, mut received)) =
             (channels?, payments?, mail?);
         let last = hosted.last_relay.max(sent.last_relay).max(received.last_relay);
         if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
@@ -158,6 +168,9 @@ impl Parts {
             pace: Pace::default(),
             forwardings: Forwardings::load(state)?,
             wakes: wakes?,
+            archive: Archive::load(state, settings.directory.block_ms)?,
+            books: Books::load(state, &mut payments, &mut mail)?,
+            withdrawals: Withdrawals::load(state, &settings, &mut utxos)?,
             payments,
             releases: Releases::default(),
             mail,

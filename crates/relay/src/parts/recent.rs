@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::Money;
 use tallyfern_replica::StateView;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
@@ -32,6 +33,32 @@ enum Inclusion {
     Void(Height),
 }
 
+/// What a transaction did to the pool when it confirmed.
+pub(crate) struct Movement {
+    pub tx: Transaction,
+    pub txid: Txid,
+    pub coins_spent: usize,
+    pub spent: Money,
+    pub coins_made: Vec<(OutPoint, Money)>,
+    /// A reorg has just taken that back.
+    pub is_undone: bool,
+}
+
+impl Movement {
+    /// While the pool has all that it made.
+    fn of(entry: &RecentTx, utxos: &UtxoPool, is_undone: bool) -> Self {
+        let (tx, txid) = (entry.tx.clone(), entry.tx.compute_txid());
+        let outputs = (0..tx.output.len() as u32).map(|vout| OutPoint { txid, vout });
+        let coins_made = outputs.filter_map(|it| Some((it, utxos.worth_of(&it)?.into()))).collect();
+        let spent = entry.spent.iter().map(|(_, coin)| Money::from(coin.amount())).sum();
+        Self { tx, txid, coins_spent: entry.spent.len(), spent, coins_made, is_undone }
+    }
+
+    pub fn made(&self) -> Money {
+        self.coins_made.iter().map(|(_, amount)| amount).sum()
+    }
+}
+
 pub(crate) struct Recent {
     /// Numbered as they first confirmed, so parents come first.
     entries: Table<u64, RecentTx>,
@@ -46,6 +73,8 @@ pub(crate) struct Recent {
     absent: BTreeSet<Txid>,
     /// What those showed that were final. No other sighting has delivered a payment (R3).
     preimages: BTreeMap<(PaymentHash, u64), Preimage>,
+    /// Until the books take them.
+    movements: Vec<Movement>,
 }
 
 stored!(Recent: entries);
@@ -56,8 +85,17 @@ impl Recent {
         let known: Vec<_> = entries.iter().map(|(&number, _)| number).collect();
         let (numbers, by_height, by_input, undone, absent, preimages) = Default::default();
         let next_number = known.last().map_or(0, |last| last + 1);
-        let mut recent =
-            Self { entries, next_number, numbers, by_height, by_input, undone, absent, preimages };
+        let mut recent = Self {
+            entries,
+            next_number,
+            numbers,
+            by_height,
+            by_input,
+            undone,
+            absent,
+            preimages,
+            movements: Vec::new(),
+        };
         known.into_iter().for_each(|number| recent.index(number));
         Ok(recent)
     }
@@ -65,6 +103,10 @@ impl Recent {
     /// The inputs of what is undone are kept for it.
     pub fn reserve_inputs(&self, utxos: &mut UtxoPool) {
         self.undone().flat_map(inputs).for_each(|input| utxos.reserve(input));
+    }
+
+    pub fn take_movements(&mut self) -> Vec<Movement> {
+        std::mem::take(&mut self.movements)
     }
 
     pub fn lacks_any(&self) -> bool {
@@ -153,12 +195,14 @@ impl Recent {
                 spent,
                 made: Vec::new(),
             });
+            self.movements.push(Movement::of(self.entry(self.next_number - 1), utxos, false));
             return false;
         };
         self.change(number, |entry| {
             utxos.put_back(std::mem::take(&mut entry.made));
             (entry.inclusion, entry.spent) = (inclusion, spent);
         });
+        self.movements.push(Movement::of(self.entry(number), utxos, false));
         self.undone_children(txid).for_each(|(input, _)| utxos.reserve(input));
         true
     }
@@ -175,6 +219,7 @@ impl Recent {
         let later = self.by_height.range((to.saturating_add(1), 0)..);
         for number in later.map(|&(_, number)| number).collect::<BTreeSet<_>>().into_iter().rev() {
             let Inclusion::InBlock(height) = self.entry(number).inclusion else { continue };
+            self.movements.push(Movement::of(self.entry(number), utxos, true));
             let mut is_needed = false;
             self.change(number, |entry| {
                 entry.made = utxos.take_outputs(&entry.tx);
@@ -290,6 +335,6 @@ impl Recent {
     }
 }
 
-fn inputs(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
+pub(crate) fn inputs(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
     tx.input.iter().map(|input| input.previous_output)
 }

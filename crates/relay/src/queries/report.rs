@@ -129,7 +129,7 @@ impl ReportQuery<'_> {
 
 fn outgoing_stage(payment: &Payment) -> Outgoing {
     match payment.outcome() {
-        Some(outcome) => Outgoing::Ended(ended(outcome)),
+        Some(outcome) => Outgoing::Ended(ended(payment.face, payment.fee, outcome)),
         None if payment.is_proposed() => Outgoing::Offered,
         None if payment.is_forwarded() => Outgoing::Forwarded,
         None if payment.notice.is_some() => Outgoing::Unannounced,

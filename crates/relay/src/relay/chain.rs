@@ -31,7 +31,9 @@ impl Relay {
 
     fn on_block(&mut self, block: &Block) {
         for tx in &block.txs {
+            let had = self.parts.utxos.total();
             self.parts.halting().look_for_lost_records(tx);
+            let pays_stray = self.parts.utxos.total() > had;
             self.parts.closing().hear_summons(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
@@ -41,7 +43,10 @@ impl Relay {
             // R22: the payee's own relay may have missed the claim that its payer is charged for.
             let (height, payments) = (self.parts.chain.height(), &mut self.parts.payments);
             let delivered = shown_preimages(tx).filter(|&it| payments.sight(it, height)).count();
-            self.parts.undoing().note_transaction(tx, delivered > 0 || !concerned.is_empty());
+            self.parts
+                .undoing()
+                .note_transaction(tx, pays_stray || delivered > 0 || !concerned.is_empty());
+            self.book_movements();
             for tag in concerned {
                 self.parts.funding().on_funding_input_spent(tag, tx);
                 self.parts.closing().on_channel_spend(tag, tx);
@@ -51,8 +56,14 @@ impl Relay {
         self.parts.undoing().forget_buried();
     }
 
+    fn book_movements(&mut self) {
+        let movements = self.parts.recent.take_movements();
+        self.parts.booking().book_movements(movements);
+    }
+
     fn rewind(&mut self, old_tip: Height, to: Cursor) {
         self.parts.recent.rewind(old_tip, to.height, &mut self.parts.utxos);
+        self.book_movements();
         for tag in self.parts.channels.unsettled().collect::<Vec<_>>() {
             self.parts.funding().rewind_funding(tag);
             self.parts.closing().rewind_close(tag);
@@ -70,6 +81,7 @@ impl Relay {
         }
         // A relay that still waits for its witnesses decides on time, and tells nobody yet (R24).
         let (height, is_old) = (self.parts.chain.height(), self.parts.rollback.is_old());
+        self.parts.withdrawing().tend_withdrawal();
         if self.parts.rollback.is_serving() && self.parts.chain.begin_tending() {
             self.parts.bidding().keep_fee_coins();
             self.parts.undoing().tend_undone();

@@ -8,7 +8,7 @@ mod screening;
 
 use std::collections::BTreeSet;
 
-use tallyfern_admin::{LeaderStatus, Trace};
+use tallyfern_admin::{DAY_SECONDS, Day, LeaderStatus, Trace};
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Violation;
 use tallyfern_wire::crypto::DhPublic;
@@ -49,6 +49,11 @@ impl Relay {
     /// Where one payment stands, for the operator's support.
     pub fn trace(&self, reference: Reference) -> Trace {
         self.parts.report().trace(reference)
+    }
+
+    /// The books enter what follows under this time's day. Nothing else depends on it.
+    pub fn set_date(&mut self, unix_seconds: u64) {
+        self.parts.books.set_day((unix_seconds / DAY_SECONDS) as Day);
     }
 
     /// The last block that the relay has read.
@@ -128,7 +133,10 @@ impl Relay {
             Input::Shown(all) => {
                 all.into_iter().for_each(|(lock, it)| self.parts.resolving().on_shown(lock, it))
             }
-            Input::Applied(state) => self.parts.page_out(&state),
+            Input::Applied(state) => {
+                self.parts.page_out(&state);
+                self.parts.archive.prune(&state, self.parts.chain.height());
+            }
             Input::Overloaded => self.parts.pace.on_overload(now_ms),
             Input::SlowTurn => self.parts.pace.on_slow_turn(),
         }
@@ -195,12 +203,7 @@ impl Relay {
         if !self.parts.rollback.is_serving() {
             self.parts.sessions.leave_untouched();
             self.parts.releasing().read_tip_if_wanted();
-            let untold = self.parts.effects.take_receipts();
-            let turn = self.finish_turn(&talkers, has_backlog);
-            if !self.parts.rollback.is_old() {
-                untold.into_iter().for_each(|receipt| self.parts.effects.file_receipt(receipt));
-            }
-            return turn;
+            return self.finish_turn(&talkers, has_backlog);
         }
         // A payment between two of this relay's own phones goes round within the turn.
         loop {
@@ -229,11 +232,20 @@ impl Relay {
         for (connection, frames) in towers.take_frames() {
             frames.for_each(|bytes| effects.send_at_once(connection, bytes));
         }
+        self.keep_books();
         if has_changes_in(&mut self.parts, &WITNESSED_TABLES) {
             self.parts.rollback.begin_edition(self.parts.context.now_ms, &mut self.parts.effects);
         }
         let batch = take_changes(&mut self.parts);
         self.parts.effects.end_turn(batch, has_backlog || self.parts.sessions.has_touched())
+    }
+
+    fn keep_books(&mut self) {
+        let (decided, turnover) =
+            (self.parts.effects.take_receipts(), self.parts.channels.take_turnover());
+        self.parts.booking().post_turn(&decided, turnover);
+        let Parts { archive, rollback, .. } = &mut self.parts;
+        decided.into_iter().for_each(|receipt| archive.file(receipt, !rollback.is_serving()));
     }
 
     pub(crate) fn own_status(&self) -> RelayStatus {

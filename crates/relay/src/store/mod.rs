@@ -14,11 +14,11 @@ use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::{Height, RelayId};
 
 pub(crate) use self::groups::{Groups, tags_at};
-pub(crate) use self::paged::PagedTable;
+pub(crate) use self::paged::{PagedTable, still_readable};
 pub(crate) use self::paging::Paging;
 pub use self::prefix::Prefix;
 pub(crate) use self::survey::{Survey, sorted};
-pub(crate) use self::table::{Table, read_all, read_one, read_record};
+pub(crate) use self::table::{Table, read_all, read_one, read_record, write_one};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {

@@ -7,6 +7,7 @@ mod closes;
 mod envelopes;
 mod money;
 mod payments;
+mod relay_books;
 mod reorgs;
 mod reveals;
 mod summonses;
@@ -46,6 +47,7 @@ impl World {
         self.check_closes(&payments, &mut findings);
         self.check_summonses(&mut findings);
         self.check_money(&payments, &mut findings);
+        self.check_relay_books(&payments, &mut findings);
         self.honest_phones().into_iter().for_each(|it| self.check_books(it, &mut findings));
         findings.0.extend(self.leftovers().map(|detail| Finding { check: "left over", detail }));
         for relay in self.honest_relays() {

@@ -25,6 +25,7 @@ const VITALS_EVERY_MS: u64 = 500;
 const STALL_BLOCKS: u64 = 5;
 /// The relay's invariants are checked after one proposal in this many.
 const CHECK_EVERY: u64 = 16;
+const STOCKTAKING_BLOCKS: u32 = 4;
 const SOUND: &str = "a store in memory does not fail";
 
 pub(crate) struct ReplicaNode {
@@ -211,6 +212,20 @@ impl ReplicaNode {
             self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
             if let Some(term) = self.term.as_ref().filter(|it| it.relay.status().is_unconfirmed) {
                 env.note_unconfirmed(self.relay, term.since_ms);
+            }
+            if height % STOCKTAKING_BLOCKS == 0 {
+                let stock = relay::Stocktaking::of(
+                    &StateView::of(&*self.store),
+                    env.directory.relays[usize::from(self.relay)].status,
+                );
+                let books = stock.expect("the leader has read them").into_books();
+                if books.difference() != 0 {
+                    env.find(
+                        self.me,
+                        "relay's books",
+                        format_args!("they are off by {}: {books:?}", books.difference()),
+                    );
+                }
             }
             self.tell_relay(env, relay::Input::Applied(StateView::of(&*self.store)));
         }

@@ -20,6 +20,7 @@ mod liquidity;
 mod lives;
 mod losses;
 mod mid_claim;
+mod operators;
 mod outages;
 mod overloads;
 mod payments;

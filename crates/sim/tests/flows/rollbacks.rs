@@ -22,12 +22,12 @@ const SHORT: Expiry = Expiry::After(60);
 /// Longer than a relay takes to start, with one witness silent.
 const START_MS: u64 = 5000;
 
-fn back_up(world: &mut World) {
+pub fn back_up(world: &mut World) {
     world.run_until_quiet();
     world.env.shape.replicas_of(0).for_each(|replica| world.snapshot(replica));
 }
 
-fn roll_back(world: &mut World, disk: Disk) {
+pub fn roll_back(world: &mut World, disk: Disk) {
     world.env.history.has_old_disks = true;
     world.kill_relay(0);
     // The check of promise 2 begins afresh, and finds once that the disks are not empty.

@@ -1,5 +1,6 @@
 //! `deploy`: a network on the operator's own machines.
 
+mod money;
 mod options;
 mod rotate;
 
@@ -30,6 +31,8 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::List => say(list(&open()?))?,
         Command::Fetch { key } => say(fetch(options, key.as_deref())?)?,
         Command::Rotate(rotate) => say(rotate.run(&mut open()?, options)?)?,
+        Command::Fee(fee) => say(fee.run(&mut open()?, options)?)?,
+        Command::Withdraw(withdraw) => say(withdraw.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
@@ -152,6 +155,10 @@ fn operation<'a>(
         patience,
         tell: &|line| drop(say(line)),
     })
+}
+
+fn apply_everywhere(deployment: &Deployment, options: &Options) -> anyhow::Result<()> {
+    block_on(operation(deployment, options, &local::this_program()?)?.apply(&deployment.nodes()))
 }
 
 async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {

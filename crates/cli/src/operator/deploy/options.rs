@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, Height};
 
+use super::money::{Fee, Withdraw};
 use super::rotate::Rotate;
 use crate::arguments::{self, number, relay};
 use crate::groups::Group;
@@ -85,6 +86,10 @@ pub enum Command {
     CheckHost { root: PathBuf, running_units: Vec<String> },
     /// Replace the link keys of relays or towers, or the key that signs the directory.
     Rotate(Rotate),
+    /// Change what a relay charges for a payment.
+    Fee(Fee),
+    /// Pay a relay's money to an address, exactly once.
+    Withdraw(Withdraw),
     /// Turn an optional feature on, once every node has it.
     Feature {
         /// Such as wake.

@@ -6,9 +6,8 @@ use anyhow::ensure;
 use clap::Args;
 use tallyfern_deploy::deployment::Deployment;
 
+use super::apply_everywhere;
 use super::options::{Key, Options};
-use super::{block_on, operation};
-use crate::local;
 use crate::terminal::say;
 
 #[derive(Args)]
@@ -30,10 +29,7 @@ pub struct Rotate {
 
 impl Rotate {
     pub fn run(&self, deployment: &mut Deployment, options: &Options) -> anyhow::Result<String> {
-        let program = local::this_program()?;
-        let apply = |deployment: &Deployment| {
-            block_on(operation(deployment, options, &program)?.apply(&deployment.nodes()))
-        };
+        let apply = |deployment: &Deployment| apply_everywhere(deployment, options);
         let is_authority = |name: &String| name.eq_ignore_ascii_case("authority");
         if let Some(new_key) = &self.new_key {
             ensure!(self.names.iter().all(is_authority), "--new-key goes with `authority` alone");

@@ -182,9 +182,9 @@ impl PayingHandler<'_> {
             ending => ending,
         };
         let (hash, outcome) = (ending.hash(), Outcome { ending, decided: self.chain.height() });
-        let Payment { payer, channel, face, payee_relay, crowded, .. } =
+        let Payment { payer, channel, face, fee, payee_relay, crowded, .. } =
             *self.payments.end(outcome);
-        self.effects.file_receipt(self.gauges.on_ended(face, outcome));
+        self.effects.file_receipt(self.gauges.on_ended(face, fee, outcome));
 
         self.peers.outbox_mut(payee_relay).cancel(Errand::Notice { crowded }, face);
         self.withdraw_if_refunded(payee_relay, hash);

@@ -109,6 +109,7 @@ impl TrunkingHandler<'_> {
             self.peers.tell(relay, ToPeer::Step(tag, Box::new(reply)));
         }
         let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        self.clearing().clear_update(tag, &revoked, &changes);
         let settled = changes.settled.iter().map(|preimage| preimage.hash());
         for hash in settled.chain(changes.returned) {
             if revoked.lock(&hash).is_some_and(|lock| lock.offered_by == side) {

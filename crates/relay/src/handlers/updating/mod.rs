@@ -187,6 +187,7 @@ impl UpdatingHandler<'_> {
             self.sessions[&connection].tell(&ToPhone::Step(Box::new(reply)));
         }
         let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        self.clearing().clear_update(tag, &revoked, &changes);
         changes.resolved().for_each(|hash| self.paying().on_hold_gone(hash));
         changes.added.iter().for_each(|hold| self.paying().on_hold_irrevocable(hold.hash));
         if !changes.added.is_empty() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::Money;
 use tallyfern_channel::records;
 use tallyfern_channel::tx::Farewell;
 use tallyfern_wire::chain::{Spend, is_commitment};
@@ -117,6 +118,14 @@ impl Close {
 
     pub fn has_collected(&self, payout: &OutPoint) -> bool {
         self.collected.contains(payout)
+    }
+
+    pub fn collected_worth(&self) -> Money {
+        let worth = |payout: &OutPoint| {
+            let spend = self.spends.iter().find(|spend| spend.txid() == payout.txid)?;
+            Some(Money::from(spend.tx.output.get(payout.vout as usize)?.value.to_sat()))
+        };
+        self.collected.iter().filter_map(worth).sum()
     }
 
     pub fn collect(&mut self, payout: OutPoint) {

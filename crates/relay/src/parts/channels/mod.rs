@@ -4,11 +4,13 @@ mod close;
 mod funding;
 mod questions;
 mod record;
+mod share;
 mod summons;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction};
+use tallyfern_admin::Money;
 use tallyfern_channel::Channel;
 use tallyfern_replica::StateView;
 use tallyfern_wire::{PhoneId, Tag};
@@ -21,11 +23,16 @@ use crate::parts::recent::Recent;
 use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored, tags_at};
 use crate::upgrade::is_obsolete;
 
+/// Channels, each with the relay's share of it.
+pub(crate) type Shares = Vec<(Tag, Money)>;
+
 pub(crate) struct Channels {
     table: PagedTable<Tag, ChannelRecord>,
     index: PhaseIndex,
     /// Those that were of an obsolete kind when the term began, until they are taken.
     obsolete: Vec<Tag>,
+    /// Those that this turn has added, and those that it has removed.
+    turnover: (Shares, Shares),
 }
 
 stored!(Channels: table);
@@ -89,11 +96,15 @@ impl Channels {
         for &tag in &survey.active {
             table.peek(&tag, |record| index.set(tag, record, true));
         }
-        Ok((Self { table, index, obsolete }, survey))
+        Ok((Self { table, index, obsolete, turnover: Default::default() }, survey))
     }
 
     pub fn take_obsolete(&mut self) -> Vec<Tag> {
         std::mem::take(&mut self.obsolete)
+    }
+
+    pub fn take_turnover(&mut self) -> (Shares, Shares) {
+        std::mem::take(&mut self.turnover)
     }
 
     pub fn get(&self, tag: &Tag) -> Option<&ChannelRecord> {
@@ -152,6 +163,7 @@ impl Channels {
     pub fn add(&mut self, record: ChannelRecord) -> Tag {
         let tag = record.channel.terms().tag();
         self.index.set(tag, &record, true);
+        self.turnover.0.push((tag, record.share()));
         self.table.insert(tag, record);
         tag
     }
@@ -167,6 +179,7 @@ impl Channels {
     pub fn remove(&mut self, tag: Tag) -> ChannelRecord {
         let record = self.table.remove(&tag).expect("the caller has seen the channel");
         self.index.set(tag, &record, false);
+        self.turnover.1.push((tag, record.share()));
         record
     }
 

@@ -19,6 +19,7 @@ use self::refunded::RefundedLetters;
 pub(crate) use self::rivals::RivalName;
 use self::rivals::Rivals;
 use crate::invariants::{Broken, holds};
+use crate::parts::leftovers::Leftovers;
 use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
 
 /// A relay can have this many letters in a full mailbox, so that no other can shut it out.
@@ -30,6 +31,7 @@ pub(crate) struct Mailboxes {
     counts: BTreeMap<(PhoneId, RelayId), usize>,
     rivals: Rivals,
     refunded: RefundedLetters,
+    leftovers: Leftovers,
 }
 
 stored!(Mailboxes: table, rivals, refunded);
@@ -49,7 +51,17 @@ impl Mailboxes {
         })?;
         survey.due = sorted(due);
         let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
-        Ok((Self { table, by_payee: places.into(), counts, rivals, refunded }, survey))
+        Ok((
+            Self {
+                table,
+                by_payee: places.into(),
+                counts,
+                rivals,
+                refunded,
+                leftovers: Leftovers::default(),
+            },
+            survey,
+        ))
     }
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&Mail> {
@@ -182,8 +194,21 @@ impl Mailboxes {
         self.remove(hash).into_iter().for_each(|mail| self.rivals.add(mail));
     }
 
+    /// `amount` has come in for the payment, or has gone out if it is negative.
+    pub fn clear(&mut self, hash: PaymentHash, amount: i64) {
+        match self.table.edit(&hash) {
+            Some(record) => record.uncleared = record.uncleared.saturating_add(amount),
+            None => self.leftovers.add(hash, amount),
+        }
+    }
+
+    pub fn take_leftovers(&mut self) -> Leftovers {
+        std::mem::take(&mut self.leftovers)
+    }
+
     fn remove(&mut self, hash: &PaymentHash) -> Option<Mail> {
-        let mail = self.table.remove(hash)?;
+        let mut mail = self.table.remove(hash)?;
+        self.leftovers.add(*hash, std::mem::take(&mut mail.uncleared));
         let sender = (mail.payee, mail.origin);
         let left = self.counts.remove(&sender).expect("each letter is counted") - 1;
         self.counts.extend((left > 0).then_some((sender, left)));

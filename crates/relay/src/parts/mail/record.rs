@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Letter};
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
 
 use crate::effects::Due;
 use crate::timing::REVEAL_BLOCKS;
@@ -30,6 +30,9 @@ pub(crate) struct Mail {
     pub verdict: Option<Verdict>,
     /// The payee needs to hear no more of it.
     pub(super) payee_done: bool,
+    /// What has come in for it, less what has gone out. It should end at 0.
+    #[serde(with = "upgrade::added")]
+    pub uncleared: i64,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -45,7 +48,18 @@ pub(crate) enum Upstream {
 impl Mail {
     pub fn new(payee: PhoneId, origin: RelayId, letter: Letter, crowded: bool) -> Self {
         let (upstream, claim, preimage, verdict, payee_done) = (None, None, None, None, false);
-        Self { payee, origin, letter, crowded, upstream, claim, preimage, verdict, payee_done }
+        Self {
+            payee,
+            origin,
+            letter,
+            crowded,
+            upstream,
+            claim,
+            preimage,
+            verdict,
+            payee_done,
+            uncleared: 0,
+        }
     }
 
     /// Whether the payee has yet to reveal, and could.

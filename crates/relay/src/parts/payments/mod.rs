@@ -22,6 +22,7 @@ pub(crate) use self::record::{Payment, PaymentStatus};
 use self::totals::{Summand, Totals};
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
+use crate::parts::leftovers::Leftovers;
 use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
 
 pub(crate) struct Payments {
@@ -30,6 +31,7 @@ pub(crate) struct Payments {
     totals: Totals,
     addresses: Addresses,
     doubts: Doubts,
+    leftovers: Leftovers,
 }
 
 stored!(Payments: table, addresses, doubts);
@@ -49,7 +51,17 @@ impl Payments {
         })?;
         survey.due = sorted(due);
         let (addresses, doubts) = (Addresses::load(state)?, Doubts::load(state)?);
-        Ok((Self { table, by_payer: payers.into(), totals, addresses, doubts }, survey))
+        Ok((
+            Self {
+                table,
+                by_payer: payers.into(),
+                totals,
+                addresses,
+                doubts,
+                leftovers: Leftovers::default(),
+            },
+            survey,
+        ))
     }
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&Payment> {
@@ -198,6 +210,9 @@ impl Payments {
         self.change(&outcome.ending.hash(), |it| {
             (it.status, it.notice) = (PaymentStatus::Ended(outcome), None);
             it.owes_peer = it.is_debt();
+            if it.preimage().is_some() {
+                it.uncleared = it.uncleared.saturating_sub_unsigned(it.fee);
+            }
         })
     }
 
@@ -271,8 +286,21 @@ impl Payments {
         self.remove(hash).filter(Payment::is_proposed).expect("no signed state has had its hold")
     }
 
+    /// `amount` has come in for the payment, or has gone out if it is negative.
+    pub fn clear(&mut self, hash: PaymentHash, amount: i64) {
+        match self.table.edit(&hash) {
+            Some(record) => record.uncleared = record.uncleared.saturating_add(amount),
+            None => self.leftovers.add(hash, amount),
+        }
+    }
+
+    pub fn take_leftovers(&mut self) -> Leftovers {
+        std::mem::take(&mut self.leftovers)
+    }
+
     fn remove(&mut self, hash: &PaymentHash) -> Option<Payment> {
         let payment = self.table.remove(hash)?;
+        self.leftovers.add(*hash, payment.uncleared);
         self.by_payer.set(payment.payer, *hash, false);
         self.totals.remove(Summand::of(&payment));
         Some(payment)

@@ -42,6 +42,9 @@ pub(crate) struct Payment {
     /// It was refunded before its cutoff, and its payee's relay has yet to say that it knows.
     #[serde(with = "upgrade::added")]
     pub has_stale_letter: bool,
+    /// What has come in for it, less what has gone out and the fee that it has earned. It should end at 0.
+    #[serde(with = "upgrade::added")]
+    pub uncleared: i64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ impl Payment {
             refund_token: None,
             owes_peer: false,
             has_stale_letter: false,
+            uncleared: 0,
         }
     }
 

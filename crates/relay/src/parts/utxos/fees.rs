@@ -83,6 +83,12 @@ impl UtxoPool {
         }
     }
 
+    /// The free coins, largest first, and then perhaps those that are set apart.
+    pub fn largest_unreserved(&self, with_fee_coins: bool) -> impl Iterator<Item = OutPoint> {
+        let kept = self.fees.kept.iter().copied().filter(move |_| with_fee_coins);
+        self.free.iter().rev().map(|&(_, outpoint)| outpoint).chain(kept)
+    }
+
     pub fn missing_fee_coins(&self) -> usize {
         (self.room_to_keep() / FEE_COIN) as usize
     }

@@ -37,6 +37,16 @@ pub(crate) struct OwnCoin {
     channel_key: Option<Secret>,
 }
 
+impl OwnCoin {
+    pub fn amount(&self) -> Amount {
+        self.amount
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.channel_key.is_none()
+    }
+}
+
 /// Coins that are out of the pool, and that a reorg may bring back.
 pub(crate) type Coins = Vec<(OutPoint, OwnCoin)>;
 
@@ -84,6 +94,10 @@ impl UtxoPool {
         self.free.iter().rev().take(MAX_FUNDING_COINS).map(|(amount, _)| amount).sum()
     }
 
+    pub fn worth_of(&self, outpoint: &OutPoint) -> Option<Amount> {
+        self.coins.get(outpoint).map(OwnCoin::amount)
+    }
+
     pub fn has_any(&self, coins: &[Coin]) -> bool {
         coins.iter().any(|coin| self.coins.get(&coin.outpoint).is_some())
     }
@@ -99,8 +113,8 @@ impl UtxoPool {
     }
 
     /// Whether the pool will see the coin's change.
-    fn is_plain(&self, outpoint: &OutPoint) -> bool {
-        self.coins.get(outpoint).is_some_and(|coin| coin.channel_key.is_none())
+    pub fn is_plain(&self, outpoint: &OutPoint) -> bool {
+        self.coins.get(outpoint).is_some_and(OwnCoin::is_plain)
     }
 
     pub fn is_concerned(&self, tx: &Transaction) -> bool {

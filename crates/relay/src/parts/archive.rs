@@ -1,0 +1,207 @@
+//! How payments ended, for support to find once their records are gone. It is replicated, and no
+//! leader loads it: only the list of its volumes is in memory.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_admin::{DAY_SECONDS, Ended};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::{Height, Reference, codec};
+
+use crate::io::Receipt;
+use crate::store::{
+    AnyTable, LoadError, Prefix, Table, read_one, still_readable, stored, write_one,
+};
+
+const KEPT_DAYS: u64 = 90;
+const VOLUME_RECEIPTS: u32 = 1 << 18;
+/// So at most 33 million receipts are kept.
+const MAX_VOLUMES: usize = 128;
+const DELETIONS_PER_CALL: usize = 1 << 13;
+
+/// Big-endian, so that a volume's receipts lie together and volumes are in order.
+type Number = [u8; 4];
+
+/// At most a day's receipts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Volume {
+    begun: Height,
+    receipts: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    ended: Ended,
+    /// It was decided while the relay could not tell that its disks were the latest (R24).
+    is_unconfirmed: bool,
+}
+
+#[derive(Default)]
+struct Unwritten(Batch);
+
+impl AnyTable for Unwritten {
+    fn prefix(&self) -> Prefix {
+        Prefix::Archive
+    }
+
+    fn has_changes(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    fn write_changes(&mut self, batch: &mut Batch) {
+        std::mem::take(&mut self.0).iter().for_each(|change| batch.push(change));
+    }
+}
+
+pub(crate) struct Archive {
+    volumes: Table<Number, Volume>,
+    unwritten: Unwritten,
+    newest: u32,
+    /// The last key that this leader has deleted.
+    deleted_to: Vec<u8>,
+    day_blocks: u64,
+}
+
+stored!(Archive: volumes, unwritten);
+
+impl Archive {
+    pub fn load(state: &StateView, block_ms: u64) -> Result<Self, LoadError> {
+        let volumes = Table::<Number, Volume>::load(state, Prefix::ArchiveVolumes)?;
+        let newest = volumes.iter().last().map_or(0, |it| u32::from_be_bytes(*it.0));
+        let day_blocks = (DAY_SECONDS * 1000).div_ceil(block_ms.max(1));
+        Ok(Self {
+            volumes,
+            unwritten: Unwritten::default(),
+            newest,
+            deleted_to: Vec::new(),
+            day_blocks,
+        })
+    }
+
+    pub fn file(&mut self, Receipt { reference, ended }: Receipt, is_unconfirmed: bool) {
+        let is_full = |it: &Volume| {
+            it.receipts >= VOLUME_RECEIPTS
+                || u64::from(ended.height) >= u64::from(it.begun) + self.day_blocks
+        };
+        if self.volumes.get(&self.newest.to_be_bytes()).is_some_and(is_full) {
+            self.newest = self.newest.wrapping_add(1);
+        }
+        let number = self.newest.to_be_bytes();
+        match self.volumes.edit(&number) {
+            Some(volume) => volume.receipts = volume.receipts.saturating_add(1),
+            None => self.volumes.insert(number, Volume { begun: ended.height, receipts: 1 }),
+        }
+        let entry = Entry { ended, is_unconfirmed };
+        write_one(&mut self.unwritten.0, Prefix::Archive, &(number, reference.0), Some(&entry));
+    }
+
+    /// Deletes some of the oldest volume, if its time is up or there are too many.
+    pub fn prune(&mut self, state: &StateView, height: Height) {
+        let Some((&number, oldest)) = self.volumes.iter().next() else { return };
+        let is_due =
+            u64::from(height) > u64::from(oldest.begun) + (KEPT_DAYS + 1) * self.day_blocks;
+        if !is_due && self.volumes.len() <= MAX_VOLUMES {
+            return;
+        }
+        // Its number is not used again in this term.
+        self.newest = self.newest.max(u32::from_be_bytes(number).saturating_add(1));
+        let first = codec::encode_versioned(Prefix::Archive as u8, &number);
+        let end = [&first[..], &[u8::MAX; size_of::<Reference>() + 1]].concat();
+        let (start, mut count) = (first.max([&self.deleted_to[..], &[0]].concat()), 0);
+        for pair in state.range(&start, &end).take(DELETIONS_PER_CALL) {
+            self.deleted_to = still_readable(pair.map_err(LoadError::from)).0.to_vec();
+            self.unwritten.0.delete(self.deleted_to.clone());
+            count += 1;
+        }
+        if count < DELETIONS_PER_CALL {
+            self.volumes.remove(&number);
+        }
+    }
+
+    /// The latest, as a payment that was never saved can be offered again. `is_serving` tells that the
+    /// relay's disks have proved to be the latest.
+    pub fn find(
+        state: &StateView,
+        reference: Reference,
+        is_serving: bool,
+    ) -> Result<Option<Ended>, LoadError> {
+        let volumes = Table::<Number, Volume>::load(state, Prefix::ArchiveVolumes)?;
+        for (number, _) in Vec::from_iter(volumes.iter()).into_iter().rev() {
+            if let Some(entry) = read_one::<Entry>(state, Prefix::Archive, &(number, reference.0))?
+            {
+                return Ok((is_serving || !entry.is_unconfirmed).then_some(entry.ended));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tallyfern_admin::Ending;
+    use tallyfern_replica::Bytes;
+
+    use super::*;
+    use crate::store::take_changes;
+
+    /// One block is a day.
+    const BLOCK_MS: u64 = DAY_SECONDS * 1000;
+
+    #[derive(Default)]
+    struct Disk(BTreeMap<Vec<u8>, Vec<u8>>);
+
+    impl Disk {
+        fn state(&self) -> StateView {
+            let pairs = self.0.iter().map(|(key, value)| {
+                Ok::<_, ()>((Bytes::new(key.clone()), Bytes::new(value.clone())))
+            });
+            StateView::of_pairs(pairs).unwrap()
+        }
+
+        /// Each time with a new leader.
+        fn lead(&mut self, work: impl FnOnce(&mut Archive, &StateView)) {
+            let state = self.state();
+            let mut archive = Archive::load(&state, BLOCK_MS).unwrap();
+            work(&mut archive, &state);
+            for (key, value) in take_changes(&mut archive).iter() {
+                match value {
+                    Some(value) => self.0.insert(key.into(), value.into()),
+                    None => self.0.remove(key),
+                };
+            }
+        }
+
+        fn amount(&self, number: u64, is_serving: bool) -> Option<u64> {
+            let found = Archive::find(&self.state(), Reference(number.to_be_bytes()), is_serving);
+            found.unwrap().map(|it| it.amount)
+        }
+    }
+
+    fn receipt(amount: u64, height: Height) -> Receipt {
+        let ended = Ended { ending: Ending::Delivered, height, amount, fee: 1 };
+        Receipt { reference: Reference(amount.to_be_bytes()), ended }
+    }
+
+    #[test]
+    fn receipts_stay_for_ninety_days_and_then_go_a_bounded_number_at_a_time() {
+        let (mut disk, many) = (Disk::default(), DELETIONS_PER_CALL as u64 + 5);
+        disk.lead(|archive, _| (0..many).for_each(|it| archive.file(receipt(it, 1), false)));
+        disk.lead(|archive, _| archive.file(receipt(many, 50), true));
+        disk.lead(|archive, state| archive.prune(state, 92));
+        assert_eq!(disk.amount(0, false), Some(0));
+        disk.lead(|archive, state| archive.prune(state, 93));
+        assert_eq!((disk.amount(0, false), disk.amount(many - 1, false)), (None, Some(many - 1)));
+        disk.lead(|archive, state| archive.prune(state, 93));
+        assert_eq!((disk.0.len(), disk.amount(many, true)), (2, Some(many)));
+        assert_eq!(disk.amount(many, false), None, "old disks may have decided it");
+    }
+
+    #[test]
+    fn past_the_bound_the_oldest_volume_goes_early() {
+        let mut disk = Disk::default();
+        let days = 0..=MAX_VOLUMES as u32;
+        disk.lead(|archive, _| days.for_each(|day| archive.file(receipt(day.into(), day), false)));
+        (0..3).for_each(|_| disk.lead(|archive, state| archive.prune(state, 0)));
+        assert_eq!((disk.amount(0, true), disk.0.len()), (None, 2 * MAX_VOLUMES));
+    }
+}
