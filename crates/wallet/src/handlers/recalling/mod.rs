@@ -165,7 +165,8 @@ impl RecallingHandler<'_> {
             sent.stage = OutgoingStage::Elsewhere;
         }
         let has_hold = |home: &Home| home.states().any(|it| it.lock(&face.hash).is_some());
-        if sent.delivery().is_some() && self.channels.homes().any(has_hold) {
+        let held_delivery = sent.delivery().filter(|_| self.channels.homes().any(has_hold));
+        if held_delivery.is_some() {
             self.channels.note_shown_by_lost_phone(face.hash);
         }
         if let Some(own) = self.outgoing.get(&face.hash) {
@@ -192,6 +193,10 @@ impl RecallingHandler<'_> {
                 cutoff: self.directory.margins.cutoff(expiry),
                 fee,
             });
+        }
+        // While its hold stands, it is written before it is shown. The phone may be lost in between.
+        if let Some((_, decided)) = held_delivery.filter(|_| !is_known) {
+            self.effects.emit(Event::Delivered { id, decided });
         }
         let number = self.numbers.take();
         self.outgoing.recall(number, sent, is_open);
