@@ -26,6 +26,7 @@ did not. So a script could regroup the methods into layers, with no change of be
 - Every message to the relay used to pass the diary's courier, which holds back only two kinds. Those two now go through `acknowledge`, so the other steps do not borrow the diary.
 - `timing.rs` has the waits. One `Backoff` replaces six doublings, and only `Effects` builds a dial.
 - `records/evidence.rs` says what a close proves of a hold or a claim, in pure functions that are tested as tables.
+- Three flags of a session became one stage.
 
 ## Costs, and what was left
 

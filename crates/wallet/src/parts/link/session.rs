@@ -15,15 +15,23 @@ use crate::parts::payee::inbox::Inbox;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::Offers;
 
+/// Each stage allows all that those before it do.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Greeting,
+    Welcomed,
+    /// The relay has the channel that the hello named, and so can reach its towers.
+    Named,
+    /// The relay will take updates on the phone's channel.
+    Trading,
+}
+
 #[derive(Default)]
 pub(crate) struct Session {
     frames: Frames,
-    welcomed: bool,
+    stage: Stage,
     owes_ready: bool,
-    /// The relay has the channel that the hello named, and so can reach its towers.
-    named: bool,
-    /// The relay will take updates on the phone's channel.
-    trading: bool,
     /// The relay may have news later that this session cannot have acknowledged.
     expects_news: bool,
     pub offers: Offers,
@@ -40,19 +48,19 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn is_welcomed(&self) -> bool {
-        self.welcomed
+        self.stage >= Stage::Welcomed
     }
 
     pub fn is_named(&self) -> bool {
-        self.named
+        self.stage >= Stage::Named
     }
 
     pub fn is_trading(&self) -> bool {
-        self.trading
+        self.stage == Stage::Trading
     }
 
     pub fn is_idle(&self) -> bool {
-        self.welcomed
+        self.is_welcomed()
             && self.inbox.is_empty()
             && self.application.is_idle()
             && !self.inquiries.awaits_waivers()
@@ -60,24 +68,29 @@ impl Session {
 
     /// Tells whether this welcome is the first. A visit gets no further.
     pub fn welcome(&mut self) -> bool {
-        !std::mem::replace(&mut self.welcomed, true)
+        let is_first = self.stage == Stage::Greeting;
+        self.stage = self.stage.max(Stage::Welcomed);
+        is_first
     }
 
     /// The welcome was from the phone's own relay.
     pub fn enter(&mut self, status: &ChannelStatus) {
         self.owes_ready = true;
-        self.named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
-        self.trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
+        self.stage = match status {
+            ChannelStatus::Unknown | ChannelStatus::Closing => Stage::Welcomed,
+            ChannelStatus::Splicing => Stage::Named,
+            ChannelStatus::Funding | ChannelStatus::Open(_) => Stage::Trading,
+        };
     }
 
     /// A splice stops all updates until the switch.
     pub fn on_channel_signed(&mut self, is_splice: bool) {
-        (self.named, self.trading) = (true, !is_splice);
+        self.stage = if is_splice { Stage::Named } else { Stage::Trading };
     }
 
     /// Letters and their releases carry over a splice. Offers are made again.
     pub fn switch_channel(&mut self) {
-        self.trading = true;
+        self.stage = Stage::Trading;
         self.offers.switch_channel();
         self.answers.switch_channel();
         self.drafts = Drafts::default();
@@ -112,8 +125,9 @@ impl Session {
 
     pub fn check(&self) -> Result<(), Broken> {
         holds(!self.owes_ready, "a welcome is answered in its turn")?;
-        holds(self.welcomed || !self.named, "only a welcome names the channel")?;
-        holds(self.named || !self.trading, "only a named channel trades")?;
-        holds(self.welcomed || !self.application.is_under_way(), "a request follows the welcome")
+        holds(
+            self.is_welcomed() || !self.application.is_under_way(),
+            "a request follows the welcome",
+        )
     }
 }
