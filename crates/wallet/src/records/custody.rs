@@ -18,7 +18,7 @@ pub(crate) enum Role {
     Outdated,
 }
 
-/// Why a wallet's file moves no money. [`Wallet::take_over`] ends each of these.
+/// Why a wallet's file moves no money. [`crate::Wallet::take_over`] ends each of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadOnly {
     #[error("this is a copy of a wallet's file, or its mark is gone from this device's keystore")]

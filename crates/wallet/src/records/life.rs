@@ -99,7 +99,7 @@ pub struct Lifetime {
 }
 
 impl Lifetime {
-    /// For an [`Order`](super::Order).
+    /// For an [`Order`](crate::Order).
     pub fn expiry(self) -> Expiry {
         Expiry::After(self.blocks)
     }

@@ -61,7 +61,7 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// What it adds to [`super::Holdings::total`].
+    /// What it adds to [`crate::phone::Holdings::total`].
     pub fn change(&self) -> i64 {
         match self.status {
             TransferStatus::Cancelled => 0,
