@@ -36,9 +36,11 @@ impl JudgingHandler<'_> {
         }
         // The lost phone had offered these, and never signed the relay's draft with their holds.
         if let Some(live) = published.filter(|_| end.is_live()) {
-            let unheld = self
-                .outgoing
-                .select(|it| it.line == line && !it.safe && it.is_offered_after(live.state));
+            let unheld = self.outgoing.select(|it| {
+                let fate = resolution.locks.get(&it.face.hash);
+                (it.line == line && !it.safe && it.is_unheld_before(live.state))
+                    && fate.is_none_or(|it| *it == Fate::Absent)
+            });
             unheld.iter().for_each(|hash| self.outgoing.prove_return(hash, live.state));
         }
         held.iter().for_each(|hash| self.follow_hold(hash, &end));

@@ -113,10 +113,10 @@ impl Outgoing {
         }
     }
 
-    /// Whether its label shows that `state` is from before its hold, and so has its money.
-    pub(crate) fn is_offered_after(&self, state: StateNumber) -> bool {
+    /// Whether its label shows that no state before `state` has had its hold.
+    pub(crate) fn is_unheld_before(&self, state: StateNumber) -> bool {
         self.stage == OutgoingStage::Queued
-            && matches!(self.origin, Origin::LabelInState(_, offered_in) if state <= offered_in)
+            && matches!(self.origin, Origin::LabelInState(_, offered_in) if state <= offered_in + 1)
     }
 
     /// Where its notice went first.
