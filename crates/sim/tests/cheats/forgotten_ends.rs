@@ -4,11 +4,11 @@ use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::backup::ChannelBackup;
-use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::channel::{Changes, ClaimLock, Side};
 use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay};
 
 use crate::scene::*;
-use crate::tools::put_to_phone;
+use crate::tools::{put_to_phone, write_letter};
 
 const PHONE: Party = Party::Phone(PAYER);
 
@@ -118,4 +118,54 @@ fn a_restored_payee_does_not_show_as_lapsed_what_the_lost_one_had_received() {
     pass_blocks(&mut world, 15);
     let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
     assert!(!has_lapsed, "a received payment is shown as lapsed");
+}
+
+/// The relay has published a first lock, and then paid the payment in the next channel. Its backup
+/// names only the first.
+#[test]
+fn a_backup_cannot_move_a_paid_claim_back_to_a_lock_that_times_out() {
+    let (mut world, payee) = (world(), Party::Phone(PAYEE));
+    let expiry = hold(&mut world, FAR);
+    let letter = write_letter(&world, PAYEE, 0, AMOUNT, expiry);
+    let lock = |timeout, window| {
+        let lock = ClaimLock { hashes: vec![letter.face.hash], amount: AMOUNT, timeout, window };
+        Changes { claims: vec![lock], ..Changes::default() }
+    };
+    let first = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    intended(&mut world, &first);
+    first.state().spoil = |step| step.revocation = None;
+    assert!(put_to_phone(&mut world, &first, lock(1, 30)));
+    bind_real_relay(&mut world);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    world.rewrite((RELAY, payee), |all| all.retain(|it| !matches!(it, ToPhone::Letter(_))));
+    let old = first.state().channel.clone();
+    assert!(world.confirm_instead(Job::new(&old).commitment(world.ledger())));
+    world.wake(PAYEE);
+    wait(&mut world, |it| it.wallet(PAYEE).channel().is_some_and(|it| it.terms() != old.terms()));
+    world.run_for(6000);
+
+    let next = forger(&mut world, PAYEE);
+    assert!(say(&mut world.env, RELAY, payee, &ToPhone::Letter(letter.clone().into())));
+    world.run_for(500);
+    let fair = lock(world.margins().claim_timeout(expiry), MARGINS.window());
+    assert!(put_to_phone(&mut world, &next, fair) && shows(&world, PAYEE, is_pending));
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    let mirror = old.mirror();
+    edit_backups(&mut world, PAYEE, move |backup| {
+        let (mirror, claimed) = (mirror.clone(), vec![letter.clone()]);
+        backup.channels = vec![ChannelBackup { mirror, claimed, ..backup.channels[0].clone() }];
+    });
+    world.env.chain.is_mining = false;
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, |it| matches!(it, Event::Restored { .. })));
+    let paid = next.state().channel.clone();
+    abscond(&mut world, &[old, paid.clone()], &[]);
+    pass_blocks(&mut world, 45);
+    assert_eq!(on_chain(&world, &paid, Side::Guest), START + AMOUNT);
+    let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
+    assert!(!has_lapsed, "a paid claim is shown as lapsed");
 }

@@ -39,6 +39,8 @@ impl RestoringHandler<'_> {
                 }
                 // What proves one letter proves no other with its hash.
                 Some(got) if !is_restored(got.line) || got.face.amount != amount => {}
+                // A lock in an earlier channel can time out though the later one has paid.
+                Some(got) if self.channels.is_before(home.line, got.line) => {}
                 Some(_) => self.incoming.rejoin(&hash, home.line, paid_from),
             }
             let is_this = |got: &Incoming| (got.line, got.face.amount) == (home.line, amount);
