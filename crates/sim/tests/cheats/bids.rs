@@ -3,9 +3,11 @@
 
 use bitcoin::OutPoint;
 use tallyfern_channel::Channel;
+use tallyfern_channel::tx::payout;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::Event;
+use tallyfern_wallet::phone::TransferStatus::{Closed, Deposited};
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::Side;
@@ -199,5 +201,31 @@ fn a_lone_payee_with_time_to_spare_does_not_pay_for_a_flood_that_is_over() {
         let coins = world.ledger().coins(&channel.terms().keys.guest);
         let lost = (START + AMOUNT).saturating_sub(coins.iter().map(|it| it.amount).sum());
         assert!(lost == 0, "it has paid {lost} for a flood that was over");
+    }
+}
+
+/// The towers have no coins left for fees.
+#[test]
+fn a_payees_history_shows_the_fee_of_a_late_rung_with_its_close() {
+    for publisher in [Side::Host, Side::Guest] {
+        let mut world = small_blocks();
+        for tower in TOWERS {
+            let key = world.env.shape.seed_of(tower).coin_key();
+            for coin in world.ledger().coins(&key.public()) {
+                let away = payout(&[(coin, key.clone())], None, &outside_key("spent")).unwrap();
+                assert!(world.confirm_instead(away));
+            }
+        }
+        let (mut stalled, lock) = flood_once_it_is_shown(world, publisher, 300.0);
+        assert!(stalled.is_paid_and_else_silent(lock));
+        let world = &mut stalled.world;
+        assert_ne!(spender(world, lock).unwrap().lock_time.to_consensus_u32(), 0, "it is not late");
+        world.wake(PAYEE);
+        pass_blocks(world, 120);
+        let lines = world.env.phone_stores[PAYEE].transfers.values();
+        let lines = Vec::from_iter(lines.map(|it| (it.status, it.change())));
+        let cost = (START + AMOUNT - world.wallet(PAYEE).holdings().total()).cast_signed();
+        assert!(shows(world, PAYEE, is_received) && cost > 50_000, "{cost}");
+        assert_eq!(lines, [(Deposited, START.cast_signed()), (Closed, -cost)]);
     }
 }
