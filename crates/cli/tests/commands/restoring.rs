@@ -236,3 +236,18 @@ fn a_wallet_tells_its_ids_again_to_towers_that_have_all_lost_their_disks() {
     let repeat = shell.feed(&format!("wallet pay -w found {bob} 500 --id 4"), "");
     assert!(repeat.expect_err(&said).contains("made an order with id 4"));
 }
+
+#[test]
+fn a_restore_reads_its_diary_though_its_directory_has_the_towers_old_keys() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
+    std::fs::copy(shell.path("tallyfern-data/directory.toml"), shell.path("bundled.toml")).unwrap();
+    shell.ok("deploy rotate group-0 --key signing.key");
+
+    let restore = "wallet restore -w found --directory bundled.toml --wait 90";
+    let said = shell.feed(restore, &shell.ok("wallet words -w alice")).unwrap();
+    assert!(!said.contains("may be incomplete"), "{said}");
+    assert_eq!(shell.transfers("found")[0], ("deposited".into(), 1_000_000));
+    shell.ok(&format!("wallet pay -w found {bob} 7 --wait 90"));
+}

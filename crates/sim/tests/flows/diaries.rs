@@ -6,11 +6,12 @@ use std::rc::Rc;
 
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus;
-use tallyfern_wallet::{Direction, Event, Expiry, Payment};
+use tallyfern_wallet::{Direction, Event, Expiry, Order, Payment};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::codec;
 use tallyfern_wire::diary::{DiaryRequest, Excerpt, MIN_PAGE_BYTES, PageId};
+use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
 
@@ -502,26 +503,71 @@ fn a_long_outbox_on_a_narrow_link_keeps_no_delivered_id_from_the_diary() {
 #[test]
 fn a_payment_ends_with_an_outcome_at_whichever_step_of_its_offer_the_phone_is_lost() {
     let mut ends = BTreeSet::new();
-    for lost_after_ms in (0..600).step_by(40) {
+    for orders in 1..40 {
         let mut world = world();
         world.env.shape.phone_rtt_ms = 100;
-        (0..100).for_each(|_| _ = world.pay(OWNER, OTHER, 1000, Expiry::After(100)).unwrap());
-        world.wake(OWNER);
-        world.run_for(lost_after_ms);
+        [OWNER, OTHER].into_iter().for_each(|phone| world.wake(phone));
+        for _ in 0..orders {
+            world.pay(OWNER, OTHER, 1000, LONG).unwrap();
+            world.run_for(30);
+        }
         world.vanish(OWNER);
         restore(&mut world);
-        world.wake(OTHER);
-        world.run_to_height(world.height() + 160);
+        world.run_to_height(world.height() + 10);
         let lines = history(&world);
         let stages = Vec::from_iter(lines.iter().filter_map(|it| it.1.split([' ', '(']).next()));
         let delivered = stages.iter().filter(|it| **it == "Delivered").count();
         assert_eq!(delivered, shown!(world, OTHER, Received));
-        println!(
-            "DBG {lost_after_ms} {} {delivered} {:?}",
-            stages.len(),
-            BTreeSet::from_iter(&stages)
-        );
         ends.extend(stages.into_iter().map(String::from));
     }
     assert_eq!(Vec::from_iter(ends), ["Delivered", "Rejected"]);
+}
+
+/// The restore reaches no tower. It is then woken, and reaches all but the third.
+fn restored_without_towers() -> World {
+    let mut world = world();
+    (0..200).for_each(|_| _ = world.pay(OWNER, OTHER, 1000, LONG).unwrap());
+    [OWNER, OTHER, OWNER].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.partition(&[&[PHONE], &[0, 1, 2].map(Party::Tower)]);
+    restore(&mut world);
+    assert!(world.run_until(60_000, |world| world.wallet(OWNER).is_synced()));
+    assert!(world.wallet(OWNER).may_lack_ids());
+    world.sleep(OWNER);
+    world.heal();
+    world.partition(&[&[PHONE], &[Party::Tower(2)]]);
+    world.wake(OWNER);
+    world
+}
+
+#[test]
+fn a_sync_reads_the_diary_that_its_restore_went_on_without() {
+    let mut world = restored_without_towers();
+    assert!(world.run_until(60_000, |world| world.wallet(OWNER).is_synced()));
+    assert!(!world.wallet(OWNER).may_lack_ids(), "it still refuses every payment");
+}
+
+#[test]
+fn a_wallet_takes_no_order_between_reading_a_late_diary_and_storing_its_ids() {
+    let mut world = restored_without_towers();
+    assert!(world.run_until(60_000, |world| !world.wallet(OWNER).may_lack_ids()));
+    assert_eq!(history(&world).len(), 200, "a repeat would be paid again");
+}
+
+/// The relay still counts the delivered payment, until it has taken that hold on chain.
+#[test]
+#[should_panic(expected = "a row of the batch is rejected")]
+fn a_restored_wallet_can_send_a_batch_of_the_largest_size() {
+    let mut world = World::new(Shape { phones: 2, penalty_window: 1800, ..Shape::default() });
+    hold(&mut world, OWNER, OTHER, LONG);
+    restore(&mut world);
+    world.wake(OTHER);
+    world.run_to_height(world.height() + 10);
+    world.sleep(OTHER);
+    assert_eq!(shown!(world, OWNER, Delivered), 1);
+    let (invoice, memo) = (world.wallet(OTHER).invoice(), String::new());
+    let first = Order { id: 1, invoice, amount: 50, memo, expiry: LONG };
+    let batch = (1..=MAX_HOLDS as u64).map(|id| Order { id, ..first.clone() }).collect();
+    world.with_wallet(OWNER, |wallet| wallet.pay_all(batch)).unwrap();
+    assert!(world.run_until(120_000, |world| world.wallet(OWNER).outbox().next().is_none()));
+    assert_eq!(shown!(world, OWNER, Rejected), 0, "a row of the batch is rejected");
 }

@@ -2,7 +2,6 @@
 
 use tallyfern_wire::directory::TowerEntry;
 
-use crate::parts::diary::keys::DiaryKeys;
 use crate::parts::link::session::Session;
 use crate::records::coins::Wish;
 use crate::records::home::Custody;
@@ -26,14 +25,15 @@ impl Wallet {
             && self.parts.channels.home.is_none()
     }
 
-    /// Whether this coverage may yet get pages stored, or bring those that a close needs.
+    /// Whether this coverage may yet get pages stored, or bring those that a close or an order needs.
     fn has_diary_work(&self) -> bool {
-        self.parts.backups().has_pages_to_store() || self.expects_pages_for_close()
+        self.parts.backups().has_pages_to_store() || self.expects_pages()
     }
 
     /// A tower that has failed once in this coverage is not waited for.
-    fn expects_pages_for_close(&self) -> bool {
-        let reading = self.parts.diary.reading.as_ref().filter(|it| it.is_for_close());
+    fn expects_pages(&self) -> bool {
+        let reading =
+            self.parts.diary.reading.as_ref().filter(|it| it.is_for_close() || self.may_lack_ids());
         let Some(reading) = reading.filter(|_| self.parts.context.is_online()) else {
             return false;
         };
@@ -44,15 +44,10 @@ impl Wallet {
             && (reading.is_whole(&self.parts.directory) || unread.iter().any(is_awaited))
     }
 
-    /// Whether a restore has yet to read a group that is likely to have pages, so that an order's id
-    /// may have been used. A diary goes past its first two groups only while both are down.
+    /// Whether a restore has yet to take in a group that is likely to have pages, so that an order's id
+    /// may have been used.
     pub fn may_lack_ids(&self) -> bool {
-        let directory = &self.parts.directory;
-        self.parts.diary.reading.as_ref().filter(|it| !it.is_for_close()).is_some_and(|reading| {
-            let order = DiaryKeys::new(&self.parts.settings.seed).group_order(directory);
-            !reading.is_recalled()
-                || order.iter().take(2).any(|&it| !reading.has_quorum_of(it, directory))
-        })
+        self.parts.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids())
     }
 
     /// Whether it would be worth staying online for a moment, so that towers get the latest page.

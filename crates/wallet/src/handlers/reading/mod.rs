@@ -10,6 +10,7 @@ use tallyfern_wire::{TowerId, codec};
 
 use crate::borrows::ReadingHandler;
 use crate::io::{LinkId, Output};
+use crate::parts::diary::keys::DiaryKeys;
 use crate::parts::diary::reader::Stage;
 use crate::timing::{ALL_SILENT_MS, READ_PATIENCE_MS, READ_STRAGGLERS_MS};
 
@@ -46,14 +47,28 @@ impl ReadingHandler<'_> {
                 self.diary_calls.recall_soon(false, self.context, self.effects);
             }
         }
+        if has_tried_all && !self.diary.is_unread() && self.has_new_ids() {
+            self.diary_calls.recall_soon(false, self.context, self.effects);
+        }
         self.call_towers(unread);
         self.give_turn(&directory);
     }
 
     pub fn recall_if_due(&mut self) {
         if let Some(is_whole) = self.diary_calls.reader.take_recall() {
+            if self.has_new_ids() {
+                self.diary.note_recalled_ids();
+            }
             self.recalling().recall_diary(is_whole);
         }
+    }
+
+    /// Whether the groups that are likely to have pages have been read, and not yet taken in.
+    fn has_new_ids(&self) -> bool {
+        self.diary.reading.as_ref().filter(|it| it.may_lack_ids()).is_some_and(|reading| {
+            let order = DiaryKeys::new(&self.settings.seed).group_order(&self.directory);
+            reading.has_likely_groups(&order, &self.directory)
+        })
     }
 
     fn call_towers(&mut self, mut unread: Vec<&TowerEntry>) {
@@ -63,7 +78,7 @@ impl ReadingHandler<'_> {
             let at_ms = reader.not_before_ms(tower.id);
             if reader.has_room() && self.effects.is_due(self.context, at_ms) {
                 let link = self.dial_for_diary(tower);
-                self.diary_calls.reader.on_dial(link, tower.id, asked_ms);
+                self.diary_calls.reader.on_dial(link, tower.id, tower.link_key, asked_ms);
                 self.ask_for_pages((link, tower), PageId::default(), 0);
             }
         }
@@ -100,7 +115,11 @@ impl ReadingHandler<'_> {
         let Some((tower, stage)) = reader.call_on(link) else { return };
         if reader.take_greeting(link, now_ms) {
             self.directory_lookup.note_towers_greeting();
-            return self.learning().on_towers_greeting(bytes);
+            self.learning().on_towers_greeting(bytes);
+            if self.diary_calls.reader.end_if_redirected(link, &self.directory) {
+                self.effects.output(Output::Close { link });
+            }
+            return;
         }
         let next =
             codec::decode_padded(bytes).ok().and_then(|it| self.take_excerpt(tower, stage, it));

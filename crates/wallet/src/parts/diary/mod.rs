@@ -165,6 +165,10 @@ impl StoredDiary {
         self.edit().reading.iter_mut().for_each(|it| it.finish_tower(tower));
     }
 
+    pub fn note_recalled_ids(&mut self) {
+        self.edit().reading.iter_mut().for_each(|it| it.note_recalled_ids());
+    }
+
     /// `None` if the diary is not being read.
     pub fn add_read_page(
         &mut self,

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::TowerId;
+use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::diary::{MAX_PAGE_BYTES, MAX_READ_BYTES, PageId};
-use tallyfern_wire::directory::TowerEntry;
+use tallyfern_wire::directory::{Directory, TowerEntry};
 
 use crate::backoff::Pauses;
 use crate::io::LinkId;
@@ -30,6 +31,8 @@ pub(crate) struct Reader {
 
 struct Call {
     tower: TowerId,
+    /// As it was dialled.
+    link_key: DhPublic,
     is_greeted: bool,
     asked_ms: u64,
     stage: Stage,
@@ -145,8 +148,18 @@ impl Reader {
         self.calls.len() < AT_ONCE
     }
 
-    pub fn on_dial(&mut self, link: LinkId, tower: TowerId, asked_ms: u64) {
-        self.calls.insert(link, Call { tower, is_greeted: false, asked_ms, stage: Stage::Probed });
+    pub fn on_dial(&mut self, link: LinkId, tower: TowerId, link_key: DhPublic, asked_ms: u64) {
+        let stage = Stage::Probed;
+        self.calls.insert(link, Call { tower, link_key, is_greeted: false, asked_ms, stage });
+    }
+
+    /// Under a replaced key a tower gives only its directory, which is no failure. Tells whether the
+    /// call has ended so.
+    pub fn end_if_redirected(&mut self, link: LinkId, directory: &Directory) -> bool {
+        let is_stale = |_: &LinkId, call: &mut Call| {
+            directory.tower(call.tower).is_some_and(|it| it.link_key != call.link_key)
+        };
+        self.calls.extract_if(link..=link, is_stale).next().is_some()
     }
 
     pub fn call_on(&self, link: LinkId) -> Option<(TowerId, Stage)> {

@@ -40,6 +40,8 @@ pub(crate) struct Reading {
     known_before: Place,
     /// What the wallet has taken in. `None` until it has taken in anything.
     recalled: Option<BTreeSet<Place>>,
+    /// That includes all the pages of the groups that are likely to have any.
+    has_recalled_ids: bool,
     /// The restore has all the rest, and looks only for a state that the lost phone has published since.
     is_for_close: bool,
 }
@@ -150,7 +152,21 @@ impl Reading {
         self.unread_towers(directory).iter().all(|it| self.has_quorum_of(it.group, directory))
     }
 
-    pub fn has_quorum_of(&self, group: GroupId, directory: &Directory) -> bool {
+    /// A diary goes past the first two groups of its `order` only while both are down.
+    pub fn has_likely_groups(&self, order: &[GroupId], directory: &Directory) -> bool {
+        order.iter().take(2).all(|&it| self.has_quorum_of(it, directory))
+    }
+
+    /// A page that has been read stops no order until the wallet has taken it in.
+    pub fn may_lack_ids(&self) -> bool {
+        !(self.is_for_close || self.has_recalled_ids)
+    }
+
+    pub fn note_recalled_ids(&mut self) {
+        self.has_recalled_ids = true;
+    }
+
+    fn has_quorum_of(&self, group: GroupId, directory: &Directory) -> bool {
         let unread = directory.group(group).filter(|tower| !self.towers.contains(&tower.id));
         unread.count() < directory.quorum(group)
     }

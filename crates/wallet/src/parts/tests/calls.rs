@@ -49,7 +49,7 @@ fn a_tower_that_has_failed_is_asked_for_the_diary_last() {
     let (directory, mut reader) = (parts_at(RELAY).directory, Reader::default());
     let mut unread = Vec::from_iter(&directory.towers);
     let failed = unread[0].id;
-    reader.on_dial(LinkId(1), failed, 0);
+    reader.on_dial(LinkId(1), failed, tallyfern_wire::crypto::DhPublic([1; 32]), 0);
     reader.fail(LinkId(1), 0);
     reader.order_calls(&mut unread);
     assert!(unread.len() > 1 && unread.last().unwrap().id == failed);
