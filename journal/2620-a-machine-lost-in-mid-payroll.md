@@ -12,7 +12,7 @@ If the live commitment is no later than that and lacks the hold, the money never
 | option | result |
 | --- | --- |
 | Only a commitment that is no later than the label's state | 1 of 14 losses still left 338 rows *elsewhere*. With payees awake, the relay's own update crosses the offer |
-| One state more, if it lacks the hold | Chosen. A relay takes no offer later than that |
+| One state more, if it lacks the hold | Chosen: all rows were paid once in 14 losses. A relay takes no offer later than that |
 | Calling every payment *rejected* that only a backup knows | Not built. It rests on the relay's word alone, against R18 |
 
 `at_whichever_step_of_its_offer` loses the phone at 39 moments of a stream of orders. Part `business` of `tools/promises` found the same on its second seed.
