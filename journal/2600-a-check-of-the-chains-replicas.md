@@ -10,11 +10,11 @@
 | Every converted chain began at entry 1 of the log. Replica 0 got an earlier backup before replica 2 had started, and was sent only the log. | It led a chain that lacked the blocks in between, and a reader never reached the tip. | A converted store begins at its count of writes. Its height would not do, as a grant changes the state within a block. |
 | The conversion did not check the old journal's sequence numbers. | Of 95 changed bytes in writes' headers, 15 gave a chain with too few blocks, and the old store was then deleted. 0.6.2 refused all 15. | That check is back. |
 | A payer was lost after its page with a delivery had left, and before it showed that. | The restored wallet had the right history and money, and never gave the event. It took 1 of 13,325 payments in `day`, and 9 of 16 directed cuts. | A recalled delivery whose hold stands is told again. A page cannot say whether it was shown afterwards. |
+| `rotate authority` made its key's file, and then saved the plan. | With the file made and the plan not saved, the repeat was refused. | The file names the key that it replaces, and a repeat takes it. |
 
-The simulator missed the last, as it judges a restored wallet by its records and not by its events.
+The simulator missed the third, as it judges a restored wallet by its records and not by its events.
 
-Two lesser things are left, and each ends in a refusal. The conversion refuses a last write with a hole, which 0.6.2 must first mend.
-A `rotate authority` that is killed between writing the new key and saving the plan needs another name for that file.
+The conversion still refuses a last write with a hole, and says that 0.6.2 must first mend it.
 
 ## What held
 

@@ -63,6 +63,9 @@ async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_th
     ] {
         shell.fails(&format!("deploy rotate {line}"), 1, cause);
     }
+    // As after a kill between making the key and saving the plan.
+    let made = format!("version = 1\nseed = '{}'\nreplaces = '{}'", "07".repeat(32), old.signer());
+    fs::write(shell.path("next.key"), made).unwrap();
     let line = "deploy rotate authority --key signing.key --new-key next.key";
     let mut rotating = shell.start(line);
     rotating.read_until("Restarting relay-1");

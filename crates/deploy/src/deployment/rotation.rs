@@ -91,11 +91,8 @@ impl Deployment {
         let old = self.signing_key(old_path)?;
         let successors = self.state.new_keys.successors.len();
         ensure!(successors < MAX_SUCCESSORS, "a key can have only {MAX_SUCCESSORS} successors");
-        key_file::check_place(new_path, &self.folder.0)?;
         self.checked_settings()?;
-        let seed = Secret::random();
-        key_file::write(new_path, seed)?;
-        let new = seed.identity_key();
+        let new = key_file::make_successor(new_path, &self.folder.0, old.public())?;
         let successor = Successor::new(&self.state.authority, &old, new.public());
         self.state.new_keys.successors.push(successor);
         self.state.tower_changes += 1;
