@@ -29,7 +29,10 @@ The entries from 2000 on are of 0.7.0.
 | [2500](2500-a-chain-of-three-replicas.md) | The chain has three replicas |
 | [2520](2520-a-daemon-for-businesses.md) | A wallet can stay online behind an HTTP interface |
 | [2540](2540-a-wire-that-can-grow.md), [2541](2541-replacing-keys.md) | The wire grows by optional features, and the directory replaces keys |
+| [2560](2560-an-unanswered-hello-fed-the-overload.md) | A busy relay answers each hello at once, and phones wait in silence |
+| [2580](2580-the-wallet-in-parts.md) | The wallet is split as the relay is |
 | [2640](2640-causes-before-symptoms.md) | `status` and the dashboard show causes before symptoms |
+| [2661](2661-books-that-reconcile.md), [2662](2662-withdrawing-once.md) | A relay keeps replicated books, and the directory orders its withdrawals |
 
 ## Open in 0.6.2
 
