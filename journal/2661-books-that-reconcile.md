@@ -34,6 +34,8 @@ grants, and in a world with no cheat or reorg it wants nothing won or lost in cl
   The total was right, so only the check of single lines saw it.
 - A relay with old disks finds the payout of a trunk that it has forgotten. That was a real difference, of 100,012,000.
 
+Two of 1,400 new seeds then showed a third. A phone that pays itself has a hold and a claim with one hash, and its close booked only one of them.
+
 ## A trunk's breach
 
 The victim cannot see who offered the locks of a revoked commitment, and so counted their 246 each as the host's, while the cheater counted them

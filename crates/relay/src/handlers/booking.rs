@@ -132,12 +132,12 @@ impl BookingHandler<'_> {
         let claims = state.claims.iter().filter_map(|claim| Some((*claim.hashes.first()?, claim)));
         let claims = Vec::from_iter(claims.filter(is_payees));
         for lock in locks {
-            if self.books.note_cleared(tag, lock.hash) {
+            if self.books.note_cleared(tag, (lock.hash, lock.offered_by)) {
                 gain += self.clearing().clear_lock(tag, lock);
             }
         }
         for (hash, claim) in claims {
-            if self.books.note_cleared(tag, hash) {
+            if self.books.note_cleared(tag, (hash, Side::Host)) {
                 gain += self.clearing().clear_claim(claim);
             }
         }

@@ -225,3 +225,16 @@ fn a_retired_relay_pays_out_all_that_it_has() {
     assert_eq!(at_bank(&world), [books.withdrawable]);
     assert_eq!(totals(&world, 0).net(), 0, "{books:?}");
 }
+
+#[test]
+fn a_close_in_the_middle_of_a_payment_to_oneself_wins_and_loses_nothing() {
+    for frames in 4..20 {
+        let mut world = World::new(Shape::default());
+        world.pay(0, 0, AMOUNT, Expiry::After(100)).unwrap();
+        world.wake(0);
+        world.cut_after(0, frames);
+        world.run_until_quiet();
+        world.close(0).unwrap();
+        world.finish();
+    }
+}

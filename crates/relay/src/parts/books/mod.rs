@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::{Day, Flows, Money};
 use tallyfern_replica::StateView;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::{PaymentHash, StateNumber, Tag};
 
 pub use self::stocktaking::Stocktaking;
@@ -24,8 +25,8 @@ pub(crate) struct Account {
     absent: Money,
     close_fees: Money,
     written_off: Money,
-    /// The payments that its close has moved money for.
-    cleared: BTreeSet<PaymentHash>,
+    /// The locks that its close has settled, with their offerers: a phone can pay itself.
+    cleared: BTreeSet<(PaymentHash, Side)>,
     /// The last unfinished update that its close has carried out.
     published: StateNumber,
 }
@@ -81,9 +82,9 @@ impl Books {
     }
 
     /// Tells whether this is the first time.
-    pub fn note_cleared(&mut self, tag: Tag, hash: PaymentHash) -> bool {
-        self.accounts.get(&tag).is_none_or(|it| !it.cleared.contains(&hash))
-            && self.change(tag, |it| it.cleared.insert(hash))
+    pub fn note_cleared(&mut self, tag: Tag, lock: (PaymentHash, Side)) -> bool {
+        self.accounts.get(&tag).is_none_or(|it| !it.cleared.contains(&lock))
+            && self.change(tag, |it| it.cleared.insert(lock))
     }
 
     /// A close has published an unfinished update. Tells whether that is news.
