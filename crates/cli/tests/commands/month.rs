@@ -160,3 +160,38 @@ async fn books_fail_while_a_relay_counts_a_coin_that_the_chain_lacks() {
     control.reorg(1).await.unwrap();
     shell.fails("books", 1, "do not reconcile");
 }
+
+#[tokio::test]
+async fn of_a_waiting_withdrawal_and_its_replacement_only_one_is_paid() {
+    let shell = Rehearsal::start("--block-ms 200 --replicas 1");
+    let control = control_chain(&shell);
+    shell.alice_and_bob();
+    let withdraw = |amount: u64| {
+        format!("deploy withdraw relay-0 {amount} {} --id {amount} --key signing.key", bank())
+    };
+    control.set_block_txs(10).await.unwrap();
+    control.flood(20, 10_000, 50.0).await.unwrap();
+    let mut first = shell.start(&withdraw(100));
+    first.read_until("is ordered");
+    first.stop(Signal::KILL);
+    shell.fails(&withdraw(200), 1, "withdrawal 100 is not paid yet");
+    let mut second = shell.start(&format!("{} --replace", withdraw(200)));
+    second.read_until("is ordered");
+    second.stop(Signal::KILL);
+    shell.ok("deploy apply");
+    control.end_floods().await.unwrap();
+    let is_paid = |&amount: &u64| match shell.feed(&withdraw(amount), "") {
+        Ok(_) => true,
+        Err(said) if said.contains("was not paid, and cannot be") => false,
+        Err(said) => panic!("{said}"),
+    };
+    let paid = Vec::from_iter([100, 200].into_iter().filter(is_paid));
+    assert_eq!((paid.len(), at_bank(&shell).await), (1, paid));
+
+    // With all but its reserve gone, the relay still carries payments and takes changes.
+    shell.ok(&format!("deploy withdraw relay-0 all {} --id rest --key signing.key", bank()));
+    shell.ok(&format!("wallet pay -w alice {} 500 --wait 90", shell.invoice("bob")));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+    shell.ok("deploy fee relay-0 --base 2 --ppm 1000 --key signing.key");
+    assert_nothing_is_lost_or_won(&shell);
+}

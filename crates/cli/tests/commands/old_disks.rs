@@ -9,6 +9,7 @@ use tallyfern_chain::ChainControl;
 use tallyfern_deploy::Node;
 use tallyfern_wire::config::read_toml;
 
+use crate::month;
 use crate::rig::{Rehearsal, Shell, eventually};
 
 const BALANCE: u64 = 1_000_000;
@@ -103,6 +104,8 @@ async fn a_relay_with_three_old_disks_halts_and_is_abandoned_at_no_users_cost() 
     shell.ok("deploy abandon relay-0 --key signing.key");
     shell.ok("deploy apply");
     shell.fails("deploy remove relay-0", 1, "must run until nothing is left");
+    shell.ok(&format!("deploy withdraw relay-0 9000 {} --id a --key signing.key", month::bank()));
+    assert_eq!(month::at_bank(&shell).await, [9000]);
     let has_all = |it: serde_json::Value| {
         it["status"] == "open" && it["spendable"].as_u64() > Some(BALANCE + 30_000 - CHAIN_FEES)
     };
