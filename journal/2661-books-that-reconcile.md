@@ -36,6 +36,13 @@ grants, and in a world with no cheat or reorg it wants nothing won or lost in cl
 
 Two of 1,400 new seeds then showed a third. A phone that pays itself has a hold and a claim with one hash, and its close booked only one of them.
 
+After that fix, seeds 8000 to 9499 all passed.
+
+## Cost
+
+Over seeds 5000 to 5039, the tables of the books and the receipts made 0.6% of the bytes that relays proposed (90,091 of 15.1 million), and 6.9% of
+the writes (4,741 of 68,804). A receipt is 20 bytes. Few payments share a turn there, so the day's row costs less under load. Throughput was not timed.
+
 ## A trunk's breach
 
 The victim cannot see who offered the locks of a revoked commitment, and so counted their 246 each as the host's, while the cheater counted them
@@ -45,4 +52,4 @@ by offerer. Both now count them all as the cheater's. `a_trunk_cheater_keeps_at_
 
 `an_operators_month_with_kills_ends_with_books_that_reconcile` has taken over the steps and assertions of
 `a_feature_is_rolled_out_under_load_with_no_close_and_wakes_a_phone` and
-`a_relays_key_is_replaced_under_load_though_the_command_and_the_relay_are_killed`, on one cluster.
+`a_relays_key_is_replaced_under_load_though_the_command_and_the_relay_are_killed`, on one cluster. It takes 113 s, most of it in rolling restarts.
