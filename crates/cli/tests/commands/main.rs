@@ -44,3 +44,4 @@ mod steps;
 mod summons;
 mod support;
 mod theft;
+mod withdrawing;

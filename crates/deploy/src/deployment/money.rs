@@ -6,7 +6,7 @@ use tallyfern_admin::DAY_SECONDS;
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::directory::{Directory, FeeRate};
 use tallyfern_wire::treasury::{HonouredFee, WithdrawalOrder};
 use tallyfern_wire::{Amount, Height, RelayId};
@@ -40,6 +40,7 @@ struct Fee {
 struct Withdrawal {
     id: String,
     order: WithdrawalOrder,
+    ordered_at: Height,
 }
 
 pub struct WithdrawalWish {
@@ -58,6 +59,8 @@ pub enum WithdrawalEnd {
         txid: String,
         height: Height,
     },
+    /// The order with this id names the same coin, and was paid.
+    Forestalled(String),
     /// Another transaction has spent its coin.
     Lapsed,
 }
@@ -140,7 +143,7 @@ impl Deployment {
         wish: &WithdrawalWish,
         key: &SignKey,
     ) -> anyhow::Result<WithdrawalOrder> {
-        if let Some(Withdrawal { id, order }) =
+        if let Some(Withdrawal { id, order, .. }) =
             self.state.money.withdrawals.iter().find(|it| it.id == wish.id)
         {
             let (order, amount) = (*order, wish.amount.unwrap_or(order.amount));
@@ -151,8 +154,8 @@ impl Deployment {
             );
             return self.save(Some(key)).map(|()| order);
         }
-        let order = self.new_order(wish).await?;
-        self.state.money.withdrawals.push(Withdrawal { id: wish.id.clone(), order });
+        let (order, ordered_at) = (self.new_order(wish).await?, self.height().await?);
+        self.state.money.withdrawals.push(Withdrawal { id: wish.id.clone(), order, ordered_at });
         self.state.tower_changes += 1;
         self.save(Some(key)).map(|()| order)
     }
@@ -172,14 +175,17 @@ impl Deployment {
             (1..=books.withdrawable).contains(&amount),
             "{relay} can spare {most}; it keeps the rest for its channels, held payments and fees"
         );
-        if let Some(Withdrawal { id, order }) = self.state.money.latest(relay)
+        if let Some(Withdrawal { id, order, ordered_at }) = self.state.money.latest(relay)
             && self.withdrawal_end(order).await?.is_none()
         {
             ensure!(
                 wish.replaces && (order.amount, order.to) != (amount, to),
                 "withdrawal {id} is not paid yet; repeat that command, or give --replace with other terms"
             );
-            if self.status_of_coin(order).await? != OutputStatus::Unknown {
+            // A coin that a reorg has undone usually returns, and the first order's transaction with it.
+            let is_coin_gone = self.status_of_coin(order).await? == OutputStatus::Unknown
+                && self.height().await?.saturating_sub(*ordered_at) > BURIED_BLOCKS;
+            if !is_coin_gone {
                 return Ok(WithdrawalOrder { amount, to, ..*order });
             }
         }
@@ -205,11 +211,15 @@ impl Deployment {
         let tip = self.height().await?;
         Ok(match self.status_of_coin(order).await? {
             OutputStatus::Spent(spend) if is_final(spend.height, tip) => {
+                let paid =
+                    self.state.money.withdrawals.iter().rfind(|it| it.order.is_paid_by(&spend.tx));
                 Some(match order.is_paid_by(&spend.tx) {
                     true => {
                         WithdrawalEnd::Paid { txid: spend.txid().to_string(), height: spend.height }
                     }
-                    false => WithdrawalEnd::Lapsed,
+                    false => paid.map_or(WithdrawalEnd::Lapsed, |it| {
+                        WithdrawalEnd::Forestalled(it.id.clone())
+                    }),
                 })
             }
             _ => None,

@@ -118,6 +118,9 @@ impl Withdraw {
                 Ok(Some(WithdrawalEnd::Paid { txid, height })) => {
                     return Ok(format!("It was paid in block {height}, by transaction {txid}."));
                 }
+                Ok(Some(WithdrawalEnd::Forestalled(other))) => bail!(
+                    "withdrawal {id} was not paid, and cannot be: withdrawal {other} was paid in its place"
+                ),
                 Ok(Some(WithdrawalEnd::Lapsed)) => bail!(
                     "withdrawal {id} was not paid, and cannot be: another transaction has spent its coin. Order it again with a new id"
                 ),

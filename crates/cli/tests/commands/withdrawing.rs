@@ -1,0 +1,59 @@
+//! An operator replaces an order to withdraw. Only one of the two may be paid.
+
+use rustix::process::Signal;
+use tallyfern_chain::ChainControl;
+
+use crate::month::{at_bank, bank, total};
+use crate::old_disks::{control_chain, on_some_host};
+use crate::rig::{Rehearsal, eventually};
+
+fn withdraw(amount: u64, id: &str) -> String {
+    format!("deploy withdraw relay-0 {amount} {} --id {id} --key signing.key --replace", bank())
+}
+
+async fn with_paused_chain() -> (Rehearsal, ChainControl) {
+    let shell = Rehearsal::start("--block-ms 500 --relays 1 --replicas 1");
+    let control = control_chain(&shell);
+    // `deploy` would wait for a chain that does not mine at all.
+    control.set_block_ms(Some(600_000)).await.unwrap();
+    control.mine(3).await.unwrap();
+    (shell, control)
+}
+
+/// Order `a`, of 700, which the relay has sent to the chain.
+fn order_first(shell: &Rehearsal) {
+    let command = shell.start(&withdraw(700, "a"));
+    eventually(|| {
+        let log = std::fs::read_to_string(on_some_host(shell, "logs/relay-0.0.log")).unwrap();
+        log.contains("withdrawing").then_some(()).ok_or(log)
+    });
+    command.stop(Signal::KILL);
+}
+
+/// Order `b`, of 600.
+fn order_second(shell: &Rehearsal) {
+    let mut command = shell.start(&withdraw(600, "b"));
+    command.read_until("is ordered");
+    command.stop(Signal::KILL);
+}
+
+#[tokio::test]
+async fn an_order_is_not_paid_beside_its_replacement_when_a_reorg_brings_its_coin_back() {
+    let (shell, control) = with_paused_chain().await;
+    // The order names this coin, as it has the size of a fee coin.
+    let before = total(&shell, "paid_in");
+    shell.ok("deploy fund relay-0 37500");
+    control.mine(1).await.unwrap();
+    eventually(|| (total(&shell, "paid_in") > before).then_some(()).ok_or("unpaid".into()));
+    order_first(&shell);
+    control.reorg(1).await.unwrap();
+    eventually(|| shell.feed("books", ""));
+    order_second(&shell);
+    control.set_block_ms(Some(200)).await.unwrap();
+    let answer = shell.feed(&withdraw(600, "b"), "");
+    let paid = at_bank(&shell).await;
+    match answer {
+        Ok(_) => assert_eq!(paid, [600]),
+        Err(error) => assert!(paid == [700] && error.contains("in its place"), "{paid:?} {error}"),
+    }
+}
