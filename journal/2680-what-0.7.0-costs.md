@@ -51,3 +51,25 @@ The towers' median rose by 26 s and the relays' by 9 s. The relays' ranges overl
 Nothing was profiled, and no change was timed by itself. Towers store no more updates than before, so the likely causes are the diary and the claim records,
 which would also explain the phones' bytes. That is a guess, and a profile of a tower should test it. One minute does not show how much of the towers' disk space
 is kept for good. The servers were in one site, so the chain was one process, and its three replicas remain untimed.
+
+## A starved leader on an idle machine
+
+[2480](2480-who-leads.md) met the p99 of 5 s in only one run of six, on a machine that had other work. Here 0b4752a3, from before the leader policy, and a7761ea6
+ran in turn on an idle machine of 32 AMD EPYC cores. The traffic and the fault were those of `tools/promises/busy_machine.py`: in a storm, relay 0's leader
+shares one core with four busy loops for 90 s. Each run had 46,302 payments, and closed no channel.
+
+| | 0b4752a3 | a7761ea6 |
+| --- | --- | --- |
+| Runs with no violation and a p99 within 5 s | 0 of 3 | 3 of 3 |
+| Missed | 10,041; 8,786; 8,745 | 0; 0; 0 |
+| Wake to paid p50, ms | 1,523; 1,523; 1,690 | 1,399; 1,399; 1,398 |
+| Wake to paid p99, ms | 53,325; 77,839; 48,914 | 4,140; 3,889; 3,718 |
+| Moves of relay 0's lead | 0; 0; 0 | 1; 1; **2** |
+| From the starved leader's handover until its heir served, ms | | 171; 162; 179 |
+| Script lag p99, ms | 3.2; 3.3; 3.4 | 4.1; 4.0; 3.9 |
+
+This supports the reading that the earlier failures came from the busy machine. It does not prove it, as a7761ea6 also has later changes.
+
+**`busy_machine.py` itself would have failed the third run,** because it also demands exactly one move, which these runs did not. The lead went to replica 2,
+and 60 s later to replica 1, as the policy prescribes after a calm minute. So that check and the policy disagree, and neither has been changed.
+Why replica 2 was chosen first was not traced. In the same run, replica 0 of relay 1 began to lead a minute after the start, probably by the same rule.
