@@ -12,6 +12,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::parts::link::notice::Notice;
 use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output, Wallet};
 
 const CHAIN_RETRY: Duration = Duration::from_millis(200);
@@ -158,6 +159,9 @@ impl Radio {
                 link.is_answered = true;
                 tracing::trace!(link = ?link.id, bytes = bytes.len(), "received");
                 self.relay_outage.take_if(|_| link.relay.is_some());
+                // A relay hangs up after it has sent a phone away, and that is no outage.
+                link.relay
+                    .take_if(|_| matches!(Notice::read(&bytes), Some(Notice::ComeBack { .. })));
                 Some(Input::Frame { link: link.id, bytes })
             }
             Event::Closed { connection, cause } => {
@@ -188,4 +192,29 @@ pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAn
         tracing::debug!(%refusal, "the chain did not take a transaction");
     }
     Ok(ChainAnswer { tip, fee_rate, outputs, coins })
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_net::CloseCause;
+    use tallyfern_wire::codec;
+    use tallyfern_wire::phone::ToPhone;
+
+    use super::*;
+
+    fn is_outage_after(word: ToPhone) -> bool {
+        let (mut radio, connection) =
+            (Radio::new(ChainClient::new("127.0.0.1:1")), ConnectionId(1));
+        let link = Link { id: LinkId(1), relay: Some(RelayId(0)), is_answered: false };
+        radio.links.insert(connection, link);
+        radio.input_of(Event::Frame { connection, bytes: codec::encode(&word) });
+        radio.input_of(Event::Closed { connection, cause: CloseCause::PeerClosed });
+        radio.relay_outage.is_some()
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_hangs_up_is_out_unless_it_has_told_the_phone_to_come_back() {
+        assert!(is_outage_after(ToPhone::Busy(9000)));
+        assert!(!is_outage_after(ToPhone::ComeBack(9000)));
+    }
 }
