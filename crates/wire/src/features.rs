@@ -13,12 +13,14 @@ use crate::Height;
 pub struct Features(u32);
 
 /// In order of bit. A bit keeps its meaning for good.
-const NAMES: [&str; 1] = ["wake"];
+const NAMES: [&str; 2] = ["wake", "tickets"];
 
 impl Features {
     pub const NONE: Self = Self(0);
     /// A phone leaves a token, and its relay tells the push gateway when a payment waits.
     pub const WAKE: Self = Self::bit(0);
+    /// A relay promises a held payment, so that its payer can show a ticket to a payee with no coverage.
+    pub const TICKETS: Self = Self::bit(1);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

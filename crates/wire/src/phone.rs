@@ -1,7 +1,10 @@
 //! What a phone and its relay say to each other.
 
+mod promise;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::promise::{Promise, Promised};
 use crate::backup::{BackupStart, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
@@ -178,6 +181,10 @@ pub enum ToRelay {
     AskWaivers(Vec<PaymentHash>),
     /// Wrapped, with [`Features::WAKE`]. For the push gateway. An empty one takes the last back.
     WakeToken(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Wrapped, with [`Features::TICKETS`]. Once in a session, for a payment that has been proposed.
+    WantPromise(PaymentHash),
+    /// Wrapped. Unless the payment is saved already, it is to end as `NeverSaved`.
+    CallOff(PaymentHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +287,8 @@ pub enum ToPhone {
     Busy(u16),
     /// Alone in its frame, in place of a greeting: the line is full. Dial again in this many milliseconds.
     ComeBack(u16),
+    /// Wrapped. Answers `WantPromise` once the payee's relay has the letter, unless the payment ends first.
+    Promise(PaymentHash, Box<Promise>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -323,6 +332,10 @@ pub enum Rejection {
     ChannelClosed,
     #[error("the network requires a feature that this wallet lacks; update it")]
     UpdateNeeded,
+    #[error("the payment was cancelled")]
+    Cancelled,
+    #[error("the payment waited in the outbox for too long, and was not sent")]
+    Unsent,
 }
 
 /// Enough of a preimage to prove a delivery to the payer, who knows the rest.

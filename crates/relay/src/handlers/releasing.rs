@@ -112,7 +112,8 @@ impl ReleasingHandler<'_> {
 
     fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
         let held = self.payments.to(relay, hash).filter(|payment| payment.is_held());
-        let held = held.filter(|payment| !self.channels.is_unfunded(&payment.channel, self.recent));
+        let held = held
+            .filter(|it| it.is_promised() || !self.channels.is_unfunded(&it.channel, self.recent));
         held.map(|payment| payment.face)
             .filter(|face| self.chain.height() <= self.settings.margins().cutoff(face.expiry))
     }

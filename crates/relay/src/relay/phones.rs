@@ -84,6 +84,10 @@ impl Relay {
             // Only a phone that is given no session is asked for it.
             ToRelay::Revoked(_) => {}
             ToRelay::WakeToken(token) => return self.parts.waking().on_token(connection, token),
+            ToRelay::WantPromise(hash) => {
+                return self.parts.paying().on_promise_wanted(connection, hash);
+            }
+            ToRelay::CallOff(hash) => self.parts.paying().on_called_off(phone, hash),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;

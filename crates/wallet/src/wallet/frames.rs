@@ -123,6 +123,7 @@ impl Wallet {
             _ if self.parts.conversation().is_visiting() => {}
             ToPhone::Features(features) => self.parts.link.talk().waking.on_features(features),
             ToPhone::WakeTokenStored => self.parts.waking().on_wake_token_stored(),
+            ToPhone::Promise(..) => {}
             ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {
                 self.parts.greeting().on_last_revoked(state, secret)

@@ -1,6 +1,7 @@
 //! The payer's side. One replicated record decides each payment (R1).
 
 mod following;
+mod promises;
 
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::is_final;
@@ -59,6 +60,14 @@ impl PayingHandler<'_> {
         self.payments.addresses_mut().forget(hash);
     }
 
+    /// The record decides between this and the payer's signature, whichever comes first (R1).
+    pub fn on_called_off(&mut self, phone: PhoneId, hash: PaymentHash) {
+        let is_unsaved = |it: &Payment| it.payer == phone && it.is_proposed();
+        if self.payments.get(&hash).is_some_and(is_unsaved) && !self.rollback.is_old() {
+            self.end_payment(Ending::NeverSaved(hash));
+        }
+    }
+
     pub fn on_hold_irrevocable(&mut self, hash: PaymentHash) {
         if let Some(payment) = self.payments.hold(&hash) {
             let (relay, face, errand) =
@@ -86,8 +95,10 @@ impl PayingHandler<'_> {
                 self.on_hold_irrevocable(hash)
             }
             PaymentStatus::Proposed => self.end_payment(Ending::NeverSaved(hash)),
-            // R2: nothing is forwarded without a lock upstream.
-            PaymentStatus::Held if is_gone => self.end_payment(Ending::Refunded(hash)),
+            // R2: nothing is forwarded without a lock upstream, unless the relay has promised it (R29).
+            PaymentStatus::Held if is_gone && !payment.is_promised() => {
+                self.end_payment(Ending::Refunded(hash))
+            }
             _ => {}
         }
         if is_gone {
@@ -110,7 +121,10 @@ impl PayingHandler<'_> {
         match payment.status {
             // The payee has moved away and back, and this answers a letter that was withdrawn.
             _ if self.peers.outbox(relay).has(payment.notice_errand(), payment.face) => {}
-            PaymentStatus::Held if taken => self.payments.on_notice_taken(&hash),
+            PaymentStatus::Held if taken => {
+                self.payments.on_notice_taken(&hash);
+                self.give_promise(hash);
+            }
             PaymentStatus::Held => self.end_payment(Ending::Refunded(hash)),
             _ => {}
         }
@@ -120,13 +134,13 @@ impl PayingHandler<'_> {
     pub fn on_attempt_failed(&mut self, hash: PaymentHash) {
         let height = self.chain.height();
         let Some(payment) = self.payments.hold_again(&hash) else { return };
-        let Payment { payee_relay, trunk, has_hold, face, .. } = *payment;
+        let (&Payment { payee_relay, trunk, face, .. }, is_backed) = (payment, payment.is_backed());
         let past_cutoff = payment.past_cutoff(self.settings.directory.margins);
         let is_given_back = trunk.is_some_and(|tag| self.channels.open(&tag).is_some());
         if payee_relay != self.settings.id && !is_given_back {
             self.payments.doubts_mut().raise(hash, payee_relay);
         }
-        if !has_hold || height > self.settings.margins().cutoff(face.expiry) {
+        if !is_backed || height > self.settings.margins().cutoff(face.expiry) {
             self.end_payment(Ending::Refunded(hash));
         } else {
             // In the middle of a reorg, the cutoff may have been passed once already.

@@ -6,6 +6,7 @@ mod expiries;
 mod record;
 mod totals;
 
+use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use tallyfern_admin::HeldBand;
@@ -32,6 +33,8 @@ pub(crate) struct Payments {
     addresses: Addresses,
     doubts: Doubts,
     leftovers: Leftovers,
+    /// A new leader has none, and its phones ask again.
+    wanted_promises: BTreeSet<PaymentHash>,
 }
 
 stored!(Payments: table, addresses, doubts);
@@ -59,6 +62,7 @@ impl Payments {
                 addresses,
                 doubts,
                 leftovers: Leftovers::default(),
+                wanted_promises: BTreeSet::new(),
             },
             survey,
         ))
@@ -159,6 +163,24 @@ impl Payments {
 
     pub fn on_notice_taken(&mut self, hash: &PaymentHash) {
         self.change(hash, |it| it.notice = None);
+    }
+
+    pub fn want_promise(&mut self, hash: PaymentHash) {
+        self.wanted_promises.insert(hash);
+    }
+
+    /// Gives the payment, once, if its promise is wanted and can be given now.
+    pub fn take_due_promise(&mut self, hash: &PaymentHash) -> Option<&Payment> {
+        let due = self.table.get(self.wanted_promises.get(hash)?).filter(|it| it.can_be_promised());
+        due.inspect(|_| _ = self.wanted_promises.remove(hash))
+    }
+
+    /// Gives the height of its first promise.
+    pub fn promise(&mut self, hash: &PaymentHash, height: Height) -> Height {
+        self.get(hash).and_then(|it| it.promised_at).unwrap_or_else(|| {
+            self.change(hash, |it| it.promised_at = Some(height));
+            height
+        })
     }
 
     /// For a payment that is held, with no lock downstream (R2).
@@ -300,6 +322,7 @@ impl Payments {
 
     fn remove(&mut self, hash: &PaymentHash) -> Option<Payment> {
         let payment = self.table.remove(hash)?;
+        self.wanted_promises.remove(hash);
         self.leftovers.add(*hash, payment.uncleared);
         self.by_payer.set(payment.payer, *hash, false);
         self.totals.remove(Summand::of(&payment));
@@ -335,7 +358,10 @@ impl Payments {
             let (is_early, has_ended) = (it.is_proposed() || it.is_held(), it.outcome().is_some());
             holds(it.face.hash == *hash, "a payment lies under its hash")?;
             holds(it.outcome().is_none_or(|it| it.ending.hash() == *hash), "an outcome fits")?;
-            holds(!is_early || it.has_hold, "a payment is held only behind a hold")?;
+            holds(
+                !is_early || it.is_backed(),
+                "a payment is held only behind a hold or a promise",
+            )?;
             holds(!is_early || it.trunk.is_none(), "a held payment has no lock downstream")?;
             holds(is_early || it.notice.is_none(), "a notice goes with the first release")?;
             holds(has_ended || !it.payer_done, "a payer is done only after the outcome")?;

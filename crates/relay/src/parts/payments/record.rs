@@ -45,6 +45,9 @@ pub(crate) struct Payment {
     /// What has come in for it, less what has gone out and the fee that it has earned. It should end at 0.
     #[serde(with = "upgrade::added")]
     pub uncleared: i64,
+    /// When the relay first signed a promise for it.
+    #[serde(with = "upgrade::added")]
+    pub(super) promised_at: Option<Height>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -79,6 +82,7 @@ impl Payment {
             owes_peer: false,
             has_stale_letter: false,
             uncleared: 0,
+            promised_at: None,
         }
     }
 
@@ -133,6 +137,19 @@ impl Payment {
     pub fn was_saved(&self) -> bool {
         !self.is_proposed()
             && !self.outcome().is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+    }
+
+    pub fn is_promised(&self) -> bool {
+        self.promised_at.is_some()
+    }
+
+    /// Whether it can be paid: from its hold, or else from a penalty or the relay's own funds (R29).
+    pub fn is_backed(&self) -> bool {
+        self.has_hold || self.is_promised()
+    }
+
+    pub fn can_be_promised(&self) -> bool {
+        (self.is_held() || self.is_forwarded()) && self.notice.is_none() && self.is_backed()
     }
 
     pub fn is_held(&self) -> bool {

@@ -1,0 +1,44 @@
+//! The feature *tickets*: promising a payment to its payee, through its payer (R29).
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::features::Features;
+use tallyfern_wire::phone::{Promise, Promised, ToPhone};
+use tallyfern_wire::{ConnectionId, PaymentHash};
+
+use crate::borrows::PayingHandler;
+use crate::parts::payments::{Address, Payment};
+
+impl PayingHandler<'_> {
+    pub fn on_promise_wanted(
+        &mut self,
+        connection: ConnectionId,
+        hash: PaymentHash,
+    ) -> Result<(), Violation> {
+        let session = &mut self.sessions[&connection];
+        let is_on = self.settings.features_in_use().contains(Features::TICKETS);
+        let own = self.payments.get(&hash).filter(|it| is_on && it.payer == session.phone());
+        let Some(payment) = own.filter(|it| it.outcome().is_none()) else { return Ok(()) };
+        if payment.is_promised() {
+            session.count_unpaid_effort()?;
+        }
+        self.payments.want_promise(hash);
+        self.give_promise(hash);
+        Ok(())
+    }
+
+    /// Not before the payee's relay has taken the notice, as a payer can make it refuse one.
+    pub(super) fn give_promise(&mut self, hash: PaymentHash) -> Option<()> {
+        let payment = self.payments.take_due_promise(&hash)?;
+        let Payment { payer, face, release_hash, payee_relay, .. } = *payment;
+        let session = self.sessions.touch_phone(&payer).filter(|_| !self.rollback.is_old())?;
+
+        let height = self.payments.promise(&hash, self.chain.height());
+        let &Address { bucket: (bucket, _), ref notice, spare, .. } =
+            self.payments.addresses().get(&hash)?;
+        let promised = Promised { face, release_hash, notice, spare, bucket };
+        let own = (self.settings.id, &self.context.identity_key);
+        let promise = Promise::sign(&self.settings.directory, own, payee_relay, height, promised);
+        session.tell_wrapped(&ToPhone::Promise(hash, Box::new(promise)));
+        Some(())
+    }
+}
