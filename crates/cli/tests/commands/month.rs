@@ -4,6 +4,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use crate::deploying::{Phones, status, wipe};
 use crate::old_disks::{control_chain, on_some_host};
@@ -161,14 +162,15 @@ async fn books_fail_while_a_relay_counts_a_coin_that_the_chain_lacks() {
     shell.fails("books", 1, "do not reconcile");
 }
 
+fn withdraw(amount: u64) -> String {
+    format!("deploy withdraw relay-0 {amount} {} --id {amount} --key signing.key", bank())
+}
+
 #[tokio::test]
 async fn of_a_waiting_withdrawal_and_its_replacement_only_one_is_paid() {
     let shell = Rehearsal::start("--block-ms 200 --replicas 1");
     let control = control_chain(&shell);
     shell.alice_and_bob();
-    let withdraw = |amount: u64| {
-        format!("deploy withdraw relay-0 {amount} {} --id {amount} --key signing.key", bank())
-    };
     control.set_block_txs(10).await.unwrap();
     control.flood(20, 10_000, 50.0).await.unwrap();
     let mut first = shell.start(&withdraw(100));
@@ -194,4 +196,20 @@ async fn of_a_waiting_withdrawal_and_its_replacement_only_one_is_paid() {
     shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
     shell.ok("deploy fee relay-0 --base 2 --ppm 1000 --key signing.key");
     assert_nothing_is_lost_or_won(&shell);
+}
+
+#[tokio::test]
+async fn a_withdrawal_whose_coin_has_long_been_undone_is_not_replaced() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    let control = control_chain(&shell);
+    shell.ok(&withdraw(100));
+    control.set_block_txs(10).await.unwrap();
+    control.flood(20, 10_000, 500.0).await.unwrap();
+    control.reorg(shell.chain().tip().await.unwrap().height).await.unwrap();
+    control.mine(BURIED_BLOCKS + 1).await.unwrap();
+    assert!(at_bank(&shell).await.is_empty());
+    shell.fails(&format!("{} --replace", withdraw(200)), 1, "100 cannot be replaced");
+    control.end_floods().await.unwrap();
+    shell.ok(&withdraw(100));
+    assert_eq!(at_bank(&shell).await, [100]);
 }

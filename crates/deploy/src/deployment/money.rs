@@ -178,16 +178,21 @@ impl Deployment {
         if let Some(Withdrawal { id, order, ordered_at }) = self.state.money.latest(relay)
             && self.withdrawal_end(order).await?.is_none()
         {
-            ensure!(
-                wish.replaces && (order.amount, order.to) != (amount, to),
-                "withdrawal {id} is not paid yet; repeat that command, or give --replace with other terms"
-            );
-            // A coin that a reorg has undone usually returns, and the first order's transaction with it.
+            // A coin that a reorg has undone can return at any time, and its order's transaction with it.
+            // So a replacement never names another coin. Only a further withdrawal does.
             let is_coin_gone = self.status_of_coin(order).await? == OutputStatus::Unknown
                 && self.height().await?.saturating_sub(*ordered_at) > BURIED_BLOCKS;
             if !is_coin_gone {
+                ensure!(
+                    wish.replaces && (order.amount, order.to) != (amount, to),
+                    "withdrawal {id} is not paid yet; repeat that command, or give --replace with other terms"
+                );
                 return Ok(WithdrawalOrder { amount, to, ..*order });
             }
+            ensure!(
+                !wish.replaces,
+                "withdrawal {id} cannot be replaced: a reorg has undone its coin, and it can still be paid if that returns. An order without --replace is paid as well as that one"
+            );
         }
         let Some(coin) = books.quiet_coin else {
             bail!("{relay} has only coins from closes; pay it any small amount first")
