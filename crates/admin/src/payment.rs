@@ -12,8 +12,8 @@ pub struct Trace {
     pub outgoing: Option<Sighting<Outgoing>>,
     /// The payee is.
     pub incoming: Option<Sighting<Incoming>>,
-    /// From the relay's receipts, which outlast the records.
-    pub ended: Option<Ended>,
+    /// From the relay's receipts, which outlast the records. One from before 0.7.0 has no sums.
+    pub ended: Option<Ended<Option<Amount>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,12 +54,19 @@ pub enum Incoming {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ended {
+pub struct Ended<Sum = Amount> {
     pub ending: Ending,
     pub height: Height,
-    pub amount: Amount,
+    pub amount: Sum,
     /// Charged only if it was delivered.
-    pub fee: Amount,
+    pub fee: Sum,
+}
+
+impl<Sum> Ended<Sum> {
+    pub fn map_sums<New>(self, map: impl Fn(Sum) -> New) -> Ended<New> {
+        let Self { ending, height, amount, fee } = self;
+        Ended { ending, height, amount: map(amount), fee: map(fee) }
+    }
 }
 
 /// Receipts store the variant's number.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tallyfern_wire::{Height, Reference, RelayId};
+use tallyfern_wire::{Amount, Height, Reference, RelayId};
 
 use crate::{Ended, Ending, Incoming, Network, Outgoing, RelayView, Sighting, Trace};
 
@@ -18,7 +18,7 @@ pub struct Findings {
     pub outgoing: Option<Sighting<Outgoing>>,
     pub incoming: Option<Sighting<Incoming>>,
     /// From the payer's relay, which alone decides (R1).
-    pub ended: Option<Ended>,
+    pub ended: Option<Ended<Option<Amount>>>,
     /// Relays whose records could not be searched.
     pub leaderless: Vec<RelayId>,
     /// Those of them that do have a leader, which has halted on old disks or is abandoned.
@@ -81,12 +81,14 @@ impl Findings {
             self.payer_relay.get_or_insert(incoming.other_relay);
         }
         // A payment that was never saved can be offered again, so a record counts before a receipt.
-        let rank = |it: &Ended| (it.ending != Ending::NeverSaved, it.height);
+        let rank = |it: &Ended<_>| (it.ending != Ending::NeverSaved, it.height);
         if let Some(outgoing) = trace.outgoing {
             (self.outgoing, self.payer_relay) = (Some(outgoing), Some(relay));
             self.payee_relay = Some(outgoing.other_relay);
-            self.ended =
-                if let Outgoing::Ended(ended) = outgoing.stage { Some(ended) } else { None };
+            self.ended = match outgoing.stage {
+                Outgoing::Ended(ended) => Some(ended.map_sums(Some)),
+                _ => None,
+            };
         } else if self.outgoing.is_none()
             && trace.ended.as_ref().map(rank) > self.ended.as_ref().map(rank)
         {

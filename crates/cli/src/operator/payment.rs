@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_admin::{Ended, Ending, Findings, Incoming, Outgoing, Sighting};
-use tallyfern_wire::{Reference, RelayId};
+use tallyfern_wire::{Amount, Reference, RelayId};
 
 use super::{Target, block_on};
 use crate::terminal::{harmless, money, say};
@@ -42,10 +42,10 @@ fn page(reference: Reference, findings: &Findings) -> String {
     let mut lines = vec![format!("Payment {reference} {}", story(findings))];
     let terms = findings.outgoing.map(|it| (it.amount, it.cutoff));
     let terms = terms.or(findings.incoming.map(|it| (it.amount, it.cutoff)));
-    let amount = findings.ended.map(|it| it.amount).or(terms.map(|(amount, _)| amount));
+    let amount = findings.ended.and_then(|it| it.amount).or(terms.map(|(amount, _)| amount));
     lines.extend(amount.map(|amount| format!("  amount   {}", money(amount))));
     let delivered = findings.ended.filter(|it| it.ending == Ending::Delivered);
-    lines.extend(delivered.map(|it| format!("  fee      {}", money(it.fee))));
+    lines.extend(delivered.and_then(|it| it.fee).map(|fee| format!("  fee      {}", money(fee))));
     let side = |name, relay: Option<RelayId>, is_online: Option<bool>| {
         let phone = is_online.map_or("", |is| if is { ", online" } else { ", offline" });
         relay.map(|relay| format!("  {name}    at {relay}{phone}"))
@@ -106,7 +106,7 @@ fn story(findings: &Findings) -> String {
     .into()
 }
 
-fn ending(Ended { ending, height, .. }: Ended, findings: &Findings) -> String {
+fn ending(Ended { ending, height, .. }: Ended<Option<Amount>>, findings: &Findings) -> String {
     let what = match ending {
         Ending::Delivered => format!("was delivered at block {height}."),
         Ending::Refunded => format!("was refunded at block {height}, with its fee."),

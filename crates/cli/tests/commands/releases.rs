@@ -248,6 +248,19 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 }
 
 #[test]
+fn support_finds_the_payments_that_ended_before_the_upgrade() {
+    let network = release("0.6.2");
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    for (reference, story) in [
+        ("824a-2e81-ab48-8438", "was delivered at block 39."),
+        ("d7a4-d16d-7a67-4dcc", "was refunded at block 59,"),
+    ] {
+        let said = shell.ok(&format!("payment {reference}"));
+        assert!(said.contains(story) && !said.contains("  fee"), "{said}");
+    }
+}
+
+#[test]
 fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
     let network = release("0.6.2");
     let (shell, _up) = (&network.shell, network.shell.up(""));

@@ -1,13 +1,14 @@
 //! Between the admin interface and the driver, which answers in between its turns.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tallyfern_admin::{self as admin, Books, LeaderStatus, RelayStatus, Role, Source, Trace};
 use tallyfern_replica::{Observer, Replica};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::auditor::Auditor;
@@ -15,6 +16,7 @@ use crate::config::{Config, Settings};
 use crate::parts::archive::Archive;
 use crate::relay::Relay;
 use crate::sentry::Sentry;
+use crate::upgrade::ReceiptFiles;
 
 const QUEUED_QUESTIONS: usize = 16;
 
@@ -53,6 +55,7 @@ impl Desk {
             questions: asked,
             summons_blocks_left: summons_blocks_left.subscribe(),
             auditor: Auditor::default(),
+            receipt_files: Arc::new(ReceiptFiles::new(&config.data_dir).into()),
         };
         let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
         Ok(Self {
@@ -133,6 +136,8 @@ struct Clerk {
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
     auditor: Auditor,
+    /// One search at a time, as each reads them whole.
+    receipt_files: Arc<Mutex<ReceiptFiles>>,
 }
 
 impl Clerk {
@@ -183,6 +188,12 @@ impl Source for Clerk {
         }
         let (state, is_serving) = (self.observer.applied(), trace.height.is_some());
         let ended = spawn_blocking(move || Archive::find(&state, reference, is_serving)).await?;
-        Ok(Trace { ended: ended.context("cannot read the receipts")?, ..trace })
+        if let Some(ended) = ended.context("cannot read the receipts")? {
+            return Ok(Trace { ended: Some(ended.map_sums(Some)), ..trace });
+        }
+        let files = self.receipt_files.clone().lock_owned().await;
+        let ended = spawn_blocking(move || files.find(reference)).await?;
+        let ended = ended.context("cannot read the receipts from before 0.7.0")?;
+        Ok(Trace { ended: ended.map(|it| it.map_sums(|()| None)), ..trace })
     }
 }

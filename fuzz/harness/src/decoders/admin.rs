@@ -83,8 +83,12 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
     let mut texts = roles().map(|role| status(role).unwrap());
     let at = dice.below(3);
     if dice.one_in(4) {
-        let ended =
-            Some(Ended { amount: 2500, fee: 3, ending: Ending::RefundedInDoubt, height: 5 });
+        let ended = Some(Ended {
+            amount: Some(2500),
+            fee: Some(3),
+            ending: Ending::RefundedInDoubt,
+            height: 5,
+        });
         texts[at] =
             serde_json::to_string(&Trace { height: Some(7), ended, ..Trace::default() }).ok()?;
     }
