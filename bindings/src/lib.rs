@@ -1,11 +1,16 @@
 //! The wallet for apps, exported through UniFFI. See `docs/apps.md`.
 
+mod cancellation;
+mod causes;
+mod currency;
 mod error;
 mod handover;
 mod keystore;
+mod logging;
 mod making;
 mod online;
 mod records;
+mod schedule;
 mod upkeep;
 mod wallet;
 

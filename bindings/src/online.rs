@@ -1,6 +1,5 @@
 //! The calls that use the network. They run on the caller's thread: the library starts none.
 
-use std::future::pending;
 use std::io;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -11,46 +10,23 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::cancellation::{Cancellation, cancelled};
+use crate::causes::SyncOutcome;
 use crate::error::WalletError;
+use crate::schedule::LastSync;
 use crate::wallet::Wallet;
 
 /// Of a sync's budget, kept for its last frames to leave.
 const GOODBYE_SHARE: u32 = 10;
 const MAX_GOODBYE: Duration = Duration::from_millis(500);
 
-/// Ends the syncs that it is given to, from any thread, even before they start.
-#[derive(uniffi::Object)]
-pub struct Cancellation(watch::Sender<bool>);
-
-#[uniffi::export]
-impl Cancellation {
-    #[uniffi::constructor]
-    fn new() -> Self {
-        Self(watch::Sender::new(false))
-    }
-
-    fn cancel(&self) {
-        self.0.send_replace(true);
-    }
-}
-
-/// However a sync ends, nothing is lost, and the next one carries on.
-#[derive(uniffi::Enum)]
-pub enum SyncOutcome {
-    /// Nothing more can be done now.
-    Finished,
-    /// The budget ran out, or a restore's relay is silent. `cause` names what held the wallet up.
-    Unfinished {
-        cause: String,
-    },
-    Cancelled,
-}
-
 /// A phone that a sync lends to other calls between two of its turns.
 pub struct SharedPhone {
     phone: Mutex<Phone>,
     waiting_calls: watch::Sender<usize>,
     online: Mutex<()>,
+    /// Changed only under the phone's lock, so that no order hides behind a sync that missed it.
+    last_sync: watch::Sender<Option<LastSync>>,
     /// Taken only by the drop.
     runtime: Option<Runtime>,
 }
@@ -92,8 +68,8 @@ impl Drop for SharedPhone {
 impl SharedPhone {
     pub fn new(phone: Phone) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build().map(Some)?;
-        let (waiting_calls, online) = Default::default();
-        Ok(Self { phone: Mutex::new(phone), waiting_calls, online, runtime })
+        let (waiting_calls, online, last_sync) = Default::default();
+        Ok(Self { phone: Mutex::new(phone), waiting_calls, online, last_sync, runtime })
     }
 
     fn runtime(&self) -> &Runtime {
@@ -108,6 +84,19 @@ impl SharedPhone {
         let outcome = call(&mut phone);
         drop(phone.take_events());
         outcome
+    }
+
+    /// As [`Self::interrupt`], for a call that leaves work to the next sync.
+    pub fn order<T, E>(&self, call: impl FnOnce(&mut Phone) -> Result<T, E>) -> Result<T, E> {
+        self.interrupt(|phone| call(phone).inspect(|_| self.make_sync_due()))
+    }
+
+    fn make_sync_due(&self) {
+        self.last_sync.send_replace(None);
+    }
+
+    pub fn last_sync(&self) -> Option<LastSync> {
+        *self.last_sync.borrow()
     }
 
     fn go_online<T>(
@@ -131,38 +120,13 @@ impl SharedPhone {
             tokio::select! {
                 biased;
                 done = phone.run_until(Duration::MAX, |_| on_event(), &is_done) => {
-                    return done.map(|_| outcome_when_up_to_date(&phone));
+                    return done.map(|_| SyncOutcome::when_up_to_date(&phone));
                 }
                 _ = waiting_calls.wait_for(|count| *count > 0) => {}
             }
             drop(phone);
             tokio::task::yield_now().await;
         }
-    }
-}
-
-fn outcome_when_up_to_date(phone: &Phone) -> SyncOutcome {
-    let cause = phone.wallet().lasting_obstacle().map(|obstacle| obstacle.to_string());
-    cause.map_or(SyncOutcome::Finished, |cause| SyncOutcome::Unfinished { cause })
-}
-
-fn outcome_so_far(phone: &Phone) -> SyncOutcome {
-    if phone.is_up_to_date() {
-        return outcome_when_up_to_date(phone);
-    }
-    let outage = phone.relay_outage().or(phone.chain_outage()).map(|outage| outage.cause.clone());
-    let cause = outage
-        .or(phone.unanswered_dial())
-        .or(phone.obstacle().map(|obstacle| obstacle.to_string()));
-    let is_heard = phone.wallet().has_reached_relay();
-    let otherwise = if is_heard { "the time ran out" } else { "the relay has not answered" };
-    SyncOutcome::Unfinished { cause: cause.unwrap_or_else(|| otherwise.into()) }
-}
-
-async fn cancelled(cancellation: Option<Arc<Cancellation>>) {
-    match cancellation {
-        Some(it) => drop(it.0.subscribe().wait_for(|is_cancelled| *is_cancelled).await),
-        None => pending().await,
     }
 }
 
@@ -180,6 +144,7 @@ impl Wallet {
         let budget = Duration::from_millis(budget_ms.into());
         let goodbye = MAX_GOODBYE.min(budget / GOODBYE_SHARE);
         self.phone.go_online(async {
+            tracing::info!(budget_ms, stay, "a sync begins");
             let is_done = |phone: &Phone| !stay && phone.is_up_to_date();
             let work = self.phone.work_until(is_done, || self.announce_events());
             let ending = tokio::select! {
@@ -191,28 +156,47 @@ impl Wallet {
                 },
             };
             let mut phone = Lent(self.phone.phone.lock().await);
-            let outcome = ending.map(|ending| ending.unwrap_or_else(|| outcome_so_far(&phone)));
+            let so_far = SyncOutcome::so_far(&phone);
+            let is_finished = ending.is_ok() && matches!(so_far, SyncOutcome::Finished);
+            self.phone.last_sync.send_replace(Some(LastSync::now(is_finished)));
             let _ = timeout(goodbye, phone.go_offline()).await;
-            Ok(outcome?)
+            let ending = ending.inspect_err(|_| tracing::warn!("a sync has failed"));
+            let outcome = ending?.unwrap_or(so_far);
+            tracing::info!(?outcome, "a sync has ended");
+            Ok(outcome)
         })
     }
 
     /// Looks for coins at the wallet's address, which a sync does not. The next sync takes them in.
     /// On the simulated chain, `faucet` first sends that much there, once however often a call
-    /// that failed is repeated.
-    #[uniffi::method(default(faucet = None))]
-    fn find_deposits(&self, budget_ms: u32, faucet: Option<u64>) -> Result<(), WalletError> {
+    /// that failed is repeated. A cancelled call fails with `Chain`.
+    #[uniffi::method(default(faucet = None, cancellation = None))]
+    fn find_deposits(
+        &self,
+        budget_ms: u32,
+        faucet: Option<u64>,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<(), WalletError> {
         let deadline = Instant::now() + Duration::from_millis(budget_ms.into());
         self.phone.go_online(async {
             let work = async {
                 let mut phone = Lent(self.phone.phone.lock().await);
-                match faucet {
+                let before = phone.wallet().holdings().on_chain;
+                let found = match faucet {
                     Some(amount) => phone.ask_faucet(amount).await,
                     None => phone.find_coins().await,
+                };
+                if phone.wallet().holdings().on_chain > before {
+                    self.phone.make_sync_due();
                 }
+                found
             };
             let late = |_| WalletError::Chain("the chain did not answer in time".into());
-            Ok(timeout_at(deadline, work).await.map_err(late)??)
+            tokio::select! {
+                biased;
+                () = cancelled(cancellation) => Err(WalletError::Chain("it was cancelled".into())),
+                found = timeout_at(deadline, work) => Ok(found.map_err(late)??),
+            }
         })
     }
 }

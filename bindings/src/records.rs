@@ -1,10 +1,11 @@
 //! The plain data that an app is given.
 
-use tallyfern_wallet::Event as Happened;
 use tallyfern_wallet::phone::{
     self, Entry, Holdings, KeptEvent, PaymentStatus, PaymentSummary, Qr, Status, Transfer,
     TransferStatus,
 };
+use tallyfern_wallet::{Direction, Event as Happened, OutgoingStage};
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::request::PaymentRequest;
 
 use crate::error::WalletError;
@@ -107,17 +108,35 @@ pub struct Payment {
     fee: u64,
     /// Text from a stranger, if the payment came in.
     memo: String,
-    /// Why it was rejected.
+    /// Why it was rejected, in English.
     reason: Option<String>,
+    #[uniffi(default = None)]
+    rejection: Option<Rejection>,
 }
 
 impl From<Entry> for Payment {
     fn from(entry: Entry) -> Self {
+        let rejection = match &entry.payment.direction {
+            Direction::Outgoing(sent) if let OutgoingStage::Rejected(why) = sent.stage => Some(why),
+            _ => None,
+        };
         let PaymentSummary {
             number, created_ms, id, hash, status, amount, fee, memo, reason, ..
         } = entry.into();
         let (hash, reference) = (hash.to_string(), hash.reference().to_string());
-        Self { number, created_ms, id, hash, reference, status, amount, fee, memo, reason }
+        Self {
+            number,
+            created_ms,
+            id,
+            hash,
+            reference,
+            status,
+            amount,
+            fee,
+            memo,
+            reason,
+            rejection,
+        }
     }
 }
 
@@ -179,6 +198,14 @@ pub struct HistoryLine {
     reason: Option<String>,
     /// Where money was sent on chain.
     address: Option<String>,
+    #[uniffi(default = None)]
+    rejection: Option<Rejection>,
+}
+
+impl HistoryLine {
+    pub fn created_ms(&self) -> u64 {
+        self.created_ms
+    }
 }
 
 impl From<phone::HistoryLine> for HistoryLine {
@@ -196,6 +223,7 @@ impl From<phone::HistoryLine> for HistoryLine {
                     fee,
                     memo,
                     reason,
+                    rejection,
                     ..
                 } = entry.into();
                 let (status, hash, reference) = (Some(status), Some(hash), Some(reference));
@@ -209,6 +237,7 @@ impl From<phone::HistoryLine> for HistoryLine {
                     reference,
                     memo,
                     reason,
+                    rejection,
                     ..common
                 }
             }
@@ -250,6 +279,7 @@ pub enum EventKind {
     Rejected {
         id: u64,
         reason: String,
+        rejection: Rejection,
     },
     /// A payment is being collected. Hand over no goods yet.
     Pending {
@@ -309,7 +339,7 @@ impl Event {
             Happened::Delivered { id, .. } => EventKind::Delivered { id },
             Happened::Refunded { id, .. } => EventKind::Refunded { id },
             Happened::Rejected { id, reason } => {
-                EventKind::Rejected { id, reason: reason.to_string() }
+                EventKind::Rejected { id, reason: reason.to_string(), rejection: reason }
             }
             Happened::Pending { hash, amount, memo } => {
                 EventKind::Pending { hash: hash.to_string(), amount, memo }

@@ -31,14 +31,14 @@ impl Wallet {
     /// The next sync takes it there. An empty token asks for no pushes.
     fn set_wake_token(&self, token: Vec<u8>) -> Result<(), WalletError> {
         let token = WakeToken::new(token).map_err(WalletError::bad_input)?;
-        Ok(self.phone.interrupt(|phone| phone.set_wake_token(token))?)
+        Ok(self.phone.order(|phone| phone.set_wake_token(token))?)
     }
 
     /// Takes the text of a `directory.toml`, for a wallet that knows no server that still runs.
     /// One that is no later than the wallet's own changes nothing.
     fn take_directory(&self, directory: String) -> Result<(), WalletError> {
         let directory = verified_directory(&directory, None)?;
-        self.phone.interrupt(|phone| {
+        self.phone.order(|phone| {
             phone.check_directory(&directory).map_err(WalletError::bad_input)?;
             Ok(phone.take_directory(&directory).map(drop)?)
         })

@@ -1,12 +1,16 @@
 //! The wallet object, and its calls that need no coverage.
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
 use tallyfern_wallet::{Life, Order, ReadOnly, Span};
 use tallyfern_wire::request::PaymentRequest;
+use tokio::runtime::Builder;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
+use crate::cancellation::{Cancellation, cancelled};
 use crate::error::WalletError;
 use crate::online::SharedPhone;
 use crate::records::{Event, HistoryLine, Lifetime, Payment, Request, Withdrawal};
@@ -20,7 +24,7 @@ pub struct Wallet {
     /// A connection of its own, so that reading never holds up a sync.
     reader: Mutex<Store>,
     keystore: Arc<dyn Keystore>,
-    has_events: Condvar,
+    has_events: watch::Sender<()>,
     pub(crate) phone: SharedPhone,
 }
 
@@ -31,23 +35,33 @@ impl Wallet {
         keystore: Arc<dyn Keystore>,
     ) -> Result<Self, WalletError> {
         let phone = SharedPhone::new(phone).map_err(|it| WalletError::Storage(it.to_string()))?;
-        Ok(Self { reader: Mutex::new(reader), keystore, has_events: Condvar::new(), phone })
+        Ok(Self { reader: Mutex::new(reader), keystore, has_events: watch::Sender::new(()), phone })
     }
 
-    fn reader(&self) -> MutexGuard<'_, Store> {
+    pub fn reader(&self) -> MutexGuard<'_, Store> {
         self.reader.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn announce_events(&self) {
-        let _not_between_look_and_wait = self.reader();
-        self.has_events.notify_all();
+        self.has_events.send_replace(());
+    }
+
+    async fn next_events(&self) -> Result<Vec<Event>, WalletError> {
+        let mut announcements = self.has_events.subscribe();
+        loop {
+            let kept = self.reader().events(EVENTS_AT_ONCE)?;
+            if !kept.is_empty() {
+                return Ok(kept.into_iter().filter_map(Event::of).collect());
+            }
+            announcements.changed().await.expect("the wallet has the sender");
+        }
     }
 
     pub fn change<T>(
         &self,
         call: impl FnOnce(&mut Phone) -> Result<T, Error>,
     ) -> Result<T, WalletError> {
-        let outcome = self.phone.interrupt(call);
+        let outcome = self.phone.order(call);
         self.announce_events();
         Ok(outcome?)
     }
@@ -136,13 +150,22 @@ impl Wallet {
 
     /// Up to 100 events, oldest first, waiting up to `wait_ms` for the first. Each comes again, after
     /// a crash too, until it is acknowledged.
-    #[uniffi::method(default(wait_ms = 0))]
-    fn events(&self, wait_ms: u32) -> Result<Vec<Event>, WalletError> {
-        let is_quiet = |reader: &mut Store| reader.events(1).is_ok_and(|kept| kept.is_empty());
-        let patience = Duration::from_millis(wait_ms.into());
-        let waited = self.has_events.wait_timeout_while(self.reader(), patience, is_quiet);
-        let (reader, _) = waited.unwrap_or_else(PoisonError::into_inner);
-        Ok(reader.events(EVENTS_AT_ONCE)?.into_iter().filter_map(Event::of).collect())
+    #[uniffi::method(default(wait_ms = 0, cancellation = None))]
+    fn events(
+        &self,
+        wait_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<Vec<Event>, WalletError> {
+        // On the phone's runtime, this thread would also run a sync's sockets between its reads.
+        let timer = Builder::new_current_thread().enable_time().build();
+        timer.map_err(|it| WalletError::Storage(it.to_string()))?.block_on(async {
+            tokio::select! {
+                biased;
+                events = self.next_events() => events,
+                () = cancelled(cancellation) => Ok(Vec::new()),
+                () = sleep(Duration::from_millis(wait_ms.into())) => Ok(Vec::new()),
+            }
+        })
     }
 
     /// Forgets the event with this number, and all before it.
@@ -161,7 +184,11 @@ impl Wallet {
 
     /// Up to `limit` lines, newest first. For the next page, pass the last one's `number`.
     #[uniffi::method(default(before = None, limit = 50))]
-    fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<HistoryLine>, WalletError> {
+    pub fn history(
+        &self,
+        before: Option<u64>,
+        limit: u32,
+    ) -> Result<Vec<HistoryLine>, WalletError> {
         if limit > MAX_PAGE {
             return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} lines")));
         }
@@ -210,7 +237,7 @@ impl Wallet {
 
     /// Names the present channel, if there is one, for `close_channel`.
     fn channel_number(&self) -> Result<Option<u32>, WalletError> {
-        self.change(|phone| Ok(phone.channel_number()))
+        Ok(self.phone.interrupt(|phone| phone.channel_number()))
     }
 
     /// The last resort for a copy whose relay is gone. If any other copy has used the channel since

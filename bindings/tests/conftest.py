@@ -1,5 +1,6 @@
 """A live cluster, and wallets on it. `.ci/bindings` builds what these tests need, and runs them."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from tallyfern import Network, Status, Wallet, folder_keystore
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/tallyfern"
+BLOCK_MS = 200
 KEY = bytes(range(32))
 MARKS_FOLDER = tempfile.TemporaryDirectory()
 MARKS = folder_keystore(MARKS_FOLDER.name)
@@ -22,10 +24,20 @@ PATIENCE_S = 90
 PATIENCE_MS = 1000 * PATIENCE_S
 
 
-@pytest.fixture(scope="session")
-def directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    data = tmp_path_factory.mktemp("cluster")
-    command = [PROGRAM, "up", "--data", data, "--replicas", "1", "--block-ms", "200"]
+@contextlib.contextmanager
+def cluster(data: Path, *options: str) -> Iterator[Path]:
+    """Gives its directory's file."""
+    command = [
+        PROGRAM,
+        "up",
+        "--data",
+        data,
+        "--replicas",
+        "1",
+        "--block-ms",
+        str(BLOCK_MS),
+        *options,
+    ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         try:
             assert any("Ready." in line for line in up.stdout)
@@ -36,7 +48,17 @@ def directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
 
 
 @pytest.fixture(scope="session")
+def directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    with cluster(tmp_path_factory.mktemp("cluster")) as directory:
+        yield directory
+
+
+@pytest.fixture(scope="session")
 def network(directory: Path) -> Network:
+    return network_of(directory)
+
+
+def network_of(directory: Path) -> Network:
     text = directory.read_text()
     return Network(directory=text, authority=tomllib.loads(text)["directory"]["authority"])
 

@@ -1,0 +1,90 @@
+//! When an app should sync next.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+
+use crate::error::WalletError;
+use crate::wallet::Wallet;
+
+/// 30 s. This and the next two are for blocks of 2 s.
+const LEAST_PAUSE_BLOCKS: Height = 15;
+/// 15 minutes.
+const RETRY_BLOCKS: Height = 450;
+/// 6 hours, so that a payment outlasts two syncs that the system skips.
+const ROUTINE_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 4;
+
+#[derive(Clone, Copy, uniffi::Enum)]
+pub enum SyncReason {
+    /// No sync has ended since the wallet was opened, or was last given something to do.
+    Due,
+    /// The last sync left work undone.
+    Retry,
+    /// A payment, a withdrawal or a close has yet to end.
+    Waiting,
+    /// Someone may have paid this wallet.
+    Routine,
+}
+
+#[derive(uniffi::Record)]
+pub struct NextSync {
+    /// From now. It is 0 once the time has come.
+    delay_ms: u64,
+    reason: SyncReason,
+}
+
+/// The end of a sync, with no order since.
+#[derive(Clone, Copy)]
+pub struct LastSync {
+    ended_ms: u64,
+    is_finished: bool,
+}
+
+impl LastSync {
+    pub fn now(is_finished: bool) -> Self {
+        Self { ended_ms: now_ms(), is_finished }
+    }
+}
+
+/// By the wall clock, which also runs while the device sleeps.
+fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+impl SyncReason {
+    /// A wait is as long as the wallet has been quiet, so pauses double with no count to store.
+    fn pause_ms(self, quiet_ms: u64, block_ms: u64) -> u64 {
+        let blocks = match self {
+            Self::Due => [0, 0],
+            Self::Retry => [LEAST_PAUSE_BLOCKS, RETRY_BLOCKS],
+            Self::Waiting => [LEAST_PAUSE_BLOCKS, ROUTINE_BLOCKS],
+            Self::Routine => [ROUTINE_BLOCKS, ROUTINE_BLOCKS],
+        };
+        let [least, most] = blocks.map(|it| block_ms.saturating_mul(it.into()));
+        quiet_ms.clamp(least, most)
+    }
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Ask after each sync, and give the answer to the system's scheduler.
+    fn next_sync(&self) -> Result<NextSync, WalletError> {
+        let Some(LastSync { ended_ms, is_finished }) = self.phone.last_sync() else {
+            return Ok(NextSync { delay_ms: 0, reason: SyncReason::Due });
+        };
+        let wallet = self.reader().wallet()?;
+        let holdings = wallet.holdings();
+        let is_idle = wallet.is_settled() && holdings.closing + holdings.withdrawing == 0;
+        let reason = match (is_finished, is_idle) {
+            (false, _) => SyncReason::Retry,
+            (true, false) => SyncReason::Waiting,
+            (true, true) => SyncReason::Routine,
+        };
+        let latest_ms = self.history(None, 1)?.first().map_or(0, |line| line.created_ms());
+        let pause_ms =
+            reason.pause_ms(ended_ms.saturating_sub(latest_ms), wallet.directory().block_ms);
+        // A clock that was set back must not put the sync off.
+        Ok(NextSync { delay_ms: pause_ms.saturating_sub(now_ms().abs_diff(ended_ms)), reason })
+    }
+}
