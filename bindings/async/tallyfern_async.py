@@ -1,9 +1,11 @@
 """The wallet for asyncio. See docs/apps.md."""
 
 import asyncio
+import atexit
 import contextlib
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Self, TypeVar
 
 from tallyfern import Cancellation, Event, SyncOutcome, Wallet
@@ -11,15 +13,39 @@ from tallyfern import Cancellation, Event, SyncOutcome, Wallet
 T = TypeVar("T")
 _LONGEST_WAIT_MS = 2**32 - 1
 _CALLS_AT_ONCE = 8
+_under_way: dict[threading.Thread, Cancellation] = {}
+
+
+def _start(work: Callable[[Cancellation], T], cancellation: Cancellation) -> Future[T]:
+    """In a shared pool, a few long syncs would hold up every other call, and the exit."""
+    outcome: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work(cancellation))
+        except BaseException as error:
+            outcome.set_exception(error)
+        finally:
+            del _under_way[thread]
+
+    thread = threading.Thread(target=run, name="tallyfern", daemon=True)
+    _under_way[thread] = cancellation
+    thread.start()
+    return outcome
+
+
+@atexit.register
+def _stop_all() -> None:
+    """No call may reach the app's keystore or logger while Python shuts down."""
+    for thread, cancellation in _under_way.copy().items():
+        cancellation.cancel()
+        thread.join()
 
 
 async def _off_loop(work: Callable[[Cancellation], T]) -> T:
     """If the task is cancelled, it cancels `work` and waits for its end."""
     cancellation = Cancellation()  # type: ignore[no-untyped-call]
-    # In a shared pool, a few long syncs would hold up every other call.
-    thread = ThreadPoolExecutor(1, "tallyfern")
-    working = asyncio.wrap_future(thread.submit(work, cancellation))
-    thread.shutdown(wait=False)
+    working = asyncio.wrap_future(_start(work, cancellation))
     try:
         await asyncio.wait([working])
     except asyncio.CancelledError:
@@ -41,8 +67,13 @@ class AsyncWallet:
 
     @classmethod
     async def of(cls, opener: Callable[[], Wallet]) -> Self:
-        """`opener` opens, creates or restores the wallet."""
-        return cls(await _off_loop(lambda _: opener()))
+        """`opener` opens, creates or restores the wallet. A cancelled call leaves it closed."""
+        opened: list[Wallet] = []
+        try:
+            await _off_loop(lambda _: opened.append(opener()))
+            return cls(opened[0])
+        finally:
+            opened.clear()  # Or the cancellation's traceback would keep the file locked.
 
     async def call(self, work: Callable[[Wallet], T]) -> T:
         """For the calls that need no coverage. Once `work` has begun, it runs to its end."""

@@ -1,12 +1,14 @@
 """The wallet under asyncio."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import KEY, MARKS, PATIENCE_MS, PATIENCE_S
+from conftest import KEY, MARKS, MARKS_FOLDER, PATIENCE_MS, PATIENCE_S
 from tallyfern import Keystore, PaymentStatus, Wallet, WalletError
 from tallyfern_async import AsyncWallet
 
@@ -107,3 +109,34 @@ def test_syncs_that_are_all_cancelled_pay_each_order_once(make: Make) -> None:
     assert bob.balance().spendable == 500
     assert alice.balance().spendable == before - 5 * (100 + alice.fee(100))
     assert sum(event.kind.is_received() for event in bob.events()) == 5
+
+
+def test_a_program_that_leaves_a_sync_running_still_exits(make: Make, tmp_path: Path) -> None:
+    make("w")
+    program = f"""
+import asyncio, tallyfern, tallyfern_async
+marks = tallyfern.folder_keystore({MARKS_FOLDER.name!r})
+wallet = tallyfern_async.AsyncWallet(tallyfern.Wallet.open({str(tmp_path / "w")!r}, {KEY!r}, marks))
+loop = asyncio.new_event_loop()
+online = loop.create_task(wallet.sync({FOR_EVER_MS}, stay=True))
+loop.run_until_complete(asyncio.sleep(0.1))
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE_S)
+
+
+def test_a_wallet_whose_opening_was_cancelled_opens_again(make: Make, tmp_path: Path) -> None:
+    make("w")
+
+    async def open_it() -> AsyncWallet:
+        return await AsyncWallet.of(lambda: Wallet.open(str(tmp_path / "w"), KEY, MARKS))
+
+    async def story() -> None:
+        try:
+            async with asyncio.timeout(0):
+                await open_it()
+        except TimeoutError:
+            assert await (await open_it()).events()
+        else:
+            pytest.fail("it was not cancelled")
+
+    run(story)
