@@ -3,6 +3,7 @@
 mod cancellation;
 mod causes;
 mod currency;
+mod deadlines;
 mod error;
 mod handover;
 mod keystore;

@@ -66,6 +66,7 @@ private suspend fun payThroughCancellations(
     check((alice.sync(0u) as SyncOutcome.Unfinished).holdup == Holdup.RELAY)
     check(alice.sync(PATIENCE_MS) == SyncOutcome.Finished)
     check(alice.call { nextSync().reason } == SyncReason.WAITING)
+    check(alice.call { deadlines(1u)!!.run { expiryMs - collectByMs } == timeOfBlock(1200u)!! - timeOfBlock(0u)!! })
 
     var onlineMs = 1L
     while (bob.call { balance().spendable } == 0uL) {

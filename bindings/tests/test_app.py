@@ -103,6 +103,21 @@ def test_the_hint_follows_a_payment(make: Make) -> None:
     assert alice.next_sync().reason == SyncReason.DUE
 
 
+def test_a_saved_payment_has_its_deadlines_as_times(make: Make) -> None:
+    alice, bob = make("alice", 50_000), make("bob")
+    day_ms = 86_400_000
+    payment = alice.pay(1, bob.request(2500).uri, collect_within_seconds=2 * day_ms // 1000)
+    assert alice.deadlines(1) is alice.deadlines(2) is None
+    assert alice.sync(PATIENCE_MS).is_finished()
+    deadlines = alice.deadlines(1)
+    assert round((deadlines.collect_by_ms - payment.created_ms) / day_ms, 2) == 2
+    assert deadlines.expiry_ms - deadlines.collect_by_ms == 1200 * BLOCK_MS
+    assert alice.time_of_block(2**32 - 1) - alice.time_of_block(0) == (2**32 - 1) * BLOCK_MS
+    sync_until(bob, lambda: bob.balance().spendable == 2500)
+    sync_until(alice, lambda: alice.balance().sending == 0)
+    assert alice.deadlines(1) is None
+
+
 def test_a_rejection_has_one_type_wherever_it_is_shown(make: Make) -> None:
     alice = make("alice", 50_000)
     assert alice.pay(1, make("bob").request(2500).uri).rejection is None
@@ -128,6 +143,7 @@ def test_apps_on_a_network_with_a_currency_that_then_goes_down(tmp_path: Path) -
     built = ROOT / "target/bindings"
     with cluster(tmp_path / "cluster", "--currency", "KES:2") as directory:
         wallet = Wallet.create(str(tmp_path / "w"), KEY, MARKS, network_of(directory))
+        assert wallet.time_of_block(1) is None
         assert wallet.sync(PATIENCE_MS).is_finished()
         java = ["java", "-cp", f"{built}/*:/usr/share/java/jna.jar", f"-Djna.library.path={built}"]
         subprocess.run([*java, "AppKt", directory, tmp_path], check=True, timeout=2 * PATIENCE_S)

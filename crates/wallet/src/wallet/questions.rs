@@ -70,6 +70,16 @@ impl Wallet {
         self.parts.funds.coins()
     }
 
+    /// When that block is due by the phone's clock, counted from the last height that it has heard.
+    /// It is an estimate for the user, and no rule may rest on it.
+    pub fn time_of_block(&self, height: Height) -> Option<u64> {
+        let last = self.parts.last_height.as_ref()?;
+        let blocks = u64::from(height.abs_diff(last.height));
+        let away_ms = blocks.saturating_mul(self.parts.directory.block_ms);
+        let step = if height < last.height { u64::saturating_sub } else { u64::saturating_add };
+        Some(step(last.at_ms, away_ms))
+    }
+
     /// The round trip to the relay, as the last session found it. It outlasts a restart.
     pub fn round_trip_ms(&self) -> u64 {
         self.parts.link_history.round_trip_ms()
