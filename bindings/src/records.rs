@@ -213,31 +213,18 @@ impl From<phone::HistoryLine> for HistoryLine {
         let common = Self { number: line.number(), change: line.change(), ..Self::default() };
         match line {
             phone::HistoryLine::Payment(entry) => {
-                let Payment {
-                    created_ms,
-                    id,
-                    hash,
-                    reference,
-                    status,
-                    amount,
-                    fee,
-                    memo,
-                    reason,
-                    rejection,
-                    ..
-                } = entry.into();
-                let (status, hash, reference) = (Some(status), Some(hash), Some(reference));
+                let payment = Payment::from(entry);
                 Self {
-                    created_ms,
-                    status,
-                    amount,
-                    fee,
-                    id,
-                    hash,
-                    reference,
-                    memo,
-                    reason,
-                    rejection,
+                    created_ms: payment.created_ms,
+                    status: Some(payment.status),
+                    amount: payment.amount,
+                    fee: payment.fee,
+                    id: payment.id,
+                    hash: Some(payment.hash),
+                    reference: Some(payment.reference),
+                    memo: payment.memo,
+                    reason: payment.reason,
+                    rejection: payment.rejection,
                     ..common
                 }
             }
