@@ -27,6 +27,10 @@ enum Rejection {
     Lapsed,
     ChannelClosed,
     UpdateNeeded,
+    /// Its payer cancelled it before it was sent.
+    Cancelled,
+    /// It waited in the outbox for too long.
+    Unsent,
 }
 
 /// What kept a sync from finishing.
