@@ -20,6 +20,7 @@ use crate::parts::link::waking::KeptWakeToken;
 use crate::parts::numbers::NumbersRecord;
 use crate::parts::ownership::OwnershipRecord;
 use crate::parts::payer::early::LastHeight;
+use crate::parts::profile::Profile;
 use crate::parts::recovery::backup_starts::BackupStarts;
 use crate::parts::recovery::{RecoveryRecord, Restore};
 use crate::parts::relays::RelaysRecord;
@@ -93,6 +94,8 @@ layout! {
     wake_token: KeptWakeToken = wake_token,
     #[serde(with = "upgrade::added")]
     last_closed: Option<Line> = channels.last_closed,
+    #[serde(with = "upgrade::added")]
+    profile: Profile = profile,
 }
 
 impl Account {
@@ -133,6 +136,7 @@ impl Account {
             backup_starts: BackupStarts::default(),
             wake_token: KeptWakeToken::default(),
             last_closed: None,
+            profile: Profile::default(),
         }
     }
 }
@@ -154,6 +158,7 @@ macro_rules! each_stored {
             $parts.silences.$method(),
             $parts.backup_starts.$method(),
             $parts.wake_token.$method(),
+            $parts.profile.$method(),
             $parts.last_height.$method(),
             $parts.reserved_attempts.$method(),
         ]
@@ -213,6 +218,7 @@ impl Parts {
             silences: Stored::new(account.silences),
             backup_starts: Stored::new(account.backup_starts),
             wake_token: Stored::new(account.wake_token),
+            profile: Stored::new(account.profile),
             last_height: Stored::new(account.last_height),
             reserved_attempts: Stored::new(account.attempts),
             outgoing: Default::default(),

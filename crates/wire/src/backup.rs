@@ -11,9 +11,13 @@ use crate::tower::Ticket;
 use crate::{Amount, PaymentHash, StateNumber};
 
 pub const PAYEE_MARK_BYTES: usize = 8;
-/// The channel's index and state, and then a sealed id, the longest memo and the payee's mark.
-pub const MAX_LABEL_BYTES: usize =
-    29 + crate::limits::MAX_MEMO_BYTES + PAYEE_MARK_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
+/// The channel's index and state, and then a sealed id, the longest memo, the payee's mark, a slip
+/// and the payee's name.
+pub const MAX_LABEL_BYTES: usize = 29
+    + crate::limits::MAX_MEMO_BYTES
+    + PAYEE_MARK_BYTES
+    + crate::crypto::SEAL_OVERHEAD_BYTES
+    + crate::sale::MAX_SLIP_BYTES;
 /// For one payment: its channel's, and those of attempts to splice that.
 pub const MAX_RECEIPTS: usize = 4;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;

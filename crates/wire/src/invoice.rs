@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{DhKey, DhPublic, Secret, Signature, VerifyKey, digest};
 use crate::directory::Directory;
 use crate::features::Features;
+use crate::name::{Card, KnownName};
+use crate::sale::{Bill, Moment};
 use crate::text::{NoCode, Pasted, find_code};
 use crate::{PhoneId, RelayId, codec};
 
@@ -22,10 +24,19 @@ pub(crate) const MAX_TEXT_BYTES: usize = 4096;
 pub struct Invoice {
     pub payee: Payee,
     signature: Signature,
-    /// All that follows the signature, which covers it: nothing, or the features that the payee can
-    /// read and then a later release's fields.
+    /// All that follows the signature, which covers it: nothing, or `extras` and then a later
+    /// release's fields.
     #[serde(skip)]
     trailer: Vec<u8>,
+    #[serde(skip)]
+    extras: Box<Extras>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Extras {
+    features: Features,
+    card: Option<Card>,
+    bill: Option<Bill>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,30 +96,55 @@ fn network(directory: &Directory) -> [u8; 4] {
 
 impl Invoice {
     pub fn new(directory: &Directory, relay: RelayId, seed: &Secret) -> Self {
-        Self::with_trailer(directory, relay, seed, Vec::new())
-    }
-
-    /// The features that a payer may use in what it seals to this payee. This release has no such
-    /// feature, so its own invoices name none.
-    pub fn features(&self) -> Features {
-        codec::decode_padded(&self.trailer).unwrap_or_default()
-    }
-
-    fn with_trailer(
-        directory: &Directory,
-        relay: RelayId,
-        seed: &Secret,
-        trailer: Vec<u8>,
-    ) -> Self {
-        let identity = seed.identity_key();
         let payee = Payee {
             network: network(directory),
             relay,
             phone: seed.link_key().public(),
             payment_key: seed.payment_key().public(),
-            identity_key: identity.public(),
+            identity_key: seed.identity_key().public(),
         };
-        Self { payee, signature: identity.sign(payee.digest(&trailer)), trailer }
+        Self::signed(payee, seed, Extras::default())
+    }
+
+    fn signed(payee: Payee, seed: &Secret, extras: Extras) -> Self {
+        let trailer = if extras == Extras::default() { Vec::new() } else { codec::encode(&extras) };
+        let signature = seed.identity_key().sign(payee.digest(&trailer));
+        Self { payee, signature, trailer, extras: extras.into() }
+    }
+
+    /// `seed` is the payee's.
+    #[must_use]
+    pub fn with_card(self, seed: &Secret, card: Card) -> Self {
+        Self::signed(self.payee, seed, Extras { card: Some(card), ..*self.extras })
+    }
+
+    /// Makes it a request for one order. `seed` is the payee's.
+    #[must_use]
+    pub fn with_bill(self, seed: &Secret, bill: Bill) -> Self {
+        Self::signed(self.payee, seed, Extras { bill: Some(bill), ..*self.extras })
+    }
+
+    /// For a payer's return address. It can be paid, but nobody would take its text.
+    pub fn unsigned(payee: Payee) -> Self {
+        Self { payee, signature: Signature([0; 64]), trailer: Vec::new(), extras: Box::default() }
+    }
+
+    pub fn card(&self) -> Option<&Card> {
+        self.extras.card.as_ref()
+    }
+
+    pub fn payee_name(&self, directory: &Directory, now: Moment) -> Option<KnownName> {
+        self.card().map(|card| card.judge(directory, &self.payee.identity_key, now))
+    }
+
+    pub fn bill(&self) -> Option<&Bill> {
+        self.extras.bill.as_ref()
+    }
+
+    /// The features that a payer may use in what it seals to this payee. This release has no such
+    /// feature, so its own invoices name none.
+    pub fn features(&self) -> Features {
+        self.extras.features
     }
 }
 
@@ -148,9 +184,13 @@ impl Invoice {
         let bytes: Vec<u8> = checked.byte_iter().collect();
         let (Self { payee, signature, .. }, trailer) = codec::take_versioned(VERSION, &bytes)
             .map_err(|error| InvoiceError::Unreadable(error.to_string()))?;
-        let signed = payee.identity_key.verifies(payee.digest(trailer), &signature);
-        let invoice = Self { payee, signature, trailer: trailer.to_vec() };
-        if signed { Ok((invoice, pasted)) } else { Err(InvoiceError::Signature) }
+        if !payee.identity_key.verifies(payee.digest(trailer), &signature) {
+            return Err(InvoiceError::Signature);
+        }
+        let extras = (!trailer.is_empty()).then(|| codec::decode_padded(trailer)).transpose();
+        let cause = "its payee's name or its order is not valid";
+        let extras = extras.or(Err(InvoiceError::Unreadable(cause.into())))?.unwrap_or_default();
+        Ok((Self { payee, signature, trailer: trailer.to_vec(), extras }, pasted))
     }
 }
 
@@ -158,7 +198,7 @@ impl Invoice {
 pub(crate) mod tests {
     use super::*;
 
-    fn directory(authority: u8) -> Directory {
+    pub fn directory(authority: u8) -> Directory {
         Directory {
             authority: VerifyKey([authority; 32]),
             serial: 0,
@@ -190,8 +230,12 @@ pub(crate) mod tests {
 
     #[test]
     fn a_later_invoice_is_read_and_passed_on_whole_and_cannot_be_stripped() {
-        let trailer = codec::encode(&(Features::bit(9), "a further field"));
-        let later = Invoice::with_trailer(&directory(1), RelayId(3), &Secret([7; 32]), trailer);
+        let trailer = codec::encode(&(
+            Extras { features: Features::bit(9), ..Extras::default() },
+            "a further field",
+        ));
+        let signature = Secret([7; 32]).identity_key().sign(invoice().payee.digest(&trailer));
+        let later = Invoice { trailer, signature, ..invoice() };
         let read: Invoice = later.to_string().parse().unwrap();
         assert_eq!((read.payee, read.features()), (invoice().payee, Features::bit(9)));
         assert_eq!(read.to_string(), later.to_string());

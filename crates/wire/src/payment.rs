@@ -6,11 +6,12 @@ use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyK
 use crate::ids::byte_string;
 use crate::invoice::Payee;
 use crate::limits::MAX_MEMO_BYTES;
+use crate::sale::{MAX_SLIP_BYTES, Slip};
 use crate::secrets::LinkKeys;
 use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
 
-/// The payee's id and the refund hash, the longest memo with its length, and two seals.
-const MAX_NOTICE_BYTES: usize = 64 + MAX_MEMO_BYTES + 2 + 2 * SEAL_OVERHEAD_BYTES;
+/// The payee's id and the refund hash, the longest memo with its length, a slip and two seals.
+const MAX_NOTICE_BYTES: usize = 64 + MAX_MEMO_BYTES + 2 + MAX_SLIP_BYTES + 2 * SEAL_OVERHEAD_BYTES;
 
 /// Known to the two phones only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,30 @@ pub struct Face {
 pub struct Note {
     pub refund_hash: RefundHash,
     pub memo: String,
+    /// It follows the other fields, unless it is empty.
+    #[serde(skip)]
+    pub slip: Slip,
+}
+
+impl Note {
+    /// With an empty slip.
+    pub fn new(refund_hash: RefundHash, memo: String) -> Self {
+        Self { refund_hash, memo, slip: Slip::default() }
+    }
+
+    /// A payment that 0.6.2 has offered must give the same bytes again, as its nonce may be the same.
+    fn encode(&self) -> Vec<u8> {
+        let bytes = codec::encode(self);
+        if self.slip == Slip::default() { bytes } else { codec::append(&self.slip, bytes) }
+    }
+
+    /// A slip that cannot be read is no reason to turn money away.
+    fn decode(bytes: &[u8], payment_key: &DhKey) -> Option<Self> {
+        match codec::decode_padded::<(Self, Slip)>(bytes) {
+            Ok((note, slip)) => Some(Self { slip: slip.checked(payment_key), ..note }),
+            Err(_) => codec::decode_padded(bytes).ok(),
+        }
+    }
 }
 
 /// The payee's id and the sealed note, sealed again to the payee's relay.
@@ -109,7 +134,7 @@ impl Notice {
         note: &Note,
     ) -> Option<(Self, SpareKey)> {
         let key = notice_key(ephemeral.agree(relay_key)?, &ephemeral.public());
-        let note = face.seal(secret.note_key(), codec::encode(note));
+        let note = face.seal(secret.note_key(), note.encode());
         let sealed = face.seal(key, [&payee.0[..], &note].concat());
         let notice = Self { ephemeral: ephemeral.public(), sealed };
         let spare = notice.spare_lock(identity).seal(Nonce::default(), &[], key.0.to_vec());
@@ -151,8 +176,7 @@ impl Letter {
     /// `None` unless the payer wrote this very face for this payee.
     pub fn open(&self, payment_key: &DhKey) -> Option<(PaymentSecret, Note)> {
         let secret = PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral);
-        let note: Note =
-            codec::decode_padded(&self.face.open(secret.note_key(), &self.note)?).ok()?;
+        let note = Note::decode(&self.face.open(secret.note_key(), &self.note)?, payment_key)?;
         let sound = secret.preimage().hash() == self.face.hash && note.memo.len() <= MAX_MEMO_BYTES;
         sound.then_some((secret, note))
     }
@@ -162,6 +186,7 @@ impl Letter {
 mod tests {
     use super::*;
     use crate::RefundToken;
+    use crate::sale::tests::longest_slip;
 
     #[test]
     fn a_note_reaches_its_payee_only_with_its_face_unchanged() {
@@ -171,7 +196,11 @@ mod tests {
         let secret = PaymentSecret::new(shared, &ephemeral.public());
         let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
         let memo = "x".repeat(MAX_MEMO_BYTES);
-        let note = Note { refund_hash: RefundToken([5; 32]).hash(), memo };
+        let note = Note {
+            refund_hash: RefundToken([5; 32]).hash(),
+            memo,
+            slip: longest_slip().checked(&payee),
+        };
         let (identity, stranger) = (VerifyKey([6; 32]), VerifyKey([7; 32]));
         let to = (&relay.public(), &phone, &identity);
         let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();

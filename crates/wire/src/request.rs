@@ -17,7 +17,8 @@ const CLOSERS: [char; 9] = ['"', '>', '`', ']', '”', '“', '’', '»', '」'
 /// At the end of a link, these belong to the sentence.
 const PUNCTUATION: &str = ".,;:!?)'*_…。।";
 
-/// Only the invoice is signed. The amount and the memo are for the payer to confirm.
+/// Only the invoice is signed, with the amount of its order. Any other amount and the memo are
+/// for the payer to confirm.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentRequest {
     pub invoice: Invoice,
@@ -57,6 +58,10 @@ impl PaymentRequest {
         amount: Option<Amount>,
         memo: String,
     ) -> Result<Self, RequestError> {
+        let amount = match invoice.bill() {
+            Some(bill) => Some(agreed(Some(bill.amount()), amount)?),
+            None => amount,
+        };
         if amount.is_some_and(|amount| !(1..=MAX_AMOUNT).contains(&amount)) {
             return Err(RequestError::Amount);
         }
@@ -76,12 +81,7 @@ impl PaymentRequest {
 
     /// What to pay, if the payer has `given` an amount or none. Two that differ are an error.
     pub fn amount_to_pay(&self, given: Option<Amount>) -> Result<Amount, RequestError> {
-        match (self.amount, given) {
-            (Some(asked), Some(given)) if asked != given => {
-                Err(RequestError::OtherAmount { asked, given })
-            }
-            _ => self.amount.or(given).ok_or(RequestError::NoAmount),
-        }
+        agreed(self.amount, given)
     }
 
     /// With the scheme and the invoice in capitals, which take a third less room in a QR code.
@@ -90,6 +90,15 @@ impl PaymentRequest {
         let query_at = uri.find('?').unwrap_or(uri.len());
         uri[..query_at].make_ascii_uppercase();
         uri
+    }
+}
+
+fn agreed(asked: Option<Amount>, given: Option<Amount>) -> Result<Amount, RequestError> {
+    match (asked, given) {
+        (Some(asked), Some(given)) if asked != given => {
+            Err(RequestError::OtherAmount { asked, given })
+        }
+        _ => asked.or(given).ok_or(RequestError::NoAmount),
     }
 }
 
@@ -189,7 +198,11 @@ fn read_memo(value: &str, is_alone: bool) -> Result<String, RequestError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::invoice::tests::invoice;
+    use crate::crypto::Secret;
+    use crate::directory::Directory;
+    use crate::invoice::tests::{directory, invoice};
+    use crate::name::{Card, Certificate, MAX_NAME_BYTES};
+    use crate::sale::{Bill, Moment};
 
     fn request(amount: Option<Amount>, memo: &str) -> PaymentRequest {
         PaymentRequest::new(invoice(), amount, memo.into()).unwrap()
@@ -214,6 +227,21 @@ mod tests {
             assert_eq!(copied.parse(), Ok(request(Some(2500), "Hot tea")), "{copied}");
         }
         assert_eq!(text.parse(), Ok(request(None, "")));
+    }
+
+    #[test]
+    fn the_longest_order_reads_back_and_its_amount_cannot_be_changed() {
+        let (seed, name) = (Secret([7; 32]), "x".repeat(MAX_NAME_BYTES).parse().unwrap());
+        let (key, end) = (seed.identity_key(), Moment::of_ms(u64::MAX));
+        let network = Directory { authority: key.public(), ..directory(1) };
+        let certificate = Certificate::new(&network, &key, (&key.public(), &name), end);
+        let order = "x".repeat(128).parse().unwrap();
+        let bill = Bill::new(&seed.payment_key(), order, MAX_AMOUNT, Some(end));
+        let invoice = invoice().with_card(&seed, Card { name, certificate }).with_bill(&seed, bill);
+        let read: PaymentRequest = invoice.to_string().parse().unwrap();
+        assert_eq!((&read.invoice, read.amount()), (&invoice, Some(MAX_AMOUNT)));
+        let changed = format!("{invoice}?amount=5").parse::<PaymentRequest>();
+        assert_eq!(changed, Err(RequestError::OtherAmount { asked: MAX_AMOUNT, given: 5 }));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bitcoin::bech32::Bech32m;
 use bitcoin::bech32::primitives::decode::CheckedHrpstring;
 
 /// Longer than any invoice or address.
-const MAX_CODE_CHARACTERS: usize = 400;
+const MAX_CODE_CHARACTERS: usize = 800;
 /// No word of a sentence begins as a code does and is this long.
 const MAX_WORD_CHARACTERS: usize = 20;
 

@@ -110,7 +110,7 @@ fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
     let parts =
         |it: &Letter| codec::decode::<(Face, DhPublic, Vec<u8>)>(&codec::encode(it)).unwrap();
     let (key, face) = (DhKey::new(Secret([1; 32])), Face { amount, ..letter.face });
-    let note = Note { refund_hash: RefundToken([2; 32]).hash(), memo: "0".into() };
+    let note = Note::new(RefundToken([2; 32]).hash(), "0".into());
     let to = (&key.public(), &key.public(), &outside_key("nobody"));
     let (notice, _) = Notice::seal(&key, secret, to, &face, &note).unwrap();
     let (_, sealed) = notice.open(&key, face).unwrap();

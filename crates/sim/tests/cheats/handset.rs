@@ -180,7 +180,7 @@ impl Handset {
         let ephemeral = DhKey::new(self.fresh());
         let secret = PaymentSecret::for_payer(&ephemeral, &payee).unwrap();
         let face = Face { hash: secret.preimage().hash(), amount, expiry };
-        let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+        let note = Note::new(RefundToken([1; 32]).hash(), String::new());
         let relay_key = &directory.relay(payee_relay).unwrap().link_key;
         let to = (relay_key, &payee.phone, &payee.identity_key);
         let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();

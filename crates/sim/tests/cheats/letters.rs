@@ -200,7 +200,7 @@ pub fn made_up(
     let (key, payee) = (DhKey::new(seed), &invoice.payee);
     let secret = PaymentSecret::for_payer(&key, payee).unwrap();
     let face = Face { hash: secret.preimage().hash(), amount, expiry };
-    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let note = Note::new(RefundToken([1; 32]).hash(), String::new());
     let relay_key = &world.env.directory.relay(payee.relay).unwrap().link_key;
     let to = (relay_key, &payee.phone, &payee.identity_key);
     let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();

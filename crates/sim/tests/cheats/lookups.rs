@@ -95,7 +95,7 @@ fn follows(is_squatted: bool) -> bool {
         let (payee, key) =
             (world.wallet(2).invoice().payee, world.env.shape.seed_of(OLD).link_key());
         let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
-        let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+        let note = Note::new(RefundToken([1; 32]).hash(), String::new());
         let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
         let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
         let squatter = ToPeer::Notice { face, notice, crowded: false, key: None };
@@ -133,7 +133,7 @@ fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
     let (payee, key) =
         (world.wallet(PAYEE).invoice().payee, world.env.shape.seed_of(OLD).link_key());
     let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
-    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let note = Note::new(RefundToken([1; 32]).hash(), String::new());
     let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
     let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
     let squatter = ToPeer::Notice { face, notice, crowded: false, key: None };

@@ -21,7 +21,7 @@ fn letter_of_1(world: &World, number: usize, expiry: Height) -> Letter {
     let key = DhKey::new(Secret(digest("padding", &[&number.to_le_bytes()])));
     let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
     let face = Face { hash: secret.preimage().hash(), amount: 1, expiry };
-    let note = Note { refund_hash: RefundToken([2; 32]).hash(), memo: String::new() };
+    let note = Note::new(RefundToken([2; 32]).hash(), String::new());
     let to = (&key.public(), &payee.phone, &payee.identity_key);
     Notice::seal(&key, &secret, to, &face, &note).unwrap().0.open(&key, face).unwrap().1
 }

@@ -37,7 +37,7 @@ pub fn write_letter(
     let key = DhKey::new(Secret(digest("letter", &[&number.to_le_bytes()])));
     let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
     let face = Face { hash: secret.preimage().hash(), amount, expiry };
-    let note = Note { refund_hash: RefundToken([2; 32]).hash(), memo: String::new() };
+    let note = Note::new(RefundToken([2; 32]).hash(), String::new());
     let to = (&key.public(), &payee.phone, &payee.identity_key);
     Notice::seal(&key, &secret, to, &face, &note).unwrap().0.open(&key, face).unwrap().1
 }

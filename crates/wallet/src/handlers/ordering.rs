@@ -15,6 +15,7 @@ use crate::parts::payer::Terms;
 use crate::records::coins::{OwnCoin, Wish};
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
 use crate::records::outgoing::Sealing;
+use crate::records::purchase::Purchase;
 
 impl OrderingHandler<'_> {
     pub fn deposit(&mut self, coins: &[Coin]) -> Result<(), FundsError> {
@@ -65,14 +66,11 @@ impl OrderingHandler<'_> {
         self.funds.wish.map_or(Ok(()), |_| Err(FundsError::Busy))
     }
 
-    pub fn pay(&mut self, order: Order) -> Result<(), PayError> {
-        self.pay_all(vec![order])
-    }
-
-    pub fn pay_all(&mut self, mut orders: Vec<Order>) -> Result<(), PayError> {
-        let mut new_ids: BTreeSet<_> = orders.iter().map(|order| order.id).collect();
+    pub fn pay_all(&mut self, orders: Vec<(Order, Purchase)>) -> Result<(), PayError> {
+        let mut new_ids: BTreeSet<_> = orders.iter().map(|(order, _)| order.id).collect();
         self.outgoing.iter().for_each(|sent| _ = new_ids.remove(&sent.id));
-        orders.retain(|order| new_ids.remove(&order.id));
+        let (orders, purchases): (Vec<_>, Vec<_>) =
+            orders.into_iter().filter(|(order, _)| new_ids.remove(&order.id)).unzip();
         if orders.is_empty() {
             return Ok(());
         }
@@ -83,10 +81,11 @@ impl OrderingHandler<'_> {
             Some(Sealing { expiry: order.expiry, ephemeral, secret })
         };
         let sealings: Option<Vec<_>> = orders.iter().map(seal).collect();
-        for (order, sealing) in orders.into_iter().zip(sealings.ok_or(PayError::Keys)?) {
+        let sealings = sealings.ok_or(PayError::Keys)?;
+        for ((order, purchase), sealing) in orders.into_iter().zip(purchases).zip(sealings) {
             let Order { id, invoice: Invoice { payee, .. }, amount, memo, .. } = order;
             let face = Face { hash: sealing.secret.preimage().hash(), amount, expiry: 0 };
-            let terms = Terms { id, face, fee: self.payments().fee(amount), memo, line };
+            let terms = Terms { id, face, fee: self.payments().fee(amount), memo, purchase, line };
             let queued = self.outgoing.queue(self.numbers.take(), terms, payee, sealing);
             self.effects.emit(queued);
         }

@@ -10,6 +10,7 @@ pub(crate) mod numbers;
 pub(crate) mod ownership;
 pub(crate) mod payee;
 pub(crate) mod payer;
+pub(crate) mod profile;
 pub(crate) mod recovery;
 pub(crate) mod relays;
 pub(crate) mod stored;
@@ -41,6 +42,7 @@ use crate::parts::payee::IncomingPayments;
 use crate::parts::payee::unopened::Unopened;
 use crate::parts::payer::OutgoingPayments;
 use crate::parts::payer::early::{OfferedEarly, StoredLastHeight};
+use crate::parts::profile::StoredProfile;
 use crate::parts::recovery::Recovery;
 use crate::parts::recovery::backup_fetch::BackupFetch;
 use crate::parts::recovery::backup_starts::StoredBackupStarts;
@@ -78,6 +80,7 @@ pub(crate) struct Parts {
     pub silences: StoredSilences,
     pub backup_starts: StoredBackupStarts,
     pub wake_token: StoredWakeToken,
+    pub profile: StoredProfile,
     pub last_height: StoredLastHeight,
     pub reserved_attempts: ReservedAttempts,
 

@@ -44,6 +44,7 @@ impl Phone {
             places.get(&sent.id).map(|&at| check_is_repeat(sent, &new[at])).transpose()?;
         }
         self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
+        self.wallet.parts.context.set_time(self.clock.unix_ms());
         Ok(self.wallet.pay_all(new)?)
     }
 

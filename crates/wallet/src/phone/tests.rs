@@ -109,6 +109,7 @@ pub fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
             known_to_relay: false,
             paid_from: None,
             paid_until: None,
+            slip: Default::default(),
         };
         book.add(face.hash, number.into(), got);
     }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Preimage, RefundHash, StateNumber};
+use tallyfern_wire::sale::Slip;
+use tallyfern_wire::{Preimage, RefundHash, StateNumber, upgrade};
 
 use crate::invariants::{Broken, holds};
 use crate::records::home::Line;
@@ -32,6 +33,9 @@ pub struct Incoming {
     pub(crate) paid_from: Option<StateNumber>,
     /// The last such state, if it is later. One after that may have handed the money back.
     pub(crate) paid_until: Option<StateNumber>,
+    /// Its bill, if it has one, is this wallet's own.
+    #[serde(with = "upgrade::added")]
+    pub slip: Slip,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

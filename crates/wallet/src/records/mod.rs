@@ -15,6 +15,7 @@ pub(crate) mod orders;
 pub(crate) mod outgoing;
 pub(crate) mod payment;
 pub(crate) mod phase;
+pub(crate) mod purchase;
 pub(crate) mod receipts;
 pub(crate) mod repeats;
 pub(crate) mod status;

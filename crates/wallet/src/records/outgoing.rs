@@ -7,10 +7,11 @@ use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
-use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber};
+use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber, upgrade};
 
 use crate::invariants::{Broken, holds};
 use crate::records::home::Line;
+use crate::records::purchase::Purchase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
@@ -40,6 +41,8 @@ pub struct Outgoing {
     /// The first state known to have given the hold back. In a restored channel, a `safe` payment
     /// without it has only left the channel, perhaps as paid (R18).
     pub(crate) back_from: Option<StateNumber>,
+    #[serde(with = "upgrade::added")]
+    pub purchase: Purchase,
 }
 
 /// The first two are stored as the two cases of an `Option` once were.

@@ -75,7 +75,7 @@ fn payment(wallet: &Wallet) -> (Face, Preimage, Value) {
     let (ephemeral, payee) = (DhKey::new(EPHEMERAL), wallet.invoice().payee);
     let secret = PaymentSecret::for_payer(&ephemeral, &payee).unwrap();
     let face = Face { hash: secret.preimage().hash(), amount: 2500, expiry: 50_000 };
-    let note = Note { refund_hash: RefundToken([9; 32]).hash(), memo: "chai ☕".into() };
+    let note = Note::new(RefundToken([9; 32]).hash(), "chai ☕".into());
     let to = (&RELAY.link_key().public(), &payee.phone, &payee.identity_key);
     let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
     let vectors = json!({

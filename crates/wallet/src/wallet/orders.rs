@@ -6,13 +6,16 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{Amount, Tag};
+use tallyfern_wire::sale::{Moment, Slip};
+use tallyfern_wire::{Amount, Reference, Tag};
 
 use crate::parts::link::waking::WakeToken;
+use crate::parts::profile::Profile;
 use crate::records::custody::{HandoverError, Heir, ReadOnly};
 use crate::records::mark::Mark;
 use crate::records::orders::{CloseError, FundsError, OpenError, Opening, Order, PayError};
 use crate::records::outgoing::Outgoing;
+use crate::records::purchase::Purchase;
 use crate::records::transfer::Transfer;
 use crate::wallet::Wallet;
 
@@ -88,12 +91,31 @@ impl Wallet {
 
     /// Puts a payment into the outbox. It needs no coverage.
     pub fn pay(&mut self, order: Order) -> Result<(), PayError> {
-        self.parts.ordering().pay(order)
+        self.pay_all(vec![order])
     }
 
     /// Puts all of them into the outbox, or none.
     pub fn pay_all(&mut self, orders: Vec<Order>) -> Result<(), PayError> {
+        let orders = orders.into_iter().map(|order| self.with_purchase(order, None)).collect();
         self.parts.ordering().pay_all(orders)
+    }
+
+    /// As [`Self::pay`]. The caller sees to it that no more is given back than was paid.
+    pub fn refund(&mut self, order: Order, sale: Reference) -> Result<(), PayError> {
+        let refund = self.with_purchase(order, Some(sale));
+        self.parts.ordering().pay_all(vec![refund])
+    }
+
+    fn with_purchase(&self, order: Order, refund_of: Option<Reference>) -> (Order, Purchase) {
+        let (now, invoice) = (Moment::of_ms(self.parts.context.now_ms()), &order.invoice);
+        let details = self.parts.profile.details_for(invoice, refund_of, || self.invoice().payee);
+        let payee_name = invoice.payee_name(&self.parts.directory, now);
+        (order, Purchase { slip: Slip::new(now, details), payee_name })
+    }
+
+    /// It holds for the invoices and payments that are made from now on.
+    pub fn set_profile(&mut self, profile: Profile) -> Result<(), ReadOnly> {
+        self.parts.ownership.check_writer().map(|()| self.parts.profile.set(profile))
     }
 
     pub(crate) fn keep_found_coins(&mut self, coins: Vec<Coin>) {

@@ -11,6 +11,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, RelayId};
 
+use crate::parts::profile::Profile;
 use crate::records::address::Address;
 use crate::records::balance::{Balance, Holdings};
 use crate::records::custody::ReadOnly;
@@ -272,11 +273,16 @@ impl Wallet {
         let is_moving = self.parts.channels.home.is_none() && !self.parts.relays.move_is_stored;
         let last = self.parts.channels.ended.last().map(|home| home.ticket.relay);
         let past = last.filter(|relay| is_moving && self.parts.relays.past_relays.contains(relay));
-        Invoice::new(
-            &self.parts.directory,
-            past.unwrap_or(self.parts.relays.relay),
-            &self.parts.settings.seed,
-        )
+        let (relay, seed) = (past.unwrap_or(self.parts.relays.relay), &self.parts.settings.seed);
+        let bare = Invoice::new(&self.parts.directory, relay, seed);
+        match self.parts.profile.card.clone() {
+            Some(card) => bare.with_card(seed, card),
+            None => bare,
+        }
+    }
+
+    pub fn profile(&self) -> &Profile {
+        &self.parts.profile
     }
 
     /// A channel whose funding the phone has signed, until it becomes [`Self::channel`].

@@ -44,7 +44,7 @@ impl Villain {
         let own = (secret.preimage(), Release { hash, token: secret.release_token() });
         let (preimage, release) = *self.secrets.entry(hash).or_insert(own);
         let (face, token) = (Face { hash, amount, expiry }, RefundToken([0; 32]));
-        let note = Note { refund_hash: token.hash(), memo: String::new() };
+        let note = Note::new(token.hash(), String::new());
         let relay = Who::Relay(relay_of(lure.payee));
         let to = (&KEYS.links[&relay], &payee.phone, &payee.identity_key);
         let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note)?;

@@ -114,7 +114,7 @@ impl Loot {
         self.faces.push(face);
         self.secrets.insert(face.hash, secret);
         self.own.insert(face.hash);
-        let note = Note { refund_hash: RefundToken(face.hash.0).hash(), memo: String::new() };
+        let note = Note::new(RefundToken(face.hash.0).hash(), String::new());
         let entry = |relay| env.directory.relay(relay).expect("it is listed");
         let to = (&entry(payee_relay).link_key, &payee.phone, &payee.identity_key);
         let sealed = if bend == Some(2) { Face { amount: 2 * amount, ..face } } else { face };

@@ -104,7 +104,7 @@ impl Post {
         let secret = PaymentSecret::for_payer(&key, &payee).expect("its key is sound");
         let face = Face { hash: secret.preimage().hash(), amount, expiry };
         let token = RefundToken(face.hash.0);
-        let note = Note { refund_hash: token.hash(), memo: String::new() };
+        let note = Note::new(token.hash(), String::new());
         let address = (&key.public(), &payee.phone, &payee.identity_key);
         let sealed = Notice::seal(&key, &secret, address, &face, &note);
         self.letters.extend(sealed.and_then(|(notice, _)| notice.open(&key, face)));

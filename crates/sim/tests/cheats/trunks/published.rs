@@ -143,7 +143,7 @@ fn post_letters(world: &mut World, faces: impl Iterator<Item = Face>) {
     let (payee, key) =
         (world.wallet(PAYER).invoice().payee, world.env.shape.seed_of(GUEST).link_key());
     let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
-    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let note = Note::new(RefundToken([1; 32]).hash(), String::new());
     let to = (&world.env.directory.relays[0].link_key, &payee.phone, &payee.identity_key);
     let notices = faces.flat_map(|face| {
         let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();

@@ -120,9 +120,10 @@ impl OfferingHandler<'_> {
         let (payee_relay, bucket) = lookups.find(&payee);
         self.outgoing.note_payees_relay(&hash, payee_relay);
         let sent = self.outgoing.fix_expiry(&hash, height);
-        let (face, fee, note) =
-            (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });
-        let words = codec::encode(&(sent.id, &sent.memo, PayeeMark::of(&payee)));
+        let (face, fee, slip) = (sent.face, sent.fee, sent.purchase.slip.clone());
+        let note = Note { refund_hash, memo: sent.memo.clone(), slip };
+        let mut words = codec::encode(&(sent.id, &sent.memo, PayeeMark::of(&payee)));
+        words.extend(sent.purchase.brief().iter().flat_map(codec::encode));
         let sealed =
             self.payments().label_key(MARKED, &face, fee, offered_in).seal([0; 12], &[], words);
         let label = codec::encode(&(offered_in, sealed));

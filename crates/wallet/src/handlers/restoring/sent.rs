@@ -9,6 +9,7 @@ use crate::handlers::offering::MARKED;
 use crate::parts::payer::Terms;
 use crate::records::home::Home;
 use crate::records::outgoing::Origin;
+use crate::records::purchase::Purchase;
 use crate::records::receipts::{Kind, Receipts};
 
 const UNMARKED: &str = "label key";
@@ -22,7 +23,9 @@ impl RestoringHandler<'_> {
         receipts: &Receipts,
         SentBackup { face, fee, label, is_saved }: &SentBackup,
     ) {
-        let Some((id, memo, origin)) = self.open_label(home, face, *fee, label) else { return };
+        let Some((id, memo, purchase, origin)) = self.open_label(home, face, *fee, label) else {
+            return;
+        };
         let back_from =
             self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
         if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
@@ -35,7 +38,7 @@ impl RestoringHandler<'_> {
             Some(_) => self.outgoing.rejoin(&face.hash, line, back_from),
             None if self.channels.has_shown(home, &face.hash) => {}
             None => {
-                let terms = Terms { id, face: *face, fee: *fee, memo, line };
+                let terms = Terms { id, face: *face, fee: *fee, memo, purchase, line };
                 self.outgoing.recover(self.numbers.take(), terms, origin, back_from);
             }
         }
@@ -50,21 +53,22 @@ impl RestoringHandler<'_> {
         face: &Face,
         fee: Amount,
         label: &[u8],
-    ) -> Option<(u64, String, Origin)> {
+    ) -> Option<(u64, String, Purchase, Origin)> {
         let (offered_in, sealed) = codec::decode::<(_, Vec<u8>)>(label).ok()?;
         let open = |kind| {
             self.payments().label_key(kind, face, fee, offered_in).open([0; 12], &[], &sealed)
         };
         if let Some(plain) = open(MARKED) {
-            let (id, memo, mark) = codec::decode(&plain).ok()?;
+            let bare = |_| codec::decode_padded(&plain).map(|words| (words, Purchase::default()));
+            let ((id, memo, mark), purchase) = codec::decode_padded(&plain).or_else(bare).ok()?;
             let origin = match offered_in {
                 (index, state) if index == home.index => Origin::LabelInState(mark, state),
                 _ => Origin::Label(mark),
             };
-            return Some((id, memo, origin));
+            return Some((id, memo, purchase, origin));
         }
         let (id, memo) = codec::decode(&open(UNMARKED)?).ok()?;
-        Some((id, memo, Origin::UnmarkedLabel))
+        Some((id, memo, Purchase::default(), Origin::UnmarkedLabel))
     }
 
     /// The first state of `tag` that the lost phone has vouched for.

@@ -7,6 +7,7 @@ use tallyfern_channel::Terms;
 use tallyfern_wire::channel::ExitSignatures;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::sale::Slip;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber, Tag};
 
@@ -20,6 +21,7 @@ use crate::records::home::Line;
 use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
+use crate::records::purchase::Purchase;
 use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A channel's line and index, as its volume's writer had them.
@@ -136,6 +138,7 @@ pub(crate) enum Begun {
         fee: Amount,
         memo: String,
         payee: Option<PayeeMark>,
+        purchase: Option<Box<Purchase>>,
     },
     Claimed {
         preimage: Preimage,
@@ -143,6 +146,7 @@ pub(crate) enum Begun {
         expiry: Height,
         memo: String,
         refund_hash: Option<RefundHash>,
+        slip: Slip,
     },
 }
 
@@ -207,12 +211,26 @@ impl Begun {
             Origin::Label(mark) | Origin::LabelInState(mark, _) => Some(mark),
             _ => sent.payee.as_ref().map(PayeeMark::of),
         };
-        Self::Sent { id, face, fee, memo: sent.memo.clone(), payee }
+        Self::Sent {
+            id,
+            face,
+            fee,
+            memo: sent.memo.clone(),
+            payee,
+            purchase: sent.purchase.brief(),
+        }
     }
 
     pub fn of_claimed(got: &Incoming) -> Self {
         let Incoming { face: Face { amount, expiry, .. }, preimage, refund_hash, .. } = *got;
-        Self::Claimed { preimage, amount, expiry, memo: got.memo.clone(), refund_hash }
+        Self::Claimed {
+            preimage,
+            amount,
+            expiry,
+            memo: got.memo.clone(),
+            refund_hash,
+            slip: got.slip.clone(),
+        }
     }
 
     pub fn face(&self) -> Face {
@@ -226,7 +244,7 @@ impl Begun {
 
     pub fn sent(&self, Progress { line, step, .. }: Progress) -> Option<Outgoing> {
         let (
-            &Self::Sent { id, face, fee, ref memo, payee },
+            &Self::Sent { id, face, fee, ref memo, payee, ref purchase },
             Step::Sent { stage, outcome, returned_after, safe, back_from },
         ) = (self, step)
         else {
@@ -245,12 +263,13 @@ impl Begun {
             returned_after,
             safe,
             back_from,
+            purchase: *purchase.clone().unwrap_or_default(),
         })
     }
 
     pub fn claimed(&self, Progress { line, step, .. }: Progress) -> Option<Incoming> {
         let (
-            &Self::Claimed { preimage, ref memo, refund_hash, .. },
+            &Self::Claimed { preimage, ref memo, refund_hash, ref slip, .. },
             Step::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from },
         ) = (self, step)
         else {
@@ -269,6 +288,7 @@ impl Begun {
             known_to_relay,
             paid_from,
             paid_until: None,
+            slip: slip.clone(),
         })
     }
 }

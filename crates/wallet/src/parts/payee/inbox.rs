@@ -177,7 +177,7 @@ mod tests {
         let (ephemeral, relay) = (DhKey::new(Secret([2; 32])), Secret([3; 32]).link_key());
         let secret = PaymentSecret::for_payer(&ephemeral, &payee).unwrap();
         let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
-        let note = Note { refund_hash: RefundToken([4; 32]).hash(), memo: String::new() };
+        let note = Note::new(RefundToken([4; 32]).hash(), String::new());
         let to = (&relay.public(), &payee.phone, &payee.identity_key);
         let (notice, _) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
         notice.open(&relay, face).unwrap().1

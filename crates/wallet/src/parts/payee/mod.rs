@@ -91,6 +91,7 @@ impl IncomingPayments {
             known_to_relay: false,
             paid_from,
             paid_until: None,
+            slip: note.slip,
         };
         self.book.add(face.hash, number, got);
         Event::Pending { hash: face.hash, amount: face.amount, memo: note.memo }

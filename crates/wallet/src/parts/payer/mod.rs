@@ -25,6 +25,7 @@ use crate::parts::book::Book;
 use crate::records::home::Line;
 use crate::records::outgoing::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
 use crate::records::payment::{Direction, Payment};
+use crate::records::purchase::Purchase;
 
 #[derive(Default)]
 pub(crate) struct OutgoingPayments(Book<Outgoing>);
@@ -35,18 +36,20 @@ pub(crate) struct Terms {
     pub face: Face,
     pub fee: Amount,
     pub memo: String,
+    pub purchase: Purchase,
     pub line: Line,
 }
 
 impl Terms {
     fn queued(self) -> Outgoing {
-        let Terms { id, face, fee, memo, line } = self;
+        let Terms { id, face, fee, memo, purchase, line } = self;
         Outgoing {
             id,
             payee: None,
             face,
             fee,
             memo,
+            purchase,
             stage: OutgoingStage::Queued,
             line,
             origin: Origin::UnmarkedLabel,
@@ -245,7 +248,13 @@ impl OutgoingPayments {
     #[must_use]
     pub fn end_as(&mut self, ended: Outgoing) -> Option<Event> {
         let (id, hash, sent) = (ended.id, ended.face.hash, self.selected(&ended.face.hash));
-        *sent = Outgoing { payee: sent.payee, origin: sent.origin, line: sent.line, ..ended };
+        *sent = Outgoing {
+            payee: sent.payee,
+            origin: sent.origin,
+            line: sent.line,
+            purchase: std::mem::take(&mut sent.purchase),
+            ..ended
+        };
         let event = match sent.stage {
             OutgoingStage::Delivered { decided } => Some(Event::Delivered { id, decided }),
             OutgoingStage::Refunded { decided } => Some(Event::Refunded { id, decided }),

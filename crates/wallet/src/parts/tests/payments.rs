@@ -30,6 +30,7 @@ pub(super) fn claimed() -> Incoming {
         known_to_relay: false,
         paid_from: None,
         paid_until: None,
+        slip: Default::default(),
     }
 }
 
@@ -46,7 +47,14 @@ fn a_claim_is_received_once_it_is_both_delivered_and_guarded() {
 #[test]
 fn a_rejected_payment_is_shown_and_written_once() {
     let (mut outgoing, mut writes) = (OutgoingPayments::default(), Vec::new());
-    let terms = Terms { id: 4, face: FACE, fee: 1, memo: String::new(), line: 0 };
+    let terms = Terms {
+        id: 4,
+        face: FACE,
+        fee: 1,
+        purchase: Default::default(),
+        memo: String::new(),
+        line: 0,
+    };
     outgoing.recover(0, terms, Origin::UnmarkedLabel, None);
     let events = [(); 2].map(|()| outgoing.reject(&HASH, Rejection::Lapsed));
     assert!(matches!(events, [Some(Event::Rejected { id: 4, .. }), None]));
@@ -61,6 +69,9 @@ fn an_order_without_a_channel_changes_nothing() {
     let invoice = Invoice::new(&parts.directory, RelayId(0), &SEED);
     let order =
         Order { id: 1, invoice, amount: 9, memo: String::new(), expiry: Expiry::After(2000) };
-    assert_eq!(parts.ordering().pay(order), Err(PayError::NoChannel));
+    assert_eq!(
+        parts.ordering().pay_all(vec![(order, Default::default())]),
+        Err(PayError::NoChannel)
+    );
     assert!(!parts.is_unsaved() && parts.effects.events().is_empty());
 }

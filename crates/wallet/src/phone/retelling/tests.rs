@@ -30,7 +30,7 @@ fn rig_that_has_paid() -> Rig {
         let (id, memo, stage) = (scattered_id(number), String::new(), OutgoingStage::Elsewhere);
         let step =
             Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
-        let begun = Begun::Sent { id, face, fee: 1, memo, payee: None };
+        let begun = Begun::Sent { purchase: None, id, face, fee: 1, memo, payee: None };
         sent.recall(number, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
     }
     sent.take_writes(&mut turn.payments);

@@ -1,0 +1,44 @@
+//! What the wallet tells others of itself.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Reference;
+use tallyfern_wire::invoice::{Invoice, Payee};
+use tallyfern_wire::name::Card;
+use tallyfern_wire::sale::Details;
+
+use crate::parts::stored::Stored;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// It stands in the wallet's invoices, and its name goes with the wallet's payments.
+    pub card: Option<Card>,
+    /// Its payments carry neither a name nor a return address.
+    pub pays_anonymously: bool,
+}
+
+impl Profile {
+    /// A return address takes 101 bytes, so it goes only to a payee with an order or a name.
+    pub(crate) fn details_for(
+        &self,
+        invoice: &Invoice,
+        refund_of: Option<Reference>,
+        own_address: impl FnOnce() -> Payee,
+    ) -> Details {
+        let is_open = !self.pays_anonymously;
+        let is_sale = refund_of.is_none() && (invoice.bill().is_some() || invoice.card().is_some());
+        Details {
+            bill: invoice.bill().cloned(),
+            payer_name: self.card.as_ref().filter(|_| is_open).map(|card| card.name.clone()),
+            return_to: (is_open && is_sale).then(own_address),
+            refund_of,
+        }
+    }
+}
+
+pub(crate) type StoredProfile = Stored<Profile>;
+
+impl StoredProfile {
+    pub fn set(&mut self, profile: Profile) {
+        *self.edit() = profile;
+    }
+}

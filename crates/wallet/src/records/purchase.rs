@@ -1,0 +1,23 @@
+//! What a payer keeps of the sale that its payment is for.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::name::KnownName;
+use tallyfern_wire::sale::{Details, Moment, Slip};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    /// It is sealed to the payee, and must be the same in every offer of the payment.
+    pub slip: Slip,
+    /// As it was judged when the payment was made.
+    pub payee_name: Option<KnownName>,
+}
+
+impl Purchase {
+    /// What a restore needs of it, which for a plain payment is nothing.
+    pub(crate) fn brief(&self) -> Option<Box<Self>> {
+        let details = Details { payer_name: None, return_to: None, ..self.slip.details().clone() };
+        let slip = Slip::new(Moment::default(), details);
+        let brief = Self { slip, payee_name: self.payee_name.clone() };
+        (brief != Self::default()).then(|| brief.into())
+    }
+}
