@@ -48,6 +48,12 @@ impl AdmittingHandler<'_> {
         held + amount <= capacity && amount <= capacity / LARGEST_PART
     }
 
+    /// A record outlives what its payer knows of: its hold may lie in a close, or a peer may have yet to
+    /// hear the outcome. So each close, and the ended payments, have room beside the open channel's.
+    fn most_records_of(&self, payer: PhoneId) -> usize {
+        (self.channels.closing(payer).count() + 2) * MAX_HOLDS
+    }
+
     /// The hold that `offer` asks for, if the payer's `funds` and the relay's rules allow it.
     pub fn admit(
         &mut self,
@@ -81,7 +87,7 @@ impl AdmittingHandler<'_> {
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
             (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
             (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
-            (open_payments < MAX_HOLDS, Rejection::TooManyHolds),
+            (open_payments < self.most_records_of(payer), Rejection::TooManyHolds),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
         let has_funds = match payee_relay == self.settings.id {

@@ -553,9 +553,8 @@ fn a_wallet_takes_no_order_between_reading_a_late_diary_and_storing_its_ids() {
     assert_eq!(history(&world).len(), 200, "a repeat would be paid again");
 }
 
-/// The relay still counts the delivered payment, until it has taken that hold on chain.
+/// The relay still has the delivered payment's record, until it has taken that hold on chain.
 #[test]
-#[should_panic(expected = "a row of the batch is rejected")]
 fn a_restored_wallet_can_send_a_batch_of_the_largest_size() {
     let mut world = World::new(Shape { phones: 2, penalty_window: 1800, ..Shape::default() });
     hold(&mut world, OWNER, OTHER, LONG);

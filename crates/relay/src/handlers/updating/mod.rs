@@ -5,7 +5,7 @@ mod drafts;
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
-use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
 use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
 
@@ -146,7 +146,7 @@ impl UpdatingHandler<'_> {
                 self.sessions[&connection].tell(&ToPhone::LookAgain(hash));
                 continue;
             }
-            let admitted = match self.keeps_split_paid(tag, changes, &offer) {
+            let admitted = match self.has_room_for(tag, changes, &offer) {
                 true if !may_pay && self.payments.get(&hash).is_none() => {
                     Err(Rejection::UpdateNeeded)
                 }
@@ -164,11 +164,12 @@ impl UpdatingHandler<'_> {
     }
 
     /// R9: a split that no mempool takes would keep the channel from ever ending.
-    fn keeps_split_paid(&self, tag: Tag, changes: &Changes, offer: &Offer) -> bool {
+    fn has_room_for(&self, tag: Tag, changes: &Changes, offer: &Offer) -> bool {
         let amount = offer.face.amount.saturating_add(offer.fee);
-        let standing = self.channels.open(&tag).into_iter().flat_map(|it| &it.newest_state().locks);
-        let holds = standing.chain(&changes.added).map(|hold| hold.amount);
-        amount >= SMALL_HOLD || every_split_is_paid(holds.chain([amount]))
+        let standing = self.channels.open(&tag).map_or(&[][..], |it| &it.newest_state().locks);
+        let holds = standing.iter().chain(&changes.added).map(|hold| hold.amount);
+        standing.len() + changes.added.len() < MAX_HOLDS
+            && (amount >= SMALL_HOLD || every_split_is_paid(holds.chain([amount])))
     }
 
     pub fn on_phone_step(&mut self, connection: ConnectionId, step: Step) -> Result<(), Violation> {
