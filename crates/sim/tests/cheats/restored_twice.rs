@@ -1,4 +1,4 @@
-//! A file that is told to restore, though it has restored and has yet to open its next channel.
+//! Words that are restored again, before the first restore's business has ended.
 
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
@@ -34,4 +34,30 @@ fn a_second_restore_of_a_file_with_no_channel_finds_its_relay_and_opens_one() {
     world.sleep(PAYEE);
     world.wake(PAYEE);
     wait(&mut world, |world| world.wallet(PAYEE).balance().spendable > START - SWEEPS);
+}
+
+/// No verdict can come while the payer's relay is cut off, so the diary has the payment as pending.
+#[test]
+fn a_claim_that_a_restored_payee_took_on_chain_is_received_after_its_next_restore() {
+    let mut world = World::new(shape(2));
+    let host = Party::Replica(1, 0);
+    hold(&mut world, FAR);
+    let settles = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.state > 1);
+    world.rewrite((Party::Phone(PAYEE), host), move |all| all.retain(|it| !settles(it)));
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    world.partition(&[&[RELAY], &[host]]);
+    world.run_for(500);
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 20);
+    assert!(!shows(&world, PAYEE, is_received));
+
+    lose_phone(&mut world, PAYEE);
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 10);
+    world.heal();
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    world.finish();
 }

@@ -98,7 +98,9 @@ impl End<'_> {
             Some(published) => got.paying_state_up_to(published.state),
             None => got.paying_state(),
         };
-        if self.has_paid(paying_state) || self.has_forfeited(got) {
+        // A lost phone may have settled it by taking the lock, which then is in no state's balance.
+        let is_taken = self.of_locked(got) == Some(ClaimProof::Taken) && !self.is_forfeited();
+        if is_taken || self.has_paid(paying_state) || self.has_forfeited(got) {
             Some(ClaimProof::PaidOut)
         } else if self.resolution.done && self.is_all_stolen() {
             Some(self.of_stolen())

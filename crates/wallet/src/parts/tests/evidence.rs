@@ -62,8 +62,10 @@ fn a_restored_payer_needs_a_receipt_for_a_hold_that_the_close_lacks() {
 fn a_restored_payee_is_shown_no_gain_and_no_theft_on_a_backups_word() {
     use ClaimProof::{Lost, PaidOut, Settled, Taken, Unprovable, Unproved};
     let settled = |paid_from| Incoming { settled: true, paid_from, ..claimed() };
+    let taken = Fate::Succeeded { preimage: Preimage([3; 32]), height: 9 };
     for (standing, fate, got, expected) in [
-        (Live, Fate::Succeeded { preimage: Preimage([3; 32]), height: 9 }, claimed(), [Taken; 2]),
+        (Live, taken, claimed(), [Taken; 2]),
+        (Live, taken, settled(Some(6)), [PaidOut; 2]),
         (Live, Fate::TimedOut { height: 9 }, claimed(), [Lost; 2]),
         (Live, Fate::Open, claimed(), [Lost; 2]),
         (Unknown, Fate::Open, claimed(), [Settled; 2]),
