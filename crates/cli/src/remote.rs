@@ -26,7 +26,7 @@ pub enum Command {
         script: PathBuf,
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// The servers' names or IP addresses, separated by commas.
+        /// The servers' names or IP addresses, separated by commas. They go round the world's sites.
         #[arg(long, required = true, value_delimiter = ',')]
         hosts: Vec<String>,
         /// The host of the chain's first replica [default: the first]
@@ -102,11 +102,7 @@ impl Command {
         let program = local::this_program()?;
         match self {
             Self::Plan { script, out, hosts, chain, first_port } => {
-                plan(
-                    &script,
-                    &out,
-                    &Hosts { names: hosts, chain, first_port, ..Hosts::default() },
-                )?;
+                plan(&script, &out, Hosts { names: hosts, chain, first_port, ..Hosts::default() })?;
             }
             Self::Host { dir, name } => {
                 process::unless_stopped(remote::host(&dir, &name, &program))?.transpose()?;
@@ -130,7 +126,7 @@ impl Command {
     }
 }
 
-fn plan(script: &Path, out: &Path, hosts: &Hosts) -> anyhow::Result<()> {
+fn plan(script: &Path, out: &Path, hosts: Hosts) -> anyhow::Result<()> {
     let mut nodes = BTreeMap::<_, Vec<_>>::new();
     for (node, host) in remote::plan(script, out, hosts)? {
         nodes.entry(host).or_default().push(node.to_string());

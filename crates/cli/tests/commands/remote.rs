@@ -91,3 +91,20 @@ fn what_cannot_be_spread_is_refused_with_its_cause() {
     machines.fails("remote note run kill elsewhere", 2, "no host or node");
     machines.fails("remote note run kill tower-0", 2, "has not begun");
 }
+
+#[test]
+fn a_plan_keeps_each_relay_in_all_of_the_worlds_sites() {
+    let shell = Shell::with_script(
+        r#"{"world": {"phones": 40, "relays": 40, "towers": 60, "sites": 3}}
+        {"t": 0, "op": "end"}"#,
+    );
+    let hosts = Vec::from_iter((0..12).map(|number| format!("h{number}")));
+    let printed = shell.ok(&format!("remote plan script --out run --hosts {}", hosts.join(",")));
+    for relay in 0..40 {
+        let lines = printed.lines().filter(|line| line.contains(&format!(" relay-{relay}.")));
+        let host = |line: &str| line[1..line.find(':').unwrap()].parse::<u8>().unwrap();
+        let mut sites = Vec::from_iter(lines.map(|line| host(line) % 3));
+        sites.sort_unstable();
+        assert_eq!(sites, [0, 1, 2], "relay-{relay}");
+    }
+}

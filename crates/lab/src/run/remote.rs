@@ -21,15 +21,20 @@ use crate::script::{self, Disk, Node, Reader};
 use tallyfern_deploy::Hosts;
 
 /// Writes the folder that every machine needs, the same for the same script and hosts. Returns
-/// each node with its host.
-pub fn plan(script: &Path, out: &Path, hosts: &Hosts) -> anyhow::Result<Vec<(Node, String)>> {
+/// each node with its host. If the world has several sites, the hosts go round them in turn.
+pub fn plan(script: &Path, out: &Path, mut hosts: Hosts) -> anyhow::Result<Vec<(Node, String)>> {
     hosts.check()?;
     let accepted = folder::accept(script, out, true)?;
     let mut shape = Shape::from(&accepted.checked.world);
     if hosts.names.len() >= 3 && default_to_three_chain_replicas(&out.join(script::FILE_NAME))? {
         shape.chain_replicas = 3;
     }
-    let written = Cluster::write_for_hosts(out, shape, hosts);
+    let sites = accepted.checked.world.sites;
+    if sites > 1 {
+        let in_turn = (0..sites).cycle().map(|site| site.to_string());
+        hosts.sites = hosts.names.iter().cloned().zip(in_turn).collect();
+    }
+    let written = Cluster::write_for_hosts(out, shape, &hosts);
     if written.is_err() {
         // Alone, it would make the next try refuse the folder.
         tallyfern_deploy::process::remove(&out.join(script::FILE_NAME))?;
