@@ -9,12 +9,14 @@ use std::thread::{self, JoinHandle};
 
 use fjall::{AbstractTree, Keyspace};
 
-use crate::Fault;
 use crate::gate::{Gate, NO_READER};
 use crate::versions::Versions;
+use crate::{Fault, levels};
 
 /// Each run in the first level slows reads, so writers must not outrun the compactions.
 const MAX_RUNS: usize = 36;
+/// Writes that can wait should do so from here on, so that the others never meet `MAX_RUNS`.
+const MANY_RUNS: usize = 16;
 const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
 
 pub(crate) struct Compactor {
@@ -60,6 +62,10 @@ impl Compactor {
         (state.is_wanted || state.is_stepping) && !state.has_failed
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.shared.versions.latest().most_runs() >= MANY_RUNS && self.is_busy()
+    }
+
     pub fn check(&self) -> Result<(), Fault> {
         if self.shared.state().has_failed { Err(Fault::Poisoned) } else { Ok(()) }
     }
@@ -88,7 +94,8 @@ fn has_too_many_runs(keyspace: &Keyspace) -> bool {
 }
 
 fn rewrite(keyspace: &Keyspace) -> fjall::Result<()> {
-    Ok(keyspace.tree.major_compact(REWRITTEN_TABLE_BYTES, NO_READER)?)
+    let table_bytes = REWRITTEN_TABLE_BYTES.max(levels::least_table_bytes(keyspace));
+    Ok(keyspace.tree.major_compact(table_bytes, NO_READER)?)
 }
 
 impl Shared {
@@ -127,7 +134,7 @@ impl Shared {
 
     fn step(&self, keyspace: &Keyspace) -> Result<bool, Fault> {
         let version = || keyspace.tree.current_version().id();
-        let (before, strategy) = (version(), keyspace.config.compaction_strategy.clone());
+        let (before, strategy) = (version(), levels::strategy(keyspace));
         let step = || Ok(keyspace.tree.compact(strategy.clone(), NO_READER)?);
         self.gate.compact(keyspace, step, || self.versions.renew())?;
         // The fullest level may have no step that is small enough for the strategy.

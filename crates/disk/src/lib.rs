@@ -7,6 +7,7 @@ mod compactor;
 mod descriptors;
 mod gate;
 mod journal;
+mod levels;
 mod lists;
 mod log;
 mod opening;

@@ -21,6 +21,8 @@ struct OfKeyspace {
     /// It sees only the tables. So there is none while fjall's memory holds changes.
     lookup: Option<Lookup>,
     table_bytes: u64,
+    /// In the first level.
+    runs: usize,
 }
 
 /// It keeps its tables' files.
@@ -56,7 +58,8 @@ impl OfKeyspace {
             let mut newest_first = runs.filter_map(|run| run.get_for_key(key));
             newest_first.find_map(|table| table.get(key, before, hash).transpose()).transpose()
         });
-        Self { scan, lookup: is_flushed.then_some(lookup), table_bytes: keyspace.disk_space() }
+        let (table_bytes, runs) = (keyspace.disk_space(), keyspace.tree.l0_run_count());
+        Self { scan, lookup: is_flushed.then_some(lookup), table_bytes, runs }
     }
 }
 
@@ -79,6 +82,10 @@ impl Version {
         Box::new(pairs.inspect(move |_| {
             let _until_the_scan_ends = &held;
         }))
+    }
+
+    pub fn most_runs(&self) -> usize {
+        self.0.iter().map(|it| it.runs).max().unwrap_or(0)
     }
 
     pub fn table_bytes(&self, keyspace: usize) -> u64 {

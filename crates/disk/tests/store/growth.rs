@@ -64,6 +64,27 @@ fn writes_that_outrun_the_compactions_wait_and_go_on() {
     grow(|store| assert!(levels(store)[0].0 <= 37, "{:?}", levels(store)));
 }
 
+/// Choosing a step takes time by the square of their number, and saves wait for that.
+#[test]
+fn a_store_of_many_times_its_first_size_has_no_more_tables() {
+    let folder = folder_in_memory();
+    let (store, mut random) = (open(folder.path(), 2048), ChaCha8Rng::seed_from_u64(0));
+    store.save_at(NEVER);
+    for _ in 0..40 {
+        let mut batch = Batch::default();
+        for _ in 0..500 {
+            let key = [&b"P"[..], &random.next_u64().to_be_bytes()].concat();
+            batch.push((&key, Some(&[0; 1000])));
+        }
+        store.write(&batch, true).and_then(|()| store.save()).unwrap();
+    }
+    while store.tables().is_compacting() {
+        thread::sleep(Duration::from_millis(1));
+    }
+    let tables = store.tables().keyspace_of(b"P").tree.table_count();
+    assert!(tables < 1500, "{tables} tables: {:?}", levels(&store));
+}
+
 fn put_and_save(store: &LoggedStore, key: &[u8]) {
     let mut batch = Batch::default();
     batch.push((key, Some(b"new")));
