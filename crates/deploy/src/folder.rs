@@ -244,6 +244,7 @@ pub(crate) fn config(
             max_room: shape.max_room,
             assured_room: shape.assured_room,
             max_daily_loss: None,
+            renew_after_blocks: None,
             push_gateway: None,
             admin,
         })?,

@@ -15,13 +15,15 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::rotation::Server;
 use tallyfern_wire::secrets::{LinkKeys, ServerSecrets};
-use tallyfern_wire::{Amount, RelayId, codec};
+use tallyfern_wire::{Amount, Height, RelayId, codec};
 
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
 /// With less, a host would refuse the trunk, or a lock's cost would not fit its cap.
 const LEAST_USEFUL_TRUNK_BALANCE: Amount = 20_000;
 const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
+/// Ninety days.
+const DEFAULT_RENEW_AFTER_BLOCKS: Height = 90 * 43_200;
 /// Enough to outlast a session at thousands of payments a second.
 const RESIDENT_RECORDS: usize = 8192;
 
@@ -49,6 +51,7 @@ pub struct Config {
     // channel. Set it only where every phone is known, as in the lab (journal 114).
     pub assured_room: Option<Amount>,
     pub max_daily_loss: Option<Amount>,
+    pub renew_after_blocks: Option<Height>,
     // Off, as the gateway is the operator's own. With it the relay has the feature *wake*, so phones
     // need not poll: set it once that gateway runs (journal 2542).
     pub push_gateway: Option<admin::PushGateway>,
@@ -74,6 +77,8 @@ pub struct Settings {
     pub assured_room: Option<Amount>,
     /// What phones' closes and splices may cost in a day. `None` is a part of the funds.
     pub max_daily_loss: Option<Amount>,
+    /// A busy channel is spliced at this age, so that towers can drop its records.
+    pub renew_after_blocks: Height,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
     /// channels.
     pub resident_records: usize,
@@ -93,6 +98,7 @@ impl Settings {
             max_room: DEFAULT_MAX_ROOM,
             assured_room: None,
             max_daily_loss: None,
+            renew_after_blocks: DEFAULT_RENEW_AFTER_BLOCKS,
             resident_records: RESIDENT_RECORDS,
         }
     }
@@ -153,6 +159,7 @@ impl Config {
             max_room,
             assured_room,
             max_daily_loss,
+            renew_after_blocks: self.renew_after_blocks.unwrap_or(DEFAULT_RENEW_AFTER_BLOCKS),
             ..defaults
         })
     }

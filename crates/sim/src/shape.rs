@@ -70,6 +70,8 @@ pub struct Shape {
     /// In groups of three.
     pub towers: u16,
     pub tower_quotas: Quotas,
+    /// In place of the relays' ninety days.
+    pub renew_after_blocks: Option<u32>,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -100,6 +102,7 @@ impl Default for Shape {
             replicas: 1,
             towers: 3,
             tower_quotas: Quotas::UNLIMITED,
+            renew_after_blocks: None,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 24,

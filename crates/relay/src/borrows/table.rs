@@ -163,8 +163,8 @@ handler! {
 
 handler! {
     inviting: InvitingHandler;
-    changes sessions;
-    reads chain, channels, liquidity, loans, mail, members, pace, recent, utxos;
+    changes liquidity, sessions;
+    reads chain, channels, loans, mail, members, pace, recent, utxos;
     calls room;
 }
 

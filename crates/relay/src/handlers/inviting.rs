@@ -47,6 +47,10 @@ impl InvitingHandler<'_> {
                 self.context.now_ms,
             )
         {
+            if self.room().may_renew_worn(connection) {
+                self.liquidity
+                    .note_renewal(self.chain.height(), self.settings.directory.relays.len());
+            }
             self.sessions[&connection].invite();
         }
     }
@@ -84,7 +88,9 @@ impl InvitingHandler<'_> {
             && session.shown().is_empty()
             && !self.pace.is_waiting(connection)
             && (self.room().room_ahead(connection).is_some()
-                || (session.shown().has_claimed() && self.room().may_renew(connection)))
+                || (session.shown().has_claimed()
+                    && (self.room().may_renew(connection)
+                        || self.room().may_renew_worn(connection))))
             && session.tag().is_some_and(is_open)
     }
 }

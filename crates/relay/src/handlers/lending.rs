@@ -7,6 +7,8 @@ use tallyfern_wire::channel::{ChannelKind, SPLICE_FEE};
 use tallyfern_wire::{Amount, Tag};
 
 use crate::borrows::LendingHandler;
+use crate::parts::channels::ChannelRecord;
+use crate::parts::liquidity::is_worn;
 use crate::parts::loans::Tenure;
 use crate::upgrade::is_outdated;
 
@@ -38,7 +40,9 @@ impl LendingHandler<'_> {
         if self.channels.get(&old).is_some() {
             self.loans.note_top_up(phone, old, tag, self.chain, self.channels, self.mail);
         }
-        let Some(old) = self.channels.get(&old).filter(|it| !is_outdated(&it.channel)) else {
+        let is_due =
+            |it: &ChannelRecord| is_outdated(&it.channel) || is_worn(it, height, self.settings);
+        let Some(old) = self.channels.get(&old).filter(|it| !is_due(it)) else {
             return;
         };
         let balance = |channel: &Channel| channel.state().balances.guest;

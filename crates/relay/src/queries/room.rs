@@ -9,7 +9,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
 
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
-use crate::parts::liquidity::{EXTRA_PART, MIN_TAKE_BACK, MIN_TOP_UP};
+use crate::parts::liquidity::{EXTRA_PART, MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
 use crate::timing::IDLE_ROOM_BLOCKS;
 
 /// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
@@ -53,11 +53,22 @@ impl RoomQuery<'_> {
     /// Whether the phone's channel is of an earlier kind, and can be spliced with no payment waiting.
     pub fn may_renew(&self, connection: ConnectionId) -> bool {
         let is_earlier = |it: &ChannelRecord| it.channel.terms().kind != ChannelKind::Phone;
+        self.record_of(connection).is_some_and(is_earlier) && self.has_time_to_renew(connection)
+    }
+
+    /// Likewise for a channel whose records have piled up at its towers.
+    pub fn may_renew_worn(&self, connection: ConnectionId) -> bool {
+        let height = self.chain.height();
+        self.record_of(connection).is_some_and(|it| is_worn(it, height, self.settings))
+            && self.liquidity.may_renew(height)
+            && self.has_time_to_renew(connection)
+    }
+
+    fn has_time_to_renew(&self, connection: ConnectionId) -> bool {
         let session = &self.sessions[&connection];
         // In a greeting it is not known, and the phone judges.
         let round_trip_ms = session.shown().round_trip_ms();
-        self.record_of(connection).is_some_and(is_earlier)
-            && round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
+        round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
             && self.mail.of(session.phone()).all(|mail| mail.preimage.is_some())
             && self.chain.is_steady(self.settings, self.context.now_ms)
             && !self.liquidity.is_short(self.chain.height())

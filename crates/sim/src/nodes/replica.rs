@@ -83,6 +83,7 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
         max_room,
         assured_room,
         resident_records,
+        renew_after_blocks: env.shape.renew_after_blocks.unwrap_or(defaults.renew_after_blocks),
         ..defaults
     }
 }

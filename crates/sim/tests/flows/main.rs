@@ -26,6 +26,7 @@ mod overloads;
 mod payments;
 mod races;
 mod rare_endings;
+mod renewals;
 mod reorgs;
 mod rollbacks;
 mod round_trips;

@@ -1,5 +1,6 @@
 //! Where the relay's money goes: its estimate of what it can carry, phones' room, and its coins.
 
+mod renewals;
 mod usual;
 
 use bitcoin::{OutPoint, Transaction};
@@ -7,6 +8,8 @@ use tallyfern_channel::tx::recoin;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::{Amount, Height};
 
+use self::renewals::RenewalPace;
+pub(crate) use self::renewals::is_worn;
 use self::usual::UsualPayment;
 use crate::invariants::{Broken, holds};
 use crate::parts::utxos::{BUMP_RATES, FEE_COIN, FEE_RESERVE, UtxoPool};
@@ -31,12 +34,20 @@ pub(crate) struct Liquidity {
     lacked_coins: bool,
     splitting: Option<(OutPoint, Height)>,
     usual_payment: UsualPayment,
+    renewals: RenewalPace,
 }
 
 impl Default for Liquidity {
     fn default() -> Self {
-        let (short_until, lacked_coins, splitting, usual_payment) = Default::default();
-        Self { short_until, coin_target: COIN_TARGETS.0, lacked_coins, splitting, usual_payment }
+        let (short_until, lacked_coins, splitting, usual_payment, renewals) = Default::default();
+        Self {
+            short_until,
+            coin_target: COIN_TARGETS.0,
+            lacked_coins,
+            splitting,
+            usual_payment,
+            renewals,
+        }
     }
 }
 
@@ -47,6 +58,14 @@ impl Liquidity {
 
     pub fn is_short(&self, height: Height) -> bool {
         height < self.short_until
+    }
+
+    pub fn may_renew(&self, height: Height) -> bool {
+        self.renewals.has_slot(height)
+    }
+
+    pub fn note_renewal(&mut self, height: Height, relays: usize) {
+        self.renewals.take_slot(height, relays);
     }
 
     pub fn note_claimed(&mut self, amount: Amount) {
