@@ -77,7 +77,7 @@ def test_the_pages_types_read_and_write_every_sample() -> None:
 
 def test_the_directory_the_invoice_and_a_forwarding_record() -> None:
     assert SEED.hex() == PHONE["seed"]
-    unsigned = 7 + len(enc("Margins", DIRECTORY["margins"]))
+    unsigned = 8 + len(enc("Margins", DIRECTORY["margins"]))
     unsigned += len(enc("Treasury", DIRECTORY["treasury"]))
     message = digest("directory", b"\1", enc("Directory", DIRECTORY)[:-unsigned])
     assert verifies(DIRECTORY["authority"], message, SIGNED["signature"])

@@ -50,7 +50,7 @@ pub enum NameError {
     NotACertificate,
     #[error("the certificate is for another name, wallet or network")]
     Foreign,
-    #[error("the certificate has expired")]
+    #[error("the certificate has expired, or the operator has withdrawn its key")]
     Expired,
     #[error("the certificate is signed by a key that this wallet has yet to learn of: sync first")]
     UnknownSigner,
@@ -156,7 +156,8 @@ impl Certificate {
         if !key.verifies(Self::digest(directory, holder, self.until), &self.signature) {
             return Err(NameError::Foreign);
         }
-        if now <= self.until { Ok(()) } else { Err(NameError::Expired) }
+        let stands = now <= self.until && self.signer >= directory.rotations.void_certifiers;
+        if stands { Ok(()) } else { Err(NameError::Expired) }
     }
 }
 
@@ -269,5 +270,10 @@ mod tests {
         assert_eq!(Certificate::new(&new, &first, holder, now), None);
         let newer = Certificate::new(&new, &second, holder, now).unwrap();
         assert_eq!(newer.check(&old, holder, now), Err(NameError::UnknownSigner));
+        new.rotations.void_certifiers = 1;
+        assert_eq!(
+            [certificate, newer].map(|it| it.check(&new, holder, now).is_ok()),
+            [false, true]
+        );
     }
 }

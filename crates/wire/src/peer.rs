@@ -72,6 +72,9 @@ pub enum ToPeer {
     /// The payment was refunded before its cutoff. Sent until `RefundTaken`, or that cutoff.
     Refunded(PaymentHash),
     RefundTaken(PaymentHash),
+    /// The payee has another payment for its order. Sent until `DeclineTaken`, or the cutoff.
+    Declined(PaymentHash),
+    DeclineTaken(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

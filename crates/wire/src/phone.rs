@@ -185,6 +185,8 @@ pub enum ToRelay {
     WantPromise(PaymentHash),
     /// Wrapped. Unless the payment is saved already, it is to end as `NeverSaved`.
     CallOff(PaymentHash),
+    /// As `Decline`, for a letter whose order has another payment. Its payer is refunded at once.
+    DeclinePaid(PaymentHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -356,15 +358,18 @@ pub enum Ending {
     RefundedInDoubt(PaymentHash),
     /// The hold never became irrevocable in time, so the payee never heard of it.
     NeverSaved(PaymentHash),
+    /// As `Refunded`, because the payee has another payment for its order.
+    Declined(PaymentHash),
 }
 
 impl Ending {
     pub fn hash(&self) -> PaymentHash {
         match *self {
             Ending::Delivered(preimage) => preimage.hash(),
-            Ending::Refunded(hash) | Ending::RefundedInDoubt(hash) | Ending::NeverSaved(hash) => {
-                hash
-            }
+            Ending::Refunded(hash)
+            | Ending::RefundedInDoubt(hash)
+            | Ending::NeverSaved(hash)
+            | Ending::Declined(hash) => hash,
         }
     }
 }

@@ -19,6 +19,9 @@ pub struct Rotations {
     pub successors: Vec<Successor>,
     /// While a server's link key is being replaced, other servers know it by both.
     pub second_keys: Vec<SecondKey>,
+    /// The first this many signers may have been stolen, so their certificates for names are void.
+    #[serde(default)]
+    pub void_certifiers: u8,
 }
 
 /// A key of the authority, signed by the one before it.

@@ -17,6 +17,8 @@ use crate::Node;
 #[serde(deny_unknown_fields)]
 pub(super) struct NewKeys {
     successors: Vec<Successor>,
+    #[serde(default)]
+    void_certifiers: u8,
     links: Vec<Link>,
 }
 
@@ -46,6 +48,7 @@ enum Step {
 impl NewKeys {
     pub fn list_in(&self, directory: &mut Directory) {
         directory.rotations.successors.clone_from(&self.successors);
+        directory.rotations.void_certifiers = self.void_certifiers;
         for &Link { server, step, new, old, .. } in &self.links {
             let (used, second) = match step {
                 Step::Announced => (old, Some(new)),
@@ -83,9 +86,19 @@ impl NewKeys {
 
 impl Deployment {
     /// Makes the file `new_path`, and has its key sign the directory from now on. Safe to repeat.
-    pub fn rotate_authority(&mut self, old_path: &Path, new_path: &Path) -> anyhow::Result<()> {
+    pub fn rotate_authority(
+        &mut self,
+        old_path: &Path,
+        new_path: &Path,
+        voids_names: bool,
+    ) -> anyhow::Result<()> {
         if self.signing_key(new_path).is_ok() {
             ensure!(self.signing_key(old_path).is_err(), "--new-key must name a new file");
+            let NewKeys { successors, void_certifiers, .. } = &self.state.new_keys;
+            ensure!(
+                !voids_names || successors.len() == usize::from(*void_certifiers),
+                "that key was taken without --void-names; replace it with yet another"
+            );
             return Ok(());
         }
         let old = self.signing_key(old_path)?;
@@ -95,6 +108,9 @@ impl Deployment {
         let new = key_file::make_successor(new_path, &self.folder.0, old.public())?;
         let successor = Successor::new(&self.state.authority, &old, new.public());
         self.state.new_keys.successors.push(successor);
+        if voids_names {
+            self.state.new_keys.void_certifiers = (successors + 1).try_into()?;
+        }
         self.state.tower_changes += 1;
         self.save(Some(&new))
     }

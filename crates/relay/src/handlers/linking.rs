@@ -36,6 +36,11 @@ impl LinkingHandler<'_> {
                 Errand::Refund => {
                     payment().filter(|it| it.has_stale_letter).map(|_| ToPeer::Refunded(hash))
                 }
+                Errand::Decline => {
+                    let untold =
+                        self.mail.get(&hash).filter(|it| it.owes_decline && it.origin == relay);
+                    untold.map(|_| ToPeer::Declined(hash))
+                }
                 Errand::Claimed => {
                     let unanswered = self.mail.get(&hash).filter(|it| it.verdict.is_none());
                     unanswered.and_then(|it| it.preimage).map(ToPeer::Claimed)

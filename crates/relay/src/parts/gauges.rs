@@ -139,7 +139,7 @@ impl Gauges {
 pub(crate) fn ended(face: Face, fee: Amount, outcome: Outcome) -> Ended {
     let ending = match outcome.ending {
         phone::Ending::Delivered(_) => Ending::Delivered,
-        phone::Ending::Refunded(_) => Ending::Refunded,
+        phone::Ending::Refunded(_) | phone::Ending::Declined(_) => Ending::Refunded,
         phone::Ending::RefundedInDoubt(_) => Ending::RefundedInDoubt,
         phone::Ending::NeverSaved(_) => Ending::NeverSaved,
     };

@@ -73,6 +73,8 @@ impl Relay {
             ToPeer::Withdrawn(hash) => self.parts.mailing().on_withdrawn(relay, hash),
             ToPeer::Refunded(hash) => self.parts.mailing().on_refunded(relay, hash),
             ToPeer::RefundTaken(hash) => self.parts.paying().on_refund_taken(relay, hash),
+            ToPeer::Declined(hash) => self.parts.paying().on_declined(relay, hash),
+            ToPeer::DeclineTaken(hash) => self.parts.mailing().on_decline_taken(relay, hash),
             ToPeer::Recall(hash) => self.parts.trunking().on_recall(relay, hash),
             ToPeer::Waiver(tag, hash, signature) => {
                 self.parts.trunking().on_waiver(relay, tag, hash, signature)

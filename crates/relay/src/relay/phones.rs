@@ -149,6 +149,7 @@ impl Relay {
             ToRelay::Decline(hash) | ToRelay::VerdictStored(hash) => {
                 self.parts.mailing().on_payee_done(phone, hash)
             }
+            ToRelay::DeclinePaid(hash) => self.parts.mailing().on_decline_paid(phone, hash),
             ToRelay::OutcomeStored(hash) => self.parts.paying().on_outcome_stored(phone, hash),
             ToRelay::RefundToken(hash, token) => {
                 self.parts.paying().on_refund_token(phone, hash, token)

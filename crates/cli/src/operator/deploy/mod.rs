@@ -1,5 +1,6 @@
 //! `deploy`: a network on the operator's own machines.
 
+mod certify;
 mod money;
 mod options;
 mod rotate;
@@ -31,6 +32,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::List => say(list(&open()?))?,
         Command::Fetch { key } => say(fetch(options, key.as_deref())?)?,
         Command::Rotate(rotate) => say(rotate.run(&mut open()?, options)?)?,
+        Command::Certify(certify) => say(certify.run(&open()?)?)?,
         Command::Fee(fee) => say(fee.run(&mut open()?, options)?)?,
         Command::Withdraw(withdraw) => say(withdraw.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,

@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, Height};
 
+use super::certify::Certify;
 use super::money::{Fee, Withdraw};
 use super::rotate::Rotate;
 use crate::arguments::{self, number, relay};
@@ -86,6 +87,8 @@ pub enum Command {
     CheckHost { root: PathBuf, running_units: Vec<String> },
     /// Replace the link keys of relays or towers, or the key that signs the directory.
     Rotate(Rotate),
+    /// Certify a wallet's name, once you have checked who owns the wallet.
+    Certify(Certify),
     /// Change what a relay charges for a payment.
     Fee(Fee),
     /// Pay a relay's money to an address, exactly once.

@@ -25,6 +25,11 @@ pub struct Rotate {
     /// For `authority`: the file to make for the key that signs from now on.
     #[arg(long, value_name = "FILE")]
     new_key: Option<PathBuf>,
+    // Off, as every trader then needs a new certificate. It stops a thief of the old key from
+    // certifying names: use it after a theft. The gain was not measured (journal 2821).
+    /// For a key that was stolen: void the certificates for names that earlier keys have made.
+    #[arg(long, requires = "new_key")]
+    void_names: bool,
 }
 
 impl Rotate {
@@ -33,7 +38,7 @@ impl Rotate {
         let is_authority = |name: &String| name.eq_ignore_ascii_case("authority");
         if let Some(new_key) = &self.new_key {
             ensure!(self.names.iter().all(is_authority), "--new-key goes with `authority` alone");
-            deployment.rotate_authority(&self.key.path, new_key)?;
+            deployment.rotate_authority(&self.key.path, new_key, self.void_names)?;
             say(format_args!("{} signs the directory now. Back it up.", new_key.display()))?;
             apply(deployment)?;
             let signer = deployment.directory().signer();

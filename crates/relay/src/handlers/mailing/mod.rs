@@ -1,5 +1,6 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
+mod declines;
 mod rivals;
 
 use tallyfern_wire::crypto::Secret;
@@ -60,6 +61,9 @@ impl MailingHandler<'_> {
         let mail = self.mail.get(&hash).expect("it is in the table");
         let (origin, face) = (mail.origin, mail.letter.face);
         let is_unanswered = mail.preimage.is_some() && mail.verdict.is_none();
+        if mail.owes_decline {
+            self.peers.outbox_mut(origin).push(Errand::Decline, face);
+        }
         if mail.upstream.is_some() && mail.claim.is_none() {
             // Its payee lost its session with the last leader.
             self.effects.watch((0, Due::Mail(hash)));

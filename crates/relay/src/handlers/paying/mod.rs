@@ -130,17 +130,30 @@ impl PayingHandler<'_> {
         }
     }
 
+    /// One that is forwarded ends once its lock has come back.
+    pub fn on_declined(&mut self, relay: RelayId, hash: PaymentHash) {
+        let status = self.payments.to(relay, &hash).map(|it| it.status);
+        if let Some(PaymentStatus::Held | PaymentStatus::Forwarded { .. }) = status {
+            self.payments.note_declined(&hash);
+        }
+        if let Some(PaymentStatus::Held) = status {
+            self.end_payment(Ending::Refunded(hash));
+        }
+        self.peers.tell(relay, ToPeer::DeclineTaken(hash));
+    }
+
     /// The lock downstream is irrevocably gone, unpaid (R2).
     pub fn on_attempt_failed(&mut self, hash: PaymentHash) {
         let height = self.chain.height();
         let Some(payment) = self.payments.hold_again(&hash) else { return };
-        let (&Payment { payee_relay, trunk, face, .. }, is_backed) = (payment, payment.is_backed());
+        let (&Payment { payee_relay, trunk, face, is_declined, .. }, is_backed) =
+            (payment, payment.is_backed());
         let past_cutoff = payment.past_cutoff(self.settings.directory.margins);
         let is_given_back = trunk.is_some_and(|tag| self.channels.open(&tag).is_some());
         if payee_relay != self.settings.id && !is_given_back {
             self.payments.doubts_mut().raise(hash, payee_relay);
         }
-        if !is_backed || height > self.settings.margins().cutoff(face.expiry) {
+        if !is_backed || is_declined || height > self.settings.margins().cutoff(face.expiry) {
             self.end_payment(Ending::Refunded(hash));
         } else {
             // In the middle of a reorg, the cutoff may have been passed once already.
@@ -193,6 +206,9 @@ impl PayingHandler<'_> {
             Ending::Refunded(hash) if claimant.is_some() || has_claim => {
                 Ending::RefundedInDoubt(hash)
             }
+            Ending::Refunded(hash) if self.payments.get(&hash).is_some_and(|it| it.is_declined) => {
+                Ending::Declined(hash)
+            }
             ending => ending,
         };
         let (hash, outcome) = (ending.hash(), Outcome { ending, decided: self.chain.height() });
@@ -219,7 +235,8 @@ impl PayingHandler<'_> {
     /// may still need its verdict, and old records get their outcomes from the letters (R24).
     pub fn withdraw_if_refunded(&mut self, relay: RelayId, hash: PaymentHash) {
         let refunded_early = self.payments.to(relay, &hash).filter(|it| {
-            it.outcome().is_some_and(|it| matches!(it.ending, Ending::Refunded(_)))
+            it.outcome()
+                .is_some_and(|it| matches!(it.ending, Ending::Refunded(_) | Ending::Declined(_)))
                 && self.chain.height() <= self.settings.margins().cutoff(it.face.expiry)
         });
         if let Some(payment) = refunded_early.filter(|_| !self.rollback.is_old()) {

@@ -161,6 +161,10 @@ impl Mailboxes {
         Some(mail)
     }
 
+    pub fn set_owes_decline(&mut self, hash: &PaymentHash, owes: bool) {
+        self.edit(hash).owes_decline = owes;
+    }
+
     /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
     pub fn remove_if_over(
         &mut self,
@@ -170,7 +174,7 @@ impl Mailboxes {
     ) -> Option<Mail> {
         let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
         let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff(margins).0;
-        (mail.payee_done || has_lapsed).then(|| self.remove(hash))?
+        (mail.payee_done && !mail.owes_decline || has_lapsed).then(|| self.remove(hash))?
     }
 
     pub fn rivals(&self) -> &Rivals {

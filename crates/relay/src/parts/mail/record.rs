@@ -33,6 +33,9 @@ pub(crate) struct Mail {
     /// What has come in for it, less what has gone out. It should end at 0.
     #[serde(with = "upgrade::added")]
     pub uncleared: i64,
+    /// Its payee has another payment for its order, and its payer's relay has yet to say that it knows.
+    #[serde(with = "upgrade::added")]
+    pub owes_decline: bool,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -59,6 +62,7 @@ impl Mail {
             verdict,
             payee_done,
             uncleared: 0,
+            owes_decline: false,
         }
     }
 

@@ -286,6 +286,10 @@ impl Payments {
         self.change(hash, |it| it.refund_token = None);
     }
 
+    pub fn note_declined(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.is_declined = true);
+    }
+
     pub fn set_stale_letter(&mut self, hash: &PaymentHash, is_stale: bool) {
         self.change(hash, |it| it.has_stale_letter = is_stale);
     }

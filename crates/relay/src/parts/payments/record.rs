@@ -45,6 +45,9 @@ pub(crate) struct Payment {
     /// What has come in for it, less what has gone out and the fee that it has earned. It should end at 0.
     #[serde(with = "upgrade::added")]
     pub uncleared: i64,
+    /// Its payee has another payment for its order.
+    #[serde(with = "upgrade::added")]
+    pub is_declined: bool,
     /// When the relay first signed a promise for it.
     #[serde(with = "upgrade::added")]
     pub(super) promised_at: Option<Height>,
@@ -82,6 +85,7 @@ impl Payment {
             owes_peer: false,
             has_stale_letter: false,
             uncleared: 0,
+            is_declined: false,
             promised_at: None,
         }
     }

@@ -18,6 +18,7 @@ pub(crate) enum Errand {
     Claimed,
     Verdict,
     Refund,
+    Decline,
     Notice { crowded: bool },
 }
 

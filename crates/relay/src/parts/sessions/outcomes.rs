@@ -72,7 +72,7 @@ impl Session {
         // The phone must store each outcome before it signs the hold away, or calls it saved.
         let may_wait = |it: &&Payment| {
             let ending = it.untold_outcome().map(|outcome| outcome.ending);
-            matches!(ending, Some(Ending::Delivered(_) | Ending::Refunded(_)))
+            matches!(ending, Some(Ending::Delivered(_) | Ending::Refunded(_) | Ending::Declined(_)))
                 && channel.is_some_and(|channel| channel.state().lock(&it.face.hash).is_some())
                 && !leaving.contains(&it.face.hash)
         };
