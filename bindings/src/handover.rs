@@ -17,7 +17,7 @@ pub struct HeirCode {
 impl Wallet {
     /// On the new phone, while its status is awaiting. It is the same every time.
     fn heir(&self) -> Result<HeirCode, WalletError> {
-        let heir = self.phone.interrupt(|phone| phone.heir())?;
+        let heir = self.phone.interrupt(|phone| phone.heir())??;
         Ok(HeirCode { text: heir.to_string(), png: Qr::of_heir(heir).to_png() })
     }
 
@@ -30,7 +30,7 @@ impl Wallet {
 
     /// On the old phone: the whole wallet, encrypted for the new one. Absent before `HandedOver`.
     fn estate(&self) -> Result<Option<Vec<u8>>, WalletError> {
-        Ok(self.phone.interrupt(Phone::estate)?)
+        Ok(self.phone.interrupt(Phone::estate)??)
     }
 
     /// On the new phone. It needs no coverage, and is safe to repeat.

@@ -1,12 +1,14 @@
 //! The library's log, passed to the app without its secrets.
 
 use std::fmt::{self, Write};
-use std::sync::{Arc, Once, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use tallyfern_wallet::phone::text::harmless;
 use tracing::field::{Field, Visit};
 use tracing::subscriber::Interest;
 use tracing::{Event, Level, Metadata, Subscriber, span};
+
+use crate::log_thread::LogThread;
 
 /// A field with any other name is left out, so that a new one cannot leak before it is listed.
 const SHOWN_FIELDS: [&str; 11] = [
@@ -24,7 +26,7 @@ const SHOWN_FIELDS: [&str; 11] = [
 ];
 const MAX_LINE_BYTES: usize = 1000;
 
-static LOGGER: RwLock<Option<(Arc<dyn WalletLogger>, LogLevel)>> = RwLock::new(None);
+static LOG: Mutex<Option<(LogThread, LogLevel)>> = Mutex::new(None);
 
 #[derive(Clone, Copy, PartialEq, PartialOrd, uniffi::Enum)]
 pub enum LogLevel {
@@ -60,7 +62,7 @@ impl From<uniffi::UnexpectedUniFFICallbackError> for LogError {
     }
 }
 
-/// It is called inside the wallet's calls, so it must be quick, and must not call a wallet.
+/// It is called on a thread of its own, so it may block, or call a wallet.
 #[uniffi::export(with_foreign)]
 pub trait WalletLogger: Send + Sync {
     /// A failure loses the line, and nothing else.
@@ -68,24 +70,24 @@ pub trait WalletLogger: Send + Sync {
 }
 
 /// Gives `logger` the lines of all wallets in this process, down to `level`. With none, the log
-/// stops. No line has a key, a word, an amount, a memo or a payee.
+/// stops. No line has a key, a word, an amount, a memo or a payee. The call waits a few seconds at
+/// most for the last logger to take its lines.
 #[uniffi::export]
 fn set_logger(logger: Option<Arc<dyn WalletLogger>>, level: LogLevel) {
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| {
         tracing::subscriber::set_global_default(ToApp).expect("the library has no other log");
     });
-    let mut kept = LOGGER.write().unwrap_or_else(PoisonError::into_inner);
-    // Freeing the last one runs the app's code, which must not find the lock taken.
-    let _last = std::mem::replace(&mut *kept, logger.map(|it| (it, level)));
-    drop(kept);
+    let next = logger.and_then(|it| LogThread::start(it).ok()).map(|it| (it, level));
+    let last = std::mem::replace(&mut *log(), next);
+    // This runs the app's code, which must not find the lock taken.
+    if let Some((thread, _)) = last {
+        thread.finish();
+    }
 }
 
-fn logger_for(metadata: &Metadata<'_>) -> Option<Arc<dyn WalletLogger>> {
-    let kept = LOGGER.read().unwrap_or_else(PoisonError::into_inner);
-    let (logger, finest) = kept.as_ref()?;
-    let is_ours = metadata.is_event() && metadata.target().starts_with("tallyfern_");
-    (is_ours && LogLevel::from(*metadata.level()) <= *finest).then(|| logger.clone())
+fn log() -> MutexGuard<'static, Option<(LogThread, LogLevel)>> {
+    LOG.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[derive(Default)]
@@ -109,16 +111,19 @@ impl Subscriber for ToApp {
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        logger_for(metadata).is_some()
+        let is_ours = metadata.is_event() && metadata.target().starts_with("tallyfern_");
+        let level = LogLevel::from(*metadata.level());
+        is_ours && log().as_ref().is_some_and(|(_, finest)| level <= *finest)
     }
 
     fn event(&self, event: &Event<'_>) {
-        let Some(logger) = logger_for(event.metadata()) else { return };
         let mut line = Line::default();
         event.record(&mut line);
         let mut line = harmless(&line.0);
         line.truncate(line.floor_char_boundary(MAX_LINE_BYTES));
-        let _ = logger.log((*event.metadata().level()).into(), line);
+        if let Some((thread, _)) = &mut *log() {
+            thread.push((*event.metadata().level()).into(), line);
+        }
     }
 
     // No span is ever enabled.

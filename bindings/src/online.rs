@@ -1,4 +1,4 @@
-//! The calls that use the network. They run on the caller's thread: the library starts none.
+//! The calls that use the network. They run on the caller's thread.
 
 use std::io;
 use std::ops::{Deref, DerefMut};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::cancellation::{Cancellation, cancelled};
 use crate::causes::SyncOutcome;
 use crate::error::WalletError;
+use crate::forks::CallsUnderWay;
 use crate::schedule::LastSync;
 use crate::wallet::Wallet;
 
@@ -23,6 +24,7 @@ const MAX_GOODBYE: Duration = Duration::from_millis(500);
 /// A phone that a sync lends to other calls between two of its turns.
 pub struct SharedPhone {
     phone: Mutex<Phone>,
+    calls: CallsUnderWay,
     waiting_calls: watch::Sender<usize>,
     online: Mutex<()>,
     /// Changed only under the phone's lock, so that no order hides behind a sync that missed it.
@@ -68,27 +70,31 @@ impl Drop for SharedPhone {
 impl SharedPhone {
     pub fn new(phone: Phone) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build().map(Some)?;
-        let (waiting_calls, online, last_sync) = Default::default();
-        Ok(Self { phone: Mutex::new(phone), waiting_calls, online, last_sync, runtime })
+        let (calls, waiting_calls, online, last_sync) = Default::default();
+        Ok(Self { phone: Mutex::new(phone), calls, waiting_calls, online, last_sync, runtime })
     }
 
     fn runtime(&self) -> &Runtime {
         self.runtime.as_ref().expect("it is not being dropped")
     }
 
-    pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> T {
+    pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> Result<T, WalletError> {
+        let _call = self.calls.begin()?;
         let _may_dial = self.runtime().enter();
         self.waiting_calls.send_modify(|count| *count += 1);
         let mut phone = Lent(self.phone.blocking_lock());
         self.waiting_calls.send_modify(|count| *count -= 1);
         let outcome = call(&mut phone);
         drop(phone.take_events());
-        outcome
+        Ok(outcome)
     }
 
     /// As [`Self::interrupt`], for a call that leaves work to the next sync.
-    pub fn order<T, E>(&self, call: impl FnOnce(&mut Phone) -> Result<T, E>) -> Result<T, E> {
-        self.interrupt(|phone| call(phone).inspect(|_| self.make_sync_due()))
+    pub fn order<T, E: Into<WalletError>>(
+        &self,
+        call: impl FnOnce(&mut Phone) -> Result<T, E>,
+    ) -> Result<T, WalletError> {
+        self.interrupt(|phone| call(phone).inspect(|_| self.make_sync_due()))?.map_err(E::into)
     }
 
     fn make_sync_due(&self) {
@@ -103,6 +109,7 @@ impl SharedPhone {
         &self,
         work: impl Future<Output = Result<T, WalletError>>,
     ) -> Result<T, WalletError> {
+        let _call = self.calls.begin()?;
         let busy = |_| WalletError::Busy("another call of this wallet is online".into());
         let _alone = self.online.try_lock().map_err(busy)?;
         self.runtime().block_on(work)

@@ -18,20 +18,20 @@ pub enum Update {
 #[uniffi::export]
 impl Wallet {
     /// Whether the app should be updated, as of the last sync.
-    fn update(&self) -> Option<Update> {
-        Some(match self.phone.interrupt(|phone| phone.wallet().update())? {
+    fn update(&self) -> Result<Option<Update>, WalletError> {
+        Ok(self.reader().wallet()?.update().map(|update| match update {
             wallet::Update::Soon { lacking, from } => {
                 Update::Soon { lacking: lacking.to_string(), from_height: from }
             }
             wallet::Update::Needed { lacking } => Update::Needed { lacking: lacking.to_string() },
-        })
+        }))
     }
 
     /// Up to 512 bytes, which the relay posts to the operator's push gateway when a payment waits.
     /// The next sync takes it there. An empty token asks for no pushes.
     fn set_wake_token(&self, token: Vec<u8>) -> Result<(), WalletError> {
         let token = WakeToken::new(token).map_err(WalletError::bad_input)?;
-        Ok(self.phone.order(|phone| phone.set_wake_token(token))?)
+        self.phone.order(|phone| phone.set_wake_token(token))
     }
 
     /// Takes the text of a `directory.toml`, for a wallet that knows no server that still runs.
@@ -40,7 +40,7 @@ impl Wallet {
         let directory = verified_directory(&directory, None)?;
         self.phone.order(|phone| {
             phone.check_directory(&directory).map_err(WalletError::bad_input)?;
-            Ok(phone.take_directory(&directory).map(drop)?)
+            phone.take_directory(&directory).map(drop).map_err(WalletError::from)
         })
     }
 }

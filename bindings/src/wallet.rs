@@ -63,7 +63,7 @@ impl Wallet {
     ) -> Result<T, WalletError> {
         let outcome = self.phone.order(call);
         self.announce_events();
-        Ok(outcome?)
+        outcome
     }
 
     fn life_of(
@@ -237,7 +237,7 @@ impl Wallet {
 
     /// Names the present channel, if there is one, for `close_channel`.
     fn channel_number(&self) -> Result<Option<u32>, WalletError> {
-        Ok(self.phone.interrupt(|phone| phone.channel_number()))
+        self.phone.interrupt(|phone| phone.channel_number())
     }
 
     /// The last resort for a copy whose relay is gone. If any other copy has used the channel since

@@ -70,3 +70,26 @@ else:
 """
     assert run_server(make, tmp_path / "shop", body) == ["done"]
     assert orders_after_a_restart(tmp_path / "shop") == [1, 2]
+
+
+def test_a_child_that_is_forked_in_mid_sync_is_refused(make: Make, tmp_path: Path) -> None:
+    body = f"""
+import signal, threading
+shop.pay(1, {make("carol").request(40).uri!r})
+stop = tallyfern.Cancellation()
+online = threading.Thread(target=shop.sync, args=[{PATIENCE_MS}, stop, True])
+online.start()
+while shop.payment(1).status == tallyfern.PaymentStatus.QUEUED:
+    online.join(0.02)
+if not os.fork():
+    signal.alarm({PATIENCE_S})
+    attempt(lambda: pay(2))
+    attempt(lambda: shop.sync(0))
+    sys.exit()
+os.wait()
+stop.cancel()
+online.join()
+attempt(lambda: pay(3))
+"""
+    assert run_server(make, tmp_path / "shop", body) == ["refused", "refused", "done"]
+    assert orders_after_a_restart(tmp_path / "shop") == [1, 3]
