@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use tallyfern_deploy::Roster;
 use tallyfern_deploy::deployment::Deployment;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
@@ -142,8 +143,10 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
     let existed = Cluster::exists(dir);
     let mut cluster =
         if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
-    let shape = cluster.shape();
     options.wishes.check_against(&cluster, dir)?;
+    Roster::open(dir)?.turn_on_new_features()?;
+    cluster.reload()?;
+    let shape = cluster.shape();
     say(format_args!(
         "{} the cluster in {}: a chain, {} of {} and {}.",
         if existed { "Restarting" } else { "Making" },

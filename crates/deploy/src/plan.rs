@@ -205,7 +205,7 @@ impl Plan {
             group_changes: self.group_changes(),
             margins: shape.margins,
             currency: shape.currency.clone(),
-            features: Default::default(),
+            features: self.feature_rules(),
             rotations: Default::default(),
             treasury: Default::default(),
             later: Default::default(),

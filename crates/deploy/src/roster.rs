@@ -9,6 +9,7 @@ use tallyfern_admin::Network;
 use tallyfern_net::Reservations;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::features::{FeatureRules, Features};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::{GroupId, RelayId};
 
@@ -31,10 +32,11 @@ pub enum Stage {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(untagged, expecting = "a change to a relay or to a group")]
+#[serde(untagged, expecting = "a change to a relay or to a group, or features to turn on")]
 pub enum Change {
     Relay(RelayChange),
     Group(GroupChange),
+    Features { turn_on: Features },
 }
 
 impl Change {
@@ -67,8 +69,16 @@ impl Plan {
     pub(crate) fn relay_changes(&self) -> impl DoubleEndedIterator<Item = &RelayChange> {
         self.changes.iter().filter_map(|change| match change {
             Change::Relay(change) => Some(change),
-            Change::Group(_) => None,
+            Change::Group(_) | Change::Features { .. } => None,
         })
+    }
+
+    pub(crate) fn feature_rules(&self) -> FeatureRules {
+        let on = self.changes.iter().fold(self.shape.features, |on, change| match *change {
+            Change::Features { turn_on } => on.with(turn_on),
+            _ => on,
+        });
+        FeatureRules { on, required: Vec::new() }
     }
 
     pub fn push_step(&mut self, relay: RelayId, to: Stage) {
@@ -268,6 +278,17 @@ impl Roster {
             return self.publish();
         }
         self.plan.push_step(relay, stage);
+        self.record(&[])
+    }
+
+    /// Call it only when every node is about to start as this program. A cluster that has yet to be
+    /// ready stays as it is.
+    pub fn turn_on_new_features(&mut self) -> anyhow::Result<()> {
+        let turn_on = Features::of_program(false).without(self.plan.feature_rules().on);
+        if turn_on.is_empty() || self.folder.applied_changes().is_none() {
+            return Ok(());
+        }
+        self.plan.changes.push(Change::Features { turn_on });
         self.record(&[])
     }
 

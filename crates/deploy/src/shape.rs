@@ -6,6 +6,7 @@ use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::rotation::Server;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
@@ -34,6 +35,9 @@ pub struct Shape {
     #[serde(default, skip_serializing_if = "is_default")]
     pub margins: Margins,
     pub currency: Option<Currency>,
+    /// The optional features that are on from the start.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub features: Features,
     /// All that a relay owns outside its phones' channels. `None` means plenty.
     pub relay_funds: Option<Amount>,
     /// The most that a relay puts into one phone's channel. `None` means its default.
@@ -47,8 +51,8 @@ pub struct Shape {
     pub tower_groups: Vec<GroupId>,
 }
 
-fn is_default(margins: &Margins) -> bool {
-    *margins == Margins::default()
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn one() -> u8 {
@@ -192,6 +196,7 @@ impl Shape {
             penalty_window: 1800,
             margins: Margins::LONG,
             currency: None,
+            features: Features::NONE,
             relay_funds: None,
             max_room: None,
             assured_room: None,

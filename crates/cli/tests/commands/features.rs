@@ -5,9 +5,12 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::mpsc::{Receiver, channel};
 
+use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::Value;
+use tallyfern_wire::features::Features;
 
+use crate::business::rig::{Daemon, token};
 use crate::rig::{PATIENCE, Rehearsal, Shell, eventually};
 
 const TURN_ON: &str = "deploy feature wake --key signing.key";
@@ -65,6 +68,27 @@ pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
     while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
 }
 
+fn update_over_http(shell: &Shell, token: &str) -> Value {
+    Daemon::start(shell, "laggard").client(token).get("/v1/info")["update"].take()
+}
+
+#[test]
+fn up_turns_on_every_feature_that_needs_no_setting_in_an_older_cluster_too() {
+    let (shell, all) = (Shell::new(), Features::of_program(false));
+    let serial_after_a_start = || {
+        assert!(shell.up("--block-ms 200 --replicas 1").stop(Signal::TERM).success());
+        assert_eq!(shell.directory().features.on, all);
+        shell.directory().serial
+    };
+    assert_eq!(serial_after_a_start(), 0);
+
+    let older = shell.read("tallyfern-data/cluster.toml").replace("features =", "# features =");
+    fs::write(shell.path("tallyfern-data/cluster.toml"), older).unwrap();
+    for _ in 0..2 {
+        assert_eq!(serial_after_a_start(), 1);
+    }
+}
+
 #[tokio::test]
 async fn a_wallet_without_a_required_feature_is_warned_then_pays_nothing_and_still_leaves() {
     let (shell, (url, _pushes)) = (Rehearsal::plan("--block-ms 200 --replicas 1"), push_gateway());
@@ -82,6 +106,8 @@ async fn a_wallet_without_a_required_feature_is_warned_then_pays_nothing_and_sti
     let said = shell.ok(&format!("wallet pay -w laggard {invoice} 70 --wait 90"));
     assert!(said.contains("update this wallet soon: from block 1000000"), "{said}");
     shell.sync_until("sleeper", |it| it["spendable"] == 70);
+    let token = token(&shell, "laggard", "till --may read");
+    assert_eq!(update_over_http(&shell, &token)["from_height"], 1_000_000);
 
     let from = shell.chain().tip().await.unwrap().height + 30;
     require_from(from);
@@ -92,6 +118,8 @@ async fn a_wallet_without_a_required_feature_is_warned_then_pays_nothing_and_sti
     shell.fails(&format!("wallet pay -w laggard {invoice} 71 --wait 90"), 1, "lacks; update it");
     assert!(shell.ok("wallet sync -w laggard --wait 90").contains("needs an update"));
     shell.fails(&format!("wallet pay -w laggard {invoice} 72 --offline"), 1, "needs an update");
+    let update = update_over_http(&shell, &token);
+    assert!(update["from_height"].is_null() && update.to_string().contains("needs an update"));
     shell.ok(&format!("wallet pay -w sleeper {} 20 --wait 90", shell.invoice("laggard")));
     shell.sync_until("laggard", |it| it["spendable"] == 1_000_000 - 71 + 20);
     shell.ok("wallet leave -w laggard --wait 90");

@@ -143,7 +143,7 @@ impl Deployment {
             tower_changes: 0,
             edits: Vec::new(),
             settings: None,
-            features: FeatureRules::default(),
+            features: plan.feature_rules(),
             new_keys: NewKeys::default(),
             money: MoneyOrders::default(),
             hosting,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_deploy::{MAX_RELAYS, MAX_TOWERS, Shape};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
 
@@ -245,6 +246,7 @@ impl From<&World> for Shape {
             penalty_window: world.penalty_window,
             margins: world.margins(),
             currency: None,
+            features: Features::of_program(false),
             relay_funds: world.relay_funds,
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             assured_room: Some(world.phone_inbound),

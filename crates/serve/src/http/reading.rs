@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
+use tallyfern_wallet::Update;
 use tallyfern_wallet::phone::{Phone, Selection, Status};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -44,6 +45,7 @@ struct Info {
     online: bool,
     /// What holds payments up, if anything does.
     trouble: Option<String>,
+    update: Option<UpdateNotice>,
     /// Where coins are sent for a deposit.
     address: String,
     last_event: u64,
@@ -51,6 +53,24 @@ struct Info {
     webhooks: Vec<WebhookStatus>,
     /// The caller's own.
     token: Token,
+}
+
+/// The network requires a feature that this wallet lacks.
+#[derive(Serialize, ToSchema)]
+struct UpdateNotice {
+    /// The block from which the wallet can make no payment. Null once that has come.
+    from_height: Option<u32>,
+    message: String,
+}
+
+impl From<Update> for UpdateNotice {
+    fn from(update: Update) -> Self {
+        let from_height = match update {
+            Update::Soon { from, .. } => Some(from),
+            Update::Needed { .. } => None,
+        };
+        Self { from_height, message: update.to_string() }
+    }
 }
 
 /// Describe the wallet, and say whether it is online
@@ -78,6 +98,7 @@ async fn get_info(
             online: wallet.has_reached_relay(),
             trouble: (wallet.read_only().map(|it| it.to_string()).or(outage))
                 .or(phone.obstacle().map(|it| it.to_string())),
+            update: wallet.update().map(UpdateNotice::from),
             address: wallet.address().to_string(),
             last_event: office.last_event()?,
             webhooks,

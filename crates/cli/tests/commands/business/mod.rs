@@ -1,7 +1,7 @@
 //! `wallet serve` and `wallet pay-batch`.
 
 mod day;
-mod rig;
+pub mod rig;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
