@@ -1,7 +1,7 @@
 //! Failures, sorted by what an app can do about them.
 
 use tallyfern_wallet::phone::{AddressError, CodeError, Error, Problem, WordsError};
-use tallyfern_wallet::{FundsError, HandoverError, PayError};
+use tallyfern_wallet::{AcceptError, FundsError, HandoverError, PayError};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::RequestError;
 
@@ -88,6 +88,14 @@ impl From<Error> for WalletError {
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,
             Error::Pay(PayError::UpdateNeeded(_)) => Self::UpdateNeeded,
+            Error::NoTicket(cause) if cause.may_come() => Self::NotReady,
+            Error::Accept(AcceptError::NotReady | AcceptError::TooMany | AcceptError::Clock) => {
+                Self::NotReady
+            }
+            Error::Accept(_)
+            | Error::NoTicket(_)
+            | Error::TooLateToCancel(_)
+            | Error::UnknownPayment(_) => Self::BadInput,
             Error::Chain(_) => Self::Chain,
             Error::Pay(_)
             | Error::Funds(_)

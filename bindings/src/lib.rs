@@ -14,6 +14,7 @@ mod making;
 mod online;
 mod records;
 mod schedule;
+mod stall;
 mod upkeep;
 mod wallet;
 

@@ -55,6 +55,9 @@ struct Holdings {
     on_chain: u64,
     /// Once that relay is summoned: the block from which a sync takes the channel without it.
     exit_height: Option<u32>,
+    /// Taken on tickets, and yet to arrive. It is no part of the total.
+    #[uniffi(default = 0)]
+    accepted: u64,
 }
 
 #[uniffi::remote(Enum)]
@@ -69,6 +72,8 @@ enum PaymentStatus {
     Lapsed,
     /// Another copy of this wallet was told how it ended. The balance is right.
     Elsewhere,
+    /// By `cancel_payment`. No money moved.
+    Cancelled,
 }
 
 /// Counted from the moment when the relay saves the payment.
@@ -316,6 +321,19 @@ pub enum EventKind {
     Warning {
         text: String,
     },
+    /// `accept` has taken a payment, which a sync must collect by that Unix time.
+    Accepted {
+        hash: String,
+        amount: u64,
+        memo: String,
+        collect_by_ms: u64,
+    },
+    /// An accepted payment has not arrived, and no longer can.
+    Missed {
+        hash: String,
+        amount: u64,
+        memo: String,
+    },
 }
 
 impl Event {
@@ -338,6 +356,12 @@ impl Event {
                 EventKind::Lapsed { hash: hash.to_string(), amount }
             }
             Happened::Elsewhere { id, hash } => EventKind::Elsewhere { id, hash: hash.to_string() },
+            Happened::Accepted { hash, amount, memo, collect_by_ms } => {
+                EventKind::Accepted { hash: hash.to_string(), amount, memo, collect_by_ms }
+            }
+            Happened::Missed { hash, amount, memo } => {
+                EventKind::Missed { hash: hash.to_string(), amount, memo }
+            }
             Happened::Opened => EventKind::Opened,
             Happened::HandedOver => EventKind::HandedOver,
             Happened::OpenRefused(reason) => EventKind::OpenRefused { reason },

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
-use tallyfern_wallet::{Life, Order, ReadOnly, Span};
+use tallyfern_wallet::{Life, Order, ReadOnly, Span, Wishes};
 use tallyfern_wire::request::PaymentRequest;
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -89,10 +89,13 @@ impl Wallet {
 impl Wallet {
     /// Puts a payment into the outbox, and returns it as it stands. An `id` is paid once, however
     /// often and however late the call is repeated. `amount` and `memo` default to the request's.
-    /// The last two arguments are those of `lifetime`.
+    /// The next two arguments are those of `lifetime`. If no sync sends it in `send_within_seconds`, by
+    /// default a day, it is rejected. With `ticket`, the sync that saves it also brings its ticket.
     #[uniffi::method(default(
-        amount = None, memo = None, expiry_blocks = None, collect_within_seconds = None
+        amount = None, memo = None, expiry_blocks = None, collect_within_seconds = None,
+        send_within_seconds = None, ticket = true
     ))]
+    #[expect(clippy::too_many_arguments, reason = "apps name them, and most have defaults")]
     fn pay(
         &self,
         id: u64,
@@ -101,13 +104,16 @@ impl Wallet {
         memo: Option<String>,
         expiry_blocks: Option<u32>,
         collect_within_seconds: Option<u64>,
+        send_within_seconds: Option<u64>,
+        ticket: bool,
     ) -> Result<Payment, WalletError> {
         let request: PaymentRequest = request.parse()?;
         let (amount, memo) =
             (request.amount_to_pay(amount)?, memo.unwrap_or(request.memo().into()));
         let expiry = self.life_of(collect_within_seconds, expiry_blocks)?.expiry();
+        let wishes = Wishes { ticket, send_within: send_within_seconds.map(Duration::from_secs) };
         self.change(|phone| {
-            phone.pay(Order { id, invoice: request.invoice, amount, memo, expiry })
+            phone.pay_with(Order { id, invoice: request.invoice, amount, memo, expiry }, wishes)
         })?;
         self.payment(id)?.ok_or_else(|| WalletError::Storage("the payment cannot be found".into()))
     }

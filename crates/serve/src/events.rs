@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wallet::Event as Happened;
 use tallyfern_wallet::phone::{KeptEvent, PaymentSummary, Store};
 use tallyfern_wire::PaymentHash;
+use tallyfern_wire::phone::Rejection;
 use utoipa::ToSchema;
 
 use crate::orders::{self, Credit, OrderState};
@@ -27,7 +28,7 @@ pub struct Events {
     pub events: Vec<Event>,
 }
 
-/// The first nine are a payment's new status.
+/// The first twelve are a payment's new status.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
@@ -40,6 +41,9 @@ pub enum EventKind {
     Received,
     Lapsed,
     Elsewhere,
+    Cancelled,
+    Accepted,
+    Missed,
     Deposited,
     Withdrawn,
     Opened,
@@ -117,11 +121,23 @@ pub(crate) fn take_in(
         let (order, order_state) = order?.unzip();
         Ok::<_, Refusal>(Subject { order, order_state, amount, memo, ..Subject::payment(hash) })
     };
+    let ticket = |hash, amount, memo| Subject {
+        amount: Some(Units(amount)),
+        memo: Some(memo),
+        ..Subject::payment(hash)
+    };
     let (kind, subject) = match kept.event {
         Happened::Queued { id, .. } => (EventKind::Queued, sent(id)?),
         Happened::Saved { id, .. } => (EventKind::Saved, sent(id)?),
         Happened::Delivered { id, .. } => (EventKind::Delivered, sent(id)?),
         Happened::Refunded { id, .. } => (EventKind::Refunded, sent(id)?),
+        Happened::Accepted { hash, amount, memo, .. } => {
+            (EventKind::Accepted, ticket(hash, amount, memo))
+        }
+        Happened::Missed { hash, amount, memo } => (EventKind::Missed, ticket(hash, amount, memo)),
+        Happened::Rejected { id, reason: Rejection::Cancelled } => {
+            (EventKind::Cancelled, sent(id)?)
+        }
         Happened::Rejected { id, reason } => (EventKind::Rejected, sent(id)?.because(reason)),
         Happened::Elsewhere { id: Some(id), .. } => (EventKind::Elsewhere, sent(id)?),
         Happened::Pending { hash, amount, memo } => {

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{Entry, PaymentStatus, PaymentSummary, Phone, Store};
-use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId, PayError};
+use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::currency::Currency;
@@ -40,9 +40,12 @@ impl NewPayment {
     }
 }
 
+pub(crate) fn span(text: Option<String>) -> Result<Option<Span>, Refusal> {
+    text.map(|it| it.parse()).transpose().map_err(Refusal::invalid)
+}
+
 pub(crate) fn lifetime(text: Option<String>, directory: &Directory) -> Result<Lifetime, Refusal> {
-    let span = text.map(|it| it.parse()).transpose().map_err(Refusal::invalid)?;
-    span.map_or(Life::Usual, Life::CollectWithin).on(directory).map_err(Refusal::invalid)
+    span(text)?.map_or(Life::Usual, Life::CollectWithin).on(directory).map_err(Refusal::invalid)
 }
 
 /// Whom to pay, how much, and what for.
@@ -84,7 +87,7 @@ impl Terms {
     }
 }
 
-/// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded` or
+/// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded`, `cancelled` or
 /// `rejected`. A payee's goes from `pending` to `received` or `lapsed`. With `elsewhere` the wallet
 /// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -100,6 +103,7 @@ pub enum Status {
     Received,
     Lapsed,
     Elsewhere,
+    Cancelled,
 }
 
 impl Status {
@@ -109,7 +113,7 @@ impl Status {
 
     /// Whether the payer is sure to have its money back.
     pub fn has_failed(self) -> bool {
-        matches!(self, Self::Refunded | Self::Rejected)
+        matches!(self, Self::Refunded | Self::Rejected | Self::Cancelled)
     }
 }
 
@@ -121,6 +125,7 @@ impl From<PaymentStatus> for Status {
             PaymentStatus::Delivered => Self::Delivered,
             PaymentStatus::Refunded => Self::Refunded,
             PaymentStatus::Rejected => Self::Rejected,
+            PaymentStatus::Cancelled => Self::Cancelled,
             PaymentStatus::Pending => Self::Pending,
             PaymentStatus::Received => Self::Received,
             PaymentStatus::Lapsed => Self::Lapsed,
@@ -258,7 +263,7 @@ impl Payment {
     }
 }
 
-fn id(office: &Office, key: &Key) -> u64 {
+pub(crate) fn id(office: &Office, key: &Key) -> u64 {
     office.id("payment", &[key.as_ref()])
 }
 

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use serde::Serialize;
 use tallyfern_wallet::phone::Error;
-use tallyfern_wallet::{FundsError, PayError};
+use tallyfern_wallet::{AcceptError, FundsError, PayError};
 use utoipa::ToSchema;
 
 use crate::Units;
@@ -141,7 +141,12 @@ impl From<Error> for Refusal {
                 | PayError::UpdateNeeded(_),
             ) => Code::NotReady,
             Error::Pay(_) | Error::Funds(FundsError::Key) => Code::Invalid,
-            Error::UnknownChannel(_) => Code::NotFound,
+            Error::Accept(AcceptError::NotReady | AcceptError::TooMany | AcceptError::Clock) => {
+                Code::NotReady
+            }
+            Error::NoTicket(cause) if cause.may_come() => Code::NotReady,
+            Error::Accept(_) | Error::NoTicket(_) | Error::TooLateToCancel(_) => Code::Invalid,
+            Error::UnknownPayment(_) | Error::UnknownChannel(_) => Code::NotFound,
             _ => Code::NotReady,
         };
         Self { shortfall: Shortfall::of(&error), ..Self::new(code, error) }

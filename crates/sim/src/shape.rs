@@ -6,6 +6,7 @@ use tallyfern_tower::Quotas;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
+use tallyfern_wire::features::{FeatureRules, Features};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
 pub(crate) const GROUP_TOWERS: u16 = 3;
@@ -182,7 +183,7 @@ impl Shape {
             group_changes: Vec::new(),
             margins: self.margins,
             currency: None,
-            features: Default::default(),
+            features: FeatureRules { on: Features::TICKETS, required: Vec::new() },
             rotations: Default::default(),
             treasury: Default::default(),
             later: Default::default(),

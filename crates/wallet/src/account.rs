@@ -19,6 +19,7 @@ use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::waking::KeptWakeToken;
 use crate::parts::numbers::NumbersRecord;
 use crate::parts::ownership::OwnershipRecord;
+use crate::parts::payee::accepted::AcceptedRecord;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::profile::Profile;
 use crate::parts::recovery::backup_starts::BackupStarts;
@@ -96,6 +97,8 @@ layout! {
     last_closed: Option<Line> = channels.last_closed,
     #[serde(with = "upgrade::added")]
     profile: Profile = profile,
+    #[serde(with = "upgrade::added")]
+    accepted: AcceptedRecord = accepted,
 }
 
 impl Account {
@@ -136,6 +139,7 @@ impl Account {
             backup_starts: BackupStarts::default(),
             wake_token: KeptWakeToken::default(),
             last_closed: None,
+            accepted: AcceptedRecord::default(),
             profile: Profile::default(),
         }
     }
@@ -159,6 +163,7 @@ macro_rules! each_stored {
             $parts.backup_starts.$method(),
             $parts.wake_token.$method(),
             $parts.profile.$method(),
+            $parts.accepted.$method(),
             $parts.last_height.$method(),
             $parts.reserved_attempts.$method(),
         ]
@@ -219,6 +224,7 @@ impl Parts {
             backup_starts: Stored::new(account.backup_starts),
             wake_token: Stored::new(account.wake_token),
             profile: Stored::new(account.profile),
+            accepted: Stored::new(account.accepted),
             last_height: Stored::new(account.last_height),
             reserved_attempts: Stored::new(account.attempts),
             outgoing: Default::default(),

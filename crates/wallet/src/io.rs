@@ -189,4 +189,17 @@ pub enum Event {
     },
     /// The wallet is read-only, and its [`crate::Wallet::estate`] is ready for the new phone.
     HandedOver,
+    /// A payment is held for this wallet, which must collect it by that Unix time.
+    Accepted {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+        collect_by_ms: u64,
+    },
+    /// An accepted payment has not arrived, and no longer can.
+    Missed {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
 }

@@ -1,5 +1,7 @@
 //! The payment secret, what derives from it, and the sealed words that travel with a payment.
 
+pub mod ticket;
+
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyKey, digest};

@@ -1,10 +1,12 @@
 //! Text as people paste it, with the invisible marks that editors, chat apps and web pages add.
 
-use bitcoin::bech32::Bech32m;
-use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+use std::fmt;
 
-/// Longer than any invoice or address.
-const MAX_CODE_CHARACTERS: usize = 800;
+use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+use bitcoin::bech32::{self, Bech32m, Hrp};
+
+/// The longest that bech32m allows.
+const MAX_CODE_CHARACTERS: usize = 1023;
 /// No word of a sentence begins as a code does and is this long.
 const MAX_WORD_CHARACTERS: usize = 20;
 
@@ -68,6 +70,20 @@ pub fn find_code<'a>(text: &'a str, prefix: &str) -> Result<Pasted<'a>, NoCode> 
         (Some(only), None) => only,
         (Some(_), Some(_)) => Err(NoCode::Several),
     }
+}
+
+/// What [`write_code`] wrote, from among other text.
+pub fn read_bytes(text: &str, prefix: &str) -> Result<Vec<u8>, NoCode> {
+    if text.len() > crate::invoice::MAX_TEXT_BYTES {
+        return Err(NoCode::Missing);
+    }
+    let Pasted { code, .. } = find_code(text, &format!("{prefix}1"))?;
+    let checked = CheckedHrpstring::new::<Bech32m>(&code).or(Err(NoCode::Missing))?;
+    Ok(checked.byte_iter().collect())
+}
+
+pub fn write_code(f: &mut fmt::Formatter<'_>, prefix: &str, bytes: &[u8]) -> fmt::Result {
+    bech32::encode_to_fmt::<Bech32m, _>(f, Hrp::parse_unchecked(prefix), bytes).or(Err(fmt::Error))
 }
 
 /// `None` if nothing but ordinary words starts at `start`.

@@ -8,6 +8,7 @@ use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wallet::{Lifetime, Span};
 use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::batch::BatchLine;
@@ -15,6 +16,7 @@ use super::custody::{Custody, read_only_advice};
 use super::equal::EqualOrder;
 use super::history::Row;
 use super::office::OfficeLine;
+use super::stall::StallLine;
 use super::upkeep::Upkeep;
 use crate::terminal::harmless;
 
@@ -179,6 +181,8 @@ pub enum Line {
     #[serde(untagged)]
     Upkeep(Upkeep),
     #[serde(untagged)]
+    Stall(StallLine),
+    #[serde(untagged)]
     Batch(BatchLine),
     #[serde(untagged)]
     Office(OfficeLine),
@@ -205,6 +209,15 @@ impl Line {
         Some(match event {
             Event::Opened => Self::Opened,
             Event::Queued { id, amount, fee } => Self::Queued { id: Id(id), amount, fee },
+            Event::Rejected { id, reason: Rejection::Cancelled } => {
+                Self::Stall(StallLine::Cancelled { id: Id(id) })
+            }
+            Event::Accepted { hash, amount, memo, collect_by_ms } => {
+                Self::Stall(StallLine::accepted(hash, amount, memo, collect_by_ms))
+            }
+            Event::Missed { hash, amount, memo } => {
+                Self::Stall(StallLine::Missed { hash, amount, memo })
+            }
             Event::Rejected { id, reason } => {
                 Self::Rejected { id: Id(id), reason: reason.to_string() }
             }
@@ -267,7 +280,7 @@ impl Line {
     }
 }
 
-fn with_memo(amount: String, memo: &str) -> String {
+pub fn with_memo(amount: String, memo: &str) -> String {
     if memo.is_empty() { amount } else { format!("{amount} {}", quoted(memo)) }
 }
 
@@ -368,6 +381,7 @@ impl Line {
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
             Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),
+            Self::Stall(line) => line.write(currency, f),
             Self::Batch(line) => line.write(currency, f),
             Self::Office(line) => line.write(currency, f),
             Self::Balance(holdings) => write_balance(holdings, currency, f),
@@ -386,6 +400,7 @@ fn write_balance(
     let others = [
         (holdings.sending, "on its way out"),
         (holdings.pending, "pending"),
+        (holdings.accepted, "accepted, and yet to be collected"),
         (holdings.withdrawing, "being withdrawn"),
         (holdings.closing.saturating_sub(holdings.stuck), "waiting for the close"),
         (holdings.stuck, "stuck until the old channel's relay closes it or gives its true state"),

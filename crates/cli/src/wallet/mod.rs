@@ -17,6 +17,7 @@ mod options;
 mod pay;
 mod printer;
 mod serving;
+mod stall;
 mod upkeep;
 
 use std::io::{self, Read};
@@ -84,6 +85,14 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
     };
     let store = || open_store().inspect(warn_if_read_only);
     let phone = |budget| open_phone(common).map(|it| online(it, budget, printer)).map_err(explain);
+    let with_phone = async || {
+        let budget = command.budget().expect("all other commands move money");
+        let input = input_of(command)?;
+        match Door::find(path) {
+            Some(door) => serving::forward(&door, &open_store()?, input, budget, printer),
+            None => move_money(phone(budget)?, command, &input).await,
+        }
+    };
     match command {
         Command::New(options) => making::new(common, options, printer).await,
         Command::Words => offline::words(&store()?, printer),
@@ -117,14 +126,18 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Serve(options) => serving::serve(common, options, printer).await.map_err(explain),
         Command::Token(command) => office::token(&open_store()?, command, printer),
         Command::Webhook(command) => office::webhook(&open_store()?, command, printer),
-        _ => {
-            let budget = command.budget().expect("all other commands move money");
-            let input = input_of(command)?;
-            match Door::find(path) {
-                Some(door) => serving::forward(&door, &open_store()?, input, budget, printer),
-                None => move_money(phone(budget)?, command, &input).await,
+        Command::Accepted => stall::list_accepted(&store()?, printer),
+        // The picture is written here, as a daemon has another folder.
+        Command::Ticket(ticket) => {
+            let store = store()?;
+            if !ticket.needs_coverage(&store) {
+                return ticket.show(&store, printer);
             }
+            drop(store);
+            with_phone().await?;
+            ticket.show(&open_store()?, printer)
         }
+        _ => with_phone().await,
     }
 }
 
@@ -134,6 +147,9 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
     let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
         Command::PayBatch(options) => batch::pay(online, input, options).await,
+        Command::Cancel(options) => stall::cancel(online, options).await,
+        Command::Ticket(ticket) => ticket.fetch(online).await,
+        Command::Accept(accept) => accept.run(online, input),
         Command::Sync { stay, .. } => sync(online, *stay).await,
         Command::Deposit { faucet, id, .. } => {
             chain::deposit(online, printer.worth_if_any(faucet)?, *id).await
@@ -157,6 +173,8 @@ fn input_of(command: &Command) -> anyhow::Result<String> {
             let text = if invoice == "-" { read_input("the invoice")? } else { invoice.clone() };
             Ok(text.parse::<PaymentRequest>().map(|_| text)?)
         }
+        Command::Accept(stall::Accept { code, .. }) if code == "-" => read_input("the code"),
+        Command::Accept(stall::Accept { code, .. }) => Ok(code.clone()),
         Command::PayBatch(options) => options.read_file(),
         _ => Ok(String::new()),
     }

@@ -47,7 +47,11 @@ impl Payments {
             | Event::Delivered { id, .. }
             | Event::Refunded { id, .. } => Some(id),
             Event::Elsewhere { id, .. } => id,
-            Event::Pending { .. } | Event::Received { .. } | Event::Lapsed { .. } => None,
+            Event::Accepted { .. }
+            | Event::Missed { .. }
+            | Event::Pending { .. }
+            | Event::Received { .. }
+            | Event::Lapsed { .. } => None,
             _ => return true,
         };
         matches!(self, Self::All) || matches!(self, Self::One(own) if id == Some(own))

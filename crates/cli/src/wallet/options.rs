@@ -9,13 +9,13 @@ use clap::error::ErrorKind;
 use clap::{Arg, Args, Subcommand, value_parser};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
-use tallyfern_wallet::{Life, Span, WakeToken};
+use tallyfern_wallet::{Life, Span, WakeToken, Wishes};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::currency::TypedAmount;
 
 use super::keys::Keys;
 use super::upkeep::wake_token;
-use super::{batch, office, serving};
+use super::{batch, office, serving, stall};
 use crate::arguments::{amount, relay};
 use crate::up::DEFAULT_DATA_DIR;
 
@@ -131,6 +131,15 @@ pub enum Command {
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
+    /// Call off a payment that its relay has not saved yet.
+    Cancel(stall::Cancel),
+    /// Show the proof that a payment is held, which its payee can check with no coverage.
+    Ticket(stall::Ticket),
+    /// Check a buyer's ticket with no coverage, and count it once. Give the goods only if it succeeds.
+    Accept(stall::Accept),
+    /// List the accepted payments that have yet to be collected, the most urgent first.
+    #[command(after_help = "Example:\n  tallyfern wallet accepted")]
+    Accepted,
     /// Pay each row of a CSV file once. All rows and the total are checked first.
     PayBatch(batch::Options),
     /// Stay online, with an HTTP interface for your programs. The other commands then go through it.
@@ -268,6 +277,9 @@ impl Command {
         match self {
             Self::Pay(Pay { budget, quote: false, .. })
             | Self::PayBatch(batch::Options { budget, .. })
+            | Self::Cancel(stall::Cancel { budget, .. })
+            | Self::Ticket(stall::Ticket { budget, .. })
+            | Self::Accept(stall::Accept { budget, .. })
             | Self::Sync { budget, .. }
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }
@@ -368,6 +380,14 @@ pub struct Pay {
     /// Instead of that, the blocks until it expires. The payee cannot collect in the last 1,200.
     #[arg(long, value_name = "BLOCKS", conflicts_with = "collect_within")]
     expiry: Option<u32>,
+    /// Give it up if it cannot leave the outbox in this time [default: 1d]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    send_within: Option<Span>,
+    // Off, as a buyer may lose coverage before it knows that it needs the ticket. It saves the relay
+    // a signature, and 150 bytes: use it in scripts that pay many (journal 2800).
+    /// Do not fetch its ticket. `ticket` can still do that, with coverage.
+    #[arg(long)]
+    no_ticket: bool,
     // Off, as the payment then waits for a sync. It answers without waiting for coverage: use it
     // where there is none. The gain was not measured; journal 287 kills it at random times.
     /// Only put it in the outbox.
@@ -383,6 +403,10 @@ pub struct Pay {
 }
 
 impl Pay {
+    pub fn wishes(&self) -> Wishes {
+        Wishes { ticket: !self.no_ticket, send_within: self.send_within.map(Span::duration) }
+    }
+
     pub fn life(&self) -> Life {
         let asked = self.collect_within.map(Life::CollectWithin).or(self.expiry.map(Life::Blocks));
         asked.unwrap_or_default()

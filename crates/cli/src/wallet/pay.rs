@@ -39,7 +39,8 @@ pub async fn pay(
         online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
     let expiry = lifetime.expiry();
-    let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
+    let sent =
+        online.phone.pay_with(Order { id, invoice, amount, memo, expiry }, options.wishes())?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
         let status = PaymentStatus::from(sent.stage).name();
@@ -53,7 +54,11 @@ pub async fn pay(
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
     }
     mention_update(&online.phone, online.printer);
-    match online.phone.sent(id)?.map(|sent| sent.stage) {
+    let sent = online.phone.sent(id)?;
+    if sent.as_ref().is_some_and(|it| it.is_being_called_off()) {
+        bail!("the payment is being called off; sync to learn whether that came in time");
+    }
+    match sent.map(|sent| sent.stage) {
         Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
         Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
         Some(OutgoingStage::Refunded { .. }) => bail!(

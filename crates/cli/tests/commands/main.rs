@@ -21,6 +21,7 @@ mod installing;
 mod keys;
 mod leaving;
 mod logs;
+mod market;
 mod marks;
 mod month;
 mod names;

@@ -7,6 +7,7 @@ mod listener;
 mod paying;
 mod reading;
 mod selling;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,7 +44,8 @@ use crate::{Caller, Refusal, tokens};
 struct Document;
 
 fn routes() -> (Router<Desk>, openapi::OpenApi) {
-    let parts = [reading::routes(), selling::routes(), paying::routes(), chain::routes()];
+    let parts =
+        [reading::routes(), selling::routes(), paying::routes(), stall::routes(), chain::routes()];
     let start = OpenApiRouter::with_openapi(Document::openapi());
     let (router, mut document) =
         parts.into_iter().fold(start, OpenApiRouter::merge).split_for_parts();

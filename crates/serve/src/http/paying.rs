@@ -66,7 +66,7 @@ async fn quote(
     quote.await.map(Json)
 }
 
-async fn payment(desk: &Desk, key: Key, wait: Wait) -> Result<Payment, Refusal> {
+pub(super) async fn payment(desk: &Desk, key: Key, wait: Wait) -> Result<Payment, Refusal> {
     let look = move |office: &Office, store: &_| payments::get(office, store, &key);
     desk.read_until(wait.into(), look, |it| it.status != Status::Queued).await
 }

@@ -120,6 +120,8 @@ pub struct Balance {
     sending: Units,
     /// Being collected.
     pending: Units,
+    /// Taken on tickets, and yet to arrive.
+    accepted: Units,
     withdrawing: Units,
     /// What closed channels have yet to pay out.
     closing: Units,
@@ -137,6 +139,7 @@ impl Balance {
             spendable: Units(it.spendable),
             sending: Units(it.sending),
             pending: Units(it.pending),
+            accepted: Units(it.accepted),
             withdrawing: Units(it.withdrawing),
             closing: Units(it.closing),
             on_chain: Units(it.on_chain),

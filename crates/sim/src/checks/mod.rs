@@ -10,6 +10,7 @@ mod payments;
 mod relay_books;
 mod reorgs;
 mod reveals;
+mod stall;
 mod summonses;
 mod tokens;
 mod wiretap;
@@ -44,6 +45,7 @@ impl World {
         self.check_violations(&mut findings);
         let payments = self.payments();
         self.check_payments(&payments, &mut findings);
+        self.check_stalls(&payments, &mut findings);
         self.check_closes(&payments, &mut findings);
         self.check_summonses(&mut findings);
         self.check_money(&payments, &mut findings);

@@ -10,6 +10,7 @@ use tallyfern_net::Event as LinkEvent;
 use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output, Setup, Wallet};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
 
 use crate::{Dial, Env, Input, Party, PhoneStore};
@@ -137,6 +138,20 @@ impl Phone {
             }
             _ => {}
         }
+    }
+
+    pub(crate) fn accept(
+        &mut self,
+        env: &mut Env,
+        ticket: &PaymentTicket,
+        least: Option<wallet::Span>,
+    ) -> Result<wallet::Accepted, wallet::AcceptError> {
+        let (store, now_ms) = (&env.phone_stores[self.number], self.epoch_ms + env.now_ms());
+        let answer =
+            self.wallet.accept(now_ms, ticket, least, |hash| Ok(has_received(store, hash)));
+        env.trace(self.me(), format_args!("is shown a ticket: {answer:?}"));
+        self.turn(env);
+        answer
     }
 
     fn count_frame(&mut self) {

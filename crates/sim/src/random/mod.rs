@@ -6,6 +6,7 @@ mod groups;
 mod lives;
 mod mix;
 mod reorgs;
+mod stall;
 mod users;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tallyfern_wallet::Event;
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::phone::Rejection;
 
 use crate::{Finding, World};
 use ambush::Ambush;
@@ -146,6 +148,10 @@ impl Run {
         let events = history.events.iter().filter_map(|event| match event.what {
             Event::Delivered { .. } => Some("payments delivered"),
             Event::Refunded { .. } => Some("payments refunded"),
+            Event::Rejected { reason: Rejection::Cancelled | Rejection::Unsent, .. } => {
+                Some("payments called off")
+            }
+            Event::Missed { .. } => Some("tickets missed"),
             Event::Rejected { .. } => Some("payments rejected"),
             Event::Lapsed { .. } => Some("claims that lapsed"),
             Event::Spliced { .. } => Some("splices"),

@@ -6,6 +6,7 @@ mod groups;
 mod lives;
 mod phones;
 mod reorgs;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -48,6 +48,7 @@ mod stalls;
 mod stuck_wallets;
 mod swept_states;
 mod talk;
+mod tickets;
 mod tools;
 mod towers;
 mod trunks;

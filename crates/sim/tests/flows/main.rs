@@ -31,6 +31,7 @@ mod reorgs;
 mod rollbacks;
 mod round_trips;
 mod slow_links;
+mod stall;
 mod summons;
 mod takeovers;
 mod waits;

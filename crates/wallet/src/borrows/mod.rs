@@ -6,6 +6,7 @@ tallyfern_borrows::lent_parts!();
 /// The type of each field of `Parts`.
 #[rustfmt::skip]
 macro_rules! part {
+    (accepted) => { crate::parts::payee::accepted::AcceptedPayments };
     (attempts) => { crate::parts::link::attempts::Attempts };
     (backup_fetch) => { crate::parts::recovery::backup_fetch::BackupFetch };
     (backup_starts) => { crate::parts::recovery::backup_starts::StoredBackupStarts };

@@ -281,7 +281,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, funds, last_height, numbers, offered_early, ownership, recovery, relays,
         towers, unburied, unopened, visits, waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, silences, wake_token;
     calls acknowledging, claims, reading;
 }
 
@@ -451,6 +451,29 @@ handler! {
 }
 
 handler! {
+    accepting: AcceptingHandler;
+    changes accepted;
+    reads chain, channels, diary, directory, funds, incoming, last_height, link, outgoing,
+        ownership, recovery, relays, silences, towers;
+    calls heights;
+}
+
+handler! {
+    cancelling: CancellingHandler;
+    changes outgoing;
+    reads channels, funds, link, ownership, relays, unburied, visits, wake_token;
+    calls conversation;
+}
+
+handler! {
+    ticketing: TicketingHandler;
+    changes link, outgoing;
+    reads backup_fetch, chain, channels, directory, funds, incoming, last_height, link_history,
+        ownership, recovery, relays, silences, towers, unburied, visits, wake_token;
+    calls conversation, payments, speed;
+}
+
+handler! {
     waking: WakingHandler;
     changes link, wake_token;
     reads channels, funds, ownership, relays, unburied, visits;
@@ -524,6 +547,9 @@ impl Parts {
     overruling!(pub);
     presigning!(pub);
     updating!(pub);
+    accepting!(pub);
+    cancelling!(pub);
+    ticketing!(pub);
     waking!(pub);
     watching!(pub);
     writing!(pub);

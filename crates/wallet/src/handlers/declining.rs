@@ -53,7 +53,13 @@ impl DecliningHandler<'_> {
             // No channel lists these, so any reorg may have taken one back.
             let has_kept = !self.channels.homes().any(Home::was_undone)
                 && (is_just_kept || is_stored(&kept_key(&hash))?);
-            if has_kept || self.incoming.finished().any(is_received) || is_stored(&hash)? {
+            let face = self.link.session().and_then(|it| it.inbox.face(&hash));
+            let displaces = face.is_some_and(|it| self.accepted.is_displaced_by(it));
+            if displaces
+                || has_kept
+                || self.incoming.finished().any(is_received)
+                || is_stored(&hash)?
+            {
                 self.acknowledging().decline_repeat(hash);
             }
         }

@@ -1,11 +1,13 @@
 //! The steps that span several parts. `borrows` lists the parts that each may change.
 
 mod abandoning;
+mod accepting;
 mod acknowledging;
 mod announcing;
 mod asking;
 mod attesting;
 mod bequeathing;
+mod cancelling;
 mod choosing;
 mod claiming;
 mod closing;
@@ -38,6 +40,7 @@ mod restoring;
 mod scanning;
 mod spending;
 mod suspecting;
+mod ticketing;
 mod unlocking;
 mod updating;
 mod visiting;

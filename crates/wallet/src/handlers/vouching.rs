@@ -20,6 +20,10 @@ impl VouchingHandler<'_> {
 
     /// Once the relay has the phone's signature, its backup no longer shows the returned holds.
     pub fn say_step(&mut self, step: Step) {
+        // The step may be the one that would save these.
+        for hash in self.outgoing.select(|it| it.is_being_called_off() && it.outcome.is_none()) {
+            self.link.talk().say_wrapped(&ToRelay::CallOff(hash));
+        }
         let signed = self.channels.home.as_ref().filter(|_| step.commitment.is_some());
         if let Some((home, changes)) =
             signed.and_then(|it| Some((it, it.channel.pending_changes()?)))

@@ -39,6 +39,7 @@ use crate::parts::link::waking::StoredWakeToken;
 use crate::parts::numbers::Numbers;
 use crate::parts::ownership::Ownership;
 use crate::parts::payee::IncomingPayments;
+use crate::parts::payee::accepted::AcceptedPayments;
 use crate::parts::payee::unopened::Unopened;
 use crate::parts::payer::OutgoingPayments;
 use crate::parts::payer::early::{OfferedEarly, StoredLastHeight};
@@ -81,6 +82,7 @@ pub(crate) struct Parts {
     pub backup_starts: StoredBackupStarts,
     pub wake_token: StoredWakeToken,
     pub profile: StoredProfile,
+    pub accepted: AcceptedPayments,
     pub last_height: StoredLastHeight,
     pub reserved_attempts: ReservedAttempts,
 

@@ -8,8 +8,8 @@ use tallyfern_chain::ChainError;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
-use super::KeyKind;
-use crate::{CloseError, FundsError, HandoverError, OpenError, PayError, ReadOnly};
+use super::{KeyKind, NoTicket, PaymentStatus};
+use crate::{AcceptError, CloseError, FundsError, HandoverError, OpenError, PayError, ReadOnly};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -49,6 +49,14 @@ pub enum Error {
     Keystore(std::io::Error),
     #[error("the old phone belongs to another network than this one")]
     OtherNetwork,
+    #[error("this wallet has no payment with the id {0}")]
+    UnknownPayment(u64),
+    #[error("the payment is {}, so it cannot be cancelled. Only its payee can give it back", .0.name())]
+    TooLateToCancel(PaymentStatus),
+    #[error(transparent)]
+    NoTicket(#[from] NoTicket),
+    #[error(transparent)]
+    Accept(#[from] AcceptError),
     #[error(transparent)]
     ReadOnly(#[from] ReadOnly),
     #[error(transparent)]
@@ -70,6 +78,7 @@ impl Error {
     pub fn read_only(&self) -> Option<ReadOnly> {
         match *self {
             Self::ReadOnly(cause)
+            | Self::Accept(AcceptError::ReadOnly(cause))
             | Self::Handover(HandoverError::ReadOnly(cause))
             | Self::Open(OpenError::ReadOnly(cause))
             | Self::Pay(PayError::ReadOnly(cause))

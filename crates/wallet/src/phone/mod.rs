@@ -14,6 +14,7 @@ mod qr;
 mod queueing;
 mod radio;
 mod retelling;
+mod stall;
 mod standstill;
 mod store;
 mod summary;
@@ -45,6 +46,7 @@ pub use keystore::{FolderKeystore, Keystore};
 pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
+pub use stall::{Cancellation, NoTicket};
 pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
 pub use summary::{PaymentStatus, PaymentSummary};
 
@@ -236,11 +238,7 @@ impl Phone {
     /// Stores the payment in the outbox, with or without coverage, and returns it as it stands.
     /// An order whose id was used before, however long ago, pays nothing more.
     pub fn pay(&mut self, order: Order) -> Result<Outgoing, Error> {
-        let id = order.id;
-        self.queue(vec![order])?;
-        self.store_queued()?;
-        let lost = || self.store.error(Problem::Damaged("a payment cannot be found".into()));
-        self.sent(id)?.ok_or_else(lost)
+        self.pay_with(order, crate::Wishes::default())
     }
 
     /// The payment that was ordered under `id`.

@@ -21,7 +21,12 @@ impl Qr {
     }
 
     pub fn of_heir(heir: Heir) -> Self {
-        Self::of_text(&heir.to_string().to_ascii_uppercase())
+        Self::of_code(&heir)
+    }
+
+    /// For a bech32 code, such as a ticket. Upper case takes fewer modules.
+    pub fn of_code(code: &impl ToString) -> Self {
+        Self::of_text(&code.to_string().to_ascii_uppercase())
     }
 
     fn of_text(text: &str) -> Self {

@@ -1,5 +1,6 @@
 //! A wallet's payments and money as a user is shown them.
 
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::Entry;
@@ -7,6 +8,8 @@ use crate::io::Event;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::payment::{Direction, Payment};
+
+const CALLED_OFF: &str = "the next sync calls it off, unless its relay had saved it already";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
@@ -19,6 +22,7 @@ pub enum PaymentStatus {
     Received,
     Lapsed,
     Elsewhere,
+    Cancelled,
 }
 
 impl PaymentStatus {
@@ -34,6 +38,7 @@ impl From<OutgoingStage> for PaymentStatus {
             OutgoingStage::Saved => Self::Saved,
             OutgoingStage::Delivered { .. } => Self::Delivered,
             OutgoingStage::Refunded { .. } => Self::Refunded,
+            OutgoingStage::Rejected(Rejection::Cancelled) => Self::Cancelled,
             OutgoingStage::Rejected(_) => Self::Rejected,
             OutgoingStage::Elsewhere => Self::Elsewhere,
         }
@@ -96,7 +101,7 @@ pub struct PaymentSummary {
     /// What it adds to [`Holdings::total`].
     pub change: i64,
     pub memo: String,
-    /// Why it was rejected.
+    /// Why it was rejected, or that it is being called off.
     pub reason: Option<String>,
 }
 
@@ -108,6 +113,7 @@ impl From<Entry> for PaymentSummary {
                 let (fee, reason) = match sent.stage {
                     OutgoingStage::Rejected(reason) => (0, Some(reason.to_string())),
                     OutgoingStage::Refunded { .. } => (0, None),
+                    _ if sent.is_being_called_off() => (sent.fee, Some(CALLED_OFF.into())),
                     _ => (sent.fee, None),
                 };
                 (sent.stage.into(), sent.face, fee, sent.memo, reason)

@@ -9,7 +9,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayEntry;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS, MAX_MEMO_BYTES};
-use tallyfern_wire::payment::Face;
+use tallyfern_wire::payment::{Face, Note};
 use tallyfern_wire::phone::Ending;
 use tallyfern_wire::{Amount, Height, PaymentHash, RefundToken, StateNumber, Tag, codec};
 
@@ -146,7 +146,10 @@ impl<'a> PaymentsQuery<'a> {
     /// The queued payments that the balance covers, beside those `offered` already.
     pub fn offerable(&self, home: &Home, offered: &BTreeSet<PaymentHash>) -> Vec<PaymentHash> {
         let unproposed = |sent: &Outgoing| {
-            self.channels.is_unsigned(sent) && sent.outcome.is_none() && sent.line == home.line
+            self.channels.is_unsigned(sent)
+                && sent.outcome.is_none()
+                && sent.line == home.line
+                && !sent.is_being_called_off()
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =
             self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));
@@ -163,6 +166,11 @@ impl<'a> PaymentsQuery<'a> {
             |hash: &PaymentHash| funds.checked_sub(total(hash)).map(|left| funds = left).is_some();
         let room = self.link.most_offers(home).saturating_sub(offered.len());
         waiting.into_iter().take(room).take_while(affordable).collect()
+    }
+
+    pub fn note_of(&self, sent: &Outgoing) -> Note {
+        let refund_hash = self.refund_token(&sent.face.hash).hash();
+        Note { refund_hash, memo: sent.memo.clone(), slip: sent.purchase.slip.clone() }
     }
 
     pub fn refund_token(&self, hash: &PaymentHash) -> RefundToken {

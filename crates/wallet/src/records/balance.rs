@@ -11,6 +11,8 @@ pub struct Holdings {
     pub spendable: Amount,
     pub sending: Amount,
     pub pending: Amount,
+    /// Taken on tickets, and yet to arrive. It is no part of the total.
+    pub accepted: Amount,
     pub withdrawing: Amount,
     pub closing: Amount,
     /// The part of `closing` that waits for a relay to close a channel from before a restore.

@@ -23,8 +23,12 @@ impl Span {
     }
 
     /// Rounded down.
-    fn of_blocks(blocks: Height, block_ms: u64) -> Self {
+    pub(crate) fn of_blocks(blocks: Height, block_ms: u64) -> Self {
         Self(u64::from(blocks).saturating_mul(block_ms) / 1000)
+    }
+
+    pub fn duration(self) -> std::time::Duration {
+        std::time::Duration::from_secs(self.0)
     }
 
     pub fn seconds(self) -> u64 {

@@ -1,11 +1,13 @@
 //! The values that the wallet stores and shows. They know nothing of its parts.
 
+pub(crate) mod accepted;
 pub(crate) mod address;
 pub(crate) mod balance;
 pub(crate) mod coins;
 pub(crate) mod cover;
 pub(crate) mod custody;
 pub(crate) mod evidence;
+pub(crate) mod handling;
 pub(crate) mod home;
 pub(crate) mod ids;
 pub(crate) mod incoming;

@@ -5,11 +5,13 @@ use tallyfern_wire::backup::PAYEE_MARK_BYTES;
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
 use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber, upgrade};
 
 use crate::invariants::{Broken, holds};
+use crate::records::handling::Handling;
 use crate::records::home::Line;
 use crate::records::purchase::Purchase;
 
@@ -43,6 +45,8 @@ pub struct Outgoing {
     pub(crate) back_from: Option<StateNumber>,
     #[serde(with = "upgrade::added")]
     pub purchase: Purchase,
+    #[serde(with = "upgrade::added")]
+    pub(crate) handling: Handling,
 }
 
 /// The first two are stored as the two cases of an `Option` once were.
@@ -97,6 +101,20 @@ impl Outgoing {
     /// What the payment takes from the balance.
     pub fn total(&self) -> Amount {
         self.face.amount + self.fee
+    }
+
+    /// What its payer shows its payee, if it was wished for and has come.
+    pub fn ticket(&self) -> Option<PaymentTicket> {
+        self.handling.ticket().cloned()
+    }
+
+    pub(crate) fn is_queued(&self) -> bool {
+        self.stage == OutgoingStage::Queued
+    }
+
+    /// It is offered no more, and ends unpaid unless its relay has saved it.
+    pub fn is_being_called_off(&self) -> bool {
+        self.is_queued() && self.handling.called_off().is_some()
     }
 
     /// `None` if the wallet cannot tell.

@@ -34,7 +34,7 @@ impl Payment {
 }
 
 /// It ended with no verdict, and this wallet has its money, if only from a penalty.
-fn is_paid(got: &Incoming) -> bool {
+pub(crate) fn is_paid(got: &Incoming) -> bool {
     got.stage == IncomingStage::Elsewhere && got.settled && got.guarded
 }
 

@@ -121,9 +121,14 @@ impl Wallet {
             }
             // An earlier relay has no say on the current channel.
             _ if self.parts.conversation().is_visiting() => {}
-            ToPhone::Features(features) => self.parts.link.talk().waking.on_features(features),
+            ToPhone::Features(features) => {
+                self.parts.link.talk().waking.on_features(features);
+                self.parts.link.talk().promises.on_features(features);
+            }
             ToPhone::WakeTokenStored => self.parts.waking().on_wake_token_stored(),
-            ToPhone::Promise(..) => {}
+            ToPhone::Promise(hash, promise) => {
+                _ = self.parts.ticketing().on_promise(hash, *promise)
+            }
             ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {
                 self.parts.greeting().on_last_revoked(state, secret)

@@ -5,6 +5,7 @@ mod frames;
 mod orders;
 mod progress;
 mod questions;
+mod stall;
 mod status;
 mod storing;
 
@@ -81,6 +82,7 @@ impl Wallet {
 
     pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
         self.parts.context.set_time(now_ms);
+        self.parts.cancelling().expire_outbox();
         if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
             self.parts.funding().finish_splice();
             // A wallet that hands over in this turn does not advance, and its heir inherits the debt.
@@ -95,6 +97,7 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             self.parts.redialling().fall_silent();
         }
+        self.parts.accepting().follow_accepted();
         let is_unsaved = self.parts.is_unsaved();
         self.parts.noting().note_in_diary(is_unsaved);
         let mut turn = self.parts.effects.take_turn();
@@ -145,6 +148,7 @@ impl Wallet {
         self.parts.opening().apply_for_channel();
         self.parts.announcing().announce_move();
         self.parts.waking().leave_wake_token();
+        self.parts.ticketing().ask_for_promises();
         self.parts.funding().ask_to_leave();
         self.parts.inquiring().ask_for_news();
 

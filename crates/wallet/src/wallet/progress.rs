@@ -126,6 +126,7 @@ impl Wallet {
             && !self.has_diary_work()
             && self.parts.conversation().owed_wake_token().is_none()
             && !can_leave
+            && !self.awaits_tickets()
             && self.parts.funds.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
             && !self.has_funding_work()
             && !self.parts.channels.has_channel_work()

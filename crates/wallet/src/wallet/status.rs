@@ -237,6 +237,7 @@ impl Wallet {
             closing,
             stuck,
             on_chain,
+            accepted: self.accepted_amount(),
             exit_height: self.parts.channels.exit_height(),
         };
         (holdings, if self.parts.ownership.read_only().is_some() { 0 } else { apart })

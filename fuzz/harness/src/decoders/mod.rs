@@ -73,6 +73,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     custody::mark,
     wrapped,
     text::secrets,
+    text::ticket,
 ];
 
 pub fn decode(input: &[u8]) {

@@ -7,12 +7,14 @@ use bitcoin::bech32::{self, Bech32m, Hrp};
 use tallyfern_deploy::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
 use tallyfern_wallet::phone::{Address, Qr, Words};
-use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::payment::ticket::{PaymentTicket, TicketTerms};
+use tallyfern_wire::payment::{Note, PaymentSecret};
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::secrets::{MAX_LINK_KEYS, ServerSecrets};
-use tallyfern_wire::{PaymentHash, Reference, Tag, codec};
+use tallyfern_wire::{PaymentHash, Reference, RefundToken, Tag, codec};
 use tempfile::NamedTempFile;
 
 use super::spoiled;
@@ -91,6 +93,18 @@ pub fn invoice(dice: &mut Dice) -> Option<()> {
         bech32::encode::<Bech32m>(Hrp::parse_unchecked("tally"), &payload).ok()?
     };
     assert_eq!(text.parse::<Invoice>().ok()?.payee, valid.payee, "a changed invoice is taken");
+    Some(())
+}
+
+/// Sealed to its reader, with terms that no relay has signed.
+pub fn ticket(dice: &mut Dice) -> Option<()> {
+    let terms: TicketTerms = codec::decode_padded(&spoiled(vec![0; 120], dice)).ok()?;
+    let secret = PaymentSecret::for_payer(&DhKey::new(terms.ephemeral), &KEYS.invoices[0].payee)?;
+    let note = Note::new(RefundToken([1; 32]).hash(), "é".repeat(dice.below(100)));
+    let code = PaymentTicket::seal(&secret, &terms, &note).to_string();
+    let ticket: PaymentTicket =
+        reread(&if dice.one_in(2) { spoiled(code, dice) } else { code.into() })?;
+    assert!(ticket.check(&Who::Phone(0).seed(), &DIRECTORY).is_err(), "a made-up ticket is taken");
     Some(())
 }
 

@@ -5,7 +5,7 @@ mod early;
 use tallyfern_channel::State;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::limits::MAX_BATCH;
-use tallyfern_wire::payment::{Note, Notice};
+use tallyfern_wire::payment::Notice;
 use tallyfern_wire::phone::{Offer, Rejection, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, StateNumber, codec};
 
@@ -106,7 +106,7 @@ impl OfferingHandler<'_> {
         height: Height,
         lookups: &Lookups,
     ) -> Result<Offer, Rejection> {
-        let refund_hash = self.payments().refund_token(&hash).hash();
+        let note = self.payments().note_of(self.outgoing.get(&hash).ok_or(Rejection::Lapsed)?);
         let home = self.channels.usable_home().expect("it trades");
         let offered_in = (home.index, home.channel.newest_state().number);
         let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing()));
@@ -120,8 +120,7 @@ impl OfferingHandler<'_> {
         let (payee_relay, bucket) = lookups.find(&payee);
         self.outgoing.note_payees_relay(&hash, payee_relay);
         let sent = self.outgoing.fix_expiry(&hash, height);
-        let (face, fee, slip) = (sent.face, sent.fee, sent.purchase.slip.clone());
-        let note = Note { refund_hash, memo: sent.memo.clone(), slip };
+        let (face, fee) = (sent.face, sent.fee);
         let mut words = codec::encode(&(sent.id, &sent.memo, PayeeMark::of(&payee)));
         words.extend(sent.purchase.brief().iter().flat_map(codec::encode));
         let sealed =

@@ -253,6 +253,7 @@ impl Begun {
         Some(Outgoing {
             id,
             payee: None,
+            handling: Default::default(),
             face,
             fee,
             memo: memo.clone(),

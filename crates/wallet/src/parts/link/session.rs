@@ -14,6 +14,7 @@ use crate::parts::payee::answers::ClaimAnswers;
 use crate::parts::payee::inbox::Inbox;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::Offers;
+use crate::parts::payer::promises::Promises;
 
 /// Each stage allows all that those before it do.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     /// The relay may have news later that this session cannot have acknowledged.
     expects_news: bool,
     pub offers: Offers,
+    pub promises: Promises,
     pub lookups: Lookups,
     pub inbox: Inbox,
     pub answers: ClaimAnswers,

@@ -2,6 +2,7 @@
 //!
 //! A step that the user is to be shown gives its event, so that no stage changes in silence.
 
+pub(crate) mod accepted;
 pub(crate) mod answers;
 pub(crate) mod inbox;
 pub(crate) mod unopened;

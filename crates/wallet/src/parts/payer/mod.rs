@@ -6,6 +6,7 @@ pub(crate) mod early;
 pub(crate) mod lookups;
 pub(crate) mod offers;
 pub(crate) mod pace;
+pub(crate) mod promises;
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
@@ -15,6 +16,7 @@ use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::forwarding::{Bucket, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::Face;
+use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber};
 
@@ -22,6 +24,7 @@ use crate::effects::Effects;
 use crate::invariants::{Broken, holds};
 use crate::io::Event;
 use crate::parts::book::Book;
+use crate::records::handling::Handling;
 use crate::records::home::Line;
 use crate::records::outgoing::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
 use crate::records::payment::{Direction, Payment};
@@ -57,6 +60,7 @@ impl Terms {
             returned_after: None,
             safe: false,
             back_from: None,
+            handling: Handling::default(),
         }
     }
 }
@@ -99,6 +103,15 @@ impl OutgoingPayments {
         Event::Queued { id, amount: face.amount, fee }
     }
 
+    /// Changes what is to be done with the payments that pass `test`.
+    pub fn handle(&mut self, test: impl Fn(&Outgoing) -> bool, change: impl Fn(&mut Handling)) {
+        self.select(test).iter().for_each(|hash| change(&mut self.selected(hash).handling));
+    }
+
+    pub fn keep_ticket(&mut self, hash: &PaymentHash, ticket: PaymentTicket) {
+        self.selected(hash).handling.keep_ticket(ticket);
+    }
+
     /// For an offer that is made at `height`.
     pub fn fix_expiry(&mut self, hash: &PaymentHash, height: Height) -> &Outgoing {
         let sent = self.selected(hash);
@@ -129,6 +142,7 @@ impl OutgoingPayments {
     #[must_use]
     pub fn reject(&mut self, hash: &PaymentHash, reason: Rejection) -> Option<Event> {
         let sent = self.0.edit(hash)?;
+        let reason = sent.handling.called_off().unwrap_or(reason);
         sent.stage = OutgoingStage::Rejected(reason);
         let id = sent.id;
         self.0.finish(hash);

@@ -258,6 +258,7 @@ fn a_writer_starts_only_once_all_that_it_reads_is_in_the_synced_file() {
 pub(super) fn saved(number: u8, id: u64, amount: u8) -> Turn {
     let face = Face { hash: PaymentHash([amount; 32]), amount: amount.into(), expiry: 900 };
     let sent = Outgoing {
+        handling: Default::default(),
         purchase: Default::default(),
         id,
         payee: None,

@@ -1,0 +1,70 @@
+//! A sale with little coverage: cancelling, tickets and accepting.
+
+use tallyfern_wallet::Span;
+use tallyfern_wallet::phone::{Cancellation, Error, Qr};
+
+use crate::error::WalletError;
+use crate::wallet::Wallet;
+
+/// The proof that a payment is held. Only its payee can read it.
+#[derive(uniffi::Record)]
+pub struct Ticket {
+    code: String,
+    /// Its QR code, as a PNG file.
+    qr_png: Vec<u8>,
+}
+
+/// A payment that is held for this wallet. `Received` follows, or else `Missed`.
+#[derive(uniffi::Record)]
+pub struct AcceptedPayment {
+    hash: String,
+    reference: String,
+    amount: u64,
+    /// Text from a stranger.
+    memo: String,
+    /// Sync before this Unix time.
+    collect_by_ms: u64,
+}
+
+impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
+    fn from(it: &tallyfern_wallet::Accepted) -> Self {
+        let (hash, reference) = (it.face.hash.to_string(), it.face.hash.reference().to_string());
+        let (amount, memo) = (it.face.amount, it.memo.clone());
+        Self { hash, reference, amount, memo, collect_by_ms: it.collect_by_ms }
+    }
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Calls off a payment that is not saved. True if no money will move. False if its relay may have
+    /// had it: the next sync then gives `Rejected`, or `Saved` if it was too late.
+    fn cancel_payment(&self, id: u64) -> Result<bool, WalletError> {
+        Ok(self.change(|phone| phone.cancel(id))? == Cancellation::Cancelled)
+    }
+
+    /// For the payee's `accept`. The sync that saves a payment brings it. `NotReady` means that another may.
+    fn ticket(&self, id: u64) -> Result<Ticket, WalletError> {
+        let found = self.reader().ticket(id);
+        if matches!(found, Err(Error::NoTicket(cause)) if cause.may_come()) {
+            self.change(|phone| phone.want_ticket(id))?;
+        }
+        Ok(found.map(|it| Ticket { code: it.to_string(), qr_png: Qr::of_code(&it).to_png() })?)
+    }
+
+    /// Checks what a buyer shows, with no coverage, and counts it once. Hand over goods only if it succeeds,
+    /// and for the amount that it gives. Unless the second argument says otherwise, six hours must be left to collect.
+    #[uniffi::method(default(collect_within_seconds = None))]
+    fn accept(
+        &self,
+        code: String,
+        collect_within_seconds: Option<u64>,
+    ) -> Result<AcceptedPayment, WalletError> {
+        let least = collect_within_seconds.map(Span::from_seconds);
+        Ok((&self.change(|phone| phone.accept(&code, least))?).into())
+    }
+
+    /// Those that have yet to arrive, the most urgent first.
+    fn accepted(&self) -> Result<Vec<AcceptedPayment>, WalletError> {
+        Ok(self.reader().wallet()?.accepted().into_iter().map(Into::into).collect())
+    }
+}

@@ -1,0 +1,37 @@
+"""An app's calls for a sale with little coverage."""
+
+from collections.abc import Callable
+
+import pytest
+from conftest import kinds, sync_until
+from tallyfern import PaymentStatus, Wallet, WalletError
+
+
+def has_ticket(wallet: Wallet, payment: int) -> bool:
+    try:
+        return wallet.ticket(payment).qr_png.startswith(b"\x89PNG")
+    except WalletError.NotReady:
+        return False
+
+
+def test_a_ticket_counts_once_and_only_an_unsaved_payment_is_cancelled(
+    make: Callable[..., Wallet],
+) -> None:
+    buyer, trader = make("buyer", 100_000), make("trader")
+    for payment in (1, 2):
+        buyer.pay(payment, trader.request(2500, "rice").uri)
+    assert buyer.cancel_payment(2)
+    assert buyer.payment(2).status == PaymentStatus.CANCELLED
+    sync_until(buyer, lambda: has_ticket(buyer, 1))
+    with pytest.raises(WalletError.BadInput, match="is saved"):
+        buyer.cancel_payment(1)
+
+    code = buyer.ticket(1).code
+    accepted = trader.accept(code)
+    assert (accepted.amount, accepted.memo) == (2500, "rice")
+    assert (trader.accepted(), trader.balance().accepted) == ([accepted], 2500)
+    assert kinds(trader)[-1] == "ACCEPTED"
+    with pytest.raises(WalletError.BadInput, match="only once"):
+        trader.accept(code)
+    sync_until(trader, lambda: trader.balance().spendable == 2500)
+    assert trader.accepted() == []

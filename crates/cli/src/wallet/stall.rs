@@ -1,0 +1,187 @@
+//! `cancel`, `ticket` and `accept`.
+
+use std::fmt;
+
+use anyhow::Context;
+use clap::Args;
+use serde::Serialize;
+use tallyfern_wallet::phone::{Cancellation, Error, Qr, Store};
+use tallyfern_wallet::{Accepted, Span};
+use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::{Amount, PaymentHash};
+
+use super::line::{Id, Line, with_memo};
+use super::offline::draw;
+use super::online::{Online, Payments};
+use super::options::{Budget, Picture};
+use super::{Printer, history};
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  tallyfern wallet cancel 17")]
+pub struct Cancel {
+    /// The payment's id, which `pay` and `history` show.
+    id: u64,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyfern wallet ticket 17 --qr
+  tallyfern wallet ticket 17 --png ticket.png")]
+pub struct Ticket {
+    /// The payment's id, which `pay` and `history` show.
+    id: u64,
+    #[command(flatten)]
+    picture: Picture,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+#[derive(Args)]
+#[command(mut_arg("wait", |it| it.hide(true)), after_help = "Examples:
+  tallyfern wallet accept tallyticket1...
+  zbarimg --raw -q ticket.png | tallyfern wallet accept -
+  tallyfern wallet accept tallyticket1... --collect-within 20h    # no coverage until tomorrow")]
+pub struct Accept {
+    /// What the buyer shows, or - to read it from standard input.
+    pub code: String,
+    /// Refuse it unless you have this long to find coverage [default: 10,800 blocks, 6h at 2 s a block]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    collect_within: Option<Span>,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum StallLine {
+    Cancelled {
+        id: Id,
+    },
+    Cancelling {
+        id: Id,
+    },
+    Ticket {
+        id: Id,
+        ticket: String,
+        #[serde(skip)]
+        qr: Option<String>,
+    },
+    Accepted {
+        hash: PaymentHash,
+        reference: String,
+        amount: Amount,
+        memo: String,
+        collect_by: String,
+    },
+    Missed {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
+}
+
+impl StallLine {
+    pub fn accepted(hash: PaymentHash, amount: Amount, memo: String, collect_by_ms: u64) -> Self {
+        let (reference, collect_by) = (hash.reference().to_string(), history::time(collect_by_ms));
+        Self::Accepted { hash, reference, amount, memo, collect_by }
+    }
+
+    pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sale = |amount: &Amount, memo| with_memo(shown(*amount, currency), memo);
+        match self {
+            Self::Cancelled { id } => write!(f, "Payment {id} cancelled. No money moved."),
+            Self::Cancelling { id } => {
+                write!(f, "Cancelling payment {id} takes its relay's word...")
+            }
+            Self::Ticket { ticket, qr, .. } => {
+                qr.iter().try_for_each(|qr| writeln!(f, "{qr}"))?;
+                f.write_str(ticket)
+            }
+            Self::Accepted { amount, memo, collect_by, reference, .. } => write!(
+                f,
+                "Accepted {}. It is held for you until {collect_by}: sync before then. Its \
+                 reference is {reference}.",
+                sale(amount, memo)
+            ),
+            Self::Missed { hash, amount, memo } => write!(
+                f,
+                "Warning: the accepted payment of {} has not arrived, and its time is over. Its \
+                 reference is {}.",
+                sale(amount, memo),
+                hash.reference()
+            ),
+        }
+    }
+}
+
+pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyhow::Result<()> {
+    online.hear_of(Payments::One(id));
+    let was_queued = online.phone.wallet().outbox().any(|it| it == id);
+    let cancellation = online.phone.cancel(id)?;
+    online.phone.take_events().for_each(|event| online.printer.event(event));
+    if cancellation == Cancellation::Cancelled {
+        if !was_queued {
+            online.printer.line(&Line::Stall(StallLine::Cancelled { id: Id(id) }));
+        }
+        return Ok(());
+    }
+    online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id) }));
+    let cause = online.until_sent(&[id].into()).await?.err();
+    online.phone.go_offline().await;
+    anyhow::ensure!(
+        online.phone.cancel(id)? == Cancellation::Cancelled,
+        "the payment is not cancelled yet: {}. The next sync cancels it, unless its relay had saved \
+         it already",
+        cause.unwrap_or_else(|| "its channel's close has yet to decide".into())
+    );
+    Ok(())
+}
+
+impl Ticket {
+    pub fn needs_coverage(&self, store: &Store) -> bool {
+        matches!(store.ticket(self.id), Err(Error::NoTicket(cause)) if cause.may_come())
+    }
+
+    pub async fn fetch(&self, mut online: Online<'_>) -> anyhow::Result<()> {
+        // Scripts take all that this command prints for the ticket. `events` keeps the news.
+        online.hush();
+        online.phone.want_ticket(self.id)?;
+        let cause = online.until_sent(&[self.id].into()).await?.err();
+        online.phone.go_offline().await;
+        match (online.phone.store().ticket(self.id), cause) {
+            (Err(error), Some(cause)) => Err(anyhow::Error::msg(cause)).context(error),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn show(&self, store: &Store, printer: &Printer) -> anyhow::Result<()> {
+        let ticket = store.ticket(self.id)?;
+        let qr = draw(&Qr::of_code(&ticket), &self.picture)?;
+        let line = StallLine::Ticket { id: Id(self.id), ticket: ticket.to_string(), qr };
+        printer.line(&Line::Stall(line));
+        Ok(())
+    }
+}
+
+impl Accept {
+    pub fn run(&self, Online { mut phone, printer, .. }: Online, code: &str) -> anyhow::Result<()> {
+        phone.accept(code, self.collect_within).context("not accepted")?;
+        phone.take_events().for_each(|event| printer.event(event));
+        Ok(())
+    }
+}
+
+pub fn list_accepted(store: &Store, printer: &Printer) -> anyhow::Result<()> {
+    let wallet = store.wallet()?;
+    let all = wallet.accepted();
+    if all.is_empty() && !printer.is_json() {
+        printer.text("No accepted payment waits.");
+    }
+    for Accepted { face, memo, collect_by_ms, .. } in all {
+        let line = StallLine::accepted(face.hash, face.amount, memo.clone(), *collect_by_ms);
+        printer.line(&Line::Stall(line));
+    }
+    Ok(())
+}

@@ -1,0 +1,37 @@
+//! The same through `wallet serve`.
+
+use serde_json::{Value, json};
+
+use super::rig::Market;
+use super::tickets::buy;
+use crate::business::rig::{Daemon, token};
+
+#[test]
+fn daemons_give_and_accept_tickets_and_cancel_only_what_is_unsaved() {
+    let (market, nothing) = (Market::open(), &Value::Null);
+    let (bob, spender) = (market.invoice("bob"), "a --may spend --daily-limit 9000");
+    let buyer_token = token(&market, "alice", spender);
+    let buyers = Daemon::start(&market, "alice");
+    let buyer = buyers.client(&buyer_token);
+    buyer.expect(201, "PUT /v1/payments/a", &json!({"to": bob, "amount": "700"}));
+    let ticket = buyer.expect(200, "PUT /v1/payments/a/ticket?wait=60", nothing)["ticket"].take();
+    buyer.expect(422, "PUT /v1/payments/a/cancellation", nothing);
+    buyer.expect(404, "PUT /v1/payments/b/cancellation", nothing);
+    let second = buy(&market, 1, "50");
+
+    let shell = market.end_coverage();
+    buyer.get_until("/v1/info", |it| it["online"] == false);
+    drop(buyers);
+    shell.ok(&format!("wallet pay -w alice {bob} 60 --id 2 --wait 1"));
+    shell.fails("wallet cancel -w alice 2 --wait 1", 1, "not cancelled yet");
+    assert_eq!(shell.statuses("alice").pop().unwrap(), "queued");
+
+    let till_token = token(&shell, "bob", "till --may read,receive");
+    let tills = Daemon::start(&shell, "bob");
+    let till = tills.client(&till_token);
+    assert_eq!(till.expect(201, "POST /v1/accepted", &json!({"code": ticket}))["amount"], "700");
+    till.expect(422, "POST /v1/accepted", &json!({"code": ticket}));
+    shell.ok(&format!("wallet accept -w bob {second}"));
+    assert_eq!(till.list("/v1/accepted", "accepted").len(), 2);
+    assert_eq!(till.get("/v1/balance")["accepted"], "750");
+}

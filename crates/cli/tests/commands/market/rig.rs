@@ -1,0 +1,64 @@
+//! A network with a buyer and two traders, and a camera.
+
+use std::io::Cursor;
+use std::ops::Deref;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::{Running, SMALL_CLUSTER, Shell};
+
+pub struct Market {
+    network: Running,
+    shell: Shell,
+}
+
+impl Deref for Market {
+    type Target = Shell;
+
+    fn deref(&self) -> &Shell {
+        &self.shell
+    }
+}
+
+impl Market {
+    /// With the wallets `alice`, `bob` and `carol`.
+    pub fn open() -> Self {
+        let shell = Shell::new();
+        let network = shell.up(&format!("{SMALL_CLUSTER} --currency KES:2"));
+        std::thread::scope(|scope| {
+            scope.spawn(|| shell.ok("wallet new -w carol --relay 1 --wait 90"));
+            shell.alice_and_bob();
+        });
+        Self { network, shell }
+    }
+
+    /// Stops the network.
+    pub fn end_coverage(self) -> Shell {
+        self.network.stop(Signal::INT);
+        self.shell
+    }
+
+    /// Runs a command that can draw a code, and reads its picture.
+    #[track_caller]
+    pub fn scan(&self, line: &str) -> String {
+        self.ok(&format!("{line} --png code.png"));
+        let png = Cursor::new(std::fs::read(self.path("code.png")).unwrap());
+        let mut reader = png::Decoder::new(png).read_info().unwrap();
+        let mut pixels = vec![0; reader.output_buffer_size().unwrap()];
+        let side = reader.next_frame(&mut pixels).unwrap().width as usize;
+        let mut image =
+            rqrr::PreparedImage::prepare_from_greyscale(side, side, |x, y| pixels[y * side + x]);
+        image.detect_grids()[0].decode().unwrap().1
+    }
+
+    /// One part of a wallet's balance.
+    pub fn holds(&self, wallet: &str, part: &str) -> u64 {
+        self.balance(wallet)[part].as_u64().unwrap()
+    }
+
+    /// Syncs until all that the wallet has accepted has arrived.
+    pub fn collect(&self, wallet: &str) -> Value {
+        self.sync_until(wallet, |it| it["accepted"] == 0 && it["pending"] == 0)
+    }
+}

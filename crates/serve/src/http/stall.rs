@@ -1,0 +1,159 @@
+//! Cancelling a payment, its ticket, and accepting a buyer's.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::{Error, Phone, Store};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::extract::{Body, Keyed, Path, Patience, Query};
+use super::made;
+use super::paying::payment;
+use crate::desk::Desk;
+use crate::payments::{self, Payment};
+use crate::seat::SharedPhone;
+use crate::tokens::Right::{Read, Receive, Spend};
+use crate::tokens::Token;
+use crate::{Office, Refusal, Time, Units};
+
+pub fn routes() -> OpenApiRouter<Desk> {
+    (OpenApiRouter::new().routes(routes!(cancel_payment)).routes(routes!(get_ticket)))
+        .routes(routes!(accept, list_accepted))
+}
+
+/// For work that stores a turn. In a round of jobs, that would store other callers' payments before their keys.
+async fn alone<T: Send + 'static>(
+    desk: &Desk,
+    shared: &Arc<SharedPhone>,
+    work: impl FnOnce(&Office, &mut Phone) -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    let mut seat = shared.seat().await;
+    desk.read(move |office, _| work(office, seat.phone_mut())).await
+}
+
+/// Cancel a payment that is not saved
+///
+/// Only the status `cancelled` or `rejected` means that no money moves. While it is `queued`, its relay
+/// has yet to say whether it had saved it, and `wait` waits for that. It needs `spend`.
+#[utoipa::path(put, path = "/v1/payments/{key}/cancellation", tag = "paying", params(Keyed, Patience),
+    responses((status = 200, description = "As it stands.", body = Payment), Refusal))]
+async fn cancel_payment(
+    State(desk): State<Desk>,
+    Extension(shared): Extension<Arc<SharedPhone>>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(Patience { wait }): Query<Patience>,
+) -> Result<Json<Payment>, Refusal> {
+    token.needs_any(&[Spend])?;
+    let its_key = key.clone();
+    alone(&desk, &shared, move |office, phone| Ok(phone.cancel(payments::id(office, &its_key))?))
+        .await?;
+    payment(&desk, key, wait).await.map(Json)
+}
+
+#[derive(Serialize, ToSchema)]
+struct Ticket {
+    /// Show it to the payee, as a QR code in upper case.
+    ticket: String,
+}
+
+/// Get a saved payment's ticket
+///
+/// The first call asks the relay for it, and `wait` waits for the answer. It needs `spend`.
+#[utoipa::path(put, path = "/v1/payments/{key}/ticket", tag = "paying", params(Keyed, Patience),
+    responses((status = 200, description = "It is the same each time.", body = Ticket), Refusal))]
+async fn get_ticket(
+    State(desk): State<Desk>,
+    Extension(shared): Extension<Arc<SharedPhone>>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Query(Patience { wait }): Query<Patience>,
+) -> Result<Json<Ticket>, Refusal> {
+    token.needs_any(&[Spend])?;
+    let ask = alone(&desk, &shared, move |office, phone| {
+        let id = payments::id(office, &key);
+        Ok(phone.want_ticket(id).map(|()| id)?)
+    });
+    let id = ask.await?;
+    let look = move |_: &Office, store: &Store| Ok(store.ticket(id));
+    let is_final = |it: &_| !matches!(it, Err(Error::NoTicket(cause)) if cause.may_come());
+    let ticket = desk.read_until(wait.into(), look, is_final).await??;
+    Ok(Json(Ticket { ticket: ticket.to_string() }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Shown {
+    /// What the buyer shows.
+    code: String,
+    /// It is refused unless so long is left to collect it. The default is six hours.
+    #[schema(example = "1h")]
+    collect_within: Option<String>,
+}
+
+/// It is no part of the balance until it is `received`. If it never is, the event `missed` follows.
+#[derive(Serialize, ToSchema)]
+struct Accepted {
+    hash: String,
+    reference: String,
+    amount: Units,
+    /// A stranger's text.
+    memo: String,
+    /// The wallet must reach its relay before then.
+    collect_by: Time,
+}
+
+impl From<&tallyfern_wallet::Accepted> for Accepted {
+    fn from(it: &tallyfern_wallet::Accepted) -> Self {
+        Self {
+            hash: it.face.hash.to_string(),
+            reference: it.face.hash.reference().to_string(),
+            amount: Units(it.face.amount),
+            memo: it.memo.clone(),
+            collect_by: Time::from_unix_ms(it.collect_by_ms),
+        }
+    }
+}
+
+/// Accept a buyer's ticket, with or without coverage
+///
+/// A payment is accepted once, so a repeat gets 422 and says how long ago that was. It needs `receive`.
+#[utoipa::path(post, path = "/v1/accepted", tag = "selling", request_body = Shown,
+    responses((status = 201, description = "It is held for this wallet.", body = Accepted), Refusal))]
+async fn accept(
+    State(desk): State<Desk>,
+    Extension(shared): Extension<Arc<SharedPhone>>,
+    Extension(token): Extension<Token>,
+    Body(Shown { code, collect_within }): Body<Shown>,
+) -> Result<(StatusCode, Json<Accepted>), Refusal> {
+    token.needs_any(&[Receive])?;
+    let least = payments::span(collect_within)?;
+    let accepted = alone(&desk, &shared, move |_, phone| Ok(phone.accept(&code, least)?)).await?;
+    Ok(made(true, Accepted::from(&accepted)))
+}
+
+#[derive(Serialize, ToSchema)]
+struct AllAccepted {
+    /// The most urgent first.
+    accepted: Vec<Accepted>,
+}
+
+/// List the accepted payments that have yet to arrive
+///
+/// It needs `read` or `receive`.
+#[utoipa::path(get, path = "/v1/accepted", tag = "selling",
+    responses((status = 200, description = "As they stand.", body = AllAccepted), Refusal))]
+async fn list_accepted(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+) -> Result<Json<AllAccepted>, Refusal> {
+    token.needs_any(&[Read, Receive])?;
+    let list = desk
+        .with_phone(|_, phone| Ok(phone.wallet().accepted().into_iter().map(Into::into).collect()));
+    Ok(Json(AllAccepted { accepted: list.await? }))
+}

@@ -1,0 +1,81 @@
+//! A buyer who knows its payment's hash, and uses it again from other wallets (R29).
+
+use tallyfern_channel::Channel;
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{Event, Expiry, Span};
+use tallyfern_wire::payment::{Face, Note, Notice};
+use tallyfern_wire::phone::{Offer, ToRelay};
+use tallyfern_wire::{PhoneId, RefundToken};
+
+use crate::handset::Handset;
+use crate::scene::*;
+
+fn order_with_ticket() -> (World, u64) {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let id = world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(life(970))).unwrap();
+    world.want_ticket(PAYER, id);
+    (world, id)
+}
+
+fn other_wallet(world: &mut World, relay: u16) -> (Handset, Channel) {
+    let mut phone = Handset::new(world, relay.into(), relay);
+    world.env.chain.ledger.faucet(&[(phone.seed.coin_key().public(), 10_000)]).unwrap();
+    pass_blocks(world, 2);
+    phone.connect(world, None);
+    let channel = phone.open(world, 10_000, 0).unwrap();
+    phone.connect(world, Some(&channel));
+    (phone, channel)
+}
+
+/// Pays 1 from `relay` to a phone at the payee's relay, under the hash of the buyer's payment.
+fn reuse_hash(world: &mut World, relay: u16, to: PhoneId) {
+    let (mut phone, mut channel) = other_wallet(world, relay);
+    let offer = phone.offer(world, PAYEE, 1, world.height() + life(970));
+    let (secret, key) = (payment_secret(world, PAYER, 0), phone.seed.link_key());
+    let face = Face { hash: secret.preimage().hash(), ..offer.face };
+    let to = (&world.env.directory.relays[1].link_key, &to, &outside_key("nobody"));
+    let note = Note::new(RefundToken([1; 32]).hash(), String::new());
+    let (notice, _) = Notice::seal(&key, &secret, to, &face, &note).unwrap();
+    phone.pay(world, &mut channel, vec![Offer { face, notice, ..offer }]);
+    phone.hang_up(world);
+}
+
+#[test]
+fn a_payment_that_the_payees_relay_is_made_to_refuse_gets_no_ticket() {
+    let (mut world, id) = order_with_ticket();
+    let nobody = world.wallet(PAYER).invoice().payee.phone;
+    reuse_hash(&mut world, 1, nobody);
+    visit(&mut world, PAYER);
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::Refunded { .. })));
+    assert_eq!(world.ticket(PAYER, id), None);
+}
+
+fn is_paid_beside_a_rival(accomplice_stays_online: bool) -> bool {
+    let (mut world, id) = order_with_ticket();
+    visit(&mut world, PAYER);
+    let ticket = world.ticket(PAYER, id).unwrap();
+    world.accept(PAYEE, &ticket, Some(Span::from_seconds(600))).unwrap();
+    let (mut accomplice, _) = other_wallet(&mut world, 1);
+    reuse_hash(&mut world, 2, accomplice.seed.link_key().public());
+    if !accomplice_stays_online {
+        accomplice.hang_up(&mut world);
+    }
+    world.wake(PAYEE);
+    (0..30).any(|_| {
+        if accomplice_stays_online {
+            accomplice.say(&mut world, ToRelay::Ping);
+        }
+        world.run_until(2000, |world| shows(world, PAYEE, is_received))
+    })
+}
+
+#[test]
+fn control_a_ticket_is_paid_beside_a_sleepers_letter_with_its_hash() {
+    assert!(is_paid_beside_a_rival(false));
+}
+
+#[test]
+#[should_panic(expected = "the trader is not paid")]
+fn a_buyer_cannot_keep_a_ticket_unpaid_by_a_letter_with_its_hash() {
+    assert!(is_paid_beside_a_rival(true), "the trader is not paid");
+}

@@ -1,0 +1,206 @@
+//! Cancelling a payment, and selling on a ticket.
+
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::phone::Rejection;
+
+use crate::{AMOUNT, BALANCE, LONG, hold, shown, visit};
+
+const BUYER: usize = 0;
+const TRADER: usize = 1;
+const HOUR_MS: i64 = 3_600_000;
+
+fn buy(world: &mut World, expiry: Expiry) -> PaymentTicket {
+    let id = world.pay(BUYER, TRADER, AMOUNT, expiry).unwrap();
+    world.want_ticket(BUYER, id);
+    visit(world, BUYER);
+    world.ticket(BUYER, id).unwrap()
+}
+
+fn accept(world: &mut World, ticket: &PaymentTicket) -> Result<(), AcceptError> {
+    world.accept(TRADER, ticket, Some(Span::from_seconds(60))).map(drop)
+}
+
+fn pass_blocks(world: &mut World, blocks: u32) {
+    world.run_to_height(world.height() + blocks);
+}
+
+fn reasons(world: &World) -> Vec<Rejection> {
+    let reason =
+        |it: &Event| if let Event::Rejected { reason, .. } = it { Some(*reason) } else { None };
+    world.events(BUYER).filter_map(reason).collect()
+}
+
+#[test]
+fn a_cancelled_payment_is_paid_only_if_its_relay_had_saved_it() {
+    let mut endings = Vec::new();
+    for frames in 0..8 {
+        let mut world = World::new(Shape::default());
+        let id = world.pay(BUYER, TRADER, AMOUNT, LONG).unwrap();
+        if frames > 0 {
+            world.cut_after(BUYER, frames);
+            visit(&mut world, BUYER);
+        }
+        visit(&mut world, TRADER);
+        let was_saved = shown!(world, TRADER, Received) == 1;
+        world.cancel(BUYER, id);
+        let at_once = !reasons(&world).is_empty();
+        world.restart_phone(BUYER);
+        visit(&mut world, BUYER);
+        assert_eq!(reasons(&world) == [Rejection::Cancelled], !was_saved, "{frames}");
+        assert_eq!(world.wallet(BUYER).balance().spendable == BALANCE, !was_saved);
+        world.finish();
+        endings.push((at_once, was_saved));
+    }
+    endings.dedup();
+    assert_eq!(endings, [(true, false), (false, false), (false, true)]);
+}
+
+#[test]
+fn the_outbox_keeps_a_payment_for_a_day_whichever_way_the_clock_goes() {
+    for (hours, is_sent) in [(23, true), (25, false), (-25, false)] {
+        let mut world = World::new(Shape::default());
+        world.pay(BUYER, TRADER, AMOUNT, LONG).unwrap();
+        world.shift_clock(BUYER, hours * HOUR_MS);
+        visit(&mut world, BUYER);
+        assert_eq!(shown!(world, BUYER, Saved), usize::from(is_sent));
+        assert_eq!(reasons(&world) == [Rejection::Unsent], !is_sent);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_ticket_takes_no_frame_from_its_payer_after_the_signature() {
+    let mut world = World::new(Shape { phone_rtt_ms: 1000, ..Shape::default() });
+    let id = world.pay(BUYER, TRADER, AMOUNT, LONG).unwrap();
+    world.want_ticket(BUYER, id);
+    world.wake(BUYER);
+    assert!(world.run_until(20_000, |it| shown!(it, BUYER, Saved) == 1));
+    world.tap(|frame, _| match frame.from {
+        tallyfern_sim::Party::Phone(_) => tallyfern_sim::Action::Drop,
+        _ => tallyfern_sim::Action::Pass,
+    });
+    assert!(world.run_until(20_000, |it| it.ticket(BUYER, id).is_some()));
+}
+
+#[test]
+fn a_ticket_waits_for_the_payees_relay_and_a_sync_does_not() {
+    let mut world = World::new(Shape::default());
+    world.kill_relay(1);
+    let id = world.pay(BUYER, TRADER, AMOUNT, LONG).unwrap();
+    world.want_ticket(BUYER, id);
+    world.wake(BUYER);
+    assert!(world.run_until(20_000, |it| it.wallet(BUYER).is_synced()));
+    assert_eq!((shown!(world, BUYER, Saved), world.ticket(BUYER, id)), (1, None));
+    world.start_relay(1);
+    assert!(world.run_until(20_000, |it| it.ticket(BUYER, id).is_some()));
+    world.finish();
+}
+
+fn void_the_funding(world: &mut World) {
+    world.env.history.chain_is_harsh = true;
+    let txid = world.wallet(BUYER).channel().unwrap().terms().funding.txid;
+    let undone = world.reorg_and_drop(world.height() + 1 - world.ledger().height_of(txid).unwrap());
+    let funding = undone.iter().find(|tx| tx.compute_txid() == txid).unwrap();
+    assert!(world.confirm_instead(world.respend(funding).unwrap()));
+}
+
+#[test]
+fn nothing_that_the_buyer_does_to_its_channel_takes_a_ticket_back() {
+    let deeds: [fn(&mut World); 4] = [
+        |world| world.close(BUYER).unwrap(),
+        |world| assert!(world.steal(BUYER, Side::Guest)),
+        |world| world.restore_from_seed(BUYER),
+        void_the_funding,
+    ];
+    for (number, deed) in deeds.into_iter().enumerate() {
+        let mut world = World::new(Shape::default());
+        let ticket = buy(&mut world, Expiry::After(400));
+        accept(&mut world, &ticket).unwrap();
+        deed(&mut world);
+        world.wake(BUYER);
+        pass_blocks(&mut world, 150);
+        world.wake(TRADER);
+        assert!(world.run_until(60_000, |it| shown!(it, TRADER, Received) == 1), "{number}");
+        assert_eq!(world.wallet(TRADER).holdings().accepted, 0);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_ticket_counts_once_before_and_after_it_is_received_and_across_restores() {
+    let mut world = World::new(Shape::default());
+    let [first, second] = [(); 2].map(|()| {
+        visit(&mut world, TRADER);
+        let ticket = buy(&mut world, LONG);
+        accept(&mut world, &ticket).map(|()| ticket).unwrap()
+    });
+    world.restart_phone(TRADER);
+    let holdings = world.wallet(TRADER).holdings();
+    assert_eq!((holdings.accepted, holdings.total()), (AMOUNT, BALANCE + AMOUNT));
+    assert_eq!(accept(&mut world, &first), Err(AcceptError::Collected));
+    assert!(matches!(accept(&mut world, &second), Err(AcceptError::AcceptedBefore { .. })));
+
+    world.restore_from_seed(TRADER);
+    world.wake(TRADER);
+    for _ in 0..300 {
+        assert!(accept(&mut world, &first).is_err() && accept(&mut world, &second).is_err());
+        world.run_for(100);
+    }
+    assert_eq!(accept(&mut world, &second), Err(AcceptError::Collected));
+    world.sleep(TRADER);
+    let third = buy(&mut world, LONG);
+    assert_eq!(accept(&mut world, &third), Ok(()));
+    world.finish();
+}
+
+#[test]
+fn a_ticket_holds_for_a_trader_who_moves_before_or_after_it() {
+    let mut world = World::new(Shape { relays: 3, ..Shape::default() });
+    let before = buy(&mut world, LONG);
+    accept(&mut world, &before).unwrap();
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(TRADER);
+    assert!(
+        world
+            .run_until(120_000, |it| shown!(it, TRADER, Moved) + shown!(it, TRADER, Received) == 2)
+    );
+    pass_blocks(&mut world, 10);
+    world.sleep(TRADER);
+    let after = buy(&mut world, LONG);
+    accept(&mut world, &after).unwrap();
+    world.finish();
+    assert_eq!(shown!(world, TRADER, Missed), 0);
+}
+
+#[test]
+fn a_trader_who_comes_too_late_is_told() {
+    let mut world = World::new(Shape::default());
+    let ticket = buy(&mut world, Expiry::After(80));
+    accept(&mut world, &ticket).unwrap();
+    pass_blocks(&mut world, 65);
+    visit(&mut world, TRADER);
+    assert_eq!((shown!(world, TRADER, Missed), world.wallet(TRADER).holdings().accepted), (1, 0));
+    assert!(matches!(accept(&mut world, &ticket), Err(AcceptError::TooLate { .. })));
+    world.finish();
+}
+
+#[test]
+fn the_time_left_is_judged_by_the_clocks_progress_and_a_clock_that_went_back_judges_nothing() {
+    let (mut world, day) = (World::new(Shape::default()), Expiry::After(43_200));
+    world.shift_clock(TRADER, -1000 * HOUR_MS);
+    hold(&mut world, TRADER, BUYER, LONG);
+    let [short, first, second] = [LONG, day, day].map(|it| buy(&mut world, it));
+    let mut after = |hours, ticket| {
+        world.shift_clock(TRADER, hours * HOUR_MS);
+        world.accept(TRADER, ticket, None).err()
+    };
+    assert!(matches!(after(0, &short), Some(AcceptError::TooLate { .. })));
+    assert_eq!(after(-1, &first), Some(AcceptError::Clock));
+    assert_eq!(after(18, &first), None);
+    assert!(matches!(after(2, &second), Some(AcceptError::TooLate { .. })));
+    assert_eq!(after(-10, &second), Some(AcceptError::Clock));
+}

@@ -1,0 +1,151 @@
+//! Taking a payment on its proof, with no coverage, and following it until it has arrived.
+
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
+use tallyfern_wire::payment::{Face, Note};
+use tallyfern_wire::{Height, PaymentHash};
+
+use crate::borrows::AcceptingHandler;
+use crate::parts::payer::early::LastHeight;
+use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::incoming::IncomingStage;
+use crate::records::life::Span;
+use crate::records::repeats::{is_paid, kept_key, paid_key};
+
+/// Six hours, unless the payee chooses.
+const USUAL_LEAST_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 4;
+/// A clock that is merely corrected goes back by less.
+const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+
+impl AcceptingHandler<'_> {
+    /// `least` is the time that must be left to collect. `is_stored` is as for `Wallet::poll`.
+    pub fn accept_ticket<E: From<AcceptError>>(
+        &mut self,
+        ticket: &PaymentTicket,
+        least: Option<Span>,
+        is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<Accepted, E> {
+        let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
+        Ok(self.admit(vec![(face, note)], promise.height(), least, is_stored)?.remove(0))
+    }
+
+    fn check_ticket(&self, ticket: &PaymentTicket) -> Result<ProvedTicket, AcceptError> {
+        let proved = ticket.check(&self.settings.seed, self.directory)?;
+        let ProvedTicket { invoice_relay, promise, .. } = proved;
+        self.check_readiness()?;
+        let own = self.relays.relay;
+        // A payment follows its payee only from a relay that the payee has left.
+        let is_in_reach = match invoice_relay == own {
+            true => promise.payee_relay() == own,
+            false => self.relays.past_relays.contains(&invoice_relay),
+        };
+        match self.directory.status(promise.by()).has_ended() {
+            true => Err(AcceptError::OutOfReach(promise.by())),
+            false if is_in_reach => Ok(proved),
+            false => Err(AcceptError::OutOfReach(promise.payee_relay())),
+        }
+    }
+
+    fn check_readiness(&self) -> Result<(), AcceptError> {
+        self.ownership.check_writer()?;
+        let lacks_history = self.recovery.restore.is_some()
+            || self.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids());
+        let keeps_channel = self.channels.usable_home().is_some() || self.funds.stays;
+        if keeps_channel && !lacks_history { Ok(()) } else { Err(AcceptError::NotReady) }
+    }
+
+    /// Accepts all of one sale's payments, or none. A relay had signed for them at `signed_at`.
+    pub fn admit<E: From<AcceptError>>(
+        &mut self,
+        sale: Vec<(Face, Note)>,
+        signed_at: Height,
+        least: Option<Span>,
+        mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<Vec<Accepted>, E> {
+        self.check_readiness()?;
+        for (Face { hash, .. }, _) in &sale {
+            self.check_is_new(hash)?;
+            if is_stored(hash)? || is_stored(&kept_key(hash))? || is_stored(&paid_key(hash))? {
+                return Err(AcceptError::Collected.into());
+            }
+        }
+        // What the lost phone accepted with no coverage, it could tell nobody.
+        if self.recovery.generation > 0 && Some(signed_at) <= self.recovery.restored_at() {
+            return Err(AcceptError::BeforeRestore.into());
+        }
+        if !self.accepted.has_room_for(sale.len()) {
+            return Err(AcceptError::TooMany.into());
+        }
+        let height = self.reckon_height(signed_at).ok_or(AcceptError::Clock)?;
+        let timed = sale.into_iter().map(|(face, note)| self.timed(face, note, height, least));
+        let all = timed.collect::<Result<Vec<_>, _>>()?;
+        all.iter().for_each(|it| self.effects.emit(self.accepted.add(it.clone(), height)));
+        Ok(all)
+    }
+
+    fn check_is_new(&self, hash: &PaymentHash) -> Result<(), AcceptError> {
+        if let Some(known) = self.accepted.get(hash) {
+            let ago_ms = self.context.now_ms().saturating_sub(known.accepted_ms);
+            return Err(AcceptError::AcceptedBefore { ago: Span::from_seconds(ago_ms / 1000) });
+        }
+        let is_claimed = self.incoming.get(hash).is_some()
+            || self.incoming.finished().any(|got| got.face.hash == *hash);
+        if is_claimed { Err(AcceptError::Collected) } else { Ok(()) }
+    }
+
+    /// Only the time since a known height counts, so a clock that is steadily wrong does no harm.
+    /// `None` if the clock has gone back, or if a relay's signature shows that it has lost hours.
+    fn reckon_height(&self, signed_at: Height) -> Option<Height> {
+        let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
+        let count_from = |last: LastHeight| {
+            let blocks = last.blocks_since(now_ms.max(last.at_ms), block_ms)?;
+            (last.at_ms <= now_ms + CLOCK_SLACK_MS).then(|| last.height.saturating_add(blocks))
+        };
+        let since_sale = self.accepted.reckoned().map_or(Some(0), count_from)?;
+        let by_clock = count_from((**self.last_height)?)?.max(since_sale);
+        (signed_at <= by_clock.saturating_add(USUAL_LEAST_BLOCKS)).then(|| by_clock.max(signed_at))
+    }
+
+    fn timed(
+        &self,
+        face: Face,
+        Note { memo, slip, .. }: Note,
+        height: Height,
+        least: Option<Span>,
+    ) -> Result<Accepted, AcceptError> {
+        let span = |blocks| Span::of_blocks(blocks, self.directory.block_ms);
+        let left = span(self.directory.margins.cutoff(face.expiry).saturating_sub(height));
+        let least = least.unwrap_or(span(USUAL_LEAST_BLOCKS)).max(Span::from_seconds(1));
+        if left < least {
+            return Err(AcceptError::TooLate { left, least });
+        }
+        let accepted_ms = self.context.now_ms();
+        let collect_by_ms = accepted_ms + 1000 * left.seconds();
+        Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms })
+    }
+
+    /// Last in a turn, while it still has the payments that it has finished.
+    pub fn follow_accepted(&mut self) {
+        for (_, got, _) in self.incoming.changes(false) {
+            if got.stage == IncomingStage::Received || is_paid(got) {
+                self.effects.emit_all(self.accepted.end(got.face.hash, Some(got.face)));
+            }
+        }
+        let is_informed = self.ownership.check_writer().is_ok() && !self.diary.is_unread();
+        let height = self.heights().height().map(|it| it.low).or(self.chain.covered_tip());
+        let Some(height) = height.filter(|_| is_informed) else { return };
+        if self.heights().height().is_some() {
+            self.accepted.forget_reckoning();
+        }
+        // A close may yet bring a claim lock to light, which is paid on chain.
+        let last_chance = |face: Face| match self.channels.is_closing() {
+            true => face.expiry,
+            false => self.directory.margins.last_deadline(face.expiry),
+        };
+        let is_missed =
+            |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
+        for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
+            self.effects.emit_all(self.accepted.end(face.hash, None));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The payments that have been accepted on their proof, until each is received or missed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Height, PaymentHash};
+
+use crate::io::Event;
+use crate::parts::payer::early::LastHeight;
+use crate::parts::stored::Stored;
+use crate::records::accepted::{Accepted, MAX_ACCEPTED};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct AcceptedRecord {
+    payments: BTreeMap<PaymentHash, Accepted>,
+    /// The height as it was reckoned for the last of them, until towers give one again.
+    reckoned: Option<LastHeight>,
+}
+
+pub(crate) type AcceptedPayments = Stored<AcceptedRecord>;
+
+impl AcceptedPayments {
+    pub fn get(&self, hash: &PaymentHash) -> Option<&Accepted> {
+        self.payments.get(hash)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Accepted> {
+        self.payments.values()
+    }
+
+    pub fn has_room_for(&self, count: usize) -> bool {
+        self.payments.len() + count <= MAX_ACCEPTED
+    }
+
+    /// Its payer can write other letters with an accepted payment's hash, and only one is paid.
+    pub fn is_displaced_by(&self, face: Face) -> bool {
+        self.get(&face.hash).is_some_and(|it| it.face != face)
+    }
+
+    pub fn reckoned(&self) -> Option<LastHeight> {
+        self.reckoned
+    }
+
+    pub fn forget_reckoning(&mut self) {
+        if self.reckoned.is_some() {
+            self.edit().reckoned = None;
+        }
+    }
+
+    #[must_use]
+    pub fn add(&mut self, accepted: Accepted, height: Height) -> Event {
+        let Accepted { face: Face { hash, amount, .. }, accepted_ms, collect_by_ms, .. } = accepted;
+        let (memo, record) = (accepted.memo.clone(), self.edit());
+        record.reckoned = Some(LastHeight { height, at_ms: accepted_ms });
+        record.payments.insert(hash, accepted);
+        Event::Accepted { hash, amount, memo, collect_by_ms }
+    }
+
+    /// `paid` is what has been collected under its hash, if anything.
+    #[must_use]
+    pub fn end(&mut self, hash: PaymentHash, paid: Option<Face>) -> Option<Event> {
+        self.get(&hash)?;
+        let Accepted { face: Face { amount, .. }, memo, .. } =
+            self.edit().payments.remove(&hash)?;
+        paid.is_none_or(|it| it.amount < amount).then_some(Event::Missed { hash, amount, memo })
+    }
+}

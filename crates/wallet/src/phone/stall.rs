@@ -1,0 +1,105 @@
+//! A sale with little coverage: cancelling, tickets and accepting. See `docs/stall.md`.
+
+use tallyfern_wire::features::Features;
+use tallyfern_wire::payment::ticket::PaymentTicket;
+
+use super::{Error, PaymentStatus, Phone, Store};
+use crate::{AcceptError, Accepted, Direction, Order, Outgoing, OutgoingStage, Span, Wishes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cancellation {
+    /// No money has moved, and none will.
+    Cancelled,
+    /// Its relay may have had the offer. The next sync cancels it, unless it was saved already.
+    Cancelling,
+}
+
+/// Why a payment has no ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoTicket {
+    #[error("only a saved payment has a ticket, and this one is {}", .0.name())]
+    NotSaved(PaymentStatus),
+    #[error(
+        "the payment is saved, but its ticket has not come. That takes coverage, and both its relays"
+    )]
+    Unfetched,
+    #[error("the payment is from before a restore, which brings back no tickets. It is still paid")]
+    Restored,
+    #[error("this network has not turned the feature tickets on")]
+    FeatureOff,
+}
+
+impl NoTicket {
+    /// Whether [`Phone::want_ticket`] and a sync may bring it.
+    pub fn may_come(self) -> bool {
+        matches!(self, Self::NotSaved(PaymentStatus::Queued) | Self::Unfetched | Self::FeatureOff)
+    }
+}
+
+impl Store {
+    fn known_order(&self, id: u64) -> Result<Outgoing, Error> {
+        match self.order(id)?.map(|entry| entry.payment.direction) {
+            Some(Direction::Outgoing(sent)) => Ok(*sent),
+            _ => Err(Error::UnknownPayment(id)),
+        }
+    }
+
+    /// What the payer shows its payee. It needs no coverage.
+    pub fn ticket(&self, id: u64) -> Result<PaymentTicket, Error> {
+        let sent = self.known_order(id)?;
+        let cause = match sent.ticket() {
+            _ if sent.stage != OutgoingStage::Saved => NoTicket::NotSaved(sent.stage.into()),
+            Some(ticket) => return Ok(ticket),
+            None if sent.payee.is_none() => NoTicket::Restored,
+            None if self.directory()?.features.on.contains(Features::TICKETS) => {
+                NoTicket::Unfetched
+            }
+            None => NoTicket::FeatureOff,
+        };
+        Err(cause.into())
+    }
+}
+
+impl Phone {
+    /// As [`Self::pay`].
+    pub fn pay_with(&mut self, order: Order, wishes: Wishes) -> Result<Outgoing, Error> {
+        let id = order.id;
+        self.queue(vec![order])?;
+        self.queue_wishes(id, wishes)?;
+        self.store_queued()?;
+        self.store.known_order(id)
+    }
+
+    /// For a payment that has not ended. As with [`Self::queue`], they are stored by the next turn.
+    pub fn queue_wishes(&mut self, id: u64, wishes: Wishes) -> Result<(), Error> {
+        if wishes == Wishes::default() { Ok(()) } else { Ok(self.wallet.wish(id, wishes)?) }
+    }
+
+    /// For a payment that was made with no wish for a ticket. A sync then brings it.
+    pub fn want_ticket(&mut self, id: u64) -> Result<(), Error> {
+        self.queue_wishes(id, Wishes { ticket: true, send_within: None })?;
+        self.finish_turn()
+    }
+
+    /// Calls off a payment that is not saved, with or without coverage. It is safe to repeat.
+    pub fn cancel(&mut self, id: u64) -> Result<Cancellation, Error> {
+        self.wallet.cancel(id)?;
+        self.finish_turn()?;
+        match self.store.known_order(id)?.stage {
+            OutgoingStage::Rejected(_) => Ok(Cancellation::Cancelled),
+            OutgoingStage::Queued => Ok(Cancellation::Cancelling),
+            stage => Err(Error::TooLateToCancel(stage.into())),
+        }
+    }
+
+    /// Takes a payment on the code that its payer shows, with or without coverage. It is on the disk
+    /// when this returns, and the same payment is refused from then on. See [`crate::Wallet::accept`].
+    pub fn accept(&mut self, code: &str, least: Option<Span>) -> Result<Accepted, Error> {
+        let ticket: PaymentTicket = code.parse().map_err(AcceptError::from)?;
+        // The device may have slept, or its clock have been set, since the last turn.
+        self.finish_turn()?;
+        let is_received = |hash: &_| self.store.has_received(hash);
+        let accepted = self.wallet.accept(self.clock.unix_ms(), &ticket, least, is_received)?;
+        self.finish_turn().map(|()| accepted)
+    }
+}

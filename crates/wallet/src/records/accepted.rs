@@ -1,0 +1,57 @@
+//! A payment that the wallet has taken on its proof, and has yet to collect.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::payment::ticket::TicketError;
+use tallyfern_wire::sale::Slip;
+
+use crate::records::custody::ReadOnly;
+use crate::records::life::Span;
+
+/// Each turn that changes the account writes them all.
+pub(crate) const MAX_ACCEPTED: usize = 2000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    pub face: Face,
+    pub memo: String,
+    pub slip: Slip,
+    /// By the phone's clock, from the Unix epoch.
+    pub accepted_ms: u64,
+    /// The cutoff, by the same clock.
+    pub collect_by_ms: u64,
+}
+
+/// Why no goods should be given for a code.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AcceptError {
+    #[error(transparent)]
+    ReadOnly(#[from] ReadOnly),
+    #[error(transparent)]
+    Ticket(#[from] TicketError),
+    #[error("this payment was accepted {ago} ago, and counts only once")]
+    AcceptedBefore { ago: Span },
+    #[error("this payment has been collected already, and counts only once")]
+    Collected,
+    #[error(
+        "this payment is from before the wallet was restored, so the lost phone may have accepted \
+         it. If it is still held, a sync collects it"
+    )]
+    BeforeRestore,
+    #[error("too little time is left to collect this payment: {left}, and it takes {least}")]
+    TooLate { left: Span, least: Span },
+    #[error(
+        "this phone's clock has gone back or stood still since its last sync, so it cannot tell how \
+         much time is left. Set the clock, or sync"
+    )]
+    Clock,
+    #[error("this payment waits at {0}, where this wallet cannot collect it")]
+    OutOfReach(RelayId),
+    #[error(
+        "this wallet could not collect the payment: it has no channel, or its restore is unfinished"
+    )]
+    NotReady,
+    #[error("{MAX_ACCEPTED} accepted payments wait already; sync to collect them")]
+    TooMany,
+}

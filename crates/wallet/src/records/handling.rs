@@ -1,0 +1,69 @@
+//! What a payer wants done with a payment besides its terms: when to give it up, and a ticket.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::phone::Rejection;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wishes {
+    /// Get its ticket as it is saved. That costs the relay a signature, and the phone no round trip.
+    pub ticket: bool,
+    /// If it is not saved in this time, it is rejected. The default is a day.
+    pub send_within: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Handling {
+    /// By the phone's clock, from the payment's first turn.
+    queued_ms: Option<u64>,
+    send_within: Option<Duration>,
+    called_off: Option<Rejection>,
+    wants_ticket: bool,
+    ticket: Option<Box<PaymentTicket>>,
+}
+
+impl Handling {
+    pub fn wish(&mut self, Wishes { ticket, send_within }: Wishes) {
+        self.wants_ticket |= ticket;
+        self.send_within = send_within.or(self.send_within);
+    }
+
+    /// Whether [`Self::pass_time`] would change it.
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        // A clock that has gone far back says nothing of how long the payment has waited.
+        let waited = self.queued_ms.map(|it| Duration::from_millis(it.abs_diff(now_ms)));
+        self.called_off.is_none() && waited.is_none_or(|it| it > self.send_within.unwrap_or(DAY))
+    }
+
+    pub fn pass_time(&mut self, now_ms: u64) {
+        self.queued_ms.get_or_insert(now_ms);
+        if self.is_due(now_ms) {
+            self.call_off(Rejection::Unsent);
+        }
+    }
+
+    pub fn call_off(&mut self, reason: Rejection) {
+        self.called_off = Some(reason);
+    }
+
+    /// Why it is to end, unless it turns out to be saved.
+    pub fn called_off(&self) -> Option<Rejection> {
+        self.called_off
+    }
+
+    pub fn lacks_ticket(&self) -> bool {
+        self.wants_ticket && self.ticket.is_none()
+    }
+
+    pub fn keep_ticket(&mut self, ticket: PaymentTicket) {
+        self.ticket = Some(ticket.into());
+    }
+
+    pub fn ticket(&self) -> Option<&PaymentTicket> {
+        self.ticket.as_deref()
+    }
+}

@@ -1,0 +1,55 @@
+//! The calls for a sale with little coverage: cancelling, tickets and accepting.
+
+use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::{Amount, PaymentHash};
+
+use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::custody::ReadOnly;
+use crate::records::handling::Wishes;
+use crate::records::life::Span;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    /// It changes nothing in a payment that has ended. [`crate::Outgoing::ticket`] gives the ticket.
+    pub fn wish(&mut self, id: u64, wishes: Wishes) -> Result<(), ReadOnly> {
+        self.check_writer()?;
+        self.parts.outgoing.handle(|it| it.id == id && it.is_undecided(), |it| it.wish(wishes));
+        Ok(())
+    }
+
+    /// Whether the relay has been asked for a ticket, and is still waited for.
+    pub fn awaits_tickets(&self) -> bool {
+        self.parts.link.session().is_some_and(|it| it.promises.awaited_until_ms().is_some())
+    }
+
+    /// `Event::Rejected` follows: in the next turn if the payment has never been offered, and else
+    /// under coverage. If its relay has saved it first, it goes on instead.
+    pub fn cancel(&mut self, id: u64) -> Result<(), ReadOnly> {
+        self.parts.cancelling().cancel(id)
+    }
+
+    /// Takes a payment on its ticket, with or without coverage. `least` is the time that must be left
+    /// to collect it, by default 10,800 blocks. `is_received` is as for [`Self::poll`].
+    pub fn accept<E: From<AcceptError>>(
+        &mut self,
+        now_ms: u64,
+        ticket: &PaymentTicket,
+        least: Option<Span>,
+        is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<Accepted, E> {
+        self.parts.context.set_time(now_ms);
+        self.parts.accepting().accept_ticket(ticket, least, is_received)
+    }
+
+    /// Those that have yet to arrive, the most urgent first.
+    pub fn accepted(&self) -> Vec<&Accepted> {
+        let is_awaited = |it: &&Accepted| self.parts.incoming.get(&it.face.hash).is_none();
+        let mut all = Vec::from_iter(self.parts.accepted.iter().filter(is_awaited));
+        all.sort_by_key(|it| it.face.expiry);
+        all
+    }
+
+    pub(super) fn accepted_amount(&self) -> Amount {
+        self.accepted().iter().map(|it| it.face.amount).fold(0, Amount::saturating_add)
+    }
+}
