@@ -1,6 +1,6 @@
 //! What the owner has asked of one connection: frames to send, and how to end.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::BytesMut;
@@ -38,6 +38,7 @@ pub struct Outbox {
     pub limits: Limits,
     pub budget: Option<Arc<Budget>>,
     is_proven: AtomicBool,
+    vouched_bytes: AtomicUsize,
     source: OnceLock<Source>,
     queue: Mutex<Queue>,
     writable: Notify,
@@ -55,6 +56,7 @@ impl Outbox {
                 limits,
                 budget,
                 is_proven,
+                vouched_bytes: AtomicUsize::new(0),
                 source,
                 queue: Mutex::new(queue),
                 writable,
@@ -71,6 +73,14 @@ impl Outbox {
 
     pub fn note_proof(&self) {
         self.is_proven.store(true, Relaxed);
+    }
+
+    pub fn vouch(&self, bytes: usize) {
+        self.vouched_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn vouched_bytes(&self) -> usize {
+        self.vouched_bytes.load(Relaxed)
     }
 
     pub fn source(&self) -> Source {

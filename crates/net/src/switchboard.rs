@@ -197,6 +197,13 @@ impl Switchboard {
         }
     }
 
+    /// Call it before an accepted connection's first frame. That much more, up to a first
+    /// [window](datagram::WINDOW_BYTES), may then go to an address that is not proved yet. Vouch only
+    /// for bytes that have cost a proved sender as many, or the server amplifies floods.
+    pub fn vouch(&self, connection: ConnectionId, bytes: usize) {
+        self.table().open.get(&connection).inspect(|outbox| outbox.vouch(bytes));
+    }
+
     /// Closes once the frames sent so far are delivered, or after five seconds.
     pub fn close(&self, connection: ConnectionId) {
         self.end(connection, Ending::Close);

@@ -2,16 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use tallyfern_net::datagram::{WIDE_WINDOW_BYTES, WINDOW_BYTES};
+use tallyfern_net::datagram::{MAX_KBIT_S, MAX_WINDOW_BYTES, WINDOW_BYTES};
 
 use crate::script::Link;
 
-/// From this rate on the transport finds a link wide, and then sends at this pace.
-const WIDE_KBIT_S: u32 = 1000;
-const PACED_BYTE: Duration = Duration::from_micros(2);
+const PACED_BYTE: Duration = Duration::from_nanos(8_000_000 / MAX_KBIT_S as u64);
 
-/// One direction of one connection. It sends a flight each round trip. On a wide link those are
-/// large, and paced. On a narrow one there is one of datagrams, and then TCP's, which double.
+/// One direction of one connection. It sends a flight each round trip. Once the address is proved,
+/// the transport fills the link, up to its largest window and its highest pace.
 #[derive(Clone, Copy)]
 pub(super) struct Window {
     /// When the latest flight leaves. `None` before the first.
@@ -46,23 +44,18 @@ impl Window {
         if leaves + round_trip < now {
             (leaves, self.used, self.flight) = (now, 0, self.flight.max(1));
         }
-        let is_wide = link.kbit_s.is_none_or(|rate| rate >= WIDE_KBIT_S);
         self.used += bytes;
-        while self.used > self.flight_bytes(is_wide) {
-            self.used -= self.flight_bytes(is_wide);
+        while self.used > self.flight_bytes() {
+            self.used -= self.flight_bytes();
             (leaves, self.flight) = (leaves + round_trip, self.flight + 1);
         }
         self.leaves = Some(leaves);
-        let paced = if is_wide { self.used.saturating_sub(WINDOW_BYTES) } else { 0 };
+        let paced = self.used.saturating_sub(WINDOW_BYTES);
         now.max(leaves + PACED_BYTE * paced as u32)
     }
 
-    fn flight_bytes(&self, is_wide: bool) -> usize {
-        match self.flight {
-            0 => self.first_bytes,
-            _ if is_wide => WIDE_WINDOW_BYTES,
-            flight => WINDOW_BYTES.saturating_mul(2usize.saturating_pow(flight.saturating_sub(2))),
-        }
+    fn flight_bytes(&self) -> usize {
+        if self.flight == 0 { self.first_bytes } else { MAX_WINDOW_BYTES }
     }
 }
 
@@ -79,15 +72,9 @@ mod tests {
 
     #[test]
     fn what_does_not_fit_a_flight_waits_a_round_trip_for_the_next() {
-        let sizes = [2000, 1, WINDOW_BYTES - 1, WINDOW_BYTES, 2 * WINDOW_BYTES, 5 * WINDOW_BYTES];
-        assert_eq!(waits_ms(1000, 999, sizes), [0, 1000, 1000, 2000, 3000, 5000]);
-        assert_eq!(waits_ms(0, 999, sizes), [0; 6]);
-    }
-
-    #[test]
-    fn a_wide_link_has_large_flights_that_are_paced() {
-        let sizes = [2000, WINDOW_BYTES, WIDE_WINDOW_BYTES - WINDOW_BYTES, 1];
-        assert_eq!(waits_ms(1000, 1000, sizes), [0, 1000, 1232, 2000]);
+        let sizes = [2000, WINDOW_BYTES, MAX_WINDOW_BYTES - WINDOW_BYTES, 1];
+        assert_eq!(waits_ms(1000, 1000, sizes), [0, 1000, 1248, 2000]);
+        assert_eq!(waits_ms(0, 1000, sizes), [0; 4]);
     }
 
     #[test]

@@ -177,7 +177,7 @@ impl<'a> Call<'a> {
     /// Each try turns to the name's next address, and so to the other family.
     async fn keep_sending_to(&self, place: usize) -> Option<Infallible> {
         let (round_trip, mut turn) = (self.round_trip, 0);
-        let mut pauses = round_trip.hello_pauses(self.upload_bytes());
+        let mut pauses = round_trip.hello_pauses(self.upload_bytes(), place == 0);
         loop {
             let servers = names::resolve(&self.dial.addresses[place]).await.ok()?;
             for _ in 0..servers.len() {

@@ -83,8 +83,8 @@ pub struct Packet {
     /// The sender has more than it may send, so it should be acknowledged at once.
     pub is_held_up: bool,
     pub wants_pipe: bool,
-    /// Two large packets have come close together.
-    pub has_seen_wide: bool,
+    /// How fast the peer's trains of packets arrive. 0 if none has.
+    pub kbit_s: u16,
     /// The stream ends with this piece.
     pub is_last: bool,
     pub offset: u64,

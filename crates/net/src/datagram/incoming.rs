@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::BytesMut;
 
-use super::WIDE_WINDOW_BYTES;
+use super::MAX_WINDOW_BYTES;
 use crate::CloseCause;
 
-const MAX_STRETCHES: usize = 8;
-/// Twice a window in small packets. Past it, a packet that leaves a gap counts as lost.
-const MAX_PIECES: usize = 600;
+pub const MAX_STRETCHES: usize = 32;
+/// The largest window in small packets. Past it, a packet that leaves a gap counts as lost.
+const MAX_PIECES: usize = 1200;
 
 #[derive(Default)]
 pub struct Incoming {
@@ -54,7 +54,7 @@ impl Incoming {
         if data.is_empty() || end <= self.received {
             return Ok(false);
         }
-        if end - self.received > WIDE_WINDOW_BYTES as u64 {
+        if end - self.received > MAX_WINDOW_BYTES as u64 {
             return Err(CloseCause::Corrupt);
         }
         let is_new = offset <= self.received || self.keep_early(offset, data);

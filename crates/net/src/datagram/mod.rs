@@ -1,13 +1,14 @@
 //! A phone's connection, whose small flights go by datagram and are soon sent again.
 //!
 //! It is one Noise session and one stream each way. A [`Courier`] cuts the stream into packets, and
-//! sends each by UDP or through a *pipe*: a TCP connection, for bulk and for networks that block UDP.
+//! sends each by UDP or through a *pipe*: a TCP connection, for networks that block UDP.
 
 mod call;
 mod carrier;
 mod courier;
 mod format;
 mod incoming;
+mod losses;
 mod outgoing;
 mod path;
 mod pipe;
@@ -16,6 +17,7 @@ mod post;
 mod round_trip;
 mod routes;
 mod seal;
+mod trains;
 mod width;
 
 use std::time::Duration;
@@ -25,6 +27,7 @@ pub use courier::{Courier, Way};
 pub use format::{Datagram, Hello, Id, Kind, Notice, Packet, Sealed};
 pub(crate) use port::Port;
 pub(crate) use post::Post;
+pub use trains::MAX_KBIT_S;
 
 use crate::noise::MESSAGE_1_OVERHEAD_BYTES;
 
@@ -33,10 +36,10 @@ pub const MAX_DATAGRAM_BYTES: usize = 1200;
 /// A larger hello goes by TCP, which takes a round trip more.
 pub const MAX_FIRST_HELLO_BYTES: usize =
     MAX_DATAGRAM_BYTES - Hello::OVERHEAD_BYTES - MESSAGE_1_OVERHEAD_BYTES;
-/// What may be under way by datagram: as much as TCP sends before its first acknowledgement.
-pub const WINDOW_BYTES: usize = 12_000;
-/// The same, on a link that has shown that it is wide. More goes by TCP.
-pub const WIDE_WINDOW_BYTES: usize = 128_000;
+/// What may be under way before a link is measured: as much as TCP sends unacknowledged.
+pub const WINDOW_BYTES: usize = 15_000;
+/// No piece of a stream lies further than this past a byte that is missing.
+pub const MAX_WINDOW_BYTES: usize = 512_000;
 
 /// What a dialler expects, from its last connections. Either may be wrong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

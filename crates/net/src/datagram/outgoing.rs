@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 
-use super::WINDOW_BYTES;
+use super::incoming::MAX_STRETCHES;
 use super::round_trip::{COPY_AFTER, RoundTrip, SLOW_BYTE, Tries};
 use super::width::Width;
+use super::{MAX_WINDOW_BYTES, Packet, WINDOW_BYTES};
 use crate::CloseCause;
 
 /// With more than this under way or waiting, copies might only lengthen a narrow link's queue.
@@ -22,9 +23,12 @@ const HEADER_BYTES: u32 = 80;
 /// backlog's queues make a near link seem far, and idle.
 const QUIET_BYTES: u32 = 3000;
 const QUIET_BYTE: Duration = Duration::from_millis(5);
+const STAMP_ERROR: Duration = Duration::from_millis(2);
 const LONGEST_BUSY: Duration = Duration::from_secs(30);
-/// Datagrams are in doubt once something has been sent again this often.
+/// Datagrams are in doubt once something has been sent again this often for want of any answer,
 const STALLED_ROUND: u32 = 2;
+/// or has been lost this often while others arrived.
+const STALLED_LOSSES: u8 = 4;
 
 #[derive(Default)]
 pub struct Outgoing {
@@ -39,6 +43,8 @@ pub struct Outgoing {
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
     largest_arrived_bytes: usize,
+    /// In all the flights that have been acknowledged.
+    delivered_bytes: u64,
     /// When the narrowest link would have carried the flights, and their copies too.
     carried_at: Duration,
     copied_at: Duration,
@@ -47,11 +53,45 @@ pub struct Outgoing {
 }
 
 /// The piece of the stream in a datagram that has not been acknowledged.
+#[derive(Clone)]
 struct Flight {
     range: Range<u64>,
     tries: Tries,
-    /// Something later has arrived.
+    /// Something that was sent later has arrived.
     is_overtaken: bool,
+    /// How often it has been sent again for that.
+    losses: u8,
+    /// As it first left.
+    delivered_bytes: u64,
+}
+
+impl Flight {
+    fn bytes(&self) -> usize {
+        (self.range.end - self.range.start) as usize
+    }
+
+    /// Orders flights by when they last left. Copies do not count.
+    fn turn(&self) -> (Duration, u64) {
+        (self.tries.began(), self.range.start)
+    }
+
+    fn is_original(&self) -> bool {
+        self.tries.round() == 0 && self.losses == 0
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.tries.round() >= STALLED_ROUND || self.losses >= STALLED_LOSSES
+    }
+
+    /// A loss among packets that arrive is no reason to wait longer for the next.
+    fn note_retry(&mut self, now: Duration, with_copy: bool) {
+        let copies = u8::from(with_copy && self.is_original());
+        if std::mem::take(&mut self.is_overtaken) {
+            (self.tries, self.losses) = (Tries::first(now, copies), self.losses.saturating_add(1));
+        } else {
+            self.tries.note_retry(now, copies);
+        }
+    }
 }
 
 pub struct Piece {
@@ -89,44 +129,51 @@ impl Outgoing {
         self.flights.iter().map(|it| it.range.end - it.range.start).sum()
     }
 
-    /// What is still in a pipe counts too.
-    pub fn is_bulk(&self, width: &Width) -> bool {
-        self.end() - self.acknowledged > width.window_bytes() as u64
-    }
-
     /// The most data in one datagram that has arrived.
     pub fn largest_arrived_bytes(&self) -> usize {
         self.largest_arrived_bytes
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.flights.iter().any(|flight| flight.tries.round() >= STALLED_ROUND)
+        self.flights.iter().any(Flight::is_stalled)
     }
 
     pub fn acknowledge(
         &mut self,
         now: Duration,
-        received: u64,
-        early: &[(u32, u32)],
+        &Packet { received, ref early, .. }: &Packet,
+        round_trip: Option<Duration>,
+        width: &mut Width,
     ) -> Result<(), CloseCause> {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
         }
         let early = early.iter().map(|&(a, b)| received + u64::from(a)..received + u64::from(b));
-        let latest_start = early.clone().map(|stretch| stretch.start).max().unwrap_or(0);
-        let flights = self.flights.len();
-        self.flights.retain_mut(|Flight { range, is_overtaken, .. }| {
-            let has_arrived = range.end <= received
-                || early.clone().any(|it| it.start <= range.start && range.end <= it.end);
-            if has_arrived {
-                let bytes = (range.end - range.start) as usize;
-                self.largest_arrived_bytes = self.largest_arrived_bytes.max(bytes);
-            }
-            *is_overtaken |= range.start < latest_start;
-            !has_arrived
-        });
-        if self.flights.len() < flights {
+        let has_arrived = |Flight { range, .. }: &mut Flight| {
+            range.end <= received
+                || early.clone().any(|it| it.start <= range.start && range.end <= it.end)
+        };
+        let mut latest = None;
+        for flight in self.flights.extract_if(.., has_arrived) {
+            self.largest_arrived_bytes = self.largest_arrived_bytes.max(flight.bytes());
+            self.delivered_bytes += flight.bytes() as u64;
             self.progress_at = self.progress_at.max(now);
+            let took = now.saturating_sub(flight.tries.began());
+            if flight.is_original() {
+                width.note_delivery(self.delivered_bytes - flight.delivered_bytes, took);
+            }
+            // An answer that comes too soon is to an earlier sending.
+            if flight.is_original() || round_trip.is_some_and(|it| it <= took + STAMP_ERROR) {
+                latest = latest.max(Some(flight.turn()));
+            }
+        }
+        // A full list says nothing of what lies past its end.
+        let is_complete = early.len() < MAX_STRETCHES;
+        let latest_start = early.map(|stretch| stretch.start).max().unwrap_or(0);
+        let is_missed = |it: &&mut Flight| is_complete || it.range.start < latest_start;
+        for flight in self.flights.iter_mut().filter(is_missed) {
+            flight.is_overtaken |= Some(flight.turn()) < latest
+                || flight.is_original() && flight.range.start < latest_start;
         }
         self.acknowledged = self.acknowledged.max(received);
         self.forget_up_to(received);
@@ -169,30 +216,54 @@ impl Outgoing {
     }
 
     pub fn can_start_flight(&self, width: &Width) -> bool {
-        self.sent < self.window_end(width)
+        self.sent < self.reach()
             && self.flights.len() < width.window_bytes() / BYTES_A_FLIGHT
+            && self.flying_bytes() < width.window_bytes() as u64
     }
 
-    fn window_end(&self, width: &Width) -> u64 {
-        self.end().min(self.acknowledged + width.window_bytes() as u64)
+    /// How far the peer would take the stream.
+    fn reach(&self) -> u64 {
+        self.end().min(self.acknowledged + MAX_WINDOW_BYTES as u64)
     }
 
-    pub fn start_flight(&mut self, now: Duration, width: &Width, room: usize) -> Option<Piece> {
+    pub fn start_flight(
+        &mut self,
+        now: Duration,
+        width: &Width,
+        room: usize,
+        wanted_copies: impl FnOnce(usize) -> u8,
+    ) -> Option<Piece> {
         if !self.can_start_flight(width) {
             return None;
         }
-        let range = self.sent..self.window_end(width).min(self.sent + room as u64);
-        let has_room =
-            (width.is_wide() && !self.is_bulk(width)) || self.kept.len() <= MAX_COPIED_BYTES;
-        let tries = Tries::first(now, has_room && self.kept.len() > PING_BYTES);
+        let range = self.sent..self.reach().min(self.sent + room as u64);
+        let copies = wanted_copies((range.end - range.start) as usize);
+        let tries = Tries::first(now, copies.min(self.room_for_copies(width)));
         if self.flights.is_empty() {
             self.copied_at = now;
         }
         self.sent = range.end;
         self.count_original(now, &range);
         self.count_load(now, (range.end - range.start) as usize);
-        self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
+        self.flights.push(Flight {
+            range: range.clone(),
+            tries,
+            is_overtaken: false,
+            losses: 0,
+            delivered_bytes: self.delivered_bytes,
+        });
         Some(self.piece(range, false))
+    }
+
+    /// Copies use only what the link would leave idle within a round trip.
+    fn room_for_copies(&self, width: &Width) -> u8 {
+        let load = (self.flying_bytes() + self.end() - self.sent) as usize;
+        match self.kept.len() {
+            ..=PING_BYTES => 0,
+            _ if width.is_wide() => (width.window_bytes() / load).min(2) as u8,
+            bytes if bytes > MAX_COPIED_BYTES => 0,
+            _ => 1 + u8::from(!width.is_narrow()),
+        }
     }
 
     pub fn next_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
@@ -224,19 +295,19 @@ impl Outgoing {
     }
 
     fn retry_due(&self, index: usize, round_trip: &RoundTrip) -> Option<Duration> {
-        let Flight { range, tries, is_overtaken } = &self.flights[index];
-        if *is_overtaken && tries.round() == 0 {
+        let flight @ Flight { tries, .. } = &self.flights[index];
+        if flight.is_overtaken {
             return Some(tries.latest() + round_trip.at_most());
         }
         // On a slow link the others are most likely queued behind the first.
-        let patience = round_trip.patience(tries.round(), (range.end - range.start) as usize);
-        (index == 0 || *is_overtaken || !round_trip.is_slow())
-            .then_some(tries.began().max(self.progress_at) + patience)
+        (index == 0 || flight.losses > 0 || !round_trip.is_slow()).then(|| {
+            tries.began().max(self.progress_at) + round_trip.patience(tries.round(), flight.bytes())
+        })
     }
 
     pub fn drop_copies(&mut self) {
         if self.kept.len() > MAX_COPIED_BYTES {
-            self.flights.iter_mut().for_each(|flight| flight.tries.drop_copy());
+            self.flights.iter_mut().for_each(|flight| flight.tries.drop_copies());
         }
     }
 
@@ -251,11 +322,10 @@ impl Outgoing {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
         let with_copy = width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64;
-        let Flight { range, tries, .. } = &self.flights[index];
-        let room = room((range.end - range.start) as usize, tries.round() + 1 >= STALLED_ROUND);
-        let range = self.cut(index, room);
-        let with_copy = with_copy && self.flights[index].tries.round() == 0;
-        self.flights[index].tries.note_retry(now, with_copy);
+        let mut retried = self.flights[index].clone();
+        retried.note_retry(now, with_copy);
+        let range = self.cut(index, room(retried.bytes(), retried.is_stalled()));
+        self.flights[index] = Flight { range: range.clone(), ..retried };
         self.count_original(now, &range);
         Some(self.piece(range, false))
     }
@@ -266,8 +336,9 @@ impl Outgoing {
         round_trip: &RoundTrip,
         room: usize,
     ) -> Option<Piece> {
-        let is_due = |it: &Flight| self.copy_due(it, round_trip).is_some_and(|at| at <= now);
-        let index = self.flights.iter().position(is_due)?;
+        let due = |(index, flight)| Some((self.copy_due(flight, round_trip)?, index));
+        let first = self.flights.iter().enumerate().filter_map(due).min();
+        let (_, index) = first.filter(|&(due, _)| due <= now)?;
         let range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
         self.copied_at = self.copied_at.max(now) + slow_time(&range);
@@ -276,11 +347,11 @@ impl Outgoing {
 
     /// Leaves what does not fit in `room` to a flight of its own, which is due at once.
     fn cut(&mut self, index: usize, room: usize) -> Range<u64> {
-        let Flight { range, tries, is_overtaken } = &mut self.flights[index];
-        let rest = range.end.min(range.start + room as u64)..range.end;
-        range.end = rest.start;
-        let (range, rest) =
-            (range.clone(), Flight { range: rest, tries: *tries, is_overtaken: *is_overtaken });
+        let flight = &mut self.flights[index];
+        let mut rest = flight.clone();
+        flight.range.end = flight.range.end.min(flight.range.start + room as u64);
+        rest.range.start = flight.range.end;
+        let range = flight.range.clone();
         if !rest.range.is_empty() {
             self.flights.insert(index + 1, rest);
         }

@@ -19,10 +19,10 @@ impl Path {
         Self { address, unproven: None }
     }
 
-    pub fn claimed(address: SocketAddr) -> Self {
+    pub fn claimed(address: SocketAddr, credit: usize) -> Self {
         let mut challenge = Challenge::default();
         aws_lc_rs::rand::fill(&mut challenge).expect("the system has random bytes");
-        Self { address, unproven: Some((challenge, 0)) }
+        Self { address, unproven: Some((challenge, credit)) }
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -217,7 +217,9 @@ impl Port {
         let first = patiently(limits.handshake_timeout, connection.outbox.take(WINDOW_BYTES)).await;
         let carrier = match first {
             Some(Ok(frames)) => {
-                let (courier, seal) = (Courier::answering(round_trip_ms), Seal::new(id, handshake));
+                let (mut courier, seal) =
+                    (Courier::answering(round_trip_ms), Seal::new(id, handshake));
+                courier.vouch(connection.outbox.vouched_bytes());
                 let socket = self.socket.get().cloned();
                 let mut carrier = Carrier::new(courier, seal, inbox, socket, began);
                 carrier.welcome_with(Welcome { message_2, mark: 0, _unproven: unproven }, frames);

@@ -8,6 +8,9 @@ use super::{MAX_DATAGRAM_BYTES, Outlook};
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
 /// On a fast link a copy follows this long after a small flight, before anyone can know of a loss.
 pub const COPY_AFTER: Duration = Duration::from_millis(100);
+/// Where an answer takes longer than `COPY_AFTER` anyway, the first copy goes this soon. A second keeps
+/// its distance, as losses come in bursts.
+const EARLY_COPY_AFTER: Duration = Duration::from_millis(30);
 /// From here on a link is slow: it is likely narrow too, so a copy goes only while it would be idle.
 const SLOW: Duration = Duration::from_millis(900);
 /// The phone may have moved from a better network since it last measured.
@@ -109,15 +112,21 @@ impl RoundTrip {
     }
 
     /// Between one hello and the next. They grow sooner: a hello goes to a whole group, and the link
-    /// may have become slow.
-    pub fn hello_pauses(self, hello_bytes: usize) -> impl Iterator<Item = Duration> {
+    /// may have become slow. Only the server that `usually_leads` gets an early copy.
+    pub fn hello_pauses(
+        self,
+        hello_bytes: usize,
+        usually_leads: bool,
+    ) -> impl Iterator<Item = Duration> {
         let bytes = hello_bytes + MAX_DATAGRAM_BYTES;
         let slow_copy = (!self.idle().is_zero()).then_some(SLOW_BYTE * hello_bytes as u32);
         let copy = self.sends_copy(0).then_some(COPY_AFTER).or(slow_copy);
         let first = self.patience(0, bytes) - copy.unwrap_or_default();
         let longest = LONGEST_HELLO_PAUSE.max(first);
         let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes).min(longest));
-        copy.into_iter().chain([first]).chain(later)
+        let early = (usually_leads && self.sends_copy(0)).then_some(EARLY_COPY_AFTER);
+        let copy = copy.map(|it| it - early.unwrap_or_default());
+        early.into_iter().chain(copy).chain([first]).chain(later)
     }
 }
 
@@ -127,12 +136,12 @@ pub struct Tries {
     round: u32,
     began: Duration,
     latest: Duration,
-    has_copy_left: bool,
+    copies_left: u8,
 }
 
 impl Tries {
-    pub fn first(now: Duration, with_copy: bool) -> Self {
-        Self { round: 0, began: now, latest: now, has_copy_left: with_copy }
+    pub fn first(now: Duration, copies: u8) -> Self {
+        Self { round: 0, began: now, latest: now, copies_left: copies }
     }
 
     pub fn round(&self) -> u32 {
@@ -148,22 +157,24 @@ impl Tries {
     }
 
     pub fn copy_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
-        (self.has_copy_left && round_trip.sends_copy(self.round)).then_some(self.began + COPY_AFTER)
+        let is_early = self.latest == self.began && round_trip.smoothed > COPY_AFTER;
+        let due = if is_early { self.began + EARLY_COPY_AFTER } else { self.latest + COPY_AFTER };
+        (self.has_copy_left() && round_trip.sends_copy(self.round)).then_some(due)
     }
 
     pub fn has_copy_left(&self) -> bool {
-        self.has_copy_left
+        self.copies_left > 0
     }
 
-    pub fn drop_copy(&mut self) {
-        self.has_copy_left = false;
+    pub fn drop_copies(&mut self) {
+        self.copies_left = 0;
     }
 
     pub fn note_copy(&mut self, now: Duration) {
-        (self.latest, self.has_copy_left) = (now, false);
+        (self.latest, self.copies_left) = (now, self.copies_left - 1);
     }
 
-    pub fn note_retry(&mut self, now: Duration, with_copy: bool) {
-        *self = Self { round: self.round.saturating_add(1), ..Self::first(now, with_copy) };
+    pub fn note_retry(&mut self, now: Duration, copies: u8) {
+        *self = Self { round: self.round.saturating_add(1), ..Self::first(now, copies) };
     }
 }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::CloseCause;
 use tallyfern_net::datagram::{
-    Kind, Outlook, Packet, WIDE_WINDOW_BYTES, WINDOW_BYTES, Way, first_answer_bytes,
+    Hello, Kind, MAX_WINDOW_BYTES, Outlook, Packet, WINDOW_BYTES, Way, first_answer_bytes,
 };
 
 const SERVICE: Duration = Duration::from_millis(30);
@@ -47,6 +47,7 @@ fn both_streams_arrive_whole_and_in_order_in_any_weather() {
             per_byte: ms(random.random_range(0..2)),
             max_bytes: if random.random() { 1200 } else { 548 },
             has_tcp: random.random(),
+            queue_bytes: [u32::MAX, 64_000, 5000][seed as usize % 3],
         };
         let mut network = Network::new(weather, seed);
         network.say(SERVER, 1 + seed as usize * 100);
@@ -82,7 +83,7 @@ fn a_lost_packet_costs_a_fraction_of_a_round_trip() {
     };
     assert_eq!(p99(0.0, false), 3 * (FAIR.round_trip + SERVICE));
     for (loss, has_fades, most_ms) in
-        [(0.035, false, 1400), (0.07, false, 1600), (0.07, true, 2000)]
+        [(0.035, false, 1200), (0.07, false, 1450), (0.07, true, 2000)]
     {
         let p99 = p99(loss, has_fades);
         assert!(p99 <= ms(most_ms), "{p99:?} at {loss}");
@@ -90,12 +91,30 @@ fn a_lost_packet_costs_a_fraction_of_a_round_trip() {
 }
 
 #[test]
-fn a_fast_link_carries_each_flight_twice_and_then_falls_quiet() {
+fn a_fast_link_carries_a_flight_twice_or_a_small_one_three_times_and_then_falls_quiet() {
     let mut network = wake(FAIR, 0);
     network.run_until(Network::is_quiet);
-    assert_eq!(network.data_bytes(|_| true), 2 * 2600);
-    assert!(network.ip_bytes() < 2 * 2600 + 1200, "{}", network.ip_bytes());
+    assert_eq!(network.data_bytes(|_| true), 2 * 1800 + 3 * 800);
+    assert!(network.ip_bytes() < 6000 + 1400, "{}", network.ip_bytes());
     assert!(network.ends.iter().all(|end| end.courier.held_bytes() == 0));
+}
+
+#[test]
+fn large_flights_get_no_copy_on_a_link_that_has_long_lost_nothing_and_two_after_a_loss() {
+    let mut network = greeted(FAIR);
+    let sendings = |network: &mut Network| {
+        network.run_until(Network::is_quiet);
+        network.sent.clear();
+        network.say(SERVER, 1000);
+        network.run_until(Network::is_quiet);
+        network.data_bytes(|_| true) / 1000
+    };
+    network.say(PHONE, 250_000);
+    assert_eq!(sendings(&mut network), 1);
+    network.weather.loss = 1.0;
+    network.write(PHONE, 1000);
+    network.weather.loss = 0.0;
+    assert_eq!(sendings(&mut network), 3);
 }
 
 #[test]
@@ -243,15 +262,18 @@ fn a_middling_packet_that_arrives_does_not_vouch_for_a_full_one() {
 }
 
 #[test]
-fn bulk_goes_through_a_pipe_and_small_flights_then_go_by_datagram_again() {
-    for end in [PHONE, SERVER] {
-        let mut network = greeted(FAIR);
-        network.say(end, 1_000_000);
-        assert!(network.data_bytes(|it| it.way != Way::Pipe) <= 2 * WIDE_WINDOW_BYTES);
-        network.say(1 - end, 100);
-        network.sent.clear();
-        network.say(end, 100);
-        assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+fn what_is_vouched_for_goes_once_and_to_one_address() {
+    let mut network = Network::new(Weather { loss: 1.0, ..FAIR }, 0);
+    let server = &mut network.ends[SERVER].courier;
+    server.vouch(5000);
+    server.push(BytesMut::zeroed(40_000));
+    for (port, credit) in [(8, 5000 + 3 * 107), (9, 3 * 107)] {
+        let hello =
+            Hello { stamp: 0, round_trip_ms: 0, mark: 0, message: &[0; 96], padding_bytes: 0 };
+        server.on_hello(network.now, address(port), &hello);
+        let packets = std::iter::from_fn(|| server.next_packet(network.now, false));
+        let bytes: usize = packets.map(|(_, it)| it.data.len()).sum();
+        assert!((credit * 6 / 10..credit).contains(&bytes), "{bytes}");
     }
 }
 
@@ -277,42 +299,64 @@ fn a_backlog_on_a_wide_link_needs_no_slow_start_even_with_loss() {
     assert!(times[36] < network.now + ms(700), "{times:?}");
 }
 
-#[test]
-fn a_backlog_on_a_narrow_link_is_sent_once_and_mostly_by_tcp() {
-    let network = backlog(Weather { per_byte: ms(1) / 32, ..FAIR }, 0);
-    assert!(network.data_bytes(|_| true) < 125_000 + 10_000, "{}", network.data_bytes(|_| true));
-    assert!(network.data_bytes(|it| it.way == Way::Pipe) > 60_000);
+fn link_of(kbit_s: u32, round_trip_ms: u64) -> Weather {
+    Weather { per_byte: ms(8) / kbit_s, round_trip: ms(round_trip_ms), queue_bytes: 64_000, ..FAIR }
 }
 
 #[test]
-fn a_queue_or_heavy_loss_shuts_the_wide_window_for_a_while() {
-    let fair = Weather { has_tcp: false, ..FAIR };
-    for congested in [Weather { per_byte: ms(1) / 32, ..fair }, Weather { loss: 0.5, ..fair }] {
-        let mut network = backlog(fair, 0);
-        let mut first_flight_bytes = |weather, pause| {
-            network.weather = weather;
-            network.run_for(pause);
-            network.say(PHONE, 5);
-            let start = network.ends[SERVER].written.len() as u64;
-            network.write(SERVER, 100_000);
-            network.run_for(ms(250));
-            let bytes = network.data_bytes(|it| {
-                it.to == PHONE && it.packet.offset >= start && it.packet.kind == Kind::Plain
-            });
-            network.run_for(ms(500));
-            network.weather = fair;
-            network.run_until(|it| it.has_all(PHONE));
-            bytes
-        };
-        assert!(first_flight_bytes(congested, ms(0)) >= 100_000);
-        assert!(first_flight_bytes(fair, ms(0)) <= WINDOW_BYTES);
-        assert!(first_flight_bytes(fair, ms(20_000)) >= 100_000);
+fn bulk_fills_a_link_of_any_rate_by_datagram_though_packets_are_lost() {
+    for (kbit_s, round_trip_ms) in [(8, 1000), (64, 3000), (256, 300), (1000, 300), (4000, 100)] {
+        for end in [PHONE, SERVER] {
+            let link = link_of(kbit_s, round_trip_ms);
+            let mut network = greeted(link);
+            network.weather.loss = 0.035;
+            let (began, bytes) = (network.now, kbit_s * round_trip_ms as u32 * 5);
+            network.say(end, bytes as usize);
+            let (took, bare) = (network.now - began, link.per_byte * bytes);
+            assert!(took < bare * 7 / 5, "{took:?} for {bare:?} at {kbit_s}");
+            assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+        }
     }
 }
 
 #[test]
-fn datagrams_leave_at_a_pace() {
-    let mut network = backlog(FAIR, 0);
+fn a_backlog_on_a_narrow_link_is_sent_once() {
+    let network = backlog(link_of(256, 300), 0);
+    assert!(network.data_bytes(|_| true) < 125_000 + 10_000, "{}", network.data_bytes(|_| true));
+}
+
+#[test]
+fn a_link_that_narrows_is_not_flooded_for_long_and_is_filled_again_once_it_widens() {
+    for queue_bytes in [64_000, 3000] {
+        let mut network = backlog(Weather { has_tcp: false, ..FAIR }, 0);
+        network.weather = Weather { queue_bytes, has_tcp: false, ..link_of(500, 300) };
+        network.say(SERVER, 200_000);
+        network.sent.clear();
+        network.say(SERVER, 200_000);
+        let bytes = network.data_bytes(|_| true);
+        assert!(bytes < 300_000, "{bytes} with a queue of {queue_bytes}");
+        network.weather = FAIR;
+        network.run_for(ms(10_000));
+        let began = network.now;
+        network.say(SERVER, 1_000_000);
+        assert!(network.now - began < 20 * FAIR.round_trip, "{:?}", network.now - began);
+    }
+}
+
+#[test]
+fn heavy_loss_slows_a_link_that_trains_show_as_wide() {
+    let mut network = backlog(Weather { has_tcp: false, ..FAIR }, 0);
+    network.weather.loss = 0.5;
+    network.write(SERVER, 2_000_000);
+    network.run_for(ms(8000));
+    network.sent.clear();
+    network.run_for(ms(1000));
+    assert!(network.data_bytes(|_| true) < 100_000, "{}", network.data_bytes(|_| true));
+}
+
+#[test]
+fn datagrams_leave_at_the_links_pace() {
+    let mut network = backlog(link_of(4000, 300), 0);
     network.run_until(Network::is_quiet);
     network.sent.clear();
     network.write(SERVER, 100_000);
@@ -353,9 +397,9 @@ fn a_packet_that_breaks_the_rules_is_an_error_and_a_datagram_never_counts_as_a_p
         courier.on_packet(ms(5000), way, 100, &packet, &mut BytesMut::new())
     };
     let (way, one) = (Way::Datagram(address(2)), Packet { data: vec![1], ..Packet::default() });
-    assert_eq!(take(way, Packet { offset: WIDE_WINDOW_BYTES as u64 - 1, ..one.clone() }), Ok(true));
+    assert_eq!(take(way, Packet { offset: MAX_WINDOW_BYTES as u64 - 1, ..one.clone() }), Ok(true));
     for packet in [
-        Packet { offset: WIDE_WINDOW_BYTES as u64, ..one.clone() },
+        Packet { offset: MAX_WINDOW_BYTES as u64, ..one.clone() },
         Packet { offset: u64::MAX, ..one.clone() },
         Packet { received: 101, ..one.clone() },
     ] {

@@ -36,6 +36,8 @@ pub struct Weather {
     /// Each datagram takes up to this much longer, so they overtake.
     pub jitter: Duration,
     pub per_byte: Duration,
+    /// A datagram that finds more than this waiting for the link is lost.
+    pub queue_bytes: u32,
     pub max_bytes: usize,
     pub has_tcp: bool,
 }
@@ -47,6 +49,7 @@ pub const FAIR: Weather = Weather {
     has_fades: false,
     jitter: Duration::ZERO,
     per_byte: Duration::ZERO,
+    queue_bytes: u32::MAX,
     max_bytes: MAX_DATAGRAM_BYTES,
     has_tcp: true,
 };
@@ -140,7 +143,8 @@ impl Network {
     }
 
     pub fn write(&mut self, end: usize, bytes: usize) {
-        let data: Vec<u8> = (0..bytes).map(|_| self.random.random()).collect();
+        let mut data = vec![0; bytes];
+        self.random.fill(&mut data[..]);
         self.ends[end].written.extend(&data);
         self.ends[end].courier.push(data[..].into());
         self.send_due(end);
@@ -259,8 +263,8 @@ impl Network {
                 }
                 _ => {}
             }
-            end.next_number += 1;
             let number = end.next_number;
+            end.next_number += 1;
             self.launch(Flying { to: 1 - from, way, number, packet, bytes });
         }
         let courier = &self.ends[from].courier;
@@ -274,9 +278,15 @@ impl Network {
     fn launch(&mut self, flying: Flying) {
         let Weather { round_trip, loss, doubled, jitter, per_byte, max_bytes, .. } = self.weather;
         let busy_until = &mut self.ends[1 - flying.to].busy_until;
+        self.sent.push(flying.clone());
+        if flying.way != Way::Pipe
+            && *busy_until > self.now + per_byte * self.weather.queue_bytes
+            && !per_byte.is_zero()
+        {
+            return;
+        }
         *busy_until = self.now.max(*busy_until) + per_byte * (flying.bytes + IP_BYTES) as u32;
         let at = *busy_until + round_trip / 2;
-        self.sent.push(flying.clone());
         if flying.way == Way::Pipe {
             return self.schedule(at, Step::Arrive(flying));
         }

@@ -130,11 +130,9 @@ async fn an_empty_record_follows_a_flight_through_a_pipe() {
 }
 
 #[tokio::test]
-async fn bulk_goes_by_tcp() {
-    let (mut pair, middlebox) = pair_behind(PHONES, Tcp::Passes, |_, _| true).await;
+async fn bulk_needs_no_tcp() {
+    let (mut pair, _middlebox) = pair_behind(PHONES, Tcp::Hangs, |_, _| true).await;
     exchange(&mut pair, &[250_000; 6]).await;
-    let Seen { from_phone, from_server, .. } = middlebox.seen();
-    assert!(from_phone.concat().len() + from_server.concat().len() < 300_000);
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ fn answer_to(last: &Packet, end: u64, is_piped: bool, random: &mut ChaCha8Rng) -
         kind: if is_piped { Kind::Piped } else { pick(random, &[Kind::Plain, Kind::Copy]) },
         is_held_up: random.random(),
         wants_pipe: random.random(),
-        has_seen_wide: random.random_bool(0.1),
+        kbit_s: pick(random, &[0, 0, 1, 1000, u16::MAX]),
         is_last: random.random_ratio(1, 300),
         offset,
         data: vec![0; pick(random, &[0, 0, 1, 1, 30, 500])],

@@ -286,13 +286,16 @@ async fn a_connection_outlasts_two_short_fades_that_are_far_apart() {
 }
 
 /// As from Wi-Fi to the mobile network: datagrams pass at the new address, and the old pipe is dead.
-async fn moving(earlier_bytes: usize) {
+async fn moving(has_pipe: bool) {
     let (Pair { mut client, mut server, outbound, inbound }, radio) = pair_by_radio(false).await;
-    server.board.send(inbound, vec![1; earlier_bytes]);
+    server.board.send(inbound, vec![1; 100]);
     client.frame(outbound).await;
+    radio.state.is_fading.store(has_pipe, SeqCst);
     client.board.send(outbound, b"thanks".to_vec());
     server.frame(inbound).await;
-    sleep(Duration::from_millis(300)).await;
+    radio.state.is_fading.store(false, SeqCst);
+    // Until datagrams have had their rest.
+    sleep(Duration::from_millis(if has_pipe { 2300 } else { 300 })).await;
 
     radio.state.has_moved.store(true, SeqCst);
     sleep(Duration::from_millis(50)).await;
@@ -318,10 +321,10 @@ async fn moving(earlier_bytes: usize) {
 
 #[tokio::test]
 async fn a_phone_that_moves_is_answered() {
-    moving(100).await;
+    moving(false).await;
 }
 
 #[tokio::test]
 async fn a_phone_that_moves_after_it_has_had_a_pipe_is_answered_or_told() {
-    moving(250_000).await;
+    moving(true).await;
 }

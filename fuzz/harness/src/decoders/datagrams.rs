@@ -79,7 +79,7 @@ fn answer_to(last: &Packet, is_piped: bool, dice: &mut Dice) -> Option<Packet> {
         challenge: dice.one_in(4).then(|| [dice.byte(); 8]),
         proof: last.challenge.filter(|_| dice.one_in(2)),
         kind: if is_piped { Kind::Piped } else { dice.of([Kind::Plain, Kind::Copy]) },
-        has_seen_wide: dice.one_in(4),
+        kbit_s: dice.of([0, 1, 1000, u16::MAX]),
         offset: last.received + dice.of([0, 0, 1, 700, 3000, 9000]),
         data: vec![1; dice.of([0, 1, 30])],
         ..Packet::default()
