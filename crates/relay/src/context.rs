@@ -52,7 +52,11 @@ impl Settings {
     }
 
     pub(crate) fn largest_payment(&self, payee_relay: RelayId) -> Amount {
-        // Half of one direction's share of the cap, so that it fits beside other locks.
-        if payee_relay == self.id { MAX_AMOUNT } else { self.in_flight_cap() / 4 }
+        if payee_relay == self.id { MAX_AMOUNT } else { self.largest_on_trunk() }
+    }
+
+    /// Half of one direction's share of the cap, so that it fits beside other locks.
+    pub(crate) fn largest_on_trunk(&self) -> Amount {
+        self.in_flight_cap() / 4
     }
 }

@@ -13,7 +13,7 @@ use crate::Height;
 pub struct Features(u32);
 
 /// In order of bit. A bit keeps its meaning for good.
-const NAMES: [&str; 2] = ["wake", "tickets"];
+const NAMES: [&str; 3] = ["wake", "tickets", "notes"];
 
 impl Features {
     pub const NONE: Self = Self(0);
@@ -21,6 +21,8 @@ impl Features {
     pub const WAKE: Self = Self::bit(0);
     /// A relay promises a held payment, so that its payer can show a ticket to a payee with no coverage.
     pub const TICKETS: Self = Self::bit(1);
+    /// A phone locks notes with no payee, and spends them where neither phone has coverage.
+    pub const NOTES: Self = Self::bit(2);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

@@ -8,6 +8,7 @@ use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyK
 use crate::ids::byte_string;
 use crate::invoice::Payee;
 use crate::limits::MAX_MEMO_BYTES;
+use crate::purse::NoteSecret;
 use crate::sale::{MAX_SLIP_BYTES, Slip};
 use crate::secrets::LinkKeys;
 use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
@@ -17,7 +18,7 @@ const MAX_NOTICE_BYTES: usize = 64 + MAX_MEMO_BYTES + 2 + MAX_SLIP_BYTES + 2 * S
 
 /// Known to the two phones only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PaymentSecret(Secret);
+pub struct PaymentSecret(pub(crate) Secret);
 
 /// What the payee is to get, and until when. Relays pass it on in the clear; both seals cover it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +91,7 @@ impl Face {
         nonce
     }
 
-    fn seal(&self, key: Secret, plain: Vec<u8>) -> Vec<u8> {
+    pub(crate) fn seal(&self, key: Secret, plain: Vec<u8>) -> Vec<u8> {
         key.seal(self.nonce(), &codec::encode(self), plain)
     }
 
@@ -117,6 +118,11 @@ impl PaymentSecret {
         ReleaseToken(self.0.derive("release token", &[]).0)
     }
 
+    /// For the letter of a note from a purse, which has to carry its own secret.
+    pub(crate) fn purse_key(&self) -> Secret {
+        self.0.derive("purse key", &[])
+    }
+
     fn note_key(&self) -> Secret {
         self.0.derive("note key", &[])
     }
@@ -131,13 +137,21 @@ impl Notice {
     pub fn seal(
         ephemeral: &DhKey,
         secret: &PaymentSecret,
-        (relay_key, payee, identity): (&DhPublic, &PhoneId, &VerifyKey),
+        to: (&DhPublic, &PhoneId, &VerifyKey),
         face: &Face,
         note: &Note,
     ) -> Option<(Self, SpareKey)> {
+        Self::around(ephemeral, to, face, &face.seal(secret.note_key(), note.encode()))
+    }
+
+    pub(crate) fn around(
+        ephemeral: &DhKey,
+        (relay_key, payee, identity): (&DhPublic, &PhoneId, &VerifyKey),
+        face: &Face,
+        note: &[u8],
+    ) -> Option<(Self, SpareKey)> {
         let key = notice_key(ephemeral.agree(relay_key)?, &ephemeral.public());
-        let note = face.seal(secret.note_key(), note.encode());
-        let sealed = face.seal(key, [&payee.0[..], &note].concat());
+        let sealed = face.seal(key, [&payee.0[..], note].concat());
         let notice = Self { ephemeral: ephemeral.public(), sealed };
         let spare = notice.spare_lock(identity).seal(Nonce::default(), &[], key.0.to_vec());
         Some((notice, SpareKey(spare.try_into().expect("a key and a seal"))))
@@ -178,7 +192,14 @@ impl Letter {
     /// `None` unless the payer wrote this very face for this payee.
     pub fn open(&self, payment_key: &DhKey) -> Option<(PaymentSecret, Note)> {
         let secret = PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral);
-        let note = Note::decode(&self.face.open(secret.note_key(), &self.note)?, payment_key)?;
+        let (secret, note) = match self.face.open(secret.note_key(), &self.note) {
+            Some(plain) => (secret, Note::decode(&plain, payment_key)?),
+            None => {
+                let plain = self.face.open(secret.purse_key(), &self.note)?;
+                let (carried, words): (NoteSecret, _) = codec::decode_padded(&plain).ok()?;
+                (carried.payment_secret(), carried.with_words(words, payment_key))
+            }
+        };
         let sound = secret.preimage().hash() == self.face.hash && note.memo.len() <= MAX_MEMO_BYTES;
         sound.then_some((secret, note))
     }

@@ -10,7 +10,8 @@ use crate::crypto::{Secret, Signature};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Notice};
 use crate::phone::{Release, Verdict};
-use crate::{Amount, PaymentHash, Preimage, RevocationSecret, StateNumber, Tag};
+use crate::purse::{Assigned, Assignment};
+use crate::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToPeer {
@@ -75,6 +76,13 @@ pub enum ToPeer {
     /// The payee has another payment for its order. Sent until `DeclineTaken`, or the cutoff.
     Declined(PaymentHash),
     DeclineTaken(PaymentHash),
+    /// Wrapped, with the feature *notes*, as are the next three. The number comes back in the answer.
+    Assign(u64, Box<Assignment>),
+    Assigned(u64, Box<Assigned>),
+    /// Up to this height, the receiver is to let only the sender's notices use these hashes.
+    Reserve(Vec<PaymentHash>, Height),
+    /// A refusal gets no answer.
+    Reserved(Vec<PaymentHash>, Height),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

@@ -15,6 +15,7 @@ use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
+use crate::purse::{Assigned, Assignment, Backing, NoteOffer};
 use crate::tower::Ticket;
 use crate::{
     Amount, GroupId, Height, PaymentHash, Preimage, RefundToken, RelayId, ReleaseHash,
@@ -187,6 +188,12 @@ pub enum ToRelay {
     CallOff(PaymentHash),
     /// As `Decline`, for a letter whose order has another payment. Its payer is refunded at once.
     DeclinePaid(PaymentHash),
+    /// Wrapped, with [`Features::NOTES`], as are the next two. It is answered as an `Offer` is.
+    OfferNote(Box<NoteOffer>),
+    /// For saved, unspent notes of one purse. It is repeated until `Backing` comes.
+    AskBacking(Vec<PaymentHash>),
+    /// From the notes' payer or their payee. It is repeated until `Assigned` comes.
+    Assign(Box<Assignment>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -291,6 +298,10 @@ pub enum ToPhone {
     ComeBack(u16),
     /// Wrapped. Answers `WantPromise` once the payee's relay has the letter, unless the payment ends first.
     Promise(PaymentHash, Box<Promise>),
+    /// Wrapped. Answers `AskBacking`.
+    Backing(Box<Backing>),
+    /// Wrapped. Answers `Assign`.
+    Assigned(Box<Assigned>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ macro_rules! part {
     (loans) => { crate::parts::loans::Loans };
     (mail) => { crate::parts::mail::Mailboxes };
     (members) => { crate::parts::members::Members };
+    (notes) => { crate::parts::notes::Notes };
     (pace) => { crate::parts::pace::Pace };
     (payments) => { crate::parts::payments::Payments };
     (peers) => { crate::parts::peers::Peers };

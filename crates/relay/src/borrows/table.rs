@@ -63,8 +63,22 @@ handler! {
 handler! {
     admitting: AdmittingHandler;
     changes liquidity, payments;
-    reads chain, channels, mail, peers, recent, utxos;
+    reads chain, channels, mail, notes, peers, recent, utxos;
     calls capacity;
+}
+
+handler! {
+    backing: BackingHandler;
+    changes notes, payments, peers, sessions;
+    reads chain, channels, mail, recent;
+}
+
+handler! {
+    assigning: AssigningHandler;
+    changes notes, peers, sessions;
+    lends closes, gauges, payments, receipts;
+    reads chain, channels, forwardings, mail, releases, rollback;
+    calls paying;
 }
 
 handler! {
@@ -77,7 +91,7 @@ handler! {
     mailing: MailingHandler;
     changes closes, gauges, mail, peers, receipts, sessions;
     lends payments;
-    reads chain, channels, forwardings, members, recent, releases, rollback;
+    reads chain, channels, forwardings, members, notes, recent, releases, rollback;
     calls paying, wishing;
 }
 
@@ -85,7 +99,7 @@ handler! {
     releasing: ReleasingHandler;
     changes chain, payments, peers, releases;
     lends closes, gauges, mail, receipts, sessions;
-    reads channels, forwardings, members, recent, rollback;
+    reads channels, forwardings, members, notes, recent, rollback;
     calls mailing, paying, wishing;
 }
 
@@ -93,7 +107,7 @@ handler! {
     revealing: RevealingHandler;
     changes closes, liquidity, loans, mail, peers, sessions;
     lends gauges, payments, receipts;
-    reads chain, channels, forwardings, members, recent, releases, rollback;
+    reads chain, channels, forwardings, members, notes, recent, releases, rollback;
     calls mailing, wishing;
 }
 
@@ -101,7 +115,7 @@ handler! {
     claiming: ClaimingHandler;
     changes gauges, liquidity, mail, pace, peers, sessions;
     lends closes, payments, receipts;
-    reads chain, channels, forwardings, loans, members, recent, releases, rollback, utxos;
+    reads chain, channels, forwardings, loans, members, notes, recent, releases, rollback, utxos;
     calls mailing, room;
 }
 
@@ -142,7 +156,7 @@ handler! {
     updating: UpdatingHandler;
     changes channels, mail, pace, sessions;
     lends closes, gauges, liquidity, loans, payments, peers, receipts, signatures, utxos;
-    reads chain, forwardings, members, recent, releases, rollback, servers;
+    reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls admitting, claiming, clearing, closing, mailing, paying, signing, watching;
 }
 
@@ -150,7 +164,7 @@ handler! {
     parting: PartingHandler;
     changes gauges, pace, sessions, utxos;
     lends closes, mail, payments, peers, receipts;
-    reads chain, channels, forwardings, members, recent, releases, rollback;
+    reads chain, channels, forwardings, members, notes, recent, releases, rollback;
     calls mailing;
 }
 
@@ -179,7 +193,7 @@ handler! {
     changes sessions;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts,
         signatures, utxos;
-    reads chain, forwardings, members, recent, releases, rollback, servers;
+    reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls answering, claiming, inviting, restoring, updating;
 }
 
@@ -187,7 +201,7 @@ handler! {
     carrying: CarryingHandler;
     changes rollback, sessions, towers;
     lends closes, gauges, liquidity, loans, mail, payments, peers, receipts;
-    reads chain, channels, forwardings, members, recent, releases;
+    reads chain, channels, forwardings, members, notes, recent, releases;
     calls revealing;
 }
 
@@ -196,7 +210,7 @@ handler! {
     changes gauges, members, pace, sessions;
     lends channels, closes, liquidity, loans, mail, payments, peers, receipts, rollback, towers,
         utxos;
-    reads chain, forwardings, recent, releases;
+    reads chain, forwardings, notes, recent, releases;
     calls carrying, closing, mailing, parting, phasing;
 }
 
@@ -225,7 +239,7 @@ handler! {
     funding: FundingHandler;
     changes channels, loans, payments, peers, sessions, utxos;
     lends closes, gauges, mail, pace, receipts, towers;
-    reads chain, forwardings, members, recent, releases, rollback;
+    reads chain, forwardings, members, notes, recent, releases, rollback;
     calls closing, deleting, lending, parting, paying, phasing, wishing;
 }
 
@@ -233,7 +247,7 @@ handler! {
     opening: OpeningHandler;
     changes members, seeds, sessions, utxos;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts, towers;
-    reads chain, forwardings, recent, releases, rollback;
+    reads chain, forwardings, notes, recent, releases, rollback;
     calls budget, claiming, enrolling, funding, room, staking;
 }
 
@@ -279,7 +293,7 @@ handler! {
     halting: HaltingHandler;
     changes rollback, utxos;
     lends channels, closes, gauges, loans, mail, pace, payments, peers, receipts, sessions;
-    reads chain, forwardings, members, recent, releases;
+    reads chain, forwardings, members, notes, recent, releases;
     calls closing, parting;
 }
 
@@ -287,7 +301,7 @@ handler! {
     witnessing: WitnessingHandler;
     changes peers, rollback;
     lends channels, closes, gauges, loans, mail, pace, payments, receipts, sessions, utxos;
-    reads chain, forwardings, members, recent, releases, servers;
+    reads chain, forwardings, members, notes, recent, releases, servers;
     calls abandoning, halting;
 }
 
@@ -309,7 +323,7 @@ handler! {
     trunking: TrunkingHandler;
     changes channels, closes, payments, peers;
     lends gauges, liquidity, loans, mail, members, receipts, seeds, sessions, signatures, utxos;
-    reads chain, forwardings, recent, releases, rollback, servers;
+    reads chain, forwardings, notes, recent, releases, rollback, servers;
     calls clearing, closing, mailing, paying, planning, signing, wishing;
 }
 
@@ -318,7 +332,7 @@ handler! {
     changes books, closes, gauges, loans, peers, utxos;
     lends channels, liquidity, mail, members, pace, payments, receipts, seeds, sessions, signatures,
         towers;
-    reads amends, chain, forwardings, recent, releases, rollback, servers, withdrawals;
+    reads amends, chain, forwardings, notes, recent, releases, rollback, servers, withdrawals;
     calls bidding, booking, closing, deleting, funding, lending, paying, phasing, revealing,
         trunking, watching;
 }
@@ -333,7 +347,7 @@ handler! {
     undoing: UndoingHandler;
     changes amends, closes, payments, recent, sessions, utxos;
     lends channels, gauges, liquidity, loans, mail, pace, peers, receipts, towers;
-    reads chain, forwardings, members, releases, rollback;
+    reads chain, forwardings, members, notes, releases, rollback;
     calls amending, closing, funding;
 }
 
@@ -341,7 +355,7 @@ handler! {
     refusing: RefusingHandler;
     changes rollback;
     lends channels, closes, gauges, loans, mail, pace, payments, peers, receipts, sessions, utxos;
-    reads chain, forwardings, members, recent, releases;
+    reads chain, forwardings, members, notes, recent, releases;
     calls halting;
 }
 
@@ -350,7 +364,7 @@ handler! {
     changes sessions;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts,
         signatures, utxos;
-    reads chain, forwardings, members, recent, releases, rollback, servers;
+    reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls parting, phasing, updating;
 }
 
@@ -371,6 +385,8 @@ impl Parts {
     updating!(pub);
     parting!(pub);
     answering!(pub);
+    assigning!(pub);
+    backing!(pub);
     inviting!(pub);
     greeting!(pub);
     carrying!(pub);

@@ -3,27 +3,26 @@
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_HOLDS;
-use tallyfern_wire::phone::{Offer, Rejection};
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::purse::{MAX_PURSE_NOTES, MAX_PURSES};
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use crate::borrows::AdmittingHandler;
-use crate::parts::payments::Payment;
+use crate::parts::payments::{Destination, Offered, Payment};
 use crate::parts::peers::TRUNK_RESERVE;
 
 /// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
 const LARGEST_PART: Amount = 10;
 /// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
 const SLACK_PART: Amount = 6;
-/// A payer with this many unfinished payments goes behind others in outboxes and mailboxes.
-const CROWD: usize = 64;
 
 impl AdmittingHandler<'_> {
     /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
     /// have it rejected.
-    fn can_make_room(&mut self, offer: &Offer) -> bool {
+    fn can_make_room(&mut self, offer: &Offered) -> bool {
         let face = offer.face;
         let room = || {
-            let (payee, _) = offer.notice.open_for(&self.settings.link_keys, face)?;
+            let (payee, _) = offer.address()?.notice.open_for(&self.settings.link_keys, face)?;
             let record = self.channels.get(&self.channels.current(&payee)?)?;
             Some(record.channel.newest_state().balances.host)
         };
@@ -40,6 +39,7 @@ impl AdmittingHandler<'_> {
     fn can_carry(&mut self, amount: Amount) -> bool {
         let held: Amount =
             self.settings.other_relays().map(|relay| self.payments.held_for(relay)).sum();
+        let held = held + self.payments.in_notes();
         let owned = self.capacity().outside_phones().saturating_sub(TRUNK_RESERVE);
         let capacity = (owned - owned / SLACK_PART).max(self.capacity().spare_on_all_trunks());
         if held + amount > capacity / 2 {
@@ -54,17 +54,33 @@ impl AdmittingHandler<'_> {
         (self.channels.closing(payer).count() + 2) * MAX_HOLDS
     }
 
+    /// Its spend cannot be refused, so the room for that is judged now.
+    fn has_room_for_note(&self, payer: PhoneId) -> bool {
+        self.payments.unspent_notes_of(&payer) < MAX_PURSES * MAX_PURSE_NOTES
+            && self.notes.may_lock_more(payer)
+    }
+
     /// The hold that `offer` asks for, if the payer's `funds` and the relay's rules allow it.
     pub fn admit(
         &mut self,
         payer: PhoneId,
         channel: Tag,
-        offer: Offer,
+        offer: impl Into<Offered>,
         funds: Amount,
     ) -> Result<Lock, Rejection> {
-        let Offer { face, fee, payee_relay, .. } = offer;
+        let offer = offer.into();
+        let (face, fee, own) = (offer.face, offer.fee, self.settings.id);
+        let (payee_relay, is_note) = match offer.to {
+            Destination::Payee(relay, _) => (relay, false),
+            Destination::Purse(terms) => (terms.binding.map_or(own, |it| it.relay), true),
+        };
         let (directory, height) = (&self.settings.directory, self.chain.lowest_tip());
-        let largest = self.settings.largest_payment(payee_relay);
+        // A note may go to any relay.
+        let largest = if is_note {
+            self.settings.largest_on_trunk()
+        } else {
+            self.settings.largest_payment(payee_relay)
+        };
         let open_payments = self.payments.count_of(&payer);
         let checks = [
             ((1..=largest).contains(&face.amount), Rejection::Amount),
@@ -86,19 +102,22 @@ impl AdmittingHandler<'_> {
             ),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
             (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
+            (!self.notes.has(&face.hash), Rejection::Duplicate),
             (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
             (open_payments < self.most_records_of(payer), Rejection::TooManyHolds),
+            (!is_note || self.has_room_for_note(payer), Rejection::TooManyHolds),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
-        let has_funds = match payee_relay == self.settings.id {
+        let has_funds = match payee_relay == own && !is_note {
             true => self.can_make_room(&offer),
             false => self.can_carry(face.amount),
         };
         if !has_funds {
             return Err(Rejection::RelayFunds);
         }
-        self.payments.addresses_mut().keep(&offer);
-        let payment = Payment::proposed(payer, channel, offer, open_payments >= CROWD);
+        offer.address().inspect(|&it| self.payments.addresses_mut().keep(face.hash, it.clone()));
+        let payment =
+            Payment::proposed(payer, channel, offer, self.payments.is_crowded(&payer), own);
         let hold = Lock {
             hash: face.hash,
             amount: face.amount + fee,

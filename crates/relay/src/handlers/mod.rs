@@ -7,6 +7,8 @@ mod abandoning;
 mod admitting;
 mod amending;
 mod answering;
+mod assigning;
+mod backing;
 mod bidding;
 mod booking;
 mod calling;

@@ -15,6 +15,7 @@ pub(crate) mod liquidity;
 pub(crate) mod loans;
 pub(crate) mod mail;
 pub(crate) mod members;
+pub(crate) mod notes;
 pub(crate) mod pace;
 pub(crate) mod payments;
 pub(crate) mod peers;
@@ -55,6 +56,7 @@ use crate::parts::liquidity::Liquidity;
 use crate::parts::loans::Loans;
 use crate::parts::mail::Mailboxes;
 use crate::parts::members::Members;
+use crate::parts::notes::Notes;
 use crate::parts::pace::Pace;
 use crate::parts::payments::Payments;
 use crate::parts::peers::Peers;
@@ -88,6 +90,7 @@ pub(crate) struct Parts {
 
     // Payments.
     pub payments: Payments,
+    pub notes: Notes,
     pub releases: Releases,
     pub mail: Mailboxes,
     pub receipts: PhoneReceipts,
@@ -125,7 +128,7 @@ pub(crate) struct Parts {
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, wakes, archive, books, withdrawals, paging
+    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, paging
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -172,6 +175,7 @@ impl Parts {
             books: Books::load(state, &mut payments, &mut mail)?,
             withdrawals: Withdrawals::load(state, &settings, &mut utxos)?,
             payments,
+            notes: Notes::load(state)?,
             releases: Releases::default(),
             mail,
             receipts: PhoneReceipts::load(state)?,

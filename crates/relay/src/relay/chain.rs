@@ -89,6 +89,7 @@ impl Relay {
                 .settings
                 .other_relays()
                 .for_each(|relay| self.parts.trunking().tend_trunks(relay));
+            self.parts.notes.forget_expired(height);
             self.parts.tending().tend_coins();
             self.parts.tending().close_if_retired();
             self.parts.tending().close_obsolete_channels();

@@ -90,6 +90,12 @@ impl Relay {
                 self.parts.peers.outbox_mut(relay).done(Errand::Claimed, hash)
             }
             ToPeer::VerdictTaken(hash) => self.parts.paying().on_verdict_taken(relay, hash),
+            ToPeer::Assign(asker, it) => self.parts.assigning().on_assignment(relay, asker, &it),
+            ToPeer::Assigned(asker, it) => self.parts.assigning().pass_answer_on(asker, it),
+            ToPeer::Reserve(hashes, until) => self.parts.backing().on_reserve(relay, hashes, until),
+            ToPeer::Reserved(hashes, until) => {
+                self.parts.backing().on_reserved(relay, &hashes, until)
+            }
             ToPeer::Keep(edition) => self.parts.rollback.keep_edition(relay, edition),
             ToPeer::WantLetters(from) => self.parts.abandoning().report_letters(relay, from),
             // `screen_peer_message` takes those that are of use.

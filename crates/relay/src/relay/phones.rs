@@ -110,6 +110,13 @@ impl Relay {
             }
             ToRelay::Step(step) => return self.parts.updating().on_phone_step(connection, *step),
             ToRelay::Offer(offer) => return self.parts.updating().on_offer(connection, *offer),
+            ToRelay::OfferNote(offer) => return session.agenda_mut().add_offer(*offer),
+            ToRelay::AskBacking(hashes) => {
+                return self.parts.backing().on_backing_asked(connection, hashes);
+            }
+            ToRelay::Assign(it) => {
+                return self.parts.assigning().pass_assignment_on(connection, it);
+            }
             ToRelay::Presigned(presigned) => session.agenda_mut().set_presigned(Some(presigned)),
             ToRelay::HashAhead(state, hash) => session.agenda_mut().on_hash_ahead(state, hash),
             ToRelay::Refuse(state) => self.parts.updating().on_draft_refused(connection, state),

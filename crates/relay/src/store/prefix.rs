@@ -44,6 +44,7 @@ pub enum Prefix {
     Payments = b'p',
     OfferedWithdrawal = b'q',
     ForwardingsRead = b'r',
+    Notes = b't',
     Forwardings = b'w',
     Receipts = b'x',
 }

@@ -129,6 +129,7 @@ impl Wallet {
             ToPhone::Promise(hash, promise) => {
                 _ = self.parts.ticketing().on_promise(hash, *promise)
             }
+            ToPhone::Backing(_) | ToPhone::Assigned(_) => {}
             ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {
                 self.parts.greeting().on_last_revoked(state, secret)

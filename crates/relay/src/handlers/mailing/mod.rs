@@ -124,7 +124,8 @@ impl MailingHandler<'_> {
 
     /// A trunk has one lock for each hash, so no hash may be paid in both directions.
     fn may_have_mail(&self, origin: RelayId, hash: &PaymentHash) -> bool {
-        origin == self.settings.id || self.payments.get(hash).is_none()
+        (origin == self.settings.id || self.payments.get(hash).is_none())
+            && !self.notes.is_reserved_against(origin, hash)
     }
 
     fn put_in_mailbox(&mut self, mail: Mail) {

@@ -7,9 +7,11 @@ use tallyfern_wire::forwarding::Forwarding;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Ending;
+use tallyfern_wire::purse::NoteAddress;
 use tallyfern_wire::{PaymentHash, RelayId};
 
 use crate::borrows::PayingHandler;
+use crate::parts::payments::Address;
 use crate::parts::peers::Errand;
 
 impl PayingHandler<'_> {
@@ -59,6 +61,23 @@ impl PayingHandler<'_> {
         let moved = self.payments.addresses().get(&hash).filter(|it| it.key.is_some());
         if let Some((address, payment)) = moved.zip(self.payments.get(&hash)) {
             self.send_notice(hash, payment.payee_relay, Box::new(address.notice.clone()));
+        }
+    }
+
+    /// For a note that is held and unspent. It is an ordinary payment from here on.
+    pub fn address_note(&mut self, hash: PaymentHash, address: &NoteAddress) {
+        let NoteAddress { relay, notice, spare, bucket } = address.clone();
+        self.payments.spend_note(hash, Address { bucket: (bucket, 0), notice, spare, key: None });
+        self.send_notice(hash, relay, Box::new(address.notice.clone()));
+        self.follow_payee(hash);
+    }
+
+    /// For a spent note whose letter has not come, as its notice was refused or its letter dropped.
+    pub fn repeat_refused_notice(&mut self, hash: &PaymentHash) {
+        let resting =
+            self.payments.get(hash).filter(|it| it.is_note() && it.is_held() && it.is_resting());
+        if let Some((payment, address)) = resting.zip(self.payments.addresses().get(hash)) {
+            self.send_notice(*hash, payment.payee_relay, Box::new(address.notice.clone()));
         }
     }
 

@@ -125,6 +125,8 @@ impl PayingHandler<'_> {
                 self.payments.on_notice_taken(&hash);
                 self.give_promise(hash);
             }
+            // R30: its payer may have caused the refusal, and its payee will have it sent again.
+            PaymentStatus::Held if payment.is_note() => self.payments.on_notice_taken(&hash),
             PaymentStatus::Held => self.end_payment(Ending::Refunded(hash)),
             _ => {}
         }

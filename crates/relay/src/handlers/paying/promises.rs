@@ -17,7 +17,9 @@ impl PayingHandler<'_> {
         let session = &mut self.sessions[&connection];
         let is_on = self.settings.features_in_use().contains(Features::TICKETS);
         let own = self.payments.get(&hash).filter(|it| is_on && it.payer == session.phone());
-        let Some(payment) = own.filter(|it| it.outcome().is_none()) else { return Ok(()) };
+        let Some(payment) = own.filter(|it| it.outcome().is_none() && !it.is_note()) else {
+            return Ok(());
+        };
         if payment.is_promised() {
             session.count_unpaid_effort()?;
         }

@@ -11,6 +11,7 @@ use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
 
 use crate::borrows::UpdatingHandler;
 use crate::parts::pace::LAST;
+use crate::parts::payments::Offered;
 use crate::parts::sessions::Splice;
 use crate::parts::signatures::Counterparty;
 
@@ -164,7 +165,7 @@ impl UpdatingHandler<'_> {
     }
 
     /// R9: a split that no mempool takes would keep the channel from ever ending.
-    fn has_room_for(&self, tag: Tag, changes: &Changes, offer: &Offer) -> bool {
+    fn has_room_for(&self, tag: Tag, changes: &Changes, offer: &Offered) -> bool {
         let amount = offer.face.amount.saturating_add(offer.fee);
         let standing = self.channels.open(&tag).map_or(&[][..], |it| &it.newest_state().locks);
         let holds = standing.iter().chain(&changes.added).map(|hold| hold.amount);

@@ -8,12 +8,11 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::payment::{Notice, SpareKey};
-use tallyfern_wire::phone::Offer;
 
 use crate::store::{LoadError, PagedTable, Prefix, stored};
 
 /// What it takes to send an undecided payment elsewhere.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Address {
     /// With the version that the payer knew.
     pub bucket: (Bucket, u64),
@@ -40,11 +39,9 @@ impl Addresses {
         Ok(Self { table, by_bucket: by_bucket.into_iter().collect() })
     }
 
-    pub fn keep(&mut self, offer: &Offer) {
-        let Offer { face, bucket, spare, .. } = *offer;
-        self.table
-            .insert(face.hash, Address { bucket, notice: offer.notice.clone(), spare, key: None });
-        self.by_bucket.insert((bucket.0, face.hash));
+    pub fn keep(&mut self, hash: PaymentHash, address: Address) {
+        self.by_bucket.insert((address.bucket.0, hash));
+        self.table.insert(hash, address);
     }
 
     pub fn forget(&mut self, hash: PaymentHash) {

@@ -3,6 +3,7 @@
 mod addresses;
 mod doubts;
 mod expiries;
+mod offered;
 mod record;
 mod totals;
 
@@ -19,12 +20,17 @@ use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken
 pub(crate) use self::addresses::Address;
 use self::addresses::Addresses;
 use self::doubts::Doubts;
+pub(crate) use self::offered::{Destination, Offered};
+use self::record::NoteState;
 pub(crate) use self::record::{Payment, PaymentStatus};
 use self::totals::{Summand, Totals};
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
 use crate::parts::leftovers::Leftovers;
 use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
+
+/// Unfinished payments of one payer.
+const CROWD: usize = 64;
 
 pub(crate) struct Payments {
     table: PagedTable<PaymentHash, Payment>,
@@ -87,6 +93,20 @@ impl Payments {
 
     pub fn count_of(&self, payer: &PhoneId) -> usize {
         self.by_payer.count(payer)
+    }
+
+    pub fn unspent_notes_of(&self, payer: &PhoneId) -> usize {
+        self.totals.notes.get(payer).copied().unwrap_or(0)
+    }
+
+    /// Whether its payments go behind others in outboxes and mailboxes.
+    pub fn is_crowded(&self, payer: &PhoneId) -> bool {
+        self.count_of(payer) - self.unspent_notes_of(payer) >= CROWD
+    }
+
+    /// What all unspent notes add up to.
+    pub fn in_notes(&self) -> Amount {
+        self.totals.in_notes
     }
 
     /// What the undecided payments to `relay` add up to.
@@ -159,6 +179,13 @@ impl Payments {
 
     pub fn move_to_channel(&mut self, hash: &PaymentHash, channel: Tag) {
         self.change(hash, |it| it.channel = channel);
+    }
+
+    /// For an unspent note. Its notice is yet to be sent.
+    pub fn spend_note(&mut self, hash: PaymentHash, address: Address) {
+        let crowded = self.get(&hash).is_some_and(|it| self.is_crowded(&it.payer));
+        self.change(&hash, |it| (it.note, it.crowded) = (Some(NoteState::Spent), crowded));
+        self.addresses.keep(hash, address);
     }
 
     pub fn on_notice_taken(&mut self, hash: &PaymentHash) {

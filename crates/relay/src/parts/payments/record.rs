@@ -5,11 +5,13 @@ use tallyfern_wire::channel::{Lock, Repayment, Side};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::Wish;
-use tallyfern_wire::phone::{Ending, Offer, Outcome};
+use tallyfern_wire::phone::{Ending, Outcome};
+use tallyfern_wire::purse::NoteTerms;
 use tallyfern_wire::{
     Amount, Height, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag, upgrade,
 };
 
+use super::{Destination, Offered};
 use crate::effects::Due;
 use crate::parts::peers::Errand;
 
@@ -48,9 +50,19 @@ pub(crate) struct Payment {
     /// Its payee has another payment for its order.
     #[serde(with = "upgrade::added")]
     pub is_declined: bool,
+    /// It was offered as a note.
+    #[serde(with = "upgrade::added")]
+    pub(super) note: Option<NoteState>,
     /// When the relay first signed a promise for it.
     #[serde(with = "upgrade::added")]
     pub(super) promised_at: Option<Height>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum NoteState {
+    /// It has no notice, and names this relay as its payee's.
+    Unspent(Box<NoteTerms>),
+    Spent,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -66,7 +78,17 @@ pub(crate) enum PaymentStatus {
 }
 
 impl Payment {
-    pub fn proposed(payer: PhoneId, channel: Tag, offer: Offer, crowded: bool) -> Self {
+    pub fn proposed(
+        payer: PhoneId,
+        channel: Tag,
+        offer: Offered,
+        crowded: bool,
+        own: RelayId,
+    ) -> Self {
+        let (payee_relay, notice, note) = match offer.to {
+            Destination::Payee(relay, address) => (relay, Some(address.notice.into()), None),
+            Destination::Purse(terms) => (own, None, Some(NoteState::Unspent(terms.into()))),
+        };
         Self {
             payer,
             channel,
@@ -75,8 +97,9 @@ impl Payment {
             label: offer.label.into(),
             crowded,
             release_hash: offer.release_hash,
-            payee_relay: offer.payee_relay,
-            notice: Some(Box::new(offer.notice)),
+            payee_relay,
+            notice,
+            note,
             status: PaymentStatus::Proposed,
             trunk: None,
             has_hold: true,
@@ -141,6 +164,16 @@ impl Payment {
     pub fn was_saved(&self) -> bool {
         !self.is_proposed()
             && !self.outcome().is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.note.is_some()
+    }
+
+    /// Of a note that has neither an address nor an outcome.
+    pub fn unspent_note(&self) -> Option<&NoteTerms> {
+        let Some(NoteState::Unspent(terms)) = &self.note else { return None };
+        self.outcome().is_none().then_some(terms)
     }
 
     pub fn is_promised(&self) -> bool {

@@ -135,10 +135,19 @@ impl Peers {
 
     /// With no link the message is dropped: each link starts afresh from the records.
     pub fn tell(&mut self, relay: RelayId, message: ToPeer) {
+        self.tell_by(relay, message, Frames::push);
+    }
+
+    /// For a message of an optional feature.
+    pub fn tell_wrapped(&mut self, relay: RelayId, message: ToPeer) {
+        self.tell_by(relay, message, Frames::push_wrapped);
+    }
+
+    fn tell_by(&mut self, relay: RelayId, message: ToPeer, push: fn(&mut Frames, &ToPeer)) {
         if relay == self.own {
             self.loopback.push_back(message);
         } else if let Some((_, frames)) = &mut self.peer_mut(relay).link {
-            frames.push(&message);
+            push(frames, &message);
         }
     }
 

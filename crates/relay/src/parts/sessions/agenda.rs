@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::channel::{Changes, Presigned, Repayment, Side, Step};
 use tallyfern_wire::limits::MAX_BATCH;
-use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
+use tallyfern_wire::phone::{ToPhone, Verdict};
 use tallyfern_wire::{Amount, PaymentHash, RevocationHash, StateNumber, Tag};
 
 use super::Session;
@@ -14,7 +13,7 @@ use super::lookups::Lookups;
 use crate::effects::{Effects, Timer};
 use crate::parts::channels::Channels;
 use crate::parts::mail::Mailboxes;
-use crate::parts::payments::Payments;
+use crate::parts::payments::{Offered, Payments};
 use crate::timing::SETTLE_WAIT_MS;
 
 /// About what the first answer to a datagram holds, beside signatures and heights.
@@ -28,7 +27,7 @@ const ROOM_TO_WAITING: Amount = 8;
 /// What a session has for the next update, besides claims.
 #[derive(Default)]
 pub(crate) struct Agenda {
-    offers: Vec<Offer>,
+    offers: Vec<Offered>,
     pub(super) lookups: Lookups,
     /// Payments with an outcome, whose holds may still stand.
     pub(super) ended: BTreeSet<PaymentHash>,
@@ -47,12 +46,10 @@ pub(crate) struct Agenda {
 }
 
 impl Agenda {
-    pub fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
+    pub fn add_offer(&mut self, offer: impl Into<Offered>) -> Result<(), Violation> {
+        let offer = offer.into();
         require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
-        require(
-            offer.notice.is_within_limit() && offer.label.len() <= MAX_LABEL_BYTES,
-            "an offer is too long",
-        )?;
+        require(offer.is_within_limit(), "an offer is too long")?;
         self.offers.push(offer);
         Ok(())
     }
@@ -61,7 +58,7 @@ impl Agenda {
         self.offers.len()
     }
 
-    pub fn take_offers(&mut self, count: usize) -> Vec<Offer> {
+    pub fn take_offers(&mut self, count: usize) -> Vec<Offered> {
         self.offers.drain(..count).collect()
     }
 
