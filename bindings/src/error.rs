@@ -96,6 +96,8 @@ impl From<Error> for WalletError {
             | Error::NoTicket(_)
             | Error::TooLateToCancel(_)
             | Error::UnknownPayment(_) => Self::BadInput,
+            Error::Sale(cause) if cause.is_clash() => Self::IdTaken,
+            Error::Sale(_) => Self::BadInput,
             Error::Chain(_) => Self::Chain,
             Error::Pay(_)
             | Error::Funds(_)

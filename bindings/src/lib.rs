@@ -13,6 +13,7 @@ mod logging;
 mod making;
 mod online;
 mod records;
+mod sales;
 mod schedule;
 mod stall;
 mod upkeep;

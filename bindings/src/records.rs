@@ -1,14 +1,15 @@
 //! The plain data that an app is given.
 
+use tallyfern_wallet::Event as Happened;
 use tallyfern_wallet::phone::{
     self, Entry, Holdings, KeptEvent, PaymentStatus, PaymentSummary, Qr, Status, Transfer,
     TransferStatus,
 };
-use tallyfern_wallet::{Direction, Event as Happened, OutgoingStage};
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::request::PaymentRequest;
 
 use crate::error::WalletError;
+use crate::sales::SaleDetails;
 
 #[uniffi::remote(Enum)]
 enum Status {
@@ -117,17 +118,33 @@ pub struct Payment {
     reason: Option<String>,
     #[uniffi(default = None)]
     rejection: Option<Rejection>,
+    /// Every payment that the wallet gives has it.
+    #[uniffi(default = None)]
+    sale: Option<SaleDetails>,
 }
 
 impl From<Entry> for Payment {
     fn from(entry: Entry) -> Self {
-        let rejection = match &entry.payment.direction {
-            Direction::Outgoing(sent) if let OutgoingStage::Rejected(why) = sent.stage => Some(why),
-            _ => None,
-        };
+        PaymentSummary::from(entry).into()
+    }
+}
+
+impl From<PaymentSummary> for Payment {
+    fn from(summary: PaymentSummary) -> Self {
         let PaymentSummary {
-            number, created_ms, id, hash, status, amount, fee, memo, reason, ..
-        } = entry.into();
+            number,
+            created_ms,
+            id,
+            hash,
+            status,
+            amount,
+            fee,
+            memo,
+            reason,
+            rejection,
+            sale,
+            ..
+        } = summary;
         let (hash, reference) = (hash.to_string(), hash.reference().to_string());
         Self {
             number,
@@ -141,6 +158,7 @@ impl From<Entry> for Payment {
             memo,
             reason,
             rejection,
+            sale: Some(sale.into()),
         }
     }
 }
@@ -264,6 +282,10 @@ pub enum EventKind {
         id: u64,
     },
     /// The amount and the fee are back.
+    /// Follows `Refunded`, if the payee had another payment for the order.
+    Declined {
+        id: u64,
+    },
     Refunded {
         id: u64,
     },
@@ -342,6 +364,7 @@ impl Event {
             Happened::Queued { id, .. } => EventKind::Queued { id },
             Happened::Saved { id, .. } => EventKind::Saved { id },
             Happened::Delivered { id, .. } => EventKind::Delivered { id },
+            Happened::Declined { id } => EventKind::Declined { id },
             Happened::Refunded { id, .. } => EventKind::Refunded { id },
             Happened::Rejected { id, reason } => {
                 EventKind::Rejected { id, reason: reason.to_string(), rejection: reason }
@@ -387,12 +410,21 @@ pub struct Request {
     invoice: String,
     amount: Option<u64>,
     memo: String,
+    /// With one, the amount is signed too.
+    #[uniffi(default = None)]
+    order: Option<String>,
 }
 
 impl From<PaymentRequest> for Request {
     fn from(request: PaymentRequest) -> Self {
         let (uri, invoice) = (request.to_string(), request.invoice.to_string());
-        Self { uri, invoice, amount: request.amount(), memo: request.memo().into() }
+        Self {
+            uri,
+            invoice,
+            amount: request.amount(),
+            memo: request.memo().into(),
+            order: request.invoice.bill().map(|it| it.order().to_string()),
+        }
     }
 }
 

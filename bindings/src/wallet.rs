@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
 use tallyfern_wallet::{Life, Order, ReadOnly, Span, Wishes};
+use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::request::PaymentRequest;
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -15,7 +16,7 @@ use crate::error::WalletError;
 use crate::online::SharedPhone;
 use crate::records::{Event, HistoryLine, Lifetime, Payment, Request, Withdrawal};
 
-const MAX_PAGE: u32 = 1000;
+pub const MAX_PAGE: u32 = 1000;
 const EVENTS_AT_ONCE: u32 = 100;
 
 /// Every call blocks, and may be made from any thread, during a sync too.
@@ -66,7 +67,24 @@ impl Wallet {
         outcome
     }
 
-    fn life_of(
+    pub fn invoice(&self) -> Result<Invoice, WalletError> {
+        let wallet = self.reader().wallet()?;
+        // Until it inherits, it does not know its relay.
+        if let Some(cause @ ReadOnly::Awaiting) = wallet.read_only() {
+            return Err(Error::from(cause).into());
+        }
+        if !wallet.knows_its_relay() {
+            let cause = "no relay knows this wallet yet: sync until its channel is open";
+            return Err(WalletError::NotReady(cause.into()));
+        }
+        if wallet.has_left_in_mid_move() {
+            let cause = "the wallet left as it changed relays, and needs a channel to be paid";
+            return Err(WalletError::NotReady(cause.into()));
+        }
+        Ok(wallet.invoice())
+    }
+
+    pub fn life_of(
         &self,
         collect_within_seconds: Option<u64>,
         expiry_blocks: Option<u32>,
@@ -138,20 +156,7 @@ impl Wallet {
     /// sync has opened its channel.
     #[uniffi::method(default(amount = None, memo = ""))]
     fn request(&self, amount: Option<u64>, memo: String) -> Result<Request, WalletError> {
-        let wallet = self.reader().wallet()?;
-        // Until it inherits, it does not know its relay.
-        if let Some(cause @ ReadOnly::Awaiting) = wallet.read_only() {
-            return Err(Error::from(cause).into());
-        }
-        if !wallet.knows_its_relay() {
-            let cause = "no relay knows this wallet yet: sync until its channel is open";
-            return Err(WalletError::NotReady(cause.into()));
-        }
-        if wallet.has_left_in_mid_move() {
-            let cause = "the wallet left as it changed relays, and needs a channel to be paid";
-            return Err(WalletError::NotReady(cause.into()));
-        }
-        Ok(PaymentRequest::new(wallet.invoice(), amount, memo)?.into())
+        Ok(PaymentRequest::new(self.invoice()?, amount, memo)?.into())
     }
 
     /// Up to 100 events, oldest first, waiting up to `wait_ms` for the first. Each comes again, after

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::Event as Happened;
-use tallyfern_wallet::phone::{KeptEvent, PaymentSummary, Store};
+use tallyfern_wallet::phone::{DECLINED, KeptEvent, PaymentSummary, Store};
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::Rejection;
 use utoipa::ToSchema;
 
-use crate::orders::{self, Credit, OrderState};
-use crate::payments::{Names, Status};
+use crate::orders::{self, OrderState};
+use crate::payments::Names;
 use crate::{Key, Office, Refusal, Time, Units};
 
 /// Later releases may add kinds and fields. Pass over those that you do not know.
@@ -53,6 +53,8 @@ pub enum EventKind {
     Restored,
     HandedOver,
     Warning,
+    /// Follows `refunded`, if the payee had another payment for the order.
+    Declined,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -102,7 +104,7 @@ impl Subject {
     }
 }
 
-/// Also counts a payment that comes in towards its order. `None` for what a caller need not see.
+/// `None` for what a caller need not see.
 pub(crate) fn take_in(
     office: &Office,
     store: &Store,
@@ -110,22 +112,11 @@ pub(crate) fn take_in(
 ) -> Result<Option<Event>, Refusal> {
     let (time, plain) = (Time::from_unix_ms(kept.created_ms), Subject::default());
     let sent = |id| Subject::sent(office, store, id);
-    let got = |hash, status, amount: Option<_>, memo: Option<String>| {
-        let amount = amount.map(Units);
-        let order = match amount.zip(memo.as_deref()) {
-            Some((amount, memo)) => {
-                orders::credit(office, memo, Credit::new(hash, amount, status, time))
-            }
-            None => orders::revise(office, hash, status),
-        };
-        let (order, order_state) = order?.unzip();
-        Ok::<_, Refusal>(Subject { order, order_state, amount, memo, ..Subject::payment(hash) })
+    let got = |hash, amount: Option<_>, memo| {
+        let (order, order_state) = orders::paid_by(store, hash).unzip();
+        Subject { order, order_state, amount: amount.map(Units), memo, ..Subject::payment(hash) }
     };
-    let ticket = |hash, amount, memo| Subject {
-        amount: Some(Units(amount)),
-        memo: Some(memo),
-        ..Subject::payment(hash)
-    };
+    let ticket = |hash, amount, memo| got(hash, Some(amount), Some(memo));
     let (kind, subject) = match kept.event {
         Happened::Queued { id, .. } => (EventKind::Queued, sent(id)?),
         Happened::Saved { id, .. } => (EventKind::Saved, sent(id)?),
@@ -139,19 +130,16 @@ pub(crate) fn take_in(
             (EventKind::Cancelled, sent(id)?)
         }
         Happened::Rejected { id, reason } => (EventKind::Rejected, sent(id)?.because(reason)),
+        Happened::Declined { id } => (EventKind::Declined, sent(id)?.because(DECLINED)),
         Happened::Elsewhere { id: Some(id), .. } => (EventKind::Elsewhere, sent(id)?),
         Happened::Pending { hash, amount, memo } => {
-            (EventKind::Pending, got(hash, Status::Pending, Some(amount), Some(memo))?)
+            (EventKind::Pending, got(hash, Some(amount), Some(memo)))
         }
         Happened::Received { hash, amount, memo } => {
-            (EventKind::Received, got(hash, Status::Received, Some(amount), Some(memo))?)
+            (EventKind::Received, got(hash, Some(amount), Some(memo)))
         }
-        Happened::Lapsed { hash, amount } => {
-            (EventKind::Lapsed, got(hash, Status::Lapsed, Some(amount), None)?)
-        }
-        Happened::Elsewhere { id: None, hash } => {
-            (EventKind::Elsewhere, got(hash, Status::Elsewhere, None, None)?)
-        }
+        Happened::Lapsed { hash, amount } => (EventKind::Lapsed, got(hash, Some(amount), None)),
+        Happened::Elsewhere { id: None, hash } => (EventKind::Elsewhere, got(hash, None, None)),
         Happened::Spliced { fee, withdrawn: 0 } => {
             (EventKind::Deposited, Subject { fee: Some(Units(fee)), ..plain })
         }

@@ -3,23 +3,21 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{KeptEvent, PaymentSummary, Store};
-use tallyfern_wire::{PaymentHash, codec};
+use tallyfern_wallet::phone::{KeptEvent, Store};
+use tallyfern_wire::codec;
 
 use crate::office::Record;
-use crate::orders::{self, Credit};
-use crate::{Office, Refusal, Time, Units, events, history};
+use crate::{Office, Refusal, Time, events};
 
 const PAGE: u32 = 1000;
 const EVENTS_ARE_KEPT: Duration = Duration::from_secs(90 * 86_400);
 
-/// The last event and payment that were taken in. If the wallet's file does not have them, it is
+/// The last event that was taken in. If the wallet's file does not have it, it is
 /// another file, and is read from its start: to take anything in again does no harm.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Bookmarks {
     /// Its number and its time.
     event: Option<(u64, u64)>,
-    payment: Option<(u64, PaymentHash)>,
 }
 
 impl Record for Bookmarks {
@@ -35,27 +33,11 @@ pub fn follow(office: &Office, store: &Store) -> Result<(), Refusal> {
 pub(crate) fn catch_up(office: &Office, store: &Store) -> Result<(), Refusal> {
     let known: Bookmarks = office.get("")?.unwrap_or_default();
     let event = follow_events(office, store, known.event)?;
-    let reached = Bookmarks { event, payment: follow_payments(office, store, known.payment)? };
+    let reached = Bookmarks { event };
     if reached == known { Ok(()) } else { office.put("", &reached) }
 }
 
-/// Takes in all after `mark`, which `page_from` must give first, or else all. Gives the next mark.
-fn resume<T, M: PartialEq>(
-    mark: Option<(u64, M)>,
-    page_from: impl Fn(u64, u32) -> Result<Vec<T>, Refusal>,
-    mark_of: impl Fn(&T) -> (u64, M),
-    take_in: impl Fn(T) -> Result<(), Refusal>,
-) -> Result<Option<(u64, M)>, Refusal> {
-    let found = page_from(mark.as_ref().map_or(0, |it| it.0), 1)?.first().map(&mark_of);
-    let mut mark = mark.filter(|it| Some(it) == found.as_ref());
-    loop {
-        let page = page_from(mark.as_ref().map_or(0, |it| it.0 + 1), PAGE)?;
-        let Some(last) = page.last() else { return Ok(mark) };
-        mark = Some(mark_of(last));
-        page.into_iter().try_for_each(&take_in)?;
-    }
-}
-
+/// Takes in all after `mark`, if the file has that, or else all. Gives the next mark.
 fn follow_events(
     office: &Office,
     store: &Store,
@@ -71,33 +53,17 @@ fn follow_events(
         {
             office.add_event(&source, &event)?;
         }
-        Ok(())
+        Ok::<_, Refusal>(())
     };
-    let page_from = |first, limit| Ok(store.events_from(first, limit)?);
-    resume(mark, page_from, |kept| (kept.number, kept.created_ms), take_in)
-}
-
-/// A restore brings payments back with no event.
-fn follow_payments(
-    office: &Office,
-    store: &Store,
-    mark: Option<(u64, PaymentHash)>,
-) -> Result<Option<(u64, PaymentHash)>, Refusal> {
-    let take_in = |it: PaymentSummary| {
-        if it.id.is_none() {
-            let time = Time::from_unix_ms(it.created_ms);
-            orders::credit(
-                office,
-                &it.memo,
-                Credit::new(it.hash, Units(it.amount), it.status.into(), time),
-            )?;
-        }
-        history::index(office, it.hash, it.number)
-    };
-    let page_from = |first, limit| {
-        Ok(store.payments_from(first, limit)?.into_iter().map(PaymentSummary::from).collect())
-    };
-    resume(mark, page_from, |payment| (payment.number, payment.hash), take_in)
+    let mark_of = |kept: &KeptEvent| (kept.number, kept.created_ms);
+    let found = store.events_from(mark.map_or(0, |it| it.0), 1)?.first().map(mark_of);
+    let mut mark = mark.filter(|it| Some(*it) == found);
+    loop {
+        let page = store.events_from(mark.map_or(0, |it| it.0 + 1), PAGE)?;
+        let Some(last) = page.last() else { return Ok(mark) };
+        mark = Some(mark_of(last));
+        page.into_iter().try_for_each(take_in)?;
+    }
 }
 
 /// The wallet forgets them first, or they could be taken in again.

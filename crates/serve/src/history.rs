@@ -1,11 +1,10 @@
 //! The wallet's history, in pages and by reference.
 
-use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{self, HistoryLine, PaymentSummary, Selection, Store};
-use tallyfern_wire::{PaymentHash, Reference};
+use serde::Serialize;
+use tallyfern_wallet::phone::{self, HistoryLine, Selection, Store};
+use tallyfern_wire::Reference;
 use utoipa::ToSchema;
 
-use crate::office::Record;
 use crate::payments::{Direction, Names, Payment};
 use crate::{Office, Refusal, Time, Units};
 
@@ -78,23 +77,6 @@ pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<His
     Ok(History { lines: lines.into_iter().map(show).collect::<Result<_, _>>()?, next })
 }
 
-/// A payment's number in the wallet's file, by its reference.
-#[derive(Serialize, Deserialize)]
-struct Place(u64);
-
-impl Record for Place {
-    const KIND: &'static str = "place";
-}
-
-pub fn index(office: &Office, hash: PaymentHash, number: u64) -> Result<(), Refusal> {
-    office.put(hash.reference().0, &Place(number))
-}
-
 pub fn find(office: &Office, store: &Store, reference: Reference) -> Result<Payment, Refusal> {
-    let missing = || Refusal::not_found("payment");
-    let Place(number) = office.get(reference.0)?.ok_or_else(missing)?;
-    // The place may be one in a file that was lost.
-    let is_it =
-        |entry: &phone::Entry| PaymentSummary::from(entry.clone()).hash.reference() == reference;
-    Payment::of(office, store.payments_from(number, 1)?.pop().filter(is_it).ok_or_else(missing)?)
+    Payment::of(office, store.payment(reference)?.ok_or_else(|| Refusal::not_found("payment"))?)
 }

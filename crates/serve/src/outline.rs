@@ -1,7 +1,7 @@
 //! What callers need to know of the wallet, and that seldom changes.
 
 use tallyfern_wallet::Wallet;
-use tallyfern_wallet::phone::Status;
+use tallyfern_wallet::phone::{Sale, Status, Store};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
@@ -47,12 +47,19 @@ impl Outline {
     }
 
     pub fn request(&self, amount: Option<Amount>, memo: String) -> Result<PaymentRequest, Refusal> {
+        PaymentRequest::new(self.invoice()?, amount, memo).map_err(Refusal::invalid)
+    }
+
+    pub fn request_for(&self, store: &Store, sale: &Sale) -> Result<PaymentRequest, Refusal> {
+        Ok(store.request_for(sale, self.invoice()?)?)
+    }
+
+    pub fn invoice(&self) -> Result<Invoice, Refusal> {
         if let Some(cause) = self.status.read_only() {
             return Err(Refusal::new(Code::ReadOnly, cause));
         }
         let early =
             || Refusal::new(Code::NotReady, "this wallet can be paid once it has a channel");
-        PaymentRequest::new(self.invoice.clone().ok_or_else(early)?, amount, memo)
-            .map_err(Refusal::invalid)
+        self.invoice.clone().ok_or_else(early)
     }
 }

@@ -3,13 +3,14 @@
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{Entry, PaymentStatus, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{PaymentStatus, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::name::KnownName;
 use tallyfern_wire::request::PaymentRequest;
 use utoipa::ToSchema;
 
@@ -228,6 +229,27 @@ pub(crate) struct Payment {
     memo: String,
     /// Why it was rejected.
     reason: Option<String>,
+    /// When its payer says that it made it.
+    sold: Time,
+    party_name: Option<Name>,
+    /// Tells the other party's wallet from others.
+    party: Option<String>,
+    order: Option<Key>,
+    /// The reference of the payment that it gives back.
+    refund_of: Option<String>,
+}
+
+/// Unless the network's operator has certified a name, anybody can take it.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Name {
+    name: String,
+    is_certified: bool,
+}
+
+impl From<KnownName> for Name {
+    fn from(KnownName { name, is_certified }: KnownName) -> Self {
+        Self { name: name.to_string(), is_certified }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -244,8 +266,8 @@ impl Direction {
 }
 
 impl Payment {
-    pub fn of(office: &Office, entry: Entry) -> Result<Self, Refusal> {
-        let it = PaymentSummary::from(entry);
+    pub fn of(office: &Office, line: impl Into<PaymentSummary>) -> Result<Self, Refusal> {
+        let it: PaymentSummary = line.into();
         Ok(Self {
             number: it.number,
             time: Time::from_unix_ms(it.created_ms),
@@ -259,6 +281,11 @@ impl Payment {
             reference: it.hash.reference().to_string(),
             memo: it.memo,
             reason: it.reason,
+            sold: Time::from_unix_ms(it.sale.sold_ms),
+            party_name: it.sale.name.map(Name::from),
+            party: it.sale.wallet,
+            order: it.sale.order.as_ref().map(Key::from),
+            refund_of: it.sale.refund_of.map(|sale| sale.to_string()),
         })
     }
 }

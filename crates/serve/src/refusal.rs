@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use serde::Serialize;
 use tallyfern_wallet::phone::Error;
+use tallyfern_wallet::phone::SaleError;
 use tallyfern_wallet::{AcceptError, FundsError, PayError};
 use utoipa::ToSchema;
 
@@ -146,6 +147,9 @@ impl From<Error> for Refusal {
             }
             Error::NoTicket(cause) if cause.may_come() => Code::NotReady,
             Error::Accept(_) | Error::NoTicket(_) | Error::TooLateToCancel(_) => Code::Invalid,
+            Error::Sale(cause) if cause.is_clash() => Code::KeyTaken,
+            Error::Sale(SaleError::NotReceived(_)) => Code::NotFound,
+            Error::Sale(_) => Code::Invalid,
             Error::UnknownPayment(_) | Error::UnknownChannel(_) => Code::NotFound,
             _ => Code::NotReady,
         };

@@ -7,11 +7,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{Currency, TypedAmount};
+use tallyfern_wire::sale::OrderName;
 use utoipa::ToSchema;
 
 use crate::Refusal;
 
-const MAX_KEY_BYTES: usize = 128;
 /// The end of the year 9999, past which a date cannot be printed.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
@@ -26,15 +26,19 @@ impl TryFrom<String> for Key {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let is_sound = text.len() <= MAX_KEY_BYTES
-            && text.starts_with(|it: char| it.is_ascii_alphanumeric())
-            && text.chars().all(|it| it.is_ascii_alphanumeric() || "._:@=+-".contains(it));
-        is_sound.then_some(Self(text)).ok_or_else(|| {
-            format!(
-                "a key or a name has 1 to {MAX_KEY_BYTES} of A-Z a-z 0-9 . _ : @ = + - and starts \
-                 with a letter or a digit"
-            )
-        })
+        OrderName::try_from(text).map(|it| Self::from(&it)).map_err(|cause| cause.to_string())
+    }
+}
+
+impl From<&OrderName> for Key {
+    fn from(name: &OrderName) -> Self {
+        Self(name.to_string())
+    }
+}
+
+impl From<&Key> for OrderName {
+    fn from(key: &Key) -> Self {
+        key.0.parse().expect("it was made from one")
     }
 }
 

@@ -44,6 +44,14 @@ pub struct Order {
     pub from: usize,
     pub to: usize,
     pub amount: Amount,
+    pub sale: Option<Sale>,
+}
+
+/// One of a payee's orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sale {
+    pub number: u64,
+    pub price: Amount,
 }
 
 #[derive(Default)]

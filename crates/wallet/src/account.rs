@@ -230,6 +230,7 @@ impl Parts {
             outgoing: Default::default(),
             incoming: Default::default(),
             attempts: Default::default(),
+            contests: Default::default(),
             visits: Default::default(),
             search: Default::default(),
             directory_lookup: Default::default(),

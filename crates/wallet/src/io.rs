@@ -189,6 +189,10 @@ pub enum Event {
     },
     /// The wallet is read-only, and its [`crate::Wallet::estate`] is ready for the new phone.
     HandedOver,
+    /// Follows `Refunded`, and tells why: the payee has another payment for its order.
+    Declined {
+        id: u64,
+    },
     /// A payment is held for this wallet, which must collect it by that Unix time.
     Accepted {
         hash: PaymentHash,

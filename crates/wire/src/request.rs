@@ -62,13 +62,17 @@ impl PaymentRequest {
             Some(bill) => Some(agreed(Some(bill.amount()), amount)?),
             None => amount,
         };
+        Self::check_terms(amount, &memo).map(|()| Self { invoice, amount, memo })
+    }
+
+    pub fn check_terms(amount: Option<Amount>, memo: &str) -> Result<(), RequestError> {
         if amount.is_some_and(|amount| !(1..=MAX_AMOUNT).contains(&amount)) {
             return Err(RequestError::Amount);
         }
         if memo.len() > MAX_MEMO_BYTES {
             return Err(RequestError::Memo);
         }
-        Ok(Self { invoice, amount, memo })
+        Ok(())
     }
 
     pub fn amount(&self) -> Option<Amount> {

@@ -25,6 +25,16 @@ impl EqualOrder {
         Self { message, next: Id(unused_id) }
     }
 
+    /// `next` is `None` if the payment has no room for another such refund.
+    pub fn of_refund(number: u8, next: Option<u8>) -> Self {
+        let advice = next.map(|it| format!(" To refund as much again, add --number {it}"));
+        let message = format!(
+            "that was refund {number} of the payment already. Nothing more was paid.{}",
+            advice.unwrap_or_default()
+        );
+        Self { message, next: Id(next.unwrap_or(number).into()) }
+    }
+
     pub fn of_close(closed: u32, present: u32) -> Self {
         let message = format!(
             "an equal order has closed channel {closed}, and nothing more was closed. To close the \

@@ -5,14 +5,19 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use tallyfern_wallet::phone::text::quoted;
-use tallyfern_wallet::phone::{HistoryLine, PaymentSummary};
+use tallyfern_wallet::phone::{HistoryLine, PaymentSummary, SaleDetails};
 use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::name::KnownName;
+use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::line::{Id, Line};
 
 /// The end of the year 9999, past which a date cannot be printed.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
+
+/// A sale that was collected sooner is shown with one time.
+const SAME_TIME_MS: u64 = 60_000;
 
 /// Of the columns of amounts and of fees.
 fn widths(currency: Option<&Currency>) -> [usize; 2] {
@@ -50,10 +55,45 @@ enum Details {
         memo: String,
         #[serde(skip_serializing_if = "Option::is_none")]
         reason: Option<String>,
+        #[serde(flatten)]
+        sale: Box<Sale>,
     },
     Transfer {
         address: Option<String>,
     },
+}
+
+#[derive(Serialize)]
+struct Sale {
+    sold: String,
+    party: Option<String>,
+    party_name: Option<KnownName>,
+    order: Option<OrderName>,
+    refund_of: Option<String>,
+    #[serde(skip)]
+    in_words: String,
+}
+
+impl Sale {
+    fn of(sale: SaleDetails, created_ms: u64, is_in: bool) -> Self {
+        let sold = time(sale.sold_ms);
+        let words = [
+            sale.party().map(|it| format!("  {} {it}", if is_in { "from" } else { "to" })),
+            sale.order.as_ref().map(|it| format!("  order {it}")),
+            sale.refund_of.map(|it| format!("  refund of {it}")),
+            (created_ms - sale.sold_ms >= SAME_TIME_MS).then(|| format!("  sold {sold}")),
+        ];
+        let (in_words, refund_of) =
+            (words.into_iter().flatten().collect(), sale.refund_of.map(|it| it.to_string()));
+        Self {
+            sold,
+            party: sale.wallet,
+            party_name: sale.name,
+            order: sale.order,
+            refund_of,
+            in_words,
+        }
+    }
 }
 
 pub fn time(unix_ms: u64) -> String {
@@ -65,30 +105,36 @@ fn direction(is_in: bool) -> &'static str {
     if is_in { "in" } else { "out" }
 }
 
+impl From<PaymentSummary> for Row {
+    fn from(payment: PaymentSummary) -> Self {
+        let PaymentSummary { number, id, hash, amount, fee, change, memo, reason, sale, .. } =
+            payment;
+        let sale = Box::new(Sale::of(sale, payment.created_ms, id.is_none()));
+        Self {
+            number,
+            time: time(payment.created_ms),
+            direction: direction(id.is_none()),
+            status: payment.status.name(),
+            amount,
+            fee,
+            change,
+            id: id.map(Id),
+            details: Details::Payment {
+                hash,
+                reference: hash.reference().to_string(),
+                memo,
+                reason,
+                sale,
+            },
+        }
+    }
+}
+
 impl From<HistoryLine> for Line {
     fn from(line: HistoryLine) -> Self {
         let (number, change) = (line.number(), line.change());
         match line {
-            HistoryLine::Payment(entry) => {
-                let PaymentSummary {
-                    created_ms, id, hash, status, amount, fee, memo, reason, ..
-                } = entry.into();
-                let reference = hash.reference().to_string();
-                let details = Details::Payment { hash, reference, memo, reason };
-                let (time, direction, status) =
-                    (time(created_ms), direction(id.is_none()), status.name());
-                Self::Payment(Row {
-                    number,
-                    time,
-                    direction,
-                    status,
-                    amount,
-                    fee,
-                    change,
-                    id: id.map(Id),
-                    details,
-                })
-            }
+            HistoryLine::Payment(entry) => Self::Payment(PaymentSummary::from(entry).into()),
             HistoryLine::Transfer { created_ms, transfer } => Self::Transfer(Row {
                 number,
                 time: time(created_ms),
@@ -119,11 +165,11 @@ impl Row {
         let fee = if self.fee > 0 { shown(self.fee, currency) } else { String::new() };
         let id = self.id.map(|id| id.to_string()).unwrap_or_default();
         let details = match &self.details {
-            Details::Payment { reference, memo, reason, .. } => {
+            Details::Payment { reference, memo, reason, sale, .. } => {
                 let memo =
                     if memo.is_empty() { String::new() } else { format!("  {}", quoted(memo)) };
                 let reason = reason.as_ref().map(|reason| format!("\n{:22}{reason}", ""));
-                format!("{reference}{memo}{}", reason.unwrap_or_default())
+                format!("{reference}{memo}{}{}", sale.in_words, reason.unwrap_or_default())
             }
             Details::Transfer { address } => address.clone().unwrap_or_default(),
         };

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallyfern_wallet::phone::text::{escape_steering, quoted};
-use tallyfern_wallet::phone::{Holdings, Status};
+use tallyfern_wallet::phone::{DECLINED, Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wallet::{Lifetime, Span};
 use tallyfern_wire::currency::{Currency, shown};
@@ -15,7 +15,9 @@ use super::batch::BatchLine;
 use super::custody::{Custody, read_only_advice};
 use super::equal::EqualOrder;
 use super::history::Row;
+use super::names::Naming;
 use super::office::OfficeLine;
+use super::orders::SaleLine;
 use super::stall::StallLine;
 use super::upkeep::Upkeep;
 use crate::terminal::harmless;
@@ -181,6 +183,10 @@ pub enum Line {
     #[serde(untagged)]
     Upkeep(Upkeep),
     #[serde(untagged)]
+    Naming(Naming),
+    #[serde(untagged)]
+    Sale(SaleLine),
+    #[serde(untagged)]
     Stall(StallLine),
     #[serde(untagged)]
     Batch(BatchLine),
@@ -231,6 +237,9 @@ impl Line {
             },
             Event::Delivered { id, decided } => Self::Delivered { id: Id(id), decided },
             Event::Refunded { id, decided } => Self::Refunded { id: Id(id), decided },
+            Event::Declined { id } => {
+                Self::Sale(SaleLine::Declined { id: Id(id), reason: DECLINED })
+            }
             Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
             Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
@@ -379,6 +388,8 @@ impl Line {
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
+            Self::Sale(line) => line.write(currency, f),
+            Self::Naming(line) => line.fmt(f),
             Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),
             Self::Stall(line) => line.write(currency, f),

@@ -10,12 +10,15 @@ mod history;
 mod keys;
 mod line;
 mod making;
+mod names;
 mod office;
 mod offline;
 mod online;
 mod options;
+mod orders;
 mod pay;
 mod printer;
+mod refund;
 mod serving;
 mod stall;
 mod upkeep;
@@ -88,6 +91,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
     let with_phone = async || {
         let budget = command.budget().expect("all other commands move money");
         let input = input_of(command)?;
+        if let Command::Pay(options) = command {
+            names::confirm(&input.parse()?, options, open_store, printer)?;
+        }
         match Door::find(path) {
             Some(door) => serving::forward(&door, &open_store()?, input, budget, printer),
             None => move_money(phone(budget)?, command, &input).await,
@@ -111,6 +117,11 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
             offline::quote(&store, &request.invoice, amount, options.life(), printer)
         }
+        Command::Order(options) => orders::show(&store()?, options, printer),
+        Command::Name(options) if options.is_change() => {
+            names::change(open_phone(common).map_err(explain)?, options, printer)
+        }
+        Command::Name(_) => names::show(&store()?.wallet()?, printer),
         Command::Directory { file } => {
             upkeep::take_directory(open_phone(common).map_err(explain)?, file, printer)
         }
@@ -146,6 +157,7 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
     let printer = online.printer;
     let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
+        Command::Refund(options) => refund::refund(online, options).await,
         Command::PayBatch(options) => batch::pay(online, input, options).await,
         Command::Cancel(options) => stall::cancel(online, options).await,
         Command::Ticket(ticket) => ticket.fetch(online).await,

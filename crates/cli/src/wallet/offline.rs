@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use tallyfern_serve::{Office, follow};
 use tallyfern_wallet::Life;
 use tallyfern_wallet::Wallet;
-use tallyfern_wallet::phone::{KeptEvent, Qr, Status, Store};
+use tallyfern_wallet::phone::{KeptEvent, NewOrder, OrderState, Qr, Status, Store};
 use tallyfern_wire::Amount;
 use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::request::PaymentRequest;
@@ -13,6 +13,7 @@ use super::Printer;
 use super::history::heading;
 use super::keys;
 use super::line::Line;
+use super::names::introduce;
 use super::options::{Picture, Request};
 use crate::terminal::warn;
 
@@ -43,7 +44,17 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
     }
     let amount = printer.worth_if_any(&options.amount)?;
-    let request = PaymentRequest::new(wallet.invoice(), amount, options.memo.clone())?;
+    let (memo, expires_in) = (options.memo.clone(), options.expires);
+    let request = match options.order.clone().zip(amount) {
+        Some((name, amount)) => {
+            let (sale, _) = store.put_order(NewOrder { name, amount, memo, expires_in })?;
+            if sale.report.state != OrderState::Unpaid {
+                warn(format_args!("warning: this order is {} already", sale.report.state.name()));
+            }
+            store.request_for(&sale, wallet.invoice())?
+        }
+        None => PaymentRequest::new(wallet.invoice(), amount, memo)?,
+    };
     printer.line(&Line::Invoice {
         invoice: request.invoice.to_string(),
         uri: request.to_string(),
@@ -76,6 +87,7 @@ pub fn quote(
     if let Err(error @ InvoiceError::Network) = invoice.payee.check_network(wallet.directory()) {
         return Err(error.into());
     }
+    introduce(invoice, wallet.directory(), printer);
     let fee = wallet.fee(amount);
     let (spendable, lifetime) = (wallet.holdings().spendable, life.on(wallet.directory())?);
     printer.line(&Line::quote_from(Some(spendable), amount, fee, Some(lifetime)));

@@ -45,6 +45,7 @@ impl Payments {
             | Event::Rejected { id, .. }
             | Event::Saved { id, .. }
             | Event::Delivered { id, .. }
+            | Event::Declined { id }
             | Event::Refunded { id, .. } => Some(id),
             Event::Elsewhere { id, .. } => id,
             Event::Accepted { .. }

@@ -12,10 +12,11 @@ use tallyfern_wallet::phone::Address;
 use tallyfern_wallet::{Life, Span, WakeToken, Wishes};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::currency::TypedAmount;
+use tallyfern_wire::sale::OrderName;
 
 use super::keys::Keys;
 use super::upkeep::wake_token;
-use super::{batch, office, serving, stall};
+use super::{batch, names, office, orders, refund, serving, stall};
 use crate::arguments::{amount, relay};
 use crate::up::DEFAULT_DATA_DIR;
 
@@ -121,6 +122,7 @@ pub enum Command {
     #[command(after_help = "Examples:
   tallyfern wallet invoice
   tallyfern wallet invoice --amount 2500 --memo lunch --qr
+  tallyfern wallet invoice --amount 2500 --order A17 --expires 2h
   tallyfern wallet invoice --png stall.png")]
     Invoice(Request),
     /// Pay an invoice. With no coverage, the payment waits in the outbox.
@@ -140,6 +142,12 @@ pub enum Command {
     /// List the accepted payments that have yet to be collected, the most urgent first.
     #[command(after_help = "Example:\n  tallyfern wallet accepted")]
     Accepted,
+    /// Show how an order stands, for its seller or its buyer.
+    Order(orders::Options),
+    /// Give a received payment back, wholly or in part.
+    Refund(refund::Options),
+    /// Show or set the name that payers see.
+    Name(names::Options),
     /// Pay each row of a CSV file once. All rows and the total are checked first.
     PayBatch(batch::Options),
     /// Stay online, with an HTTP interface for your programs. The other commands then go through it.
@@ -281,6 +289,7 @@ impl Command {
             | Self::Ticket(stall::Ticket { budget, .. })
             | Self::Accept(stall::Accept { budget, .. })
             | Self::Sync { budget, .. }
+            | Self::Refund(refund::Options { budget, .. })
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }
             | Self::Leave { budget, .. }
@@ -337,6 +346,12 @@ pub struct Request {
     #[arg(long, short, default_value = "", hide_default_value = true)]
     #[arg(allow_hyphen_values = true, value_parser = Memo)]
     pub memo: String,
+    /// Your name for one sale. The request then signs its amount, and is paid at most once.
+    #[arg(long, value_name = "NAME", requires = "amount")]
+    pub order: Option<OrderName>,
+    /// After this long, such as 2h, no wallet begins to pay the order.
+    #[arg(long, value_name = "TIME", requires = "order")]
+    pub expires: Option<Span>,
     // Off, as the plain form is shorter. A URI can be a link: use it on a page. The gain was not
     // measured, and no journal entry covers it.
     /// Print it as a URI.
@@ -398,6 +413,11 @@ pub struct Pay {
     /// Only show the fee and the total, and pay nothing.
     #[arg(long)]
     pub quote: bool,
+    // Off, as a person should read the name first. It saves the question: use it in a script that
+    // runs at a terminal. The gain was not measured (journal 2821).
+    /// At a terminal, do not ask before paying a payee that has a name.
+    #[arg(long)]
+    pub yes: bool,
     #[command(flatten)]
     pub budget: Budget,
 }

@@ -1,6 +1,6 @@
 //! `pay`.
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
 use tallyfern_wallet::{Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
@@ -8,6 +8,7 @@ use tallyfern_wire::request::PaymentRequest;
 
 use super::history;
 use super::line::{Id, Line};
+use super::names::introduce;
 use super::online::{Online, Payments};
 use super::options::Pay;
 use super::upkeep::mention_update;
@@ -32,22 +33,37 @@ pub async fn pay(
     online.refuse_read_only()?;
     let OwnId { id, is_taken } =
         online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
-    online.hear_of(Payments::One(id));
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
+        introduce(&invoice, online.phone.directory(), online.printer);
         let fee = online.phone.wallet().fee(amount);
         online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
     let expiry = lifetime.expiry();
-    let sent =
-        online.phone.pay_with(Order { id, invoice, amount, memo, expiry }, options.wishes())?;
+    online.phone.pay_with(Order { id, invoice, amount, memo, expiry }, options.wishes())?;
+    see_through(&mut online, id, is_repeat, options.offline).await?;
+    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
+    let PaymentSummary { created_ms, status, .. } = entry.into();
+    let (time, status) = (history::time(created_ms), status.name());
+    online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
+}
+
+/// For a payment that is stored. It fails if the payment has.
+pub async fn see_through(
+    online: &mut Online<'_>,
+    id: u64,
+    is_repeat: bool,
+    is_offline: bool,
+) -> anyhow::Result<()> {
+    online.hear_of(Payments::One(id));
+    let sent = online.phone.sent(id)?.context("the payment cannot be found")?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
         let status = PaymentStatus::from(sent.stage).name();
         online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
     }
     let mut cause = "--offline was given".into();
-    if sent.stage == OutgoingStage::Queued && !options.offline {
+    if sent.stage == OutgoingStage::Queued && !is_offline {
         let synced = online.until_sent(&[id].into()).await?;
         online.phone.go_offline().await;
         online.refuse_read_only()?;
@@ -70,8 +86,5 @@ pub async fn pay(
              not, pay with a new --id"
         ),
     }
-    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
-    let PaymentSummary { created_ms, status, .. } = entry.into();
-    let (time, status) = (history::time(created_ms), status.name());
-    online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
+    Ok(())
 }

@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::Error;
+use tallyfern_wallet::phone::payee_name;
 use tallyfern_wire::currency::Currency;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -33,6 +34,8 @@ pub fn routes() -> OpenApiRouter<Desk> {
 struct Quote {
     /// The same for all invoices of one wallet.
     payee: String,
+    payee_name: Option<payments::Name>,
+    order: Option<Key>,
     amount: Units,
     memo: String,
     fee: Units,
@@ -56,6 +59,8 @@ async fn quote(
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
         Ok(Quote {
             payee: hex::encode(order.invoice.payee.payment_key.0),
+            payee_name: payee_name(&order.invoice, phone.directory()).map(Into::into),
+            order: order.invoice.bill().map(|bill| bill.order().into()),
             amount,
             memo: order.memo,
             fee,

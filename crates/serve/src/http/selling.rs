@@ -1,4 +1,4 @@
-//! Money that comes in: the invoice and orders.
+//! Money that comes in: the invoice, orders and refunds.
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -13,8 +13,9 @@ use utoipa_axum::routes;
 use super::extract::{Body, Keyed, Limit, Number, Path, Patience, Query, Wait};
 use super::made;
 use crate::desk::Desk;
-use crate::orders::{self, NewOrder, Order, Orders};
-use crate::tokens::Right::{Read, Receive};
+use crate::orders::{self, NewOrder, NewRefund, Order, Orders};
+use crate::payments::Payment;
+use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::{Key, Office, Refusal};
@@ -23,6 +24,7 @@ pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(get_invoice)).routes(routes!(list_orders)))
         .routes(routes!(put_order, get_order))
         .routes(routes!(get_order_code))
+        .routes(routes!(put_refund))
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -58,7 +60,8 @@ async fn get_invoice(
 }
 
 async fn order(desk: &Desk, key: Key, wait: Wait) -> Result<Order, Refusal> {
-    let look = move |office: &Office, _: &_| orders::get(office, &key);
+    let outline = desk.outline();
+    let look = move |office: &Office, store: &_| orders::get(office, store, &outline, &key);
     desk.read_until(wait.into(), look, |it| !it.is_awaited()).await
 }
 
@@ -78,7 +81,7 @@ async fn put_order(
 ) -> Result<(StatusCode, Json<Order>), Refusal> {
     token.needs_any(&[Receive])?;
     let (outline, its_key) = (desk.outline(), key.clone());
-    let put = desk.with_clerk(move |office, _| orders::put(office, &outline, its_key, new));
+    let put = desk.with_clerk(move |_, store| orders::put(store, &outline, &its_key, new));
     Ok(made(put.await?, order(&desk, key, Wait::default()).await?))
 }
 
@@ -108,9 +111,9 @@ async fn get_order_code(
     Path(Keyed { key }): Path<Keyed>,
 ) -> Result<impl IntoResponse, Refusal> {
     token.needs_any(&[Read, Receive])?;
-    let image = desk.read(move |office, _| {
-        let request = orders::get(office, &key)?.request().parse().map_err(Refusal::invalid)?;
-        Ok(Qr::new(&request).to_png())
+    let outline = desk.outline();
+    let image = desk.read(move |_, store| {
+        Ok(Qr::new(&outline.request_for(store, &orders::sale(store, &key)?)?).to_png())
     });
     Ok(([(header::CONTENT_TYPE, "image/png")], image.await?))
 }
@@ -135,5 +138,38 @@ async fn list_orders(
     Query(Page { before, limit }): Query<Page>,
 ) -> Result<Json<Orders>, Refusal> {
     token.needs_any(&[Read])?;
-    desk.read(move |office, _| orders::page(office, before.map(|it| it.0), limit.0)).await.map(Json)
+    let outline = desk.outline();
+    desk.read(move |office, store| {
+        orders::page((office, store, &outline), before.map(|it| it.0), limit.0)
+    })
+    .await
+    .map(Json)
+}
+
+/// Refund a received payment, wholly or in part
+///
+/// `number` counts that payment's refunds from 1 to 32, and each is made once. Together they never
+/// exceed the payment. It needs `spend`.
+#[utoipa::path(put, path = "/v1/history/{reference}/refunds/{number}", tag = "selling",
+    params(("reference" = String, Path, example = "3f9a-07c2-55e1-b0d4"), ("number" = u8, Path, example = 1)),
+    request_body = NewRefund,
+    responses(
+        (status = 201, description = "It is new.", body = Payment),
+        (status = 200, description = "It was made before.", body = Payment),
+        Refusal))]
+async fn put_refund(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Path((reference, number)): Path<(String, u8)>,
+    Body(new): Body<NewRefund>,
+) -> Result<(StatusCode, Json<Payment>), Refusal> {
+    token.needs_any(&[Spend])?;
+    let order =
+        new.read(reference.parse().map_err(Refusal::invalid)?, number, desk.outline().directory())?;
+    let refund =
+        desk.with_phone(move |office, phone| orders::refund(office, phone, &token, order)).await?;
+    let payment = desk.read(move |office, store| {
+        Payment::of(office, store.order(refund.id)?.ok_or_else(|| Refusal::not_found("refund"))?)
+    });
+    Ok(made(!refund.is_repeat, payment.await?))
 }

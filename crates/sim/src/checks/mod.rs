@@ -6,6 +6,7 @@ mod channels;
 mod closes;
 mod envelopes;
 mod money;
+mod orders;
 mod payments;
 mod relay_books;
 mod reorgs;
@@ -46,6 +47,7 @@ impl World {
         let payments = self.payments();
         self.check_payments(&payments, &mut findings);
         self.check_stalls(&payments, &mut findings);
+        self.check_orders(&payments, &mut findings);
         self.check_closes(&payments, &mut findings);
         self.check_summonses(&mut findings);
         self.check_money(&payments, &mut findings);

@@ -154,7 +154,11 @@ impl World {
                 format!("payment {id}, {:?}: sent {sent:?}, got {got:?}", trail.order)
             };
             findings.unless(self.has_one_outcome(trail), "promise 1", describe);
-            findings.unless(self.is_on_time(trail), "deadline", describe);
+            findings.unless(
+                self.is_on_time(trail) || self.was_rightly_declined(*id, trails),
+                "deadline",
+                describe,
+            );
         }
     }
 
@@ -283,7 +287,9 @@ impl World {
 
     /// The payments that nothing but time keeps from their payees, and since when.
     pub(crate) fn deliverable(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.payments().into_iter().filter_map(|(id, trail)| {
+        let trails = self.payments();
+        let outbid = self.outbid(&trails);
+        trails.into_iter().filter_map(move |(id, trail)| {
             let Order { from, to, .. } = trail.order;
             let (payer, payee, sent) = (self.phone(from), self.phone(to), trail.sent?);
             let is_moving = match sent.stage {
@@ -291,7 +297,7 @@ impl World {
                 OutgoingStage::Saved => true,
                 _ => false,
             };
-            let is_due = is_moving
+            let is_due = is_moving && !outbid.contains(&id)
                 && trail.count(IncomingStage::Received) == 0
                 && payee.is_online()
                 && trail.expiry().is_none_or(|expiry| self.height() < self.margins().cutoff(expiry))

@@ -7,10 +7,12 @@ use rand::Rng;
 use tallyfern_channel::Channel;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Event as LinkEvent;
+use tallyfern_wallet::Incoming;
 use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output, Setup, Wallet};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
 
 use crate::{Dial, Env, Input, Party, PhoneStore};
@@ -147,8 +149,13 @@ impl Phone {
         least: Option<wallet::Span>,
     ) -> Result<wallet::Accepted, wallet::AcceptError> {
         let (store, now_ms) = (&env.phone_stores[self.number], self.epoch_ms + env.now_ms());
-        let answer =
-            self.wallet.accept(now_ms, ticket, least, |hash| Ok(has_received(store, hash)));
+        let answer = self.wallet.accept(
+            now_ms,
+            ticket,
+            least,
+            |hash| Ok(has_received(store, hash)),
+            |order| Ok(towards(store, order)),
+        );
         env.trace(self.me(), format_args!("is shown a ticket: {answer:?}"));
         self.turn(env);
         answer
@@ -168,6 +175,8 @@ impl Phone {
         let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
         self.wallet
             .decline_ended_orders(|sent| store.payments.values().any(|it| it.is_end_of(sent)));
+        let Ok(()) =
+            self.wallet.sort_order_payments(now_ms, |it| Ok::<_, Infallible>(towards(store, it)));
         let Ok(mut turn) =
             self.wallet.poll(now_ms, |hash| Ok::<_, Infallible>(has_received(store, hash)));
         let payments: Vec<_> = turn.payments.iter().map(|it| it.encode()).collect();
@@ -279,6 +288,11 @@ impl Phone {
             }),
         }
     }
+}
+
+fn towards(store: &PhoneStore, order: &OrderName) -> Vec<Incoming> {
+    let all = store.payments.values().filter_map(|it| it.incoming());
+    all.filter(|got| got.bill().is_some_and(|it| it.order() == order)).cloned().collect()
 }
 
 fn has_received(store: &PhoneStore, hash: &PaymentHash) -> bool {

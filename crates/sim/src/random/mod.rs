@@ -5,6 +5,7 @@ mod faults;
 mod groups;
 mod lives;
 mod mix;
+mod orders;
 mod reorgs;
 mod stall;
 mod users;

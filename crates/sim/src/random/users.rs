@@ -73,7 +73,9 @@ impl Run {
             let least = self.pick(&[1, 1000, 1000, 1000]);
             let amount = self.scale(least, self.mix.largest_amount);
             // A wallet may lack the money or the channel.
-            if let Ok(id) = self.world.pay(from, to, amount, expiry) {
+            if self.has_orders() {
+                self.compete((from, to), amount, expiry);
+            } else if let Ok(id) = self.world.pay(from, to, amount, expiry) {
                 self.haggle(from, to, id);
             }
         }

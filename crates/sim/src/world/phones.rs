@@ -4,6 +4,7 @@ use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wall
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::phone::{Release, ToRelay};
+use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, RelayId, codec};
 
 use super::World;
@@ -76,12 +77,32 @@ impl World {
         amount: Amount,
         expiry: Expiry,
     ) -> Result<u64, PayError> {
+        self.place(history::Order { from, to, amount, sale: None }, expiry)
+    }
+
+    /// As [`Self::pay`], towards the order of `to` that has this number and price.
+    pub fn pay_order(
+        &mut self,
+        (from, to): (usize, usize),
+        (number, price): (u64, Amount),
+        amount: Amount,
+        expiry: Expiry,
+    ) -> Result<u64, PayError> {
+        self.place(
+            history::Order { from, to, amount, sale: Some(history::Sale { number, price }) },
+            expiry,
+        )
+    }
+
+    fn place(&mut self, asked: history::Order, expiry: Expiry) -> Result<u64, PayError> {
+        let history::Order { from, to, amount, sale } = asked;
         let (shape, id) = (&self.env.shape, self.next_order);
-        let invoice = Invoice::new(
-            &self.env.directory,
-            RelayId(shape.relay_of(to)),
-            &shape.seed_of(Party::Phone(to)),
-        );
+        let seed = shape.seed_of(Party::Phone(to));
+        let mut invoice = Invoice::new(&self.env.directory, RelayId(shape.relay_of(to)), &seed);
+        if let Some(history::Sale { number, price }) = sale {
+            let name = number.to_string().parse().expect("digits make a name");
+            invoice = invoice.with_bill(&seed, Bill::new(&seed.payment_key(), name, price, None));
+        }
         self.next_order += 1;
         self.env.trace(Party::Phone(from), format_args!("pays phone-{to}: id {id}, {expiry:?}"));
         let order = Order { id, invoice, amount, memo: id.to_string(), expiry };
@@ -89,7 +110,7 @@ impl World {
         self.env
             .history
             .orders
-            .insert(id, history::Order { from: from % self.env.shape.phones, to, amount });
+            .insert(id, history::Order { from: from % self.env.shape.phones, ..asked });
         Ok(id)
     }
 

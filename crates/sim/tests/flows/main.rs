@@ -21,6 +21,7 @@ mod lives;
 mod losses;
 mod mid_claim;
 mod operators;
+mod orders;
 mod outages;
 mod overloads;
 mod payments;

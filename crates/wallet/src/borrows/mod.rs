@@ -13,6 +13,7 @@ macro_rules! part {
     (chain) => { crate::parts::chain::ChainWatch };
     (channels) => { crate::parts::channels::Channels };
     (closed_claims) => { crate::parts::towers::closed_claims::ClosedClaims };
+    (contests) => { crate::parts::payee::contests::Contests };
     (diary) => { crate::parts::diary::StoredDiary };
     (diary_calls) => { crate::parts::diary::calls::DiaryCalls };
     (directory) => { std::sync::Arc<tallyfern_wire::directory::Directory> };

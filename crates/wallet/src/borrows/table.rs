@@ -215,6 +215,14 @@ handler! {
 }
 
 handler! {
+    selling: SellingHandler;
+    changes contests, link;
+    lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
+    reads accepted, channels, directory, incoming, link_history, recovery, relays;
+    calls redialling, speed;
+}
+
+handler! {
     noting: NotingHandler;
     changes diary;
     reads backup_fetch, chain, channels, diary_calls, directory, funds, incoming, link, outgoing,
@@ -534,6 +542,7 @@ impl Parts {
     recovering!(pub);
     reading!(pub);
     declining!(pub);
+    selling!(pub);
     dialling!(pub);
     fetching!(pub);
     guarding!(pub);

@@ -3,12 +3,14 @@
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
 use tallyfern_wire::payment::{Face, Note};
+use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Height, PaymentHash};
 
 use crate::borrows::AcceptingHandler;
+use crate::parts::payee::contests::Takings;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
-use crate::records::incoming::IncomingStage;
+use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::life::Span;
 use crate::records::repeats::{is_paid, kept_key, paid_key};
 
@@ -24,9 +26,10 @@ impl AcceptingHandler<'_> {
         ticket: &PaymentTicket,
         least: Option<Span>,
         is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
-        Ok(self.admit(vec![(face, note)], promise.height(), least, is_stored)?.remove(0))
+        Ok(self.admit(vec![(face, note)], promise.height(), least, is_stored, towards)?.remove(0))
     }
 
     fn check_ticket(&self, ticket: &PaymentTicket) -> Result<ProvedTicket, AcceptError> {
@@ -61,6 +64,7 @@ impl AcceptingHandler<'_> {
         signed_at: Height,
         least: Option<Span>,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Vec<Accepted>, E> {
         self.check_readiness()?;
         for (Face { hash, .. }, _) in &sale {
@@ -69,6 +73,7 @@ impl AcceptingHandler<'_> {
                 return Err(AcceptError::Collected.into());
             }
         }
+        self.check_orders(&sale, signed_at, towards)?;
         // What the lost phone accepted with no coverage, it could tell nobody.
         if self.recovery.generation > 0 && Some(signed_at) <= self.recovery.restored_at() {
             return Err(AcceptError::BeforeRestore.into());
@@ -81,6 +86,28 @@ impl AcceptingHandler<'_> {
         let all = timed.collect::<Result<Vec<_>, _>>()?;
         all.iter().for_each(|it| self.effects.emit(self.accepted.add(it.clone(), height)));
         Ok(all)
+    }
+
+    fn check_orders<E: From<AcceptError>>(
+        &self,
+        sale: &[(Face, Note)],
+        signed_at: Height,
+        mut towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<(), E> {
+        for bill in sale.iter().filter_map(|(_, note)| note.slip.bill()) {
+            let parts = sale.iter().filter(|(_, note)| note.slip.bill() == Some(bill));
+            if parts.map(|(face, _)| face.amount).fold(0, u64::saturating_add) < bill.amount() {
+                return Err(AcceptError::PartOfOrder.into());
+            }
+            if self.accepted.may_have_declined(signed_at) {
+                return Err(AcceptError::MayBeDeclined.into());
+            }
+            let order = bill.order();
+            if Takings::of(order, towards(order)?, self.accepted.iter()).fills(bill.amount()) {
+                return Err(AcceptError::OrderPaid.into());
+            }
+        }
+        Ok(())
     }
 
     fn check_is_new(&self, hash: &PaymentHash) -> Result<(), AcceptError> {
@@ -145,7 +172,7 @@ impl AcceptingHandler<'_> {
         let is_missed =
             |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
         for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
-            self.effects.emit_all(self.accepted.end(face.hash, None));
+            self.effects.emit_all(self.accepted.miss(face.hash, height));
         }
     }
 }

@@ -21,6 +21,7 @@ impl DecliningHandler<'_> {
                 Event::Saved { id, .. }
                 | Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
+                | Event::Declined { id }
                 | Event::Rejected { id, .. } => *id != listed.id,
                 _ => true,
             });

@@ -38,6 +38,7 @@ mod recovering;
 mod redialling;
 mod restoring;
 mod scanning;
+mod selling;
 mod spending;
 mod suspecting;
 mod ticketing;

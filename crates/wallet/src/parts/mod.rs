@@ -40,6 +40,7 @@ use crate::parts::numbers::Numbers;
 use crate::parts::ownership::Ownership;
 use crate::parts::payee::IncomingPayments;
 use crate::parts::payee::accepted::AcceptedPayments;
+use crate::parts::payee::contests::Contests;
 use crate::parts::payee::unopened::Unopened;
 use crate::parts::payer::OutgoingPayments;
 use crate::parts::payer::early::{OfferedEarly, StoredLastHeight};
@@ -66,6 +67,7 @@ pub(crate) struct Parts {
     pub outgoing: OutgoingPayments,
     pub incoming: IncomingPayments,
     pub attempts: Attempts,
+    pub contests: Contests,
 
     // These are written together, as the account.
     pub channels: Channels,

@@ -66,6 +66,8 @@ pub enum Error {
     #[error(transparent)]
     Pay(#[from] PayError),
     #[error(transparent)]
+    Sale(#[from] super::SaleError),
+    #[error(transparent)]
     Close(#[from] CloseError),
     #[error(transparent)]
     Funds(#[from] FundsError),

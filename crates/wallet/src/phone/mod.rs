@@ -14,6 +14,7 @@ mod qr;
 mod queueing;
 mod radio;
 mod retelling;
+mod sales;
 mod stall;
 mod standstill;
 mod store;
@@ -46,9 +47,13 @@ pub use keystore::{FolderKeystore, Keystore};
 pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
+pub use sales::{
+    MAX_REFUNDS, NewOrder, OrderReport, OrderState, Refund, RefundOrder, Sale, SaleDetails,
+    SaleError, payee_name,
+};
 pub use stall::{Cancellation, NoTicket};
 pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
-pub use summary::{PaymentStatus, PaymentSummary};
+pub use summary::{DECLINED, PaymentStatus, PaymentSummary};
 
 pub use crate::records::balance::Holdings;
 pub use crate::records::transfer::{Transfer, TransferStatus};
@@ -398,6 +403,8 @@ impl Phone {
             stored(sent.id).is_some_and(|it| it.payment.is_end_of(sent))
         });
         // A letter that could not be looked up must not be claimed in a later turn.
+        (self.wallet.sort_order_payments(now_ms, |order| self.store.payments_towards(order)))
+            .inspect_err(|_| self.write_failed = true)?;
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));

@@ -3,11 +3,12 @@
 use serde::Serialize;
 use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 
 use super::{Address, Error, Phone, Problem, Store, Transfer, TransferStatus};
 use crate::records::home::Line;
-use crate::{OrderId, OutgoingStage, Wallet};
+use crate::{OrderId, Wallet};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -34,6 +35,12 @@ enum Kind {
     UnreportedClose {
         line: Line,
     },
+    PayOrder {
+        payee: DhPublic,
+        bill: Bill,
+        amount: Amount,
+        memo: String,
+    },
 }
 
 /// The id of an order that came with none.
@@ -46,7 +53,11 @@ pub struct OwnId {
 
 impl Intent {
     pub fn pay(invoice: &Invoice, amount: Amount, memo: &str) -> Self {
-        Self(Kind::Pay { payee: invoice.payee.payment_key, amount, memo: memo.into() })
+        let (payee, memo) = (invoice.payee.payment_key, memo.into());
+        Self(match invoice.bill().cloned() {
+            Some(bill) => Kind::PayOrder { payee, bill, amount, memo },
+            None => Kind::Pay { payee, amount, memo },
+        })
     }
 
     pub fn withdraw(amount: Amount, to: Address) -> Self {
@@ -62,7 +73,7 @@ impl Intent {
     }
 }
 
-fn own_id(bytes: Secret) -> u64 {
+pub(super) fn own_id(bytes: Secret) -> u64 {
     let draw = u64::from_le_bytes(*bytes.0.first_chunk().expect("a secret is longer"));
     OWN_IDS.start + draw % (OWN_IDS.end - OWN_IDS.start)
 }
@@ -122,13 +133,11 @@ impl Phone {
     /// `None` if `id` is free. False if its order has other terms, or has ended with its money back.
     fn is_live(&self, intent: &Intent, id: u64) -> Result<Option<bool>, Error> {
         Ok(match &intent.0 {
-            Kind::Pay { amount, memo, .. } => self.sent(id)?.map(|sent| {
-                let has_failed = matches!(
-                    sent.stage,
-                    OutgoingStage::Rejected(_) | OutgoingStage::Refunded { .. }
-                );
-                (sent.face.amount, &sent.memo) == (*amount, memo) && !has_failed
-            }),
+            Kind::Pay { amount, memo, .. } | Kind::PayOrder { amount, memo, .. } => {
+                self.sent(id)?.map(|sent| {
+                    (sent.face.amount, &sent.memo) == (*amount, memo) && !sent.has_failed()
+                })
+            }
             Kind::Withdraw { amount, to } => self.store.withdrawal(id)?.map(|known| {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled

@@ -23,6 +23,7 @@ impl Phone {
     pub fn check_orders(&self, orders: &[Order]) -> Result<(), Error> {
         if !orders.is_empty() {
             self.check_ids(orders.iter().map(|order| OrderId::Payment(order.id)))?;
+            self.check_purchases(orders)?;
             self.wallet.check_orders(orders)?;
         }
         Ok(())
@@ -44,6 +45,7 @@ impl Phone {
             places.get(&sent.id).map(|&at| check_is_repeat(sent, &new[at])).transpose()?;
         }
         self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
+        self.check_purchases(&new)?;
         self.wallet.parts.context.set_time(self.clock.unix_ms());
         Ok(self.wallet.pay_all(new)?)
     }
@@ -78,7 +80,8 @@ impl Phone {
 }
 
 fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
-    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
+    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo)
+        && sent.purchase.slip.bill() == order.invoice.bill();
     match sent.is_to(&order.invoice.payee) {
         Some(true) if has_same_terms => Ok(()),
         None if has_same_terms => Err(Error::IdUnchecked(order.id)),

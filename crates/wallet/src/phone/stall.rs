@@ -99,7 +99,10 @@ impl Phone {
         // The device may have slept, or its clock have been set, since the last turn.
         self.finish_turn()?;
         let is_received = |hash: &_| self.store.has_received(hash);
-        let accepted = self.wallet.accept(self.clock.unix_ms(), &ticket, least, is_received)?;
+        let accepted =
+            self.wallet.accept(self.clock.unix_ms(), &ticket, least, is_received, |order| {
+                self.store.payments_towards(order)
+            })?;
         self.finish_turn().map(|()| accepted)
     }
 }

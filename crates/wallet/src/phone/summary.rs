@@ -3,12 +3,14 @@
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PaymentHash};
 
-use super::Entry;
+use super::{Entry, SaleDetails};
 use crate::io::Event;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::payment::{Direction, Payment};
 
+/// Why a payment was declined.
+pub const DECLINED: &str = "its payee has another payment for that order";
 const CALLED_OFF: &str = "the next sync calls it off, unless its relay had saved it already";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,18 +103,27 @@ pub struct PaymentSummary {
     /// What it adds to [`Holdings::total`].
     pub change: i64,
     pub memo: String,
-    /// Why it was rejected, or that it is being called off.
+    /// Why it was rejected or declined, or that it is being called off.
     pub reason: Option<String>,
+    pub rejection: Option<Rejection>,
+    pub sale: SaleDetails,
 }
 
 impl From<Entry> for PaymentSummary {
-    fn from(Entry { created_ms, payment }: Entry) -> Self {
+    fn from(entry: Entry) -> Self {
+        let (sale, Entry { created_ms, payment }) = (SaleDetails::of(&entry), entry);
+        let rejection = match payment.outgoing().map(|sent| sent.stage) {
+            Some(OutgoingStage::Rejected(reason)) => Some(reason),
+            _ => None,
+        };
         let (number, id, change) = (payment.number, payment.order_id(), payment.change());
         let (status, face, fee, memo, reason) = match payment.direction {
             Direction::Outgoing(sent) => {
                 let (fee, reason) = match sent.stage {
                     OutgoingStage::Rejected(reason) => (0, Some(reason.to_string())),
-                    OutgoingStage::Refunded { .. } => (0, None),
+                    OutgoingStage::Refunded { .. } => {
+                        (0, sent.is_declined().then(|| DECLINED.into()))
+                    }
                     _ if sent.is_being_called_off() => (sent.fee, Some(CALLED_OFF.into())),
                     _ => (sent.fee, None),
                 };
@@ -121,7 +132,20 @@ impl From<Entry> for PaymentSummary {
             Direction::Incoming(got) => (got.stage.into(), got.face, 0, got.memo, None),
         };
         let (hash, amount) = (face.hash, face.amount);
-        Self { number, created_ms, id, hash, status, amount, fee, change, memo, reason }
+        Self {
+            number,
+            created_ms,
+            id,
+            hash,
+            status,
+            amount,
+            fee,
+            change,
+            memo,
+            reason,
+            rejection,
+            sale,
+        }
     }
 }
 

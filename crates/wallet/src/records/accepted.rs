@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
-use tallyfern_wire::sale::Slip;
+use tallyfern_wire::sale::{OrderName, Slip};
 
 use crate::records::custody::ReadOnly;
 use crate::records::life::Span;
@@ -34,6 +34,14 @@ pub enum AcceptError {
     AcceptedBefore { ago: Span },
     #[error("this payment has been collected already, and counts only once")]
     Collected,
+    #[error("its order has another payment already, so this one goes back to its payer")]
+    OrderPaid,
+    #[error("it pays only a part of its order")]
+    PartOfOrder,
+    #[error(
+        "it may have been declined for a payment that was then missed; a sync collects it if not"
+    )]
+    MayBeDeclined,
     #[error(
         "this payment is from before the wallet was restored, so the lost phone may have accepted \
          it. If it is still held, a sync collects it"
@@ -54,4 +62,10 @@ pub enum AcceptError {
     NotReady,
     #[error("{MAX_ACCEPTED} accepted payments wait already; sync to collect them")]
     TooMany,
+}
+
+impl Accepted {
+    pub fn is_for(&self, order: &OrderName) -> bool {
+        self.slip.bill().is_some_and(|bill| bill.order() == order)
+    }
 }

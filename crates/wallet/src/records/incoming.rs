@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::sale::Slip;
+use tallyfern_wire::sale::{Bill, Slip};
 use tallyfern_wire::{Preimage, RefundHash, StateNumber, upgrade};
 
 use crate::invariants::{Broken, holds};
@@ -48,7 +48,23 @@ pub enum IncomingStage {
     Elsewhere,
 }
 
+/// A smaller part is a plain payment, so that no order has many to add up.
+const MOST_PARTS: u64 = 20;
+
+pub(crate) fn counted_bill(face: Face, slip: &Slip) -> Option<&Bill> {
+    slip.bill().filter(|bill| face.amount >= bill.amount().div_ceil(MOST_PARTS))
+}
+
 impl Incoming {
+    pub(crate) fn is_received(&self) -> bool {
+        self.stage == IncomingStage::Received
+    }
+
+    /// The order that it counts towards.
+    pub fn bill(&self) -> Option<&Bill> {
+        counted_bill(self.face, &self.slip)
+    }
+
     /// Whether a phone with these words is known to have claimed this very amount.
     pub(crate) fn is_vouched(&self) -> bool {
         self.paid_from.is_some()

@@ -73,6 +73,12 @@ impl PayeeMark {
     }
 }
 
+impl std::fmt::Display for PayeeMark {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
 /// What it takes to offer a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sealing {
@@ -117,14 +123,28 @@ impl Outgoing {
         self.is_queued() && self.handling.called_off().is_some()
     }
 
+    /// Whether it was refunded because its payee has another payment for its order.
+    pub fn is_declined(&self) -> bool {
+        matches!(self.stage, OutgoingStage::Refunded { .. })
+            && self.outcome.is_some_and(|it| matches!(it.ending, Ending::Declined(_)))
+    }
+
     /// `None` if the wallet cannot tell.
     pub(crate) fn is_to(&self, payee: &Payee) -> Option<bool> {
+        let is_its_key = self.payee.map(|it| it.payment_key == payee.payment_key);
+        is_its_key.or_else(|| Some(self.payee_mark()? == PayeeMark::of(payee)))
+    }
+
+    pub(crate) fn payee_mark(&self) -> Option<PayeeMark> {
         match self.origin {
-            Origin::Label(mark) | Origin::LabelInState(mark, _) => {
-                Some(mark == PayeeMark::of(payee))
-            }
-            _ => self.payee.map(|it| it.payment_key == payee.payment_key),
+            Origin::Label(mark) | Origin::LabelInState(mark, _) => Some(mark),
+            _ => self.payee.as_ref().map(PayeeMark::of),
         }
+    }
+
+    /// Whether its money is sure to be back.
+    pub(crate) fn has_failed(&self) -> bool {
+        matches!(self.stage, OutgoingStage::Rejected(_) | OutgoingStage::Refunded { .. })
     }
 
     pub(crate) fn sealing(&self) -> Option<Sealing> {

@@ -42,6 +42,14 @@ impl Payment {
         }
     }
 
+    pub fn outgoing(&self) -> Option<&Outgoing> {
+        if let Direction::Outgoing(sent) = &self.direction { Some(sent) } else { None }
+    }
+
+    pub fn incoming(&self) -> Option<&Incoming> {
+        if let Direction::Incoming(got) = &self.direction { Some(got) } else { None }
+    }
+
     pub(crate) fn check(&self) -> Result<(), Broken> {
         match &self.direction {
             Direction::Outgoing(sent) => {

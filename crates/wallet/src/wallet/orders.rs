@@ -6,12 +6,13 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::sale::{Moment, Slip};
+use tallyfern_wire::sale::{Moment, OrderName, Slip};
 use tallyfern_wire::{Amount, Reference, Tag};
 
 use crate::parts::link::waking::WakeToken;
 use crate::parts::profile::Profile;
 use crate::records::custody::{HandoverError, Heir, ReadOnly};
+use crate::records::incoming::Incoming;
 use crate::records::mark::Mark;
 use crate::records::orders::{CloseError, FundsError, OpenError, Opening, Order, PayError};
 use crate::records::outgoing::Outgoing;
@@ -126,6 +127,18 @@ impl Wallet {
     /// backup has just listed, which is then left as the history has it.
     pub fn decline_ended_orders(&mut self, has_ended: impl FnMut(&Outgoing) -> bool) {
         self.parts.declining().decline_ended_orders(has_ended)
+    }
+
+    /// Call it before each `poll`, after `decline_ended_orders`, or no payment for an order is ever
+    /// collected. `stored` gives the stored payments whose [`Incoming::bill`] is for that order.
+    /// If it fails, drop the wallet.
+    pub fn sort_order_payments<E>(
+        &mut self,
+        now_ms: u64,
+        stored: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<(), E> {
+        self.parts.context.set_time(now_ms);
+        self.parts.selling().sort_order_payments(stored)
     }
 
     /// An earlier phone can close its channel at any time, and a silent relay does not tell of it.

@@ -1,11 +1,13 @@
 //! The calls for a sale with little coverage: cancelling, tickets and accepting.
 
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::custody::ReadOnly;
 use crate::records::handling::Wishes;
+use crate::records::incoming::Incoming;
 use crate::records::life::Span;
 use crate::wallet::Wallet;
 
@@ -29,16 +31,18 @@ impl Wallet {
     }
 
     /// Takes a payment on its ticket, with or without coverage. `least` is the time that must be left
-    /// to collect it, by default 10,800 blocks. `is_received` is as for [`Self::poll`].
+    /// to collect it, by default 10,800 blocks. `is_received` is as for [`Self::poll`], and `towards`
+    /// as for [`Self::sort_order_payments`].
     pub fn accept<E: From<AcceptError>>(
         &mut self,
         now_ms: u64,
         ticket: &PaymentTicket,
         least: Option<Span>,
         is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         self.parts.context.set_time(now_ms);
-        self.parts.accepting().accept_ticket(ticket, least, is_received)
+        self.parts.accepting().accept_ticket(ticket, least, is_received, towards)
     }
 
     /// Those that have yet to arrive, the most urgent first.

@@ -74,6 +74,8 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     wrapped,
     text::secrets,
     text::ticket,
+    text::name,
+    text::named_order,
 ];
 
 pub fn decode(input: &[u8]) {

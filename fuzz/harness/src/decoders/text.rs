@@ -10,9 +10,11 @@ use tallyfern_wallet::phone::{Address, Qr, Words};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::name::{Card, Certificate, Name};
 use tallyfern_wire::payment::ticket::{PaymentTicket, TicketTerms};
 use tallyfern_wire::payment::{Note, PaymentSecret};
 use tallyfern_wire::request::PaymentRequest;
+use tallyfern_wire::sale::{Bill, Moment, Slip};
 use tallyfern_wire::secrets::{MAX_LINK_KEYS, ServerSecrets};
 use tallyfern_wire::{PaymentHash, Reference, RefundToken, Tag, codec};
 use tempfile::NamedTempFile;
@@ -65,6 +67,32 @@ pub fn request(dice: &mut Dice) -> Option<()> {
         false => [bare.into(), mistyped(query, dice)].concat(),
     })?;
     assert_eq!(request.invoice.payee, invoice.payee, "a changed invoice is taken");
+    drop(Qr::new(&request));
+    Some(())
+}
+
+pub fn name(dice: &mut Dice) -> Option<()> {
+    if dice.one_in(2) {
+        let valid: Certificate = codec::decode(&[7; 69]).unwrap();
+        return reread::<Certificate>(&spoiled(valid.to_string(), dice)).map(drop);
+    }
+    let name = reread::<Name>(&spoiled("Café d'Or #2 चाय", dice))?.to_string();
+    assert_eq!(tallyfern_wallet::phone::text::quoted(&name), format!("\"{name}\""));
+    Some(())
+}
+
+/// Whatever a slip can say of a name and an order fits a request and its picture.
+pub fn named_order(dice: &mut Dice) -> Option<()> {
+    let (seed, now) = (Who::Phone(0).seed(), Moment::of_ms(1 << 40));
+    let bill = Bill::new(&seed.payment_key(), "A17".parse().unwrap(), 2500, Some(now));
+    let valid =
+        (now, Some((Some(bill), Some("Tea"), Some(KEYS.invoices[0].payee), None::<Reference>)));
+    let slip: Slip = codec::decode_padded(&spoiled(codec::encode(&valid), dice)).ok()?;
+    let card = Card { name: slip.details().payer_name.clone()?, certificate: None };
+    let invoice =
+        KEYS.invoices[0].clone().with_card(&seed, card).with_bill(&seed, slip.bill()?.clone());
+    let request = PaymentRequest::new(invoice, None, String::new()).ok()?;
+    assert_eq!(request.to_string().parse().as_ref(), Ok(&request));
     drop(Qr::new(&request));
     Some(())
 }

@@ -1,6 +1,8 @@
 //! A market day, played through the command line. Each code passes as a picture, through a decoder.
 
 mod daemons;
+mod names;
+mod orders;
 mod rig;
 mod tickets;
 
@@ -13,5 +15,9 @@ fn a_market_day() {
     tickets::a_sale_with_only_the_buyer_online(&market);
     tickets::a_buyer_pays_cash_instead(&market);
     tickets::a_payment_with_little_time_buys_nothing(&market);
+    let sale = orders::two_buyers_pay_one_order(&market);
+    orders::a_part_is_refunded(&market, &sale);
+    orders::a_plain_payment_is_refunded_to_an_invoice(&market);
     tickets::the_trader_loses_his_phone(&market);
+    orders::the_new_phone_knows_the_sale(&market, &sale);
 }

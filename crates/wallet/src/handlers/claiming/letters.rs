@@ -24,6 +24,10 @@ impl ClaimingHandler<'_> {
     }
 
     fn sort_letters(&mut self) {
+        // One that is for an order gets its ruling in the next turn.
+        if self.link.session().is_some_and(|it| it.inbox.freed(self.incoming).next().is_some()) {
+            self.effects.wake_now(self.context);
+        }
         let session = self.link.session_mut();
         let refusals = session.map(|it| it.inbox.sort(self.incoming, &self.settings.seed));
         refusals.iter().flatten().for_each(|refusal| self.link.say(refusal));

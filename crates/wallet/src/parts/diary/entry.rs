@@ -207,10 +207,7 @@ impl Step {
 impl Begun {
     pub fn of_sent(sent: &Outgoing) -> Self {
         let Outgoing { id, face, fee, .. } = *sent;
-        let payee = match sent.origin {
-            Origin::Label(mark) | Origin::LabelInState(mark, _) => Some(mark),
-            _ => sent.payee.as_ref().map(PayeeMark::of),
-        };
+        let payee = sent.payee_mark();
         Self::Sent {
             id,
             face,

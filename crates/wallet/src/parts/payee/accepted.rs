@@ -16,6 +16,8 @@ pub(crate) struct AcceptedRecord {
     payments: BTreeMap<PaymentHash, Accepted>,
     /// The height as it was reckoned for the last of them, until towers give one again.
     reckoned: Option<LastHeight>,
+    /// When one for an order was last missed. Until then, others for that order were declined.
+    order_missed_at: Option<Height>,
 }
 
 pub(crate) type AcceptedPayments = Stored<AcceptedRecord>;
@@ -40,6 +42,21 @@ impl AcceptedPayments {
 
     pub fn reckoned(&self) -> Option<LastHeight> {
         self.reckoned
+    }
+
+    /// Whether a payment for an order that is unpaid can have been declined since `signed_at`.
+    pub fn may_have_declined(&self, signed_at: Height) -> bool {
+        Some(signed_at) <= self.order_missed_at
+    }
+
+    /// It can no longer be collected at `height`.
+    #[must_use]
+    pub fn miss(&mut self, hash: PaymentHash, height: Height) -> Option<Event> {
+        if self.get(&hash)?.slip.bill().is_some() {
+            // Its relay's tip may be a block ahead.
+            self.edit().order_missed_at = Some(height + 1);
+        }
+        self.end(hash, None)
     }
 
     pub fn forget_reckoning(&mut self) {

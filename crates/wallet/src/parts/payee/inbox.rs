@@ -8,9 +8,12 @@ use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay};
+use tallyfern_wire::sale::{Bill, OrderName};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
+use crate::parts::payee::contests::{Bid, Headway, Ruling};
+use crate::records::incoming::counted_bill;
 
 const MAX_LETTERS: usize = 2 * MAX_ANNOUNCED_LETTERS;
 
@@ -24,6 +27,10 @@ impl OpenLetter {
     pub fn new(letter: &Letter, key: &DhKey) -> Option<Self> {
         letter.open(key).map(|(secret, note)| Self { face: letter.face, secret, note })
     }
+
+    fn bill(&self) -> Option<&Bill> {
+        counted_bill(self.face, &self.note.slip)
+    }
 }
 
 #[derive(Default)]
@@ -31,6 +38,8 @@ pub(crate) struct Inbox {
     payment_key: Option<DhKey>,
     letters: BTreeMap<PaymentHash, OpenLetter>,
     unreleased: Vec<PaymentHash>,
+    /// Other payments for their orders are under way. They are neither released nor claimed.
+    waiting: BTreeSet<PaymentHash>,
     /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
     early: BTreeMap<PaymentHash, Letter>,
     /// Those of this turn, for `Wallet::decline_repeats`.
@@ -47,6 +56,42 @@ impl Inbox {
 
     pub fn face(&self, hash: &PaymentHash) -> Option<Face> {
         self.letters.get(hash).map(|letter| letter.face)
+    }
+
+    /// `None` for a letter that must not be claimed now.
+    pub fn claimable_face(&self, hash: &PaymentHash) -> Option<Face> {
+        self.face(hash).filter(|_| !self.waiting.contains(hash))
+    }
+
+    pub fn has_bids(&self) -> bool {
+        self.letters.values().any(|letter| letter.bill().is_some())
+    }
+
+    /// The letters that are for orders. `locked` are in claim locks.
+    pub fn bids(&self, locked: &BTreeSet<PaymentHash>) -> BTreeMap<OrderName, Vec<Bid>> {
+        let (unreleased, mut bids) =
+            (BTreeSet::from_iter(&self.unreleased), BTreeMap::<_, Vec<_>>::new());
+        for (hash, letter) in &self.letters {
+            let Some(bill) = letter.bill() else { continue };
+            let headway = match (locked.contains(hash), unreleased.contains(hash)) {
+                (true, _) => Headway::Locked,
+                (false, false) => Headway::Released,
+                (false, true) => Headway::Shown,
+            };
+            let bid = Bid { face: letter.face, asked: bill.amount(), headway };
+            bids.entry(bill.order().clone()).or_default().push(bid);
+        }
+        bids
+    }
+
+    #[must_use]
+    pub fn follow(&mut self, hash: PaymentHash, ruling: Ruling) -> Option<ToRelay> {
+        match ruling {
+            Ruling::Take => self.waiting.remove(&hash),
+            Ruling::Wait => self.waiting.insert(hash),
+            Ruling::Decline => return self.decline(hash).and(Some(ToRelay::DeclinePaid(hash))),
+        };
+        None
     }
 
     pub fn faces(&self) -> impl ExactSizeIterator<Item = Face> {
@@ -90,8 +135,11 @@ impl Inbox {
     fn keep(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
         let hash = letter.face.hash;
         let Some(opened) = self.open(letter, seed) else { return Some(self.refusal(hash)) };
+        let is_for_order = opened.bill().is_some();
         if self.letters.insert(hash, opened).is_none() {
             self.unreleased.push(hash);
+            // Until it has a ruling.
+            self.waiting.extend(is_for_order.then_some(hash));
         }
         None
     }
@@ -119,7 +167,7 @@ impl Inbox {
     }
 
     pub fn has_unreleased(&self) -> bool {
-        !self.unreleased.is_empty()
+        self.unreleased.iter().any(|hash| !self.waiting.contains(hash))
     }
 
     /// Each letter is released once.
@@ -127,13 +175,16 @@ impl Inbox {
     pub fn release_all_but(&mut self, kept: &BTreeSet<PaymentHash>) -> Vec<ToRelay> {
         let release =
             |hash| Some(Release { hash, token: self.letters.get(&hash)?.secret.release_token() });
-        let due = self.unreleased.extract_if(.., |hash| !kept.contains(hash));
+        let due = self
+            .unreleased
+            .extract_if(.., |hash| !kept.contains(hash) && !self.waiting.contains(hash));
         due.filter_map(release).map(ToRelay::Release).collect()
     }
 
     /// No other lock can be paid by it after this.
     pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
         self.unreleased.retain(|it| it != hash);
+        self.waiting.remove(hash);
         self.letters.remove(hash)
     }
 
@@ -154,6 +205,7 @@ impl Inbox {
             self.unreleased.iter().all(is_kept),
             "only a letter that is kept awaits its release",
         )?;
+        holds(self.waiting.iter().all(is_kept), "only a letter that is kept waits")?;
         holds(self.new.is_empty(), "each letter is sorted in the turn that brings it")?;
         let is_unclaimed = |hash| incoming.get(hash).is_none();
         holds(self.letters.keys().all(is_unclaimed), "no letter is of a payment that is open")

@@ -4,6 +4,7 @@
 
 pub(crate) mod accepted;
 pub(crate) mod answers;
+pub(crate) mod contests;
 pub(crate) mod inbox;
 pub(crate) mod unopened;
 

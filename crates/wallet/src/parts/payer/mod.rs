@@ -217,16 +217,17 @@ impl OutgoingPayments {
         &mut self,
         Outcome { ending, decided }: Outcome,
         margins: Margins,
-    ) -> [Option<Event>; 2] {
+    ) -> [Option<Event>; 3] {
         let hash = ending.hash();
         let saved = self.save(&hash, margins);
         let sent = self.selected(&hash);
         sent.stage = OutgoingStage::Refunded { decided };
         let refunded = Event::Refunded { id: sent.id, decided };
+        let declined = sent.is_declined().then_some(Event::Declined { id: sent.id });
         if !matches!(ending, Ending::RefundedInDoubt(_)) {
             self.0.finish(&hash);
         }
-        [saved, Some(refunded)]
+        [saved, Some(refunded), declined]
     }
 
     /// Nothing more is to be done for a payment that is decided.

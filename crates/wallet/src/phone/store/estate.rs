@@ -28,6 +28,8 @@ pub struct Papers {
     exit: Option<VerifyKey>,
     #[serde(with = "upgrade::added")]
     past_ids: IdSet,
+    #[serde(with = "upgrade::added")]
+    bills: Vec<(i64, Vec<u8>, Vec<u8>)>,
 }
 
 impl Papers {
@@ -63,6 +65,9 @@ impl Papers {
         for (place, intent, id, event) in &self.unreported {
             insert("unreported", "?, ?, ?, ?")?.execute((place, intent, id, event))?;
         }
+        for (place, digest, body) in &self.bills {
+            insert("bills", "?, ?, ?")?.execute((place, digest, body))?;
+        }
         to.execute("DELETE FROM sqlite_sequence WHERE name = 'events'", [])?;
         to.execute("INSERT INTO sqlite_sequence VALUES ('events', ?)", [self.last_event])?;
         for (number, topic, created_ms, body) in &self.events {
@@ -95,6 +100,7 @@ impl Store {
                 books,
                 exit,
                 past_ids,
+                bills: self.rows("bills")?,
             };
             papers.events.retain(|row| Some(row.0) != farewell);
             Ok(papers)

@@ -119,6 +119,7 @@ pub(super) enum Place<'a> {
     /// For a value that was damaged before it was sealed, and so must never open.
     Nowhere,
     Transfer(u64),
+    Bill([u8; 12]),
 }
 
 pub(super) struct Cipher(Secret);

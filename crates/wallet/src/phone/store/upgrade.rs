@@ -5,7 +5,10 @@ use rusqlite::{Connection, TransactionBehavior};
 use super::file::{Format, SCHEMA_VERSION, empty_log, format};
 use super::sealing::{Cipher, Key, Place, SealedWords, parse_words, without_checksum};
 use super::tally::Writing;
-use super::{Booked, PUT_PART, SPARE_INDEXES, Store, events, history, noted, raw_part, received};
+use super::{
+    Booked, PUT_PART, SPARE_INDEXES, Store, bills, events, history, noted, raw_part, received,
+    topics,
+};
 use crate::phone::{Books, Clock, Intent, Problem, Words, orders};
 use crate::{Payment, Turn, Wallet};
 
@@ -79,7 +82,10 @@ impl Store {
         if format(&self.connection)? != Format::Untallied {
             return Ok(());
         }
-        self.connection.execute_batch(SPARE_INDEXES)?;
+        for schema in [SPARE_INDEXES, topics::SCHEMA, bills::SCHEMA] {
+            self.connection.execute_batch(schema)?;
+        }
+        self.index_all(&self.connection)?;
         upgrading.recount()?;
         self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
         upgrading.commit()

@@ -16,7 +16,7 @@ use crate::records::home::{Home, Undone};
 
 impl ClaimsQuery<'_> {
     pub fn are_fair(&self, claims: &[ClaimLock], height: Heights) -> bool {
-        let face_of = |hash: &_| self.link.session()?.inbox.face(hash);
+        let face_of = |hash: &_| self.link.session()?.inbox.claimable_face(hash);
         pays_faces(claims, face_of)
             && !claims.iter().any(|it| {
                 ClaimBatch::is_padded(it.hashes.iter().filter_map(face_of).map(|it| it.amount))

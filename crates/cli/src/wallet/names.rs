@@ -1,0 +1,142 @@
+//! `name`, and showing a payer whom it is about to pay.
+
+use std::fmt;
+use std::io::{self, IsTerminal};
+
+use anyhow::ensure;
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+use tallyfern_wallet::phone::{Phone, Store, payee_name};
+use tallyfern_wallet::{Profile, Wallet};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::name::{Card, Certificate, KnownName, Name};
+use tallyfern_wire::request::PaymentRequest;
+use tallyfern_wire::sale::OrderName;
+
+use super::Printer;
+use super::history::time;
+use super::line::Line;
+use super::options::Pay;
+
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyfern wallet name 'Corner Tea Stall'
+  tallyfern wallet name 'Corner Tea Stall' --certificate tallyname1...
+  tallyfern wallet name --payments anonymous")]
+pub struct Options {
+    /// It stands in your invoices from now on, and goes with your payments.
+    name: Option<Name>,
+    /// What the operator has given you for this name.
+    #[arg(long, value_name = "CODE", requires = "name")]
+    certificate: Option<Certificate>,
+    // Off, as the command is meant to set or show the name. It makes invoices shorter: use it to
+    // stop trading under a name. The gain was not measured (journal 2821).
+    /// Have no name.
+    #[arg(long, conflicts_with = "name")]
+    remove: bool,
+    /// Whether your payments tell their payees who you are.
+    #[arg(long, value_name = "HOW")]
+    payments: Option<Payments>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Payments {
+    /// With your name. A payee that has a name or an order also gets your address, for a refund.
+    Open,
+    /// With neither.
+    Anonymous,
+}
+
+impl Options {
+    pub fn is_change(&self) -> bool {
+        self.name.is_some() || self.remove || self.payments.is_some()
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Naming {
+    Name { name: Option<KnownName>, certified_until: Option<String>, payments: Payments },
+    Payee { name: Option<KnownName>, order: Option<OrderName> },
+}
+
+impl fmt::Display for Naming {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Name { name, certified_until, payments } => {
+                match name {
+                    Some(name) => write!(f, "Payers see this wallet as {name}.")?,
+                    None => write!(f, "This wallet has no name.")?,
+                }
+                if let Some(until) = certified_until {
+                    write!(f, " Its certificate ends at {until}.")?;
+                }
+                let is_anonymous = *payments == Payments::Anonymous;
+                f.write_str(if is_anonymous { " Its payments are anonymous." } else { "" })
+            }
+            Self::Payee { name, order } => {
+                match name {
+                    Some(name) => write!(f, "The payee is {name}.")?,
+                    None => write!(f, "The payee gives no name.")?,
+                }
+                order.iter().try_for_each(|order| write!(f, " The request is for order {order}."))
+            }
+        }
+    }
+}
+
+pub fn show(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
+    let Profile { card, pays_anonymously } = wallet.profile();
+    let certificate = card.as_ref().and_then(|it| it.certificate);
+    printer.line(&Line::Naming(Naming::Name {
+        name: payee_name(&wallet.invoice(), wallet.directory()),
+        certified_until: certificate.map(|it| time(it.until().unix_ms())),
+        payments: if *pays_anonymously { Payments::Anonymous } else { Payments::Open },
+    }));
+    Ok(())
+}
+
+pub fn change(mut phone: Phone, options: &Options, printer: &Printer) -> anyhow::Result<()> {
+    let mut profile = phone.wallet().profile().clone();
+    let old = profile.card.take().filter(|_| !options.remove);
+    profile.card = match options.name.clone() {
+        Some(name) => {
+            let kept = old.filter(|it| it.name == name).and_then(|it| it.certificate);
+            Some(Card { name, certificate: options.certificate.or(kept) })
+        }
+        None => old,
+    };
+    options.payments.inspect(|&it| profile.pays_anonymously = it == Payments::Anonymous);
+    phone.set_profile(profile)?;
+    show(phone.wallet(), printer)
+}
+
+/// A plain invoice says nothing of its payee, and gets no line.
+pub fn introduce(invoice: &Invoice, directory: &Directory, printer: &Printer) {
+    let (name, order) =
+        (payee_name(invoice, directory), invoice.bill().map(|it| it.order().clone()));
+    if name.is_some() || order.is_some() {
+        printer.line(&Line::Naming(Naming::Payee { name, order }));
+    }
+}
+
+/// Lets a person at a terminal read the payee's name first. A program has `--quote` for that.
+pub fn confirm(
+    request: &PaymentRequest,
+    options: &Pay,
+    open_store: impl FnOnce() -> anyhow::Result<Store>,
+    printer: &Printer,
+) -> anyhow::Result<()> {
+    let has_person = io::stdin().is_terminal() && io::stdout().is_terminal() && !printer.is_json();
+    if options.yes || !has_person || request.invoice.card().is_none() {
+        return Ok(());
+    }
+    let name = payee_name(&request.invoice, &open_store()?.directory()?).expect("it has a card");
+    let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
+    printer.text(&format!("Pay {} to {name}? [y/N]", printer.money(amount)));
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
+    ensure!(["y", "yes"].contains(&answer.trim()), "nothing was paid");
+    Ok(())
+}

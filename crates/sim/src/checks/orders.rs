@@ -1,0 +1,73 @@
+//! An order is paid at most once. That is the only cause for which a payee may leave a payment.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wallet::{Event, IncomingStage, OutgoingStage};
+use tallyfern_wire::Amount;
+
+use super::Findings;
+use super::payments::{Trail, Trails};
+use crate::{Party, World};
+
+/// The other payments for the same order.
+fn rivals<'a>(id: u64, trails: &'a Trails<'a>) -> impl Iterator<Item = (u64, &'a Trail<'a>)> {
+    let own = trails[&id].order;
+    let all = trails.iter().take_while(move |_| own.sale.is_some()).map(|(id, it)| (*id, it));
+    all.filter(move |(other, it)| {
+        *other != id && (it.order.to, it.order.sale) == (own.to, own.sale)
+    })
+}
+
+fn rivals_fill(id: u64, trails: &Trails, counts: impl Fn(&Trail) -> bool) -> bool {
+    let amounts = rivals(id, trails).filter(|(_, it)| counts(it)).map(|(_, it)| it.order.amount);
+    trails[&id].order.sale.is_some_and(|sale| amounts.sum::<Amount>() >= sale.price)
+}
+
+fn is_received(trail: &Trail) -> bool {
+    trail.count(IncomingStage::Received) > 0
+}
+
+impl World {
+    /// Those whose payee has, just now, claimed the whole price from others or accepted another's ticket.
+    pub(super) fn outbid(&self, trails: &Trails) -> BTreeSet<u64> {
+        let is_claimed = |it: &Trail| is_received(it) || it.count(IncomingStage::Pending) > 0;
+        let is_accepted = |(id, it): (u64, &Trail)| {
+            self.wallet(it.order.to).accepted().iter().any(|it| it.memo == id.to_string())
+        };
+        let is_outbid =
+            |&id: &u64| rivals_fill(id, trails, is_claimed) || rivals(id, trails).any(is_accepted);
+        trails.keys().copied().filter(is_outbid).collect()
+    }
+
+    /// Whether it was refunded before its cutoff, and its order was by then received in full or had a ticket.
+    pub(super) fn was_rightly_declined(&self, id: u64, trails: &Trails) -> bool {
+        let Some(sent) = trails[&id].sent else { return false };
+        let OutgoingStage::Refunded { decided } = sent.stage else { return false };
+        let came_first = |it: &Trail| {
+            let stage = it.sent.map(|sent| sent.stage);
+            is_received(it)
+                && !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided)
+        };
+        let was_accepted = |(rival, _): (u64, &Trail)| {
+            let mut earlier = self.env.history.events.iter().filter(|it| it.height <= decided + 1);
+            earlier.any(
+                |it| matches!(&it.what, Event::Accepted { memo, .. } if *memo == rival.to_string()),
+            )
+        };
+        decided <= self.cutoff(sent.face.expiry)
+            && (rivals_fill(id, trails, came_first) || rivals(id, trails).any(was_accepted))
+    }
+
+    pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {
+        for (&id, trail) in trails
+            .iter()
+            .filter(|(_, it)| is_received(it) && self.is_honest(Party::Phone(it.order.to)))
+        {
+            let is_largest = rivals(id, trails)
+                .all(|(_, it)| !is_received(it) || it.order.amount <= trail.order.amount);
+            let is_needless = is_largest && rivals_fill(id, trails, is_received);
+            findings
+                .unless(!is_needless, "orders", || format!("{id} pays {:?} again", trail.order));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Several payments for one order.
+
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
+use tallyfern_wire::Amount;
+use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::{AMOUNT, BALANCE, LONG, run_until_dropped, shown, visit};
+
+const FAR: usize = 0;
+const TRADER: usize = 1;
+/// At the trader's relay.
+const NEAR: usize = 3;
+
+fn world() -> World {
+    World::new(Shape { phones: 4, ..Shape::default() })
+}
+
+fn buy(world: &mut World, buyer: usize, amount: Amount) -> u64 {
+    let id = world.pay_order((buyer, TRADER), (17, AMOUNT), amount, LONG).unwrap();
+    world.want_ticket(buyer, id);
+    visit(world, buyer);
+    id
+}
+
+fn buy_for_longer(world: &mut World) -> u64 {
+    let id = world.pay_order((NEAR, TRADER), (17, AMOUNT), AMOUNT, Expiry::After(900)).unwrap();
+    world.want_ticket(NEAR, id);
+    visit(world, NEAR);
+    id
+}
+
+fn accept(world: &mut World, ticket: &PaymentTicket) -> Option<AcceptError> {
+    world.accept(TRADER, ticket, Some(Span::from_seconds(60))).err()
+}
+
+fn assert_declined(world: &mut World, buyer: usize) {
+    world.run_for(2000);
+    visit(world, buyer);
+    assert_eq!(shown!(world, buyer, Declined), 1);
+    assert_eq!(world.wallet(buyer).balance().spendable, BALANCE);
+}
+
+#[test]
+fn of_two_payments_in_one_batch_one_is_declined_wherever_the_wake_is_cut() {
+    for frames in 1..12 {
+        let mut world = world();
+        buy(&mut world, FAR, AMOUNT);
+        buy(&mut world, NEAR, AMOUNT);
+        world.cut_after(TRADER, frames);
+        world.wake(TRADER);
+        world.run_for(3000);
+        world.restart_phone(TRADER);
+        visit(&mut world, TRADER);
+        world.run_for(2000);
+        [FAR, NEAR].into_iter().for_each(|buyer| visit(&mut world, buyer));
+        let declined = shown!(world, FAR, Declined) + shown!(world, NEAR, Declined);
+        assert_eq!((shown!(world, TRADER, Received), declined), (1, 1), "{frames}");
+        world.finish();
+    }
+}
+
+#[test]
+fn parts_add_up_and_a_token_sum_blocks_nothing() {
+    let mut world = world();
+    for part in [1, AMOUNT / 2, AMOUNT / 2] {
+        buy(&mut world, NEAR, part);
+        visit(&mut world, TRADER);
+    }
+    buy(&mut world, FAR, AMOUNT);
+    visit(&mut world, TRADER);
+    assert_eq!(world.wallet(TRADER).balance().spendable, BALANCE + AMOUNT + 1);
+    assert_declined(&mut world, FAR);
+    world.finish();
+}
+
+#[test]
+fn a_payment_at_a_dead_relay_gives_way_and_its_payer_is_told_afterwards() {
+    let mut world = world();
+    buy(&mut world, FAR, AMOUNT);
+    world.run_to_height(world.height() + 3);
+    buy(&mut world, NEAR, AMOUNT);
+    world.kill_relay(0);
+    world.wake(TRADER);
+    assert!(world.run_until(20_000, |it| shown!(it, TRADER, Received) == 1));
+    world.run_for(1000);
+    world.start_relay(0);
+    world.run_for(10_000);
+    assert_declined(&mut world, FAR);
+    world.finish();
+}
+
+#[test]
+fn the_second_payment_is_taken_if_the_first_claim_lapses() {
+    let mut world = world();
+    buy(&mut world, FAR, AMOUNT);
+    world.wake(TRADER);
+    run_until_dropped(&mut world, |frame| {
+        frame.messages().iter().any(|it| matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
+    });
+    world.vanish(TRADER);
+    let second = buy_for_longer(&mut world);
+    world.run_to_height(world.height() + 210);
+    world.finish();
+    assert_eq!(shown!(world, TRADER, Lapsed), 1);
+    assert!(
+        world.events(NEAR).any(|it| matches!(it, Event::Delivered { id, .. } if *id == second))
+    );
+}
+
+#[test]
+fn a_restored_payee_knows_that_its_order_is_paid() {
+    let mut world = world();
+    buy(&mut world, NEAR, AMOUNT);
+    visit(&mut world, TRADER);
+    buy(&mut world, FAR, AMOUNT);
+    world.restore_from_seed(TRADER);
+    world.wake(TRADER);
+    world.run_to_height(world.height() + 60);
+    assert_declined(&mut world, FAR);
+    world.finish();
+}
+
+#[test]
+fn an_accepted_ticket_wins_over_an_earlier_payment_and_no_other_is_accepted() {
+    let mut world = world();
+    let bought = [(FAR, AMOUNT), (2, AMOUNT / 2), (NEAR, AMOUNT)];
+    let [first, part, last] = bought.map(|(buyer, amount)| {
+        let id = buy(&mut world, buyer, amount);
+        world.ticket(buyer, id).unwrap()
+    });
+    assert_eq!(accept(&mut world, &part), Some(AcceptError::PartOfOrder));
+    assert_eq!(accept(&mut world, &last), None);
+    assert_eq!(accept(&mut world, &first), Some(AcceptError::OrderPaid));
+    visit(&mut world, TRADER);
+    assert_eq!(accept(&mut world, &first), Some(AcceptError::OrderPaid));
+    assert_declined(&mut world, FAR);
+    visit(&mut world, NEAR);
+    assert_eq!(shown!(world, NEAR, Delivered), 1);
+    world.finish();
+}
+
+#[test]
+fn a_declined_payments_ticket_is_refused_even_once_its_rival_is_missed() {
+    let mut world = world();
+    let first = buy(&mut world, FAR, AMOUNT);
+    let second = buy_for_longer(&mut world);
+    let [first, second] =
+        [(FAR, first), (NEAR, second)].map(|(by, id)| world.ticket(by, id).unwrap());
+    assert_eq!(accept(&mut world, &first), None);
+    world.kill_relay(0);
+    world.wake(TRADER);
+    assert_declined(&mut world, NEAR);
+    world.run_to_height(world.height() + 210);
+    assert!(world.run_until(60_000, |it| shown!(it, TRADER, Missed) == 1));
+    assert_eq!(accept(&mut world, &second), Some(AcceptError::MayBeDeclined));
+}

@@ -1,0 +1,80 @@
+//! Letting each order be paid once: which of its letters are released, wait or are declined.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::sale::OrderName;
+
+use crate::borrows::SellingHandler;
+use crate::parts::payee::contests::{Bid, Headway, Ruling, Takings};
+use crate::records::incoming::Incoming;
+
+/// Beyond its round trips, how long a released payment may keep others for its order waiting.
+const ORDER_TURN_MS: u64 = 6_000;
+
+impl SellingHandler<'_> {
+    pub fn sort_order_payments<E>(
+        &mut self,
+        mut stored: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<(), E> {
+        let mut leaders = Vec::new();
+        let bids = self.bids();
+        let mut unstored = self.payments_in_memory(&bids);
+        for (order, bids) in bids {
+            let payments =
+                stored(&order)?.into_iter().chain(unstored.remove(&order).into_iter().flatten());
+            let ruled =
+                self.contests.rule(&Takings::of(&order, payments, self.accepted.iter()), bids);
+            let is_contested = ruled.iter().any(|(_, ruling)| *ruling == Ruling::Wait);
+            for (Bid { face, headway, .. }, ruling) in ruled {
+                // Its payer may have sealed another slip into the letter than into the proof.
+                let ruling = self.accepted.get(&face.hash).map_or(ruling, |_| Ruling::Take);
+                let leads = is_contested && ruling == Ruling::Take && headway != Headway::Locked;
+                leaders.extend(leads.then_some(face.hash));
+                let refusal = self.link.talk().inbox.follow(face.hash, ruling);
+                refusal.iter().for_each(|refusal| self.link.say(refusal));
+            }
+        }
+        self.time_leaders(leaders);
+        Ok(())
+    }
+
+    fn bids(&self) -> BTreeMap<OrderName, Vec<Bid>> {
+        let Some(session) = self.link.session().filter(|it| it.inbox.has_bids()) else {
+            return BTreeMap::new();
+        };
+        let states = self.channels.channel().map(|it| it.newest_state());
+        session.inbox.bids(&states.iter().flat_map(|it| it.claimed_hashes().copied()).collect())
+    }
+
+    fn payments_in_memory<T>(
+        &self,
+        orders: &BTreeMap<OrderName, T>,
+    ) -> BTreeMap<OrderName, Vec<Incoming>> {
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for got in
+            self.incoming.finished().chain(self.incoming.iter()).take_while(|_| !orders.is_empty())
+        {
+            if let Some(bill) = got.bill().filter(|bill| orders.contains_key(bill.order())) {
+                found.entry(bill.order().clone()).or_default().push(got.clone());
+            }
+        }
+        found
+    }
+
+    /// A payment whose payer's relay is down must not keep its order from another. A release lasts as
+    /// long as its session, so the next has its turn in a new one.
+    fn time_leaders(&mut self, mut leaders: Vec<PaymentHash>) {
+        // Until then the relay is busy with other claims, or cannot begin any.
+        let is_due = self.link.session().is_some_and(|it| it.is_trading())
+            && !self.incoming.has_unfinished_claims();
+        leaders.retain(|_| is_due);
+        let now_ms = self.context.now_ms();
+        let Some(since_ms) = self.contests.time(leaders, now_ms) else { return };
+        let until_ms = since_ms + ORDER_TURN_MS + self.speed().patience_ms(2);
+        if self.effects.is_due(self.context, until_ms) {
+            self.contests.pass_leaders_over(now_ms);
+            self.redialling().redial();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Choosing among the letters that are for one order, so that it is paid at most once.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::{Amount, PaymentHash};
+
+use crate::records::accepted::Accepted;
+use crate::records::incoming::{Incoming, IncomingStage};
+
+/// What an order has had already.
+pub(crate) struct Takings {
+    received: Amount,
+    /// Claimed. It may still lapse.
+    pending: Amount,
+    /// The payments that the payee has accepted on their proof.
+    accepted: Vec<PaymentHash>,
+    /// A letter of one of these is a repeat, or has been undone by a reorg. It is no second payment.
+    collected: Vec<PaymentHash>,
+}
+
+impl Takings {
+    /// Among the order's `payments`, a later record of one replaces an earlier.
+    pub fn of<'a>(
+        order: &OrderName,
+        payments: impl IntoIterator<Item = Incoming>,
+        accepted: impl Iterator<Item = &'a Accepted>,
+    ) -> Self {
+        let latest = BTreeMap::from_iter(payments.into_iter().map(|got| (got.face.hash, got)));
+        let sum = |stage| {
+            let amounts =
+                latest.values().filter(|got| got.stage == stage).map(|got| got.face.amount);
+            amounts.fold(0, Amount::saturating_add)
+        };
+        let collected =
+            latest.values().filter(|got| got.is_received()).map(|got| got.face.hash).collect();
+        let accepted = accepted.filter(|it| it.is_for(order)).map(|it| it.face.hash).collect();
+        Self {
+            received: sum(IncomingStage::Received),
+            pending: sum(IncomingStage::Pending),
+            accepted,
+            collected,
+        }
+    }
+
+    /// Whether an order for `asked` may have no further payment accepted.
+    pub fn fills(&self, asked: Amount) -> bool {
+        !self.accepted.is_empty() || self.received.saturating_add(self.pending) >= asked
+    }
+}
+
+/// How far a letter has got. One that is further on goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Headway {
+    Locked,
+    Released,
+    Shown,
+}
+
+/// A letter for an order.
+#[derive(Clone, Copy)]
+pub(crate) struct Bid {
+    pub face: Face,
+    /// The order's amount.
+    pub asked: Amount,
+    pub headway: Headway,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ruling {
+    Take,
+    /// Others that are under way would fill the order, and may yet fail.
+    Wait,
+    Decline,
+}
+
+/// The letters that others wait behind. It outlasts a session, as only a new one ends a release.
+#[derive(Default)]
+pub(crate) struct Contests {
+    /// Since when each has been released in vain.
+    leading_since_ms: BTreeMap<PaymentHash, u64>,
+    /// When each last had to give way.
+    passed_over_ms: BTreeMap<PaymentHash, u64>,
+}
+
+/// Past it, all start level again.
+const MAX_PASSED_OVER: usize = 4096;
+
+impl Contests {
+    /// `bids` are all the letters for one order.
+    pub fn rule(&self, takings: &Takings, mut bids: Vec<Bid>) -> Vec<(Bid, Ruling)> {
+        bids.sort_by_key(|Bid { face, headway, .. }| {
+            let passed_over_ms = self.passed_over_ms.get(&face.hash);
+            (*headway, passed_over_ms, std::cmp::Reverse(face.amount), face.expiry)
+        });
+        let mut expected = takings.received.saturating_add(takings.pending);
+        let rule = |bid: Bid| match takings.accepted.first() {
+            _ if takings.collected.contains(&bid.face.hash) => (bid, Ruling::Take),
+            Some(_) if takings.accepted.contains(&bid.face.hash) => (bid, Ruling::Take),
+            Some(_) => (bid, Ruling::Decline),
+            None if takings.received >= bid.asked => (bid, Ruling::Decline),
+            None if expected >= bid.asked => (bid, Ruling::Wait),
+            None => {
+                expected = expected.saturating_add(bid.face.amount);
+                (bid, Ruling::Take)
+            }
+        };
+        bids.into_iter().map(rule).collect()
+    }
+
+    /// `leaders` are released, and keep others waiting. Gives since when the first has.
+    pub fn time(&mut self, leaders: Vec<PaymentHash>, now_ms: u64) -> Option<u64> {
+        let since_ms = |hash| (hash, self.leading_since_ms.get(&hash).copied().unwrap_or(now_ms));
+        self.leading_since_ms = leaders.into_iter().map(since_ms).collect();
+        self.leading_since_ms.values().min().copied()
+    }
+
+    pub fn pass_leaders_over(&mut self, now_ms: u64) {
+        if self.passed_over_ms.len() > MAX_PASSED_OVER {
+            self.passed_over_ms.clear();
+        }
+        let leaders = std::mem::take(&mut self.leading_since_ms).into_keys();
+        self.passed_over_ms.extend(leaders.map(|hash| (hash, now_ms)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Ruling::{Decline, Take, Wait};
+    use super::*;
+
+    /// For an order of 100, in the order given.
+    fn rulings(takings: Takings, bids: &[(Amount, Headway)]) -> Vec<Ruling> {
+        let bid = |(at, &(amount, headway))| {
+            let face = Face { hash: PaymentHash([at; 32]), amount, expiry: at.into() };
+            Bid { face, asked: 100, headway }
+        };
+        let mut ruled = Contests::default().rule(&takings, (0..).zip(bids).map(bid).collect());
+        ruled.sort_by_key(|(bid, _)| bid.face.hash);
+        ruled.into_iter().map(|(_, ruling)| ruling).collect()
+    }
+
+    #[test]
+    fn only_money_that_is_received_in_full_or_a_ticket_declines_a_payment() {
+        let whole = [(100, Headway::Shown); 2];
+        let had = |received, pending| Takings {
+            received,
+            pending,
+            accepted: Vec::new(),
+            collected: Vec::new(),
+        };
+        assert_eq!(rulings(had(0, 0), &whole), [Take, Wait]);
+        assert_eq!(rulings(had(99, 0), &whole), [Take, Wait]);
+        assert_eq!(rulings(had(0, 100), &whole), [Wait, Wait]);
+        assert_eq!(rulings(had(100, 0), &whole), [Decline, Decline]);
+        let repeated = Takings { collected: vec![PaymentHash([0; 32])], ..had(100, 0) };
+        assert_eq!(rulings(repeated, &whole), [Take, Decline]);
+        let accepted = Takings { accepted: vec![PaymentHash([1; 32])], ..had(0, 0) };
+        assert_eq!(rulings(accepted, &whole), [Decline, Take]);
+        assert_eq!(rulings(had(0, 0), &[(50, Headway::Shown); 3]), [Take, Take, Wait]);
+        assert_eq!(rulings(had(0, 0), &[(50, Headway::Shown), whole[0]]), [Wait, Take]);
+        assert_eq!(
+            rulings(had(0, 0), &[(100, Headway::Released), (100, Headway::Locked)]),
+            [Wait, Take]
+        );
+    }
+}

@@ -1,0 +1,220 @@
+//! Selling and buying: orders, names and refunds.
+
+mod details;
+mod naming;
+mod refunds;
+mod report;
+
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::name::NameError;
+use tallyfern_wire::request::{PaymentRequest, RequestError};
+use tallyfern_wire::sale::{Bill, Moment, OrderName};
+use tallyfern_wire::{Amount, Reference};
+
+pub use details::SaleDetails;
+pub use naming::payee_name;
+pub use refunds::{MAX_REFUNDS, Refund, RefundOrder};
+pub use report::{OrderReport, OrderState};
+
+use super::store::{KeptBill, Topic};
+use super::{Clock, Entry, Error, Phone, Problem, Store};
+use crate::records::accepted::Accepted;
+use crate::records::incoming::Incoming;
+use crate::records::life::Span;
+use crate::records::orders::Order;
+use crate::records::outgoing::{Outgoing, PayeeMark};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SaleError {
+    #[error("{0} already names an order with another amount, memo or expiry")]
+    NameTaken(OrderName),
+    #[error("nothing more was paid: this wallet has paid order {order} already, as payment {id}")]
+    PaidAlready { order: OrderName, id: u64 },
+    #[error(
+        "nothing was paid: by this phone's clock, order {0} has expired. Ask for a new request"
+    )]
+    Expired(OrderName),
+    #[error("this wallet has received no payment with the reference {0}")]
+    NotReceived(Reference),
+    #[error("that payment has no return address, so the refund needs the buyer's invoice")]
+    NoReturnAddress,
+    #[error(
+        "that payment came from another wallet than this invoice's, and is refunded only there"
+    )]
+    OtherWallet,
+    #[error("nothing was refunded: only {left} of that payment is left to refund")]
+    TooMuch { left: Amount },
+    #[error("refund {0} of that payment was made with another amount or invoice")]
+    NumberTaken(u8),
+    #[error("a payment's refunds are numbered from 1 to {MAX_REFUNDS}, and it can have no more")]
+    TooManyRefunds,
+    #[error(
+        "nothing was refunded: this wallet refunded that payment long before it was restored, and \
+         no longer knows by how much"
+    )]
+    RefundForgotten,
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error(transparent)]
+    Name(#[from] NameError),
+}
+
+impl SaleError {
+    /// Whether the name or number stands for something that was done before.
+    pub fn is_clash(&self) -> bool {
+        matches!(
+            self,
+            Self::NameTaken(_)
+                | Self::PaidAlready { .. }
+                | Self::NumberTaken(_)
+                | Self::RefundForgotten
+        )
+    }
+}
+
+/// What a payee asks for one sale.
+#[derive(Clone, Debug)]
+pub struct NewOrder {
+    pub name: OrderName,
+    pub amount: Amount,
+    pub memo: String,
+    /// After this long no wallet begins to pay it.
+    pub expires_in: Option<Span>,
+}
+
+/// One of this wallet's own orders.
+#[derive(Clone, Debug)]
+pub struct Sale {
+    /// Its place among the wallet's orders.
+    pub number: u64,
+    pub created_ms: u64,
+    pub memo: String,
+    pub report: OrderReport,
+}
+
+impl Store {
+    /// Makes an order, and tells whether it is new. It is safe to repeat with the same terms.
+    pub fn put_order(&self, new: NewOrder) -> Result<(Sale, bool), Error> {
+        let NewOrder { name, amount, memo, expires_in } = new;
+        PaymentRequest::check_terms(Some(amount), &memo).map_err(SaleError::from)?;
+        let made_at = |created_ms: u64| {
+            let end_ms =
+                |life: Span| created_ms.saturating_add(life.seconds().saturating_mul(1000));
+            let expires = expires_in.map(end_ms).map(Moment::of_ms);
+            let bill = Bill::new(&self.seed().payment_key(), name.clone(), amount, expires);
+            KeptBill { bill, created_ms, memo: Some(memo.clone()) }
+        };
+        let is_new = self.keep_bill(&made_at(Clock::now().unix_ms()))?;
+        let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
+        let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
+        let is_same = match &known.memo {
+            Some(its_memo) => *its_memo == memo && known.bill == made_at(known.created_ms).bill,
+            None => known.bill.amount() == amount,
+        };
+        if !is_same {
+            return Err(SaleError::NameTaken(name).into());
+        }
+        Ok((self.sale_of((number, known), &self.accepted()?)?, is_new))
+    }
+
+    /// What the buyer scans. `invoice` is this wallet's own.
+    pub fn request_for(&self, sale: &Sale, invoice: Invoice) -> Result<PaymentRequest, Error> {
+        let invoice = invoice.with_bill(self.seed(), sale.report.bill.clone());
+        Ok(PaymentRequest::new(invoice, None, sale.memo.clone()).map_err(SaleError::from)?)
+    }
+
+    pub fn sale(&self, order: &OrderName) -> Result<Option<Sale>, Error> {
+        self.bill(order)?.map(|kept| self.sale_of(kept, &self.accepted()?)).transpose()
+    }
+
+    /// Newest first. For the next page, pass the last one's number.
+    pub fn sales(&self, before: Option<u64>, limit: u32) -> Result<Vec<Sale>, Error> {
+        let accepted = self.accepted()?;
+        self.bills(before, limit)?.into_iter().map(|kept| self.sale_of(kept, &accepted)).collect()
+    }
+
+    fn sale_of(
+        &self,
+        (number, kept): (u64, KeptBill),
+        accepted: &[Accepted],
+    ) -> Result<Sale, Error> {
+        let mut lines = self.about(&Topic::Sale(kept.bill.order()))?;
+        for got in incoming(&lines).into_iter().filter(Incoming::is_received) {
+            lines.extend(self.refunds_of(&got.face.hash)?.into_iter().flatten());
+        }
+        let is_accepted = accepted.iter().any(|it| it.is_for(kept.bill.order()));
+        let report = OrderReport::new(kept.bill, lines, is_accepted, Clock::now().unix_ms());
+        Ok(Sale {
+            number,
+            created_ms: kept.created_ms,
+            memo: kept.memo.unwrap_or_default(),
+            report,
+        })
+    }
+
+    /// How another wallet's order stands, as far as this one has paid it. `None` if it is no order.
+    pub fn purchase(&self, request: &Invoice) -> Result<Option<OrderReport>, Error> {
+        request
+            .bill()
+            .map(|bill| self.purchase_from(PayeeMark::of(&request.payee), bill))
+            .transpose()
+    }
+
+    /// As [`Self::purchase`], for the last order of this name that the wallet has paid.
+    pub fn purchase_named(&self, order: &OrderName) -> Result<Option<OrderReport>, Error> {
+        let last = outgoing(&self.about(&Topic::PurchaseNamed(order))?).pop();
+        let terms = last.as_ref().and_then(|it| it.payee_mark().zip(it.purchase.slip.bill()));
+        terms.map(|(payee, bill)| self.purchase_from(payee, bill)).transpose()
+    }
+
+    fn purchase_from(&self, payee: PayeeMark, bill: &Bill) -> Result<OrderReport, Error> {
+        let mut lines = self.about(&Topic::Purchase(payee, bill))?;
+        for sent in outgoing(&lines) {
+            lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
+        }
+        Ok(OrderReport::new(bill.clone(), lines, false, Clock::now().unix_ms()))
+    }
+
+    /// For [`crate::Wallet::sort_order_payments`].
+    pub(super) fn payments_towards(&self, order: &OrderName) -> Result<Vec<Incoming>, Error> {
+        Ok(incoming(&self.about(&Topic::Sale(order))?))
+    }
+}
+
+fn incoming(lines: &[Entry]) -> Vec<Incoming> {
+    lines.iter().filter_map(|line| line.payment.incoming().cloned()).collect()
+}
+
+fn outgoing(lines: &[Entry]) -> Vec<Outgoing> {
+    lines.iter().filter_map(|line| line.payment.outgoing().cloned()).collect()
+}
+
+impl Phone {
+    /// A wallet pays another's order in full, in time and once. None of `orders` may be a repeat.
+    pub(super) fn check_purchases(&self, orders: &[Order]) -> Result<(), Error> {
+        let mut ids = std::collections::BTreeMap::new();
+        for Order { id, invoice, amount, .. } in orders {
+            let Some(bill) = invoice.bill() else { continue };
+            let (payee, order) = (PayeeMark::of(&invoice.payee), bill.order().clone());
+            let stored = outgoing(&self.store.about(&Topic::Purchase(payee, bill))?);
+            let has_paid = |sent: &&Outgoing| {
+                sent.purchase.slip.bill() == Some(bill)
+                    && sent.payee_mark() == Some(payee)
+                    && !sent.has_failed()
+            };
+            let earlier = stored.iter().chain(self.wallet.parts.outgoing.iter()).find(has_paid);
+            let beside = ids.insert((invoice.payee.payment_key, order.clone()), *id);
+            if let Some(id) = earlier.map(|sent| sent.id).or(beside) {
+                return Err(SaleError::PaidAlready { order, id }.into());
+            }
+            if *amount != bill.amount() {
+                let cause = RequestError::OtherAmount { asked: bill.amount(), given: *amount };
+                return Err(SaleError::from(cause).into());
+            }
+            if bill.has_expired(Moment::of_ms(Clock::now().unix_ms())) {
+                return Err(SaleError::Expired(order).into());
+            }
+        }
+        Ok(())
+    }
+}

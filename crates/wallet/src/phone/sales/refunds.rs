@@ -1,0 +1,165 @@
+//! Giving a received payment back, and never more than it brought.
+//!
+//! A refund's id follows from the words, the sale's hash and the refund's number. A restore gets
+//! every id back, so any wallet with the words finds all of a sale's refunds, or knows that it cannot.
+
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::{Amount, PaymentHash, Reference};
+
+use super::{SaleError, incoming};
+use crate::phone::orders::own_id;
+use crate::phone::store::Topic;
+use crate::phone::{Entry, Error, Phone, Store};
+use crate::records::ids::OrderId;
+use crate::records::incoming::Incoming;
+use crate::records::orders::Order;
+use crate::records::outgoing::{Expiry, Outgoing};
+
+/// Of one payment, with those that have failed.
+pub const MAX_REFUNDS: u8 = 32;
+
+#[derive(Clone, Debug)]
+pub struct RefundOrder {
+    /// The payment that this wallet has received.
+    pub sale: Reference,
+    /// `None` for all that is left. The relay's fee comes on top.
+    pub amount: Option<Amount>,
+    /// Counts the sale's refunds from 1, and each is made once. With `None`, a refund that equals
+    /// an earlier one is taken for a repeat of that, unless that has failed.
+    pub number: Option<u8>,
+    /// For a payment that has no return address.
+    pub to: Option<Invoice>,
+    pub expiry: Expiry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refund {
+    /// Of the payment that makes it.
+    pub id: u64,
+    pub number: u8,
+    pub amount: Amount,
+    /// What can still be refunded after it.
+    pub left: Amount,
+    /// It was made before, and nothing more was paid.
+    pub is_repeat: bool,
+    /// One that the sale's next refund can have.
+    pub next_number: Option<u8>,
+}
+
+/// A sale's refunds so far. Each number has a place.
+struct Made {
+    paid: Amount,
+    places: Vec<Option<Outgoing>>,
+}
+
+impl Made {
+    fn numbered(&self) -> impl DoubleEndedIterator<Item = (u8, Option<&Outgoing>)> {
+        (1..=MAX_REFUNDS).zip(self.places.iter().map(Option::as_ref))
+    }
+
+    /// One that ended *elsewhere* may have been delivered, so it counts.
+    fn standing(&self) -> impl DoubleEndedIterator<Item = (u8, Amount)> {
+        self.numbered().filter_map(|(number, sent)| {
+            sent.filter(|it| !it.has_failed()).map(|it| (number, it.face.amount))
+        })
+    }
+
+    fn left(&self) -> Amount {
+        self.standing().fold(self.paid, |left, (_, amount)| left.saturating_sub(amount))
+    }
+
+    fn free_numbers(&self) -> impl Iterator<Item = u8> {
+        self.numbered().filter(|(_, sent)| sent.is_none()).map(|(number, _)| number)
+    }
+
+    fn number_for(&self, amount: Option<Amount>) -> Option<u8> {
+        let is_equal = |&(_, made): &(u8, Amount)| amount.map_or(self.left() == 0, |it| it == made);
+        self.standing().rfind(is_equal).map(|(number, _)| number).or(self.free_numbers().next())
+    }
+}
+
+impl Store {
+    fn refund_id(&self, sale: &PaymentHash, number: u8) -> u64 {
+        own_id(self.seed().derive("refund id", &[&sale.0, &[number]]))
+    }
+
+    /// With a place for each number. A refund that was only queued leaves a gap after a restore.
+    pub(super) fn refunds_of(&self, sale: &PaymentHash) -> Result<Vec<Option<Entry>>, Error> {
+        (1..=MAX_REFUNDS).map(|number| self.order(self.refund_id(sale, number))).collect()
+    }
+}
+
+impl Phone {
+    /// Stores the refund in the outbox, with or without coverage. It is safe to repeat.
+    pub fn refund(&mut self, order: RefundOrder) -> Result<Refund, Error> {
+        self.store_queued()?;
+        let refund = self.queue_refund(order, |_, _| Ok::<_, Error>(()))?;
+        self.store_queued().map(|()| refund)
+    }
+
+    /// As [`Self::refund`], for a caller of [`Self::queue`]. `approve` sees a new refund's id and its total
+    /// with the fee, and can stop it.
+    pub fn queue_refund<E: From<Error>>(
+        &mut self,
+        order: RefundOrder,
+        approve: impl FnOnce(u64, Amount) -> Result<(), E>,
+    ) -> Result<Refund, E> {
+        let (sale, expiry) = (order.sale, order.expiry);
+        let (refund @ Refund { id, amount, .. }, invoice) = self.plan_refund(order)?;
+        if !refund.is_repeat {
+            let payment = Order { id, invoice, amount, memo: String::new(), expiry };
+            approve(id, amount.saturating_add(self.wallet.fee(amount)))?;
+            self.wallet.parts.context.set_time(self.clock.unix_ms());
+            self.wallet.refund(payment, sale).map_err(Error::from)?;
+        }
+        Ok(refund)
+    }
+
+    fn plan_refund(&self, order: RefundOrder) -> Result<(Refund, Invoice), Error> {
+        self.check_disk()?;
+        self.wallet.check_writer()?;
+        let lines = incoming(&self.store.about(&Topic::Received(order.sale))?);
+        let sale = lines.into_iter().find(Incoming::is_received);
+        let sale = sale.ok_or(SaleError::NotReceived(order.sale))?;
+        let made = self.refunds_made(&sale)?;
+
+        let number = order.number.or_else(|| made.number_for(order.amount));
+        let place = made.numbered().find(|(it, _)| Some(*it) == number);
+        let (number, earlier) = place.ok_or(SaleError::TooManyRefunds)?;
+        let (sender, given) = (sale.slip.details().return_to, order.to.map(|it| it.payee));
+        let payee = given.or(sender).ok_or(SaleError::NoReturnAddress)?;
+        if sender.is_some_and(|it| it.payment_key != payee.payment_key) {
+            return Err(SaleError::OtherWallet.into());
+        }
+        let amount = order.amount.or(earlier.map(|it| it.face.amount)).unwrap_or(made.left());
+        let left = match earlier {
+            Some(sent) if sent.face.amount != amount || sent.is_to(&payee) == Some(false) => {
+                return Err(SaleError::NumberTaken(number).into());
+            }
+            Some(_) => made.left(),
+            None if amount > made.left() || made.left() == 0 => {
+                return Err(SaleError::TooMuch { left: made.left() }.into());
+            }
+            None => made.left() - amount,
+        };
+        let id = self.store.refund_id(&sale.face.hash, number);
+        let next_number = made.free_numbers().find(|&it| it != number);
+        let refund = Refund { id, number, amount, left, is_repeat: earlier.is_some(), next_number };
+        Ok((refund, Invoice::unsigned(payee)))
+    }
+
+    fn refunds_made(&self, sale: &Incoming) -> Result<Made, Error> {
+        let (mut places, mut unknown) = (Vec::new(), Vec::new());
+        for (number, stored) in (1..).zip(self.store.refunds_of(&sale.face.hash)?) {
+            let id = self.store.refund_id(&sale.face.hash, number);
+            let open = self.wallet.parts.outgoing.iter().find(|sent| sent.id == id);
+            let sent = open.or(stored.as_ref().and_then(|it| it.payment.outgoing()));
+            unknown.extend(sent.is_none().then_some(OrderId::Payment(id)));
+            places.push(sent.cloned());
+        }
+        match self.check_ids(unknown) {
+            Err(Error::IdPast(_)) => Err(SaleError::RefundForgotten.into()),
+            checked => checked.map(|()| Made { paid: sale.face.amount, places }),
+        }
+    }
+}
