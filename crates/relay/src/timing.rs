@@ -76,6 +76,8 @@ pub(crate) const RELEASE_OVERDUE_MS: u64 = 2000;
 pub(crate) const GATHER_MS: (u64, u64) = (120, 300);
 /// On a slow link it waits a quarter of a round trip, up to this.
 pub(crate) const SLOW_GATHER_MS: u64 = 750;
+/// A batch waits no longer for the next release of a flight of letters.
+pub(crate) const LONGEST_RELEASE_GAP_MS: u64 = 2500;
 /// A claim's own margin has room for quicker commits than this, unless the relay is overloaded.
 pub(crate) const SLOW_COMMIT_MS: u64 = 800;
 /// Blocks that the payee gets to sign and reveal.

@@ -33,8 +33,6 @@ pub(crate) const DIAL_BACKOFF: Backoff = Backoff::between(100, 5000);
 pub(crate) const GUESS_MS: u64 = 500;
 /// The longest that promise 3 covers. A longer one was more likely an outage than the link.
 pub(crate) const LONGEST_ROUND_TRIP_MS: u64 = 3000;
-/// A batch's letters may take this long. Claiming them takes about as long again.
-pub(crate) const LETTER_BATCH_MS: u64 = 4000;
 
 // Choosing, visiting and looking up relays
 

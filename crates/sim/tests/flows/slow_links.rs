@@ -180,10 +180,41 @@ fn the_slowest_and_narrowest_link_carries_30_payments_within_30_seconds() {
 
 /// Their claim locks are large enough to have late rungs.
 #[test]
-#[should_panic(expected = "takes over 30 s")]
 fn the_narrowest_link_carries_60_larger_payments_within_30_seconds() {
     let wait_ms = wait_ms(&mut with_backlog_of(10_000, 60, (100, Some(8))), 60);
     assert!(wait_ms <= 30_000, "it takes over 30 s: {wait_ms} ms");
+}
+
+#[test]
+fn a_backlog_of_100_on_a_wide_link_takes_no_more_round_trips_than_one_payment() {
+    let trips =
+        |payments| wait_ms(&mut with_backlog(payments, (1000, Some(1000))), payments) / 1000;
+    assert_eq!(trips(100), trips(1));
+}
+
+#[test]
+fn a_link_that_was_found_narrow_is_not_greeted_with_a_long_backlog_again() {
+    let mut world = with_backlog(100, (2000, Some(8)));
+    world.wake(PAYEE);
+    world.run_for(18_000);
+    world.vanish(PAYEE);
+    world.run_for(10_000);
+    let wait_ms = wait_ms(&mut world, 1);
+    assert!(wait_ms <= 21_000, "{wait_ms} ms");
+}
+
+#[test]
+fn a_payer_on_the_narrowest_link_hears_250_outcomes_in_time_beside_letters_and_an_outbox() {
+    let mut world = World::new(Shape { phones: 3, penalty_window: 1800, ..Shape::default() });
+    let pay = |world: &mut World| world.pay(PAYEE, 2, 100, Expiry::After(43_200)).unwrap();
+    (0..250).for_each(|_| _ = pay(&mut world));
+    [PAYEE, 2].into_iter().for_each(|phone| visit(&mut world, phone));
+    (0..30).for_each(|_| _ = pay(&mut world));
+    hold(&mut world, PAYER, PAYEE, Expiry::After(43_200));
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (1000, Some(8));
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    assert_eq!((shown!(world, PAYEE, Delivered), shown!(world, PAYEE, Received)), (250, 1));
 }
 
 fn assert_each_wake_collects(wake_ms: u64) {

@@ -25,7 +25,7 @@ impl ClaimingHandler<'_> {
             return Vec::new();
         }
         let mut batch = ClaimBatch::new(self.settings.margins());
-        let mut places = self.sessions[&connection].shown_mut().most_in_a_batch();
+        let mut places = self.sessions[&connection].shown_mut().begin_batch();
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
         while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
             && places > 0

@@ -13,7 +13,7 @@ use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
 use crate::parts::mail::Mail;
 use crate::parts::sessions::Splice;
-use crate::timing::{RELEASE_POLL_MS, SAME_URGENCY_BLOCKS};
+use crate::timing::SAME_URGENCY_BLOCKS;
 
 impl ClaimingHandler<'_> {
     pub fn show_mailbox(&mut self, connection: ConnectionId) {
@@ -136,9 +136,7 @@ impl ClaimingHandler<'_> {
                 self.sessions[&connection].letters_mut().on_sent(hash, link, now_ms);
                 self.peers.tell(origin, ToPeer::Release(Release { hash, token }));
             }
-            self.sessions[&connection]
-                .letters_mut()
-                .on_looked_over(blocked, now_ms + RELEASE_POLL_MS);
+            self.sessions[&connection].letters_mut().on_looked_over(blocked, now_ms);
             if blocked.is_some_and(|amount| !self.utxos.can_spare(amount.saturating_mul(4))) {
                 self.liquidity.note_shortage(self.chain.height());
             }

@@ -74,5 +74,6 @@ impl GreetingHandler<'_> {
         );
         self.inviting().invite_in_greeting(connection);
         self.sessions[&connection].welcome(&self.channels, &self.mail, self.context.now_ms);
+        self.sessions[&connection].follow_greeting_in_brief(&self.payments);
     }
 }

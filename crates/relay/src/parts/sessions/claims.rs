@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::Amount;
 use tallyfern_wire::phone::{Release, ToPhone};
+use tallyfern_wire::{Amount, PaymentHash};
 
 use super::Session;
 use super::letters::Letters;
@@ -29,7 +29,7 @@ impl Session {
         if self.tag.and_then(|tag| channels.get(&tag)).is_none_or(|record| !record.is_alive()) {
             return;
         }
-        let mut may_have_likelier = true;
+        let (mut may_have_likelier, mut last) = (true, None);
         loop {
             let Letters { shown, obstacles, .. } = &mut self.letters;
             if !obstacles.is_empty() {
@@ -43,7 +43,7 @@ impl Session {
                     Some(mail) if mail.claim.is_none() && !self.is_greeted() => {
                         self.letters.unsent.push(hash)
                     }
-                    Some(mail) => self.tell(&ToPhone::Letter(Box::new(mail.letter.clone()))),
+                    Some(mail) => last = self.tell_letter(mail).or(last),
                     None => drop(self.letters.shown.withdraw(&hash)),
                 }
             } else if let Some(hash) = self.letters.free_a_place(now_ms) {
@@ -61,14 +61,21 @@ impl Session {
                     shown.favour(|hash| mail.get(hash).is_some_and(is_likely))
                 };
             } else {
-                return;
+                return self.letters.gathering.end_flight(last);
             }
         }
+    }
+
+    /// Gives its hash if the phone is to release it.
+    pub(super) fn tell_letter(&mut self, mail: &Mail) -> Option<PaymentHash> {
+        self.tell(&ToPhone::Letter(Box::new(mail.letter.clone())));
+        mail.claim.is_none().then_some(mail.letter.face.hash)
     }
 
     pub fn on_phone_release(&mut self, Release { hash, token }: Release, mail: &Mailboxes) {
         if self.letters.shown.take_token(hash, token) {
             self.presence.on_release();
+            self.letters.gathering.on_release(&hash, self.presence.heard_ms());
             self.letters.want_letter(hash, mail);
         }
     }
@@ -102,11 +109,16 @@ impl Session {
     }
 
     pub fn is_gathering(&mut self, effects: &mut Effects) -> bool {
-        let letters = &self.letters;
-        let (awaits, until_ms) = (!letters.awaited.is_empty(), letters.gather_until_ms);
-        let is_gathering = awaits && !effects.is_due(until_ms, Timer::Session(self.connection));
+        if self.letters.has_full_batch() {
+            return false;
+        }
+        // A phone that has cancelled a claim is racing its deadline.
+        let is_wary = self.presence.is_wary(self.presence.heard_ms());
+        let gap_ms = if is_wary { 0 } else { self.letters.shown.release_gap_ms() };
+        let until_ms = self.letters.gathering.until_ms(gap_ms);
+        let is_gathering = !effects.is_due(until_ms, Timer::Session(self.connection));
         if !is_gathering {
-            self.letters.awaited.clear();
+            self.letters.gathering.stop_waiting();
         }
         is_gathering
     }
@@ -116,6 +128,10 @@ impl Session {
         let (height, margins) = (chain.height(), settings.margins());
         let is_free = |mail: &Mail| mail.is_claimable(height, margins);
         let more = self.letters.shown.in_line().any(|it| mail.get(it).is_some_and(is_free));
+        self.tell_whether_more(more);
+    }
+
+    pub(super) fn tell_whether_more(&mut self, more: bool) {
         if std::mem::replace(&mut self.letters.has_told_of_more, more) != more {
             self.tell(&ToPhone::MoreLetters(more));
         }

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, ReleaseToken};
 
+use super::gathering::Gathering;
 use super::obstacles::Obstacles;
-use super::showing::{Appetite, Showing};
+use super::showing::{Appetite, Showing, WHOLE_BACKLOG};
 use crate::config::Settings;
 use crate::parts::chain::Chain;
-use crate::parts::mail::{LetterRank, Mailboxes};
+use crate::parts::mail::{LetterRank, Mail, Mailboxes};
 use crate::parts::peers::Peers;
-use crate::timing::{GATHER_MS, RELEASE_OVERDUE_MS, SLOW_GATHER_MS};
+use crate::timing::{GATHER_MS, RELEASE_OVERDUE_MS, RELEASE_POLL_MS, SLOW_GATHER_MS};
 
 /// A released letter, its token, and its payer's relay.
 type DueRelease = (Face, ReleaseToken, RelayId);
@@ -48,9 +48,7 @@ pub(crate) struct Letters {
     next_look_ms: u64,
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     ready: BTreeSet<(Height, PaymentHash)>,
-    /// The releases that the next batch waits for, and until when.
-    pub(super) awaited: BTreeSet<PaymentHash>,
-    pub(super) gather_until_ms: u64,
+    pub(super) gathering: Gathering,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,21 +85,19 @@ impl Letters {
 
     /// Tells whether the phone wants the payment.
     pub fn on_locked(&mut self, face: Face) -> bool {
-        self.awaited.remove(&face.hash);
+        self.gathering.on_answer(&face.hash);
         self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
     }
 
-    /// The next batch waits for a first attempt, unless it could be made already.
+    /// The next batch waits only for a first attempt.
     pub fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
         let sent = Attempt::Sent { link, at_ms: now_ms };
         let is_first = self.attempts.insert(hash, sent) == Some(Attempt::NotBefore(0));
-        if is_first && self.ready.is_empty() {
-            if self.awaited.is_empty() {
-                let round_trip_ms = self.shown.round_trip_ms.unwrap_or(0);
-                let least_ms = round_trip_ms.clamp(GATHER_MS.0, GATHER_MS.1);
-                self.gather_until_ms = now_ms + (round_trip_ms / 4).clamp(least_ms, SLOW_GATHER_MS);
-            }
-            self.awaited.insert(hash);
+        if is_first {
+            let round_trip_ms = self.shown.round_trip_ms.unwrap_or(0);
+            let least_ms = round_trip_ms.clamp(GATHER_MS.0, GATHER_MS.1);
+            let due_ms = now_ms + (round_trip_ms / 4).clamp(least_ms, SLOW_GATHER_MS);
+            self.gathering.await_lock(hash, !self.ready.is_empty(), due_ms);
         }
     }
 
@@ -111,6 +107,10 @@ impl Letters {
 
     pub fn is_ready(&self, face: Face) -> bool {
         self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    pub(super) fn has_full_batch(&self) -> bool {
+        self.ready.len() >= self.shown.most_in_a_batch()
     }
 
     /// The first expiry among those that are ready.
@@ -124,7 +124,7 @@ impl Letters {
 
     /// One that this session has not released waits for its release.
     pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
-        self.awaited.remove(&hash);
+        self.gathering.on_answer(&hash);
         self.attempts.remove(&hash);
         if self.shown.token(&hash).is_some() {
             self.attempts.insert(hash, Attempt::NotBefore(at_ms));
@@ -138,7 +138,7 @@ impl Letters {
         self.shown.hides_any().then_some(())?;
         let Some(turn @ (.., hash)) = self.stuck.pop() else { return self.set_one_aside(now_ms) };
         self.attempts.remove(&hash);
-        self.awaited.remove(&hash);
+        self.gathering.forget(&hash);
         self.failed.remove(&hash);
         self.shown.give_way(turn);
         Some(hash)
@@ -161,7 +161,7 @@ impl Letters {
         self.failed.remove(&hash);
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
-        self.awaited.remove(&hash);
+        self.gathering.forget(&hash);
         self.shown.forget(face)
     }
 
@@ -205,18 +205,27 @@ impl Letters {
         self.next_look_ms
     }
 
-    pub fn on_looked_over(&mut self, blocked: Option<Amount>, next_look_ms: u64) {
-        (self.blocked, self.next_look_ms) = (blocked, next_look_ms);
+    pub fn on_looked_over(&mut self, blocked: Option<Amount>, now_ms: u64) {
+        (self.blocked, self.next_look_ms) = (blocked, now_ms + RELEASE_POLL_MS);
+        self.gathering.on_releases_passed();
     }
 
     pub fn doubt(&mut self, origin: RelayId) {
         self.doubted.insert(origin);
     }
 
-    pub(super) fn take_greetings_letters(&mut self, mail: &Mailboxes) -> Vec<ToPhone> {
+    pub(super) fn take_greetings_letters<'a>(&mut self, mail: &'a Mailboxes) -> Vec<&'a Mail> {
         let shown = std::mem::take(&mut self.unsent).into_iter();
-        let mail = shown.filter(|it| self.shown.has(it)).filter_map(|it| mail.get(&it));
-        mail.map(|mail| ToPhone::Letter(Box::new(mail.letter.clone()))).collect()
+        shown.filter(|it| self.shown.has(it)).filter_map(|it| mail.get(&it)).collect()
+    }
+
+    /// What does not fit the first answer to a hello comes a round trip later.
+    pub(super) fn end_greetings_flights(&mut self, letters: &[&Mail]) {
+        let (first, second) = letters.split_at(letters.len().min(WHOLE_BACKLOG));
+        for flight in [first, second] {
+            let last = flight.iter().rfind(|mail| mail.claim.is_none());
+            self.gathering.end_flight(last.map(|mail| mail.letter.face.hash));
+        }
     }
 
     pub(super) fn want_letter(&mut self, hash: PaymentHash, mail: &Mailboxes) {
@@ -237,8 +246,9 @@ impl Letters {
         now_ms: u64,
     ) -> bool {
         let ready = self.ready.first().map(|(_, hash)| hash);
-        let mut batch = self.awaited.iter().chain(ready).filter_map(|hash| mail.get(hash));
-        (!self.awaited.is_empty() && now_ms < self.gather_until_ms)
+        let awaited = || self.gathering.awaited_locks(now_ms);
+        let mut batch = awaited().chain(ready).filter_map(|hash| mail.get(hash));
+        awaited().next().is_some()
             && batch.any(|mail| chain.cannot_await_top_up(mail.letter.face, settings))
     }
 

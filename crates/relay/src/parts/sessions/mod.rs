@@ -2,6 +2,7 @@
 
 mod agenda;
 mod claims;
+mod gathering;
 mod letters;
 mod lookups;
 mod obstacles;
@@ -39,7 +40,7 @@ pub(crate) struct Sessions {
     by_phone: BTreeMap<PhoneId, ConnectionId>,
     /// Those that may have something to propose or send.
     touched: BTreeSet<ConnectionId>,
-    /// What phones have earned for their next wake.
+    /// What each phone's last session has shown of its link.
     appetites: BTreeMap<PhoneId, Appetite>,
 }
 
@@ -74,6 +75,9 @@ impl Sessions {
     pub fn end(&mut self, connection: ConnectionId) -> Option<Session> {
         let session = self.by_connection.remove(&connection)?;
         self.by_phone.remove(&session.phone);
+        if session.shown().is_narrow() {
+            self.keep_appetite(session.phone, Appetite::Narrow);
+        }
         Some(session)
     }
 

@@ -108,6 +108,14 @@ impl Session {
         }
     }
 
+    /// The link is idle behind a greeting, until the phone's answer has come.
+    pub fn follow_greeting_in_brief(&mut self, payments: &Payments) {
+        if !self.untold.is_empty() {
+            self.frames.end_frame();
+            self.tell_in_brief(payments);
+        }
+    }
+
     fn tell_in_brief(&mut self, payments: &Payments) {
         let Untold { line, briefed, .. } = &mut self.untold;
         let next = line.iter().skip(*briefed).take(BRIEF_PORTION);

@@ -30,6 +30,10 @@ impl Presence {
         self.heard_ms = now_ms;
     }
 
+    pub fn heard_ms(&self) -> u64 {
+        self.heard_ms
+    }
+
     /// What a busy relay must tell the phone now, if anything.
     pub fn ask_for_patience(&mut self, now_ms: u64) -> Option<ToPhone> {
         (self.patient_until_ms <= now_ms + BUSY_AHEAD_MS).then(|| {

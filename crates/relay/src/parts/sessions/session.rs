@@ -13,7 +13,7 @@ use super::letters::{Letters, Locked};
 use super::outcomes::Untold;
 use super::pages::Pages;
 use super::presence::Presence;
-use super::showing::Showing;
+use super::showing::{FIRST_PLACES, Showing};
 use super::splice::Splice;
 use super::switch::Switch;
 use crate::parts::channels::{Channels, Phase};
@@ -256,8 +256,8 @@ impl Session {
         }
     }
 
-    /// The phone acts on the whole greeting at the welcome. It can sign a draft without the letters,
-    /// which then have another round trip to arrive.
+    /// The phone acts on the greeting at the welcome, so most of many letters follow that. It releases
+    /// the first while the rest arrive, and can sign a draft without any.
     pub fn welcome(&mut self, channels: &Channels, mail: &Mailboxes, now_ms: u64) {
         let record = self.tag.and_then(|tag| channels.get(&tag));
         let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
@@ -271,13 +271,21 @@ impl Session {
         let mut rest = self.letters.take_greetings_letters(mail);
         let goes_first = has_claims && rest.len() > LETTERS_BEFORE_WELCOME;
         self.stage = Stage::Welcomed { at_ms: now_ms };
-        if !goes_first {
-            rest.drain(..).for_each(|letter| self.tell(&letter));
-        }
+        let ahead = match rest.len() {
+            _ if goes_first => 0,
+            // The phone must see them all to judge whether a top-up goes first.
+            all if all <= FIRST_PLACES || self.letters.blocked.is_some() => all,
+            _ => {
+                self.tell_whether_more(true);
+                FIRST_PLACES
+            }
+        };
+        self.letters.end_greetings_flights(&rest);
+        rest.drain(..ahead).for_each(|mail| _ = self.tell_letter(mail));
         self.tell(&ToPhone::Welcome(status));
         if goes_first {
             self.frames.end_frame();
         }
-        rest.iter().for_each(|letter| self.tell(letter));
+        rest.into_iter().for_each(|mail| _ = self.tell_letter(mail));
     }
 }

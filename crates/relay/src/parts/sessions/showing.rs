@@ -3,22 +3,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS};
+use tallyfern_wire::limits::{
+    LETTER_BATCH_MS, MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS,
+};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 
 use crate::parts::mail::LetterRank;
-use crate::timing::{APPETITE_MS, NAP_MS, ROTATION_MS};
+use crate::timing::{APPETITE_MS, GATHER_MS, LONGEST_RELEASE_GAP_MS, NAP_MS, ROTATION_MS};
 
-/// A phone's first claim waits until all that it was shown has arrived, so a link must prove itself
-/// before it gets more. A greeting has these.
-const FIRST_PLACES: usize = 20;
+/// A phone's first claim waits behind all that it was shown, so a link must prove itself before it
+/// gets much of a long backlog. The greeting has these, which are enough to measure it.
+pub(super) const FIRST_PLACES: usize = 20;
+/// A greeting has a whole backlog of up to this many, which fit the first answer to a hello.
+pub(super) const WHOLE_BACKLOG: usize = 110;
 /// A greeting also has those that are in a claim lock, up to these, or the phone must cancel it.
 const RESUMED_PLACES: usize = 128;
-/// Once the phone has answered. At 8 kbit/s they take about 5 s, and fill two claim records.
-const LEAST_PLACES: usize = 2 * FIRST_PLACES;
 /// The narrowest link carries the record of this many in time.
-const ONE_BATCH: usize = 32;
+const NARROW_BATCH: usize = 32;
+/// A link is taken for the narrowest unless it is measured at more than this.
+const NARROW_MEASURE: u16 = 40;
+/// One batch's letters come down while another's records go up.
+const BATCHES_SHOWN: usize = 2;
+/// Once the phone has answered.
+const LEAST_PLACES: usize = BATCHES_SHOWN * NARROW_BATCH;
 /// More do not fit 30 s at 8 kbit/s.
 const LONG_BACKLOG: usize = 4 * FIRST_PLACES;
 /// Their claim record has the second smallest size.
@@ -39,20 +47,32 @@ const SURE_PLACES: usize = 50;
 const SET_ASIDE: Height = Height::MAX;
 const FIRST_HASH: PaymentHash = PaymentHash([0; 32]);
 
-/// The places that a phone has earned.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Appetite {
-    places: usize,
-    earned_ms: u64,
+/// What a phone's link has shown that it can take.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Appetite {
+    #[default]
+    Unknown,
+    Narrow,
+    Earned {
+        places: usize,
+        at_ms: u64,
+    },
 }
 
 impl Appetite {
+    fn places(self) -> usize {
+        if let Self::Earned { places, .. } = self { places } else { 0 }
+    }
+
     pub fn is_worth_keeping(self) -> bool {
-        self.places > LEAST_PLACES
+        self == Self::Narrow || self.places() > WHOLE_BACKLOG
     }
 
     pub fn at(self, now_ms: u64) -> Self {
-        if now_ms <= self.earned_ms + NAP_MS { self } else { Self::default() }
+        match self {
+            Self::Earned { at_ms, .. } if now_ms > at_ms + NAP_MS => Self::Unknown,
+            _ => self,
+        }
     }
 }
 
@@ -99,37 +119,51 @@ impl Showing {
     }
 
     pub fn show_at_most(&mut self, letters: u16) {
-        self.most = Some(usize::from(letters).max(LEAST_PLACES));
+        self.most = Some(if letters > NARROW_MEASURE { letters.into() } else { NARROW_BATCH });
     }
 
-    /// How many letters the link carries at once, if the phone has said.
+    /// How many letters the link carries in the time of one batch, if the phone has said.
     pub fn most(&self) -> Option<usize> {
         self.most
     }
 
-    /// The narrowest links cannot carry a claim record of 4 kB before the phone gives its relay up.
-    pub fn most_in_a_batch(&mut self) -> usize {
-        let most = match self.most {
+    pub fn is_narrow(&self) -> bool {
+        self.most == Some(NARROW_BATCH)
+    }
+
+    /// The link must carry a batch's claim record before the phone gives its relay up.
+    pub fn most_in_a_batch(&self) -> usize {
+        match self.most {
             _ if self.is_starting_small() && !self.has_batched => FIRST_BATCH,
-            Some(LEAST_PLACES) => self.first_places(),
-            _ => usize::MAX,
-        };
+            most => most.unwrap_or(usize::MAX).min(MAX_CLAIMED_PAYMENTS),
+        }
+    }
+
+    /// Gives its places.
+    pub fn begin_batch(&mut self) -> usize {
+        let most = self.most_in_a_batch();
         self.has_batched = true;
         most
     }
 
-    /// A second batch would cost a few more letters a round trip and a record of their own.
+    /// How long a batch waits for a flight's next release: the round trip that another batch would
+    /// cost, and the link's time for two frames of letters.
+    pub fn release_gap_ms(&self) -> u64 {
+        let frames_ms =
+            self.most.map_or(0, |most| FIRST_PLACES as u64 * LETTER_BATCH_MS / most as u64);
+        (self.round_trip_ms.unwrap_or(0) + frames_ms).clamp(GATHER_MS.0, LONGEST_RELEASE_GAP_MS)
+    }
+
+    /// A second flight would cost the rest of a short backlog a round trip.
     fn first_places(&self) -> usize {
-        if (FIRST_PLACES..=ONE_BATCH).contains(&self.backlog) { self.backlog } else { FIRST_PLACES }
+        let whole = if self.appetite == Appetite::Narrow { LEAST_PLACES } else { WHOLE_BACKLOG };
+        if (FIRST_PLACES..=whole).contains(&self.backlog) { self.backlog } else { FIRST_PLACES }
     }
 
     /// No wake on the narrowest link gets through such a backlog, so even a short one is to get some.
     /// Further letters would delay the first claim, or its verdicts.
     fn is_starting_small(&self) -> bool {
-        self.most == Some(LEAST_PLACES)
-            && self.backlog > LONG_BACKLOG
-            && self.in_claims == 0
-            && self.claims < 2
+        self.is_narrow() && self.backlog > LONG_BACKLOG && self.in_claims == 0 && self.claims < 2
     }
 
     pub fn round_trip_ms(&self) -> Option<u64> {
@@ -160,11 +194,11 @@ impl Showing {
     }
 
     fn places(&self) -> usize {
-        let earned = self.appetite.places;
+        let earned = self.appetite.places();
         match (self.most, self.round_trip_ms) {
             _ if self.is_starting_small() && self.has_batched => FIRST_PLACES - FIRST_BATCH,
             _ if self.is_starting_small() => FIRST_PLACES,
-            (Some(most), _) => most.min(earned.max(USUAL_PLACES)),
+            (Some(most), _) => (BATCHES_SHOWN * most).min(earned.max(USUAL_PLACES)),
             (None, Some(_)) => earned.max(LEAST_PLACES + self.in_claims.min(RESUMED_PLACES)),
             (None, None) => earned.max(self.first_places() + self.in_claims.min(RESUMED_PLACES)),
         }
@@ -323,8 +357,9 @@ impl Showing {
         self.claimed[1] += payments;
         self.claims += 1;
         let places = 2 * self.claimed[0].max(self.claimed[1]);
-        let places = places.min(self.most.unwrap_or(usize::MAX)).min(MAX_ANNOUNCED_LETTERS);
-        (self.appetite, self.in_claims) = (Appetite { places, earned_ms: now_ms }, 0);
+        let carried = self.most.map_or(usize::MAX, |most| BATCHES_SHOWN * most);
+        let places = places.min(carried).min(MAX_ANNOUNCED_LETTERS);
+        (self.appetite, self.in_claims) = (Appetite::Earned { places, at_ms: now_ms }, 0);
         self.appetite
     }
 }

@@ -1,8 +1,6 @@
 //! How many letters a connection can carry at once, from how fast its long flights come in.
 
-use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SMALL_FRAME_BYTES};
-
-use crate::timing::LETTER_BATCH_MS;
+use tallyfern_wire::limits::{LETTER_BATCH_MS, MAX_ANNOUNCED_LETTERS, SMALL_FRAME_BYTES};
 
 /// So much may have come in one packet with the first frame.
 const PACKET_BYTES: usize = 1500;
@@ -11,8 +9,6 @@ const LEAST_FLIGHT_BYTES: usize = 2300;
 /// One of this length tells before it ends, which may be with a pause that is not seen.
 const LONG_FLIGHT_BYTES: usize = 4000;
 const LETTER_BYTES: u64 = 128;
-/// A link that carries this many takes one batch's letters while it claims another.
-const TWO_BATCH_LETTERS: u64 = 200;
 /// A link that carries fewer says so at once, or its relay would go by how many it has claimed.
 const NARROW_LETTERS: u16 = 100;
 
@@ -35,7 +31,6 @@ impl Width {
         if before > 0 && total >= if goes_on { LONG_FLIGHT_BYTES } else { LEAST_FLIGHT_BYTES } {
             let took_ms = now_ms.saturating_sub(since_ms).max(1);
             let letters = (total - PACKET_BYTES) as u64 * LETTER_BATCH_MS / took_ms / LETTER_BYTES;
-            let letters = if letters < TWO_BATCH_LETTERS { letters } else { 2 * letters };
             self.letters = self.letters.max(Some(letters.min(MAX_ANNOUNCED_LETTERS as u64) as u16));
         }
     }
