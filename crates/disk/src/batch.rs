@@ -1,6 +1,11 @@
 //! Key writes that take effect together.
 
+use std::ops::Range;
+
 use serde_bytes::Bytes;
+
+/// In the log, a value under this key is a recipe. No owner may use it.
+pub(crate) const RECIPE_KEY: &[u8] = crate::tables::SAVED_KEY;
 
 /// A key and its new value; `None` deletes it.
 pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -9,7 +14,11 @@ pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 ///
 /// They are kept encoded, back to back: a batch is its own log entry.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Batch(Vec<u8>);
+pub struct Batch {
+    encoded: Vec<u8>,
+    /// Each with the part of `encoded` that it stands for.
+    recipes: Vec<(Vec<u8>, Range<usize>)>,
+}
 
 impl Batch {
     pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
@@ -20,9 +29,15 @@ impl Batch {
         self.push((&key, None));
     }
 
-    pub fn push(&mut self, (key, value): Change) {
-        let change = (Bytes::new(key), value.map(Bytes::new));
-        postcard::to_io(&change, &mut self.0).expect("a vector takes any bytes");
+    pub fn push(&mut self, change: Change) {
+        encode(change, &mut self.encoded);
+    }
+
+    /// Adds writes that the owner can make again from `recipe`, and from the store as all writes
+    /// before them leave it. The log then holds only the recipe: see [`crate::LoggedStore::open_with`].
+    pub fn append_derived(&mut self, recipe: Vec<u8>, derived: &Batch) {
+        self.recipes.push((recipe, self.bytes()..self.bytes() + derived.bytes()));
+        self.encoded.extend_from_slice(&derived.encoded);
     }
 
     /// Adds the writes of `later` after these.
@@ -30,30 +45,42 @@ impl Batch {
         if self.is_empty() {
             *self = later;
         } else {
-            self.0.extend_from_slice(&later.0);
+            self.encoded.extend_from_slice(&later.encoded);
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.encoded.is_empty()
     }
 
     /// The encoded size.
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.encoded.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
-        changes(&self.0).map(|change| change.expect("a batch holds what it encoded"))
+        changes(&self.encoded).map(|change| change.expect("a batch holds what it encoded"))
     }
 
-    pub(crate) fn encoded(&self) -> &[u8] {
-        &self.0
+    /// Adds what the log must hold of it.
+    pub(crate) fn log_in(&self, record: &mut Vec<u8>) {
+        let mut logged_to = 0;
+        for (recipe, derived) in &self.recipes {
+            record.extend_from_slice(&self.encoded[logged_to..derived.start]);
+            encode((RECIPE_KEY, Some(recipe)), record);
+            logged_to = derived.end;
+        }
+        record.extend_from_slice(&self.encoded[logged_to..]);
     }
 
     pub fn into_encoded(self) -> Vec<u8> {
-        self.0
+        self.encoded
     }
+}
+
+fn encode((key, value): Change, encoded: &mut Vec<u8>) {
+    let change = (Bytes::new(key), value.map(Bytes::new));
+    postcard::to_io(&change, encoded).expect("a vector takes any bytes");
 }
 
 /// Reads an encoded batch, up to and including the first error.

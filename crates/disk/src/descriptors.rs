@@ -16,6 +16,9 @@ pub(crate) fn check(folder: &Path) -> Result<(), Fault> {
 }
 
 pub(crate) fn are_lacking(fault: &Fault) -> bool {
-    let Fault::Io(cause) = fault else { return false };
+    matches!(fault, Fault::Io(cause) if lacks_descriptors(cause))
+}
+
+pub fn lacks_descriptors(cause: &io::Error) -> bool {
     matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE))
 }

@@ -3,6 +3,7 @@
 
 pub mod aside;
 mod batch;
+mod changes;
 mod compactor;
 mod descriptors;
 mod gate;
@@ -23,6 +24,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
+pub use descriptors::lacks_descriptors;
 pub use journal::check_journals_order;
 pub use opening::{prepare_store, sparing_journals};
 pub use remains::Remains;

@@ -13,7 +13,7 @@ use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::{Cache, DescriptorTable, Table};
 
-use crate::view::Changes;
+use crate::changes::Changes;
 use crate::{Fault, Pairs, lists, opening, overlay, store, tables, unless_damaged};
 
 const OPEN_TABLES: usize = 64;

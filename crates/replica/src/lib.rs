@@ -1,6 +1,8 @@
 //! A key-value state replicated by Raft. See `docs/replication.md`.
 
+mod applying;
 mod batch;
+mod delta;
 mod driver;
 mod error;
 mod folder;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_disk::{changes, overlay};
+use tallyfern_disk::overlay;
 
 use crate::Error;
-use crate::batch::Parts;
-use crate::layout::{Header, log_key, split_entry, state_key};
+use crate::applying::Stretch;
+use crate::delta::Unpacker;
+use crate::layout::Header;
 use crate::store::{Bytes, Pairs, View};
 
 pub(crate) struct Logged {
@@ -17,16 +18,11 @@ pub(crate) struct Logged {
 
 impl Logged {
     pub fn read(stored: Arc<dyn View>, header: &Header) -> Result<Self, Error> {
-        let (mut unapplied, mut parts) = (BTreeMap::new(), Parts::default());
-        for pair in stored.range(log_key(header.applied.index + 1), log_key(u64::MAX)) {
-            let (_, entry) = pair?;
-            let (term, data) = split_entry(&entry)?;
-            let Some(batch) = parts.join(term, data.to_vec().into()) else { continue };
-            for change in changes(&batch) {
-                let (key, value) = change.map_err(Error::damaged)?;
-                unapplied.insert(state_key(header.live_copy, key), value.map(Bytes::new));
-            }
-        }
+        let entries = header.applied.index + 1..header.last.index + 1;
+        let stretch = Stretch { copy: header.live_copy, entries };
+        let changes = stretch.redo(&*stored, &mut Unpacker::default())?;
+        let unapplied =
+            changes.iter().map(|(key, value)| (key.into(), value.map(Bytes::new))).collect();
         Ok(Self { unapplied, stored })
     }
 }

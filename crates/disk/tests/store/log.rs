@@ -5,7 +5,6 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use fjall::AbstractTree;
-use rand::RngCore;
 use tallyfern_disk::{Batch, Fault, LoggedStore};
 
 use crate::{Model, NEVER, Rig, contents, copy, tables};
@@ -158,23 +157,6 @@ fn a_save_that_was_cut_short_is_made_again_before_its_file_is_written_over() {
         drop(store);
         assert!(rig.reopened() == rig.model);
     }
-}
-
-#[test]
-fn a_large_value_that_has_changed_a_little_costs_one_block() {
-    let mut rig = Rig::new();
-    let (store, log) = (rig.used(), rig.path("store/1.wal"));
-    let (mut value, mut blocks) = (vec![0; 20_000], Vec::new());
-    rig.random.fill_bytes(&mut value);
-    for at in [0, 5000, 15_000] {
-        let (old, mut batch) = (fs::read(&log).unwrap(), Batch::default());
-        value[at] ^= 1;
-        batch.push((b"a", Some(&value)));
-        store.write(&batch, true).unwrap();
-        let new = fs::read(&log).unwrap();
-        blocks.push(old.chunks(BLOCK).zip(new.chunks(BLOCK)).filter(|(a, b)| a != b).count());
-    }
-    assert_eq!(blocks, [6, 1, 1]);
 }
 
 #[test]

@@ -11,9 +11,12 @@ use fjall::config::{
     BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
     PartitioningPolicy, PinningPolicy,
 };
-use tallyfern_disk::{LoggedStore, Scrub, Tables};
+use tallyfern_disk::{Fault, LoggedStore, Scrub, Tables};
+use tallyfern_wire::codec;
 
 use super::{Bytes, Pairs, Store, View};
+use crate::applying::Stretch;
+use crate::delta::Unpacker;
 use crate::{Batch, Error};
 
 /// Their product is the size of the first level. Keys are hashes, so each compaction rewrites all
@@ -94,11 +97,26 @@ impl DiskStore {
             vec![("replica", reads.lay_out(options))],
             |_| 0,
         )
-        .and_then(|tables| LoggedStore::open(tables, rand::random_range(reads.unsaved_bytes())))
+        .and_then(|tables| {
+            let (save_at_bytes, mut unpacker) =
+                (rand::random_range(reads.unsaved_bytes()), Unpacker::default());
+            LoggedStore::open_with(tables, save_at_bytes, |recipe, view| {
+                redo(recipe, view, &mut unpacker)
+            })
+        })
         .map_err(|fault| Error::in_folder(fault, folder))?;
         let is_marked = has_one_mark(&store.view())?.into();
         Ok(Self { scrub: store.tables().scrub().into(), store, is_marked })
     }
+}
+
+fn redo(recipe: &[u8], view: &dyn View, unpacker: &mut Unpacker) -> Result<Batch, Fault> {
+    let stretch = codec::decode::<Stretch>(recipe).map_err(Error::damaged);
+    stretch.and_then(|it| it.redo(view, unpacker)).map_err(|error| match error {
+        Error::Io(cause) => Fault::Io(cause),
+        Error::Damaged(cause) => Fault::Damaged(cause),
+        other => Fault::Damaged(other.to_string()),
+    })
 }
 
 /// Only an empty store has none.

@@ -1,6 +1,7 @@
 //! Replicas on real sockets and real disks.
 
 mod damage;
+mod deltas;
 mod folders;
 mod group;
 mod pairs;

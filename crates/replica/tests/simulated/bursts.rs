@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{
     Batch, Event, Identity, LINK_LIMITS, Machine, StateView, TICK, Tuning, Write,
@@ -147,7 +149,8 @@ fn a_follower_catches_up_at_one_megabit_by_snapshot_and_log_and_little_is_sent_t
         assert!(group.next_event(2000).is_none());
         for key in keys {
             let mut batch = Batch::default();
-            batch.put(vec![key], vec![key; VALUE_BYTES]);
+            let random = ChaCha8Rng::seed_from_u64(key.into());
+            batch.put(vec![key], random.random_iter().take(VALUE_BYTES).collect());
             group.nodes[leader].machine.propose(term, key.into(), batch);
             assert!(matches!(group.next_event(200), Some((_, Event::Committed { .. }))));
         }

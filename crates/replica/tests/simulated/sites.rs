@@ -110,6 +110,7 @@ impl Site {
             12 => {
                 let random = &mut cluster.random;
                 cluster.conditions = Conditions {
+                    has_deltas: true,
                     loss: *[0.0, 0.0, 0.1].choose(random).unwrap(),
                     max_delay_ms: *[1, 10, 60].choose(random).unwrap(),
                     echo: *[0.0, 0.2].choose(random).unwrap(),
