@@ -78,6 +78,7 @@ impl Page<'_> {
             "To the nearest deadline.",
             tower.case_blocks_left,
         )?;
+        self.gauge_if("tower_days_left", "Until a quota or the disk is full.", tower.days_left)?;
         self.gauge_if("tower_fee_coins", "Coins for fees.", tower.fee_coins.map(|it| it.count))?;
         self.gauge_if("tower_fee_funds", "Their value.", tower.fee_coins.map(|it| it.amount))?;
         self.breaches(&tower.breaches)

@@ -92,6 +92,10 @@ pub struct TowerStatus {
     /// What the relay that uses the most has stored, and may store.
     pub fullest_relay_bytes: u64,
     pub relay_quota_bytes: u64,
+    /// Until a quota or its disk is full, at the pace of the last week or two. `None` in its first
+    /// hour, and while it does not grow.
+    #[serde(default)]
+    pub days_left: Option<u64>,
     /// Its coins for fees. `None` if the chain did not say.
     pub fee_coins: Option<Tally>,
     /// Penalties and claims that are yet to confirm.

@@ -1,12 +1,15 @@
 //! A wallet's diary: sealed pages at its towers, from which its words bring back its channels,
 //! payments and ids. Nothing in a page can be published, so an old one can forfeit nothing (R8).
 
+mod key;
 mod pages;
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use serde::{Deserialize, Serialize};
 
+pub use self::key::{DiaryKey, DiaryName, DiarySignature};
 pub use self::pages::PageSet;
-use crate::crypto::{DhKey, DhPublic, SignKey, Signature, VerifyKey, digest};
+use crate::crypto::{DhKey, DhPublic, digest};
 use crate::envelope::{PairKey, Subject};
 use crate::tower::{RequestId, Ticket};
 use crate::{Tag, codec};
@@ -33,23 +36,27 @@ pub struct DiaryPage {
     pub keep_from: PageId,
     #[serde(with = "serde_bytes")]
     pub sealed: Vec<u8>,
-    signature: Signature,
+    signature: DiarySignature,
 }
 
 impl DiaryPage {
-    pub fn new(diary: &SignKey, id: PageId, keep_from: PageId, sealed: Vec<u8>) -> Self {
+    pub fn new(diary: &DiaryKey, id: PageId, keep_from: PageId, sealed: Vec<u8>) -> Self {
         let signature = diary.sign(signed(id, keep_from, &sealed));
         Self { id, keep_from, sealed, signature }
     }
 
     #[must_use]
-    pub fn is_of(&self, diary: &VerifyKey) -> bool {
+    pub fn is_of(&self, diary: &DiaryName) -> bool {
         let Self { id, keep_from, sealed, signature } = self;
-        keep_from <= id
-            && id.number < u32::MAX
-            && sealed.len().is_power_of_two()
-            && (MIN_PAGE_BYTES..=MAX_PAGE_BYTES).contains(&sealed.len())
-            && diary.verifies(signed(*id, *keep_from, sealed), signature)
+        self.is_well_formed() && diary.verifies(signed(*id, *keep_from, sealed), signature)
+    }
+
+    #[must_use]
+    pub fn is_well_formed(&self) -> bool {
+        self.keep_from <= self.id
+            && self.id.number < u32::MAX
+            && self.sealed.len().is_power_of_two()
+            && (MIN_PAGE_BYTES..=MAX_PAGE_BYTES).contains(&self.sealed.len())
     }
 
     /// What a tower's answer about it attests.
@@ -66,19 +73,39 @@ fn signed(id: PageId, keep_from: PageId, sealed: &[u8]) -> [u8; 32] {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageUpload {
     /// Names the diary, and has signed each of its pages.
-    pub diary: VerifyKey,
-    /// The key to which towers attest.
-    pub writer: DhPublic,
+    pub diary: DiaryName,
     pub page: DiaryPage,
+    /// One for each tower of the group. A tower that finds its own is spared the signature.
+    pub marks: Vec<PageMark>,
+}
+
+/// Shows one tower that a page comes from its writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageMark([u8; 8]);
+
+impl PageMark {
+    pub fn new(pair_key: &PairKey, page: &Subject) -> Self {
+        // No answer about a page has a share, so only the two ends ever know this one.
+        Self(*pair_key.share(page).0.first_chunk().expect("a share is longer"))
+    }
+}
+
+impl PageUpload {
+    /// `subject` is the page's.
+    #[must_use]
+    pub fn is_marked_for(&self, pair_key: &PairKey, subject: &Subject) -> bool {
+        let own = PageMark::new(pair_key, subject);
+        self.marks.iter().any(|mark| verify_slices_are_equal(&mark.0, &own.0).is_ok())
+    }
 }
 
 /// Shared by a diary's writer and one tower, from either end. `None` if `other` is of low order.
-pub fn pair_key(own: &DhKey, other: &DhPublic, diary: &VerifyKey) -> Option<PairKey> {
+pub fn pair_key(own: &DhKey, other: &DhPublic, diary: &DiaryName) -> Option<PairKey> {
     PairKey::new(own, other, &tag(diary))
 }
 
 /// Gives the order in which a diary uses the groups of towers.
-pub fn tag(diary: &VerifyKey) -> Tag {
+pub fn tag(diary: &DiaryName) -> Tag {
     Tag(*digest("diary tag", &[&diary.0]).first_chunk().expect("a hash is longer"))
 }
 
@@ -94,7 +121,7 @@ pub enum DiaryRequest {
         upload: PageUpload,
     },
     /// Only from a phone. The answer is a frame with one `Excerpt`.
-    Read { diary: VerifyKey, proof: Signature, wanted: Wanted, most_bytes: u32 },
+    Read { diary: DiaryName, proof: DiarySignature, wanted: Wanted, most_bytes: u32 },
 }
 
 /// What the diary's key signs, so that nobody else can have this tower show its pages.
@@ -130,10 +157,10 @@ mod tests {
 
     #[test]
     fn a_page_proves_its_diary_its_place_and_what_may_go() {
-        let (key, at) = (SignKey::new(Secret([1; 32])), |number| PageId { volume: 0, number });
+        let (key, at) = (DiaryKey::new(Secret([1; 32])), |number| PageId { volume: 0, number });
         let page = DiaryPage::new(&key, at(5), at(2), vec![7; MIN_PAGE_BYTES]);
-        assert!(page.is_of(&key.public()));
-        assert!(!page.is_of(&SignKey::new(Secret([2; 32])).public()));
+        assert!(page.is_of(&key.name()));
+        assert!(!page.is_of(&DiaryKey::new(Secret([2; 32])).name()));
         let forged = [
             DiaryPage { id: at(6), ..page.clone() },
             DiaryPage { keep_from: at(5), ..page.clone() },
@@ -142,6 +169,6 @@ mod tests {
             DiaryPage::new(&key, at(5), at(2), vec![7; MIN_PAGE_BYTES + 1]),
             DiaryPage::new(&key, at(5), at(2), vec![7; 2 * MAX_PAGE_BYTES]),
         ];
-        assert!(forged.iter().all(|it| !it.is_of(&key.public())));
+        assert!(forged.iter().all(|it| !it.is_of(&key.name())));
     }
 }

@@ -67,8 +67,9 @@ fn page(overview: &Overview) -> String {
     let relays =
         [headings("RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE")];
     let relays = table(relays.into_iter().chain(overview.relays.iter().map(relay_row)));
-    let towers =
-        [headings("TOWER|GROUP|SLACK|LAG|RECORDS|QUOTA USED|DISK FREE|FEE COINS|OPEN CASES")];
+    let towers = [headings(
+        "TOWER|GROUP|SLACK|LAG|RECORDS|QUOTA USED|DISK FREE|DAYS LEFT|FEE COINS|OPEN CASES",
+    )];
     let towers = table(towers.into_iter().chain(overview.groups.iter().flat_map(tower_rows)));
     let winding = overview.relays.iter().filter_map(|relay| {
         let listed_as = relay.replicas[relay.leader?].replica()?.listed_as;
@@ -179,6 +180,7 @@ fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {
                 money(tower.records),
                 percent(tower.record_bytes, tower.quota_bytes),
                 percent(status.disk.free_bytes, status.disk.total_bytes),
+                tower.days_left.map_or("-".into(), money),
                 tower.fee_coins.map_or("?".into(), |coins| coins.count.to_string()),
                 money(tower.open_cases),
             ]);

@@ -11,7 +11,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::diary::{DiaryPage, MIN_PAGE_BYTES, PageId, PageUpload};
+use tallyfern_wire::diary::{DiaryKey, DiaryPage, MIN_PAGE_BYTES, PageId, PageUpload};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
@@ -589,11 +589,11 @@ fn after_junk_pages(strangers: usize) -> World {
     for number in 0..strangers {
         let mut stranger = Handset::new(&mut world, number, 0);
         stranger.open(&mut world, 0, 0).unwrap();
-        let (key, writer) = (stranger.seed.identity_key(), stranger.seed.link_key().public());
+        let key = DiaryKey::new(stranger.seed);
         for request in 0..300 {
             let id = PageId { volume: 0, number: request };
             let page = DiaryPage::new(&key, id, PageId::default(), vec![1; MIN_PAGE_BYTES]);
-            let upload = PageUpload { diary: key.public(), writer, page }.into();
+            let upload = PageUpload { diary: key.name(), page, marks: Vec::new() }.into();
             stranger.say(&mut world, ToRelay::Page { request, group: GroupId(0), upload });
             world.run_for(50);
         }
@@ -621,7 +621,6 @@ fn many_strangers_pages_stop_no_top_up() {
 }
 
 #[test]
-#[should_panic(expected = "no channel opens after 4 strangers")]
 fn many_strangers_pages_stop_no_opening() {
     for strangers in [0, 4] {
         let mut world = after_junk_pages(strangers);

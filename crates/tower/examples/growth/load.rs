@@ -22,13 +22,13 @@ const UPLOADS_IN_FLIGHT: u64 = 16_000;
 const SINGLE_UPLOADS: u64 = 1000;
 
 /// Of the relay whose link is used, as a tower takes few records that come any other way.
-fn uploader(number: u64) -> Uploader {
+pub fn uploader(number: u64, tower: usize) -> Uploader {
     let tag = Tag(*seed("tag", number as usize).0.first_chunk().unwrap());
-    Uploader::new(tag, number as usize, 0, 0)
+    Uploader::new(tag, number as usize, 0, tower)
 }
 
 /// The penalty record for `state`, and the claim record for the next if that has a claim lock.
-fn update(channel: u64, state: u64, plain: bool) -> Vec<Record> {
+pub fn update(channel: u64, state: u64, plain: bool) -> Vec<Record> {
     let has_claim = |state: u64| !plain && (channel + state).is_multiple_of(4);
     let pattern = seed("record", (channel << 32 | state) as usize).0;
     let bytes = pattern.into_iter().cycle().take(penalty_record_bytes(has_claim(state).into()));
@@ -46,7 +46,7 @@ fn seal(options: &Options, victims: &Arc<Vec<Channel>>) -> mpsc::Receiver<(u64, 
         std::thread::spawn(move || {
             let own = (thread..channels).step_by(SEALING_THREADS as usize);
             let victim = |channel| victims.get(channel as usize);
-            let keys = |it| victim(it).map_or_else(|| uploader(it), |victim| victim.uploader(0));
+            let keys = |it| victim(it).map_or_else(|| uploader(it, 0), |victim| victim.uploader(0));
             let mut uploaders: Vec<_> =
                 own.map(|channel| (channel, keys(channel), RecordHash::START)).collect();
             for state in 0..records / channels {
@@ -104,7 +104,7 @@ pub async fn run(link: &mut Link, options: &Options, victims: &Arc<Vec<Channel>>
 }
 
 pub async fn time_single_uploads(link: &mut Link) {
-    let (uploader, mut waits) = (uploader(u64::MAX), Vec::new());
+    let (uploader, mut waits) = (uploader(u64::MAX, 0), Vec::new());
     for state in 0..SINGLE_UPLOADS {
         let upload = [uploader.upload(&[junk(state), junk_claim(state + 1, u32::MAX)])];
         let started = Instant::now();

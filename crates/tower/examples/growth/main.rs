@@ -7,7 +7,9 @@ mod support;
 
 mod breach;
 mod load;
+mod refill;
 
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -37,12 +39,16 @@ struct Options {
     /// Drop the tower's files from the page cache before the breach. Needs GNU dd.
     #[arg(long)]
     cold: bool,
+    /// Upload to a mate. The tower with the history then refills from it, and punishes the breaches,
+    /// while it takes ten times its usual load.
+    #[arg(long)]
+    refill: bool,
     /// Where to keep the data, which is deleted afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     folder: PathBuf,
 }
 
-#[tokio::main(worker_threads = 2)]
+#[tokio::main(worker_threads = 4)]
 async fn main() {
     become_tower_if_asked().await;
     let options = Options::parse();
@@ -51,10 +57,14 @@ async fn main() {
         let cause = "it takes a channel for each breach, and two records for each channel";
         Options::command().error(ErrorKind::ValueValidation, cause).exit();
     }
-    let site = Site::new(&options.folder, 1, 1800).await;
+    let measured = if options.refill { refill::LARGE } else { 0 };
+    let mut site = Site::new(&options.folder, measured + 1, 1800).await;
+    for config in &mut site.configs {
+        config.max_disk_mib = Some(NonZero::<u32>::MAX);
+    }
     if options.history > 0 {
         let started = Instant::now();
-        tallyfern_tower::prefill(&site.data_dir(0), options.history, 0).unwrap();
+        tallyfern_tower::prefill(&site.data_dir(measured), options.history, 0).unwrap();
         println!("prefill: {} records in {:.1?}", options.history, started.elapsed());
     }
     let victims = Arc::new(site.open_channels(options.breaches).await);
@@ -63,6 +73,11 @@ async fn main() {
     println!("memory: {} MB at most under load", peak_memory_mb(&tower));
 
     tower.kill().await.unwrap();
+    if options.refill {
+        // A full mate gives all that it has, and takes no copy of the history.
+        site.configs[refill::MATE].max_disk_mib = Some(NonZero::<u32>::MIN);
+        return refill::run(&site, &options, &victims).await;
+    }
     let killed = Instant::now();
     let tower = site.start(0);
     let mut link = site.connect(0).await;
@@ -72,7 +87,7 @@ async fn main() {
     let (bytes, records) = (settled_bytes(&site.data_dir(0)).await, site.stats(0).records);
     println!("disk: {records} records, {:.1} bytes each", bytes as f64 / records as f64);
     if options.cold {
-        files(&site.data_dir(0)).iter().for_each(|file| drop_from_page_cache(file));
+        drop_from_page_cache(&site.data_dir(0));
     }
     breach::run(&site, &victims).await;
     println!("memory: {} MB at most since the restart", peak_memory_mb(&tower));
@@ -89,9 +104,14 @@ async fn settled_bytes(folder: &Path) -> u64 {
     }
 }
 
-fn drop_from_page_cache(file: &Path) {
-    let input = format!("if={}", file.display());
-    Command::new("dd").args([&input, "iflag=nocache", "count=0", "status=none"]).status().unwrap();
+fn drop_from_page_cache(folder: &Path) {
+    for file in files(folder) {
+        let input = format!("if={}", file.display());
+        Command::new("dd")
+            .args([&input, "iflag=nocache", "count=0", "status=none"])
+            .status()
+            .unwrap();
+    }
 }
 
 /// Linux only.

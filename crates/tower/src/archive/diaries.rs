@@ -1,8 +1,7 @@
 //! Wallets' diaries. Their pages have quotas of their own, so none can cost a record its place.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::diary::{DiaryPage, Excerpt, PageId, PageSet, Wanted};
+use tallyfern_wire::diary::{DiaryName, DiaryPage, Excerpt, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, codec};
@@ -19,6 +18,17 @@ const PAGE_OVERHEAD_BYTES: u64 = 96;
 const MAX_RUNS: usize = 256;
 /// With each new page. Those that may go are not served meanwhile.
 const MAX_DELETED_PAGES: usize = 4096;
+/// A wake's pages come within seconds, and so does each mate's listing of them.
+pub(super) const CACHED_DIARIES: usize = 4096;
+
+/// What is known of a page's writer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The diary's key has marked it for this tower.
+    Writer,
+    /// Only its signature can tell.
+    Unknown,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Diary {
@@ -40,24 +50,31 @@ fn bytes_of(page: &DiaryPage) -> u64 {
 }
 
 impl<S: Store> Archive<S> {
-    pub fn diary(&self, key: &VerifyKey) -> Result<Option<Diary>> {
+    pub fn diary(&self, key: &DiaryName) -> Result<Option<Diary>> {
+        if let Some(diary) = self.diaries.get(key) {
+            return Ok(Some(diary.clone()));
+        }
         Ok(self.staged.get(&keys::diary(key))?.map(|row| codec::decode(&row)).transpose()?)
     }
 
     pub fn diaries_after(
         &self,
-        key: Option<VerifyKey>,
-    ) -> impl Iterator<Item = Result<(VerifyKey, Diary)>> {
+        key: Option<DiaryName>,
+    ) -> impl Iterator<Item = Result<(DiaryName, Diary)>> {
         self.staged.range(keys::diaries_after(key)).map(|entry| {
             let (key, row) = entry?;
-            Ok((VerifyKey(keys::field(&key, 1)?), codec::decode(&row)?))
+            Ok((DiaryName(keys::field(&key, 1)?), codec::decode(&row)?))
         })
     }
 
     /// For pages that cost their sender nothing. Half of each quota is kept from them.
     pub fn has_spare_room_for_pages(&self, relay: RelayId) -> bool {
         self.diary_bytes_of(relay) < self.diary_quota_of_a_relay() / 2
-            && self.totals.all_diary_bytes() < self.quotas.disk_bytes / QUOTA_PART / 2
+            && self.totals.all_diary_bytes() < self.diary_quota() / 2
+    }
+
+    pub(super) fn diary_quota(&self) -> u64 {
+        self.quotas.disk_bytes / QUOTA_PART
     }
 
     fn diary_quota_of_a_relay(&self) -> u64 {
@@ -68,7 +85,7 @@ impl<S: Store> Archive<S> {
         self.totals.diary_bytes.get(&relay).copied().unwrap_or(0)
     }
 
-    fn diary_page(&self, key: &VerifyKey, id: PageId) -> Result<Option<DiaryPage>> {
+    fn diary_page(&self, key: &DiaryName, id: PageId) -> Result<Option<DiaryPage>> {
         let row = self.staged.get(&keys::diary_page(key, id))?;
         Ok(row.map(|row| codec::decode(&row)).transpose()?)
     }
@@ -76,7 +93,7 @@ impl<S: Store> Archive<S> {
     /// Reads pages until `budget_bytes` is used up.
     pub fn excerpt(
         &self,
-        (key, diary): (&VerifyKey, &Diary),
+        (key, diary): (&DiaryName, &Diary),
         Wanted { from, held }: &Wanted,
         budget_bytes: &mut u64,
     ) -> Result<Excerpt> {
@@ -98,8 +115,8 @@ impl<S: Store> Archive<S> {
     pub fn file_page(
         &mut self,
         directory: &Directory,
-        (key, ticket): (&VerifyKey, &Ticket),
-        page: &DiaryPage,
+        (key, ticket): (&DiaryName, &Ticket),
+        (page, origin): (&DiaryPage, Origin),
     ) -> Result<Filed> {
         let old = self.diary(key)?;
         if old.as_ref().is_some_and(|it| it.contents.pages.contains(page.id)) {
@@ -109,7 +126,9 @@ impl<S: Store> Archive<S> {
         let (contents, bytes) = (Contents::default(), DIARY_OVERHEAD_BYTES);
         let mut new = old.clone().unwrap_or(Diary { ticket: *ticket, contents, bytes });
         let moves = ticket.relay != new.ticket.relay && Some(page.id) > new.contents.pages.last();
-        if !page.is_of(key) || ((moves || old.is_none()) && !ticket.is_valid(directory)) {
+        let is_genuine =
+            if origin == Origin::Writer { page.is_well_formed() } else { page.is_of(key) };
+        if !is_genuine || ((moves || old.is_none()) && !ticket.is_valid(directory)) {
             return Ok(Filed::Refused);
         }
         if page.id < new.contents.keep_from {
@@ -134,6 +153,7 @@ impl<S: Store> Archive<S> {
         let used = &mut self.totals.diary_bytes;
         old.inspect(|old| *used.entry(old.ticket.relay).or_default() -= old.bytes);
         *used.entry(new.ticket.relay).or_default() += new.bytes;
+        self.diaries.insert(*key, new);
         self.grown_diaries.push(*key);
         Ok(Filed::Stored)
     }
@@ -146,7 +166,7 @@ impl<S: Store> Archive<S> {
         let uses = [
             (had, had, self.quotas.ticket_bytes),
             (of_relay, relay_had, self.diary_quota_of_a_relay()),
-            (self.totals.all_diary_bytes(), had, self.quotas.disk_bytes / QUOTA_PART),
+            (self.totals.all_diary_bytes(), had, self.diary_quota()),
         ];
         let fits = |(used, had, quota): (u64, u64, u64)| {
             new.bytes <= had || used - had + new.bytes <= quota

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tallyfern_wire::crypto::{DhPublic, VerifyKey};
-use tallyfern_wire::diary::PageId;
+use tallyfern_wire::diary::{DiaryName, PageId};
 use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId};
 
@@ -154,15 +154,15 @@ pub(super) fn record_state(key: &[u8]) -> Result<StateNumber> {
     Ok(u64::from_be_bytes(field(key, 4)?) % STATE_LIMIT)
 }
 
-pub(super) fn diary(key: &VerifyKey) -> Vec<u8> {
+pub(super) fn diary(key: &DiaryName) -> Vec<u8> {
     [&[DIARY][..], &key.0].concat()
 }
 
-pub(super) fn diaries_after(key: Option<VerifyKey>) -> Range<Vec<u8>> {
+pub(super) fn diaries_after(key: Option<DiaryName>) -> Range<Vec<u8>> {
     key.map_or(vec![DIARY], |key| [diary(&key), vec![0]].concat())..end_of(&[DIARY])
 }
 
-pub(super) fn diary_page(key: &VerifyKey, PageId { volume, number }: PageId) -> Vec<u8> {
+pub(super) fn diary_page(key: &DiaryName, PageId { volume, number }: PageId) -> Vec<u8> {
     let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
     [&[BULK_PREFIX][..], &DIARY_PAGES, &key.0[..16], &volume, &number].concat()
 }

@@ -4,6 +4,7 @@ mod closings;
 mod copies;
 mod diaries;
 mod editions;
+mod growth;
 mod keyless;
 pub(crate) mod keys;
 mod overflow;
@@ -18,6 +19,9 @@ use std::sync::Arc;
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
 pub use diaries::Contents;
+pub(crate) use diaries::Origin;
+use diaries::{CACHED_DIARIES, Diary};
+use growth::Growth;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
 use quick_cache::unsync::Cache;
@@ -28,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::diary::DiaryName;
 use tallyfern_wire::{Height, RelayId, Tag, TowerId, codec, upgrade};
 
 use crate::store::{Result, Staged, Store, Writes};
@@ -82,6 +86,8 @@ pub(crate) struct Totals {
     /// It takes no further claim record from a mate, so its heirs can have all for good.
     #[serde(with = "upgrade::added")]
     pub is_sealed: bool,
+    #[serde(with = "upgrade::added")]
+    growth: Growth,
 }
 
 impl Totals {
@@ -114,13 +120,14 @@ pub(crate) struct Archive<S> {
     quotas: Quotas,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
+    diaries: Cache<DiaryName, Diary>,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk, and the seal.
     pub keys_mark: u64,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
     /// Likewise.
-    pub grown_diaries: Vec<VerifyKey>,
+    pub grown_diaries: Vec<DiaryName>,
     /// Earlier stores, until all that can be read of them is in this one.
     pub damaged: Vec<Arc<Self>>,
 }
@@ -143,6 +150,7 @@ impl<S: Store> Archive<S> {
                 was_refilled: false,
                 records_since: Height::MAX,
                 is_sealed: false,
+                growth: Growth::default(),
             },
         };
         keys::check_shelf_id(totals.next_shelf_id)?;
@@ -153,6 +161,7 @@ impl<S: Store> Archive<S> {
             quotas,
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
+            diaries: Cache::new(CACHED_DIARIES),
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),
@@ -216,6 +225,11 @@ impl<S: Store> Archive<S> {
 
     pub fn is_congested(&self) -> bool {
         self.disk != DiskState::Failed && self.staged.is_congested()
+    }
+
+    /// Whether work that nobody waits for should leave the disk to uploads.
+    pub fn is_behind(&self) -> bool {
+        self.is_congested() || self.staged.is_behind()
     }
 
     fn stage_totals(&mut self) {

@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
-use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
+use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tallyfern_wire::diary::{
-    DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, pair_key, reading_digest,
+    DiaryName, DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, pair_key,
+    reading_digest,
 };
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Subject};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket};
 
-use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed};
+use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed, Origin};
 use crate::store::{Result, Store};
 
 pub(crate) struct DiaryDesk {
@@ -21,7 +23,7 @@ pub(crate) struct DiaryDesk {
     link_key: DhKey,
     /// Its heirs may have finished copying.
     is_retiring: bool,
-    pair_keys: Cache<(VerifyKey, DhPublic), PairKey>,
+    pair_keys: Cache<DiaryName, PairKey>,
     /// Pages on their way to the disk, each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
     answers: Vec<(ConnectionId, FromTower)>,
@@ -52,9 +54,11 @@ impl DiaryDesk {
         match *request {
             DiaryRequest::Write { request, ticket, is_earned, ref upload } => {
                 // A relay passes on any key that its phone names.
-                let Some(pair_key) = self.pair_key(upload) else { return Ok(true) };
+                let Some(pair_key) = self.pair_key(&upload.diary) else { return Ok(true) };
                 let reply = Reply { connection, request, pair_key, subject: upload.page.subject() };
-                match self.file(archive, (&ticket, is_relay && is_earned), upload)? {
+                let is_marked = upload.is_marked_for(&pair_key, &reply.subject);
+                let origin = if is_marked { Origin::Writer } else { Origin::Unknown };
+                match self.file(archive, (&ticket, is_relay && is_earned), upload, origin)? {
                     Filed::Full => self.answer(archive, &reply, Finding::Full),
                     Filed::Refused => self.answer(archive, &reply, Finding::Denied),
                     // A repeat waits too, as its first copy may not be durable yet.
@@ -84,6 +88,7 @@ impl DiaryDesk {
         archive: &mut Archive<S>,
         (ticket, is_earned): (&Ticket, bool),
         PageUpload { diary, page, .. }: &PageUpload,
+        origin: Origin,
     ) -> Result<Filed> {
         if !is_earned && !ticket.is_valid(&self.directory) {
             return Ok(Filed::Refused);
@@ -91,12 +96,13 @@ impl DiaryDesk {
         if self.is_retiring || !(is_earned || archive.has_spare_room_for_pages(ticket.relay)) {
             return Ok(Filed::Full);
         }
-        archive.file_page(&self.directory, (diary, ticket), page)
+        archive.file_page(&self.directory, (diary, ticket), (page, origin))
     }
 
-    fn pair_key(&mut self, PageUpload { diary, writer, .. }: &PageUpload) -> Option<PairKey> {
-        let agree = || pair_key(&self.link_key, writer, diary).ok_or(());
-        self.pair_keys.get_or_insert_with(&(*diary, *writer), agree).ok()?.copied()
+    fn pair_key(&mut self, diary: &DiaryName) -> Option<PairKey> {
+        let agree =
+            || writers_key(diary).and_then(|it| pair_key(&self.link_key, &it, diary)).ok_or(());
+        self.pair_keys.get_or_insert_with(diary, agree).ok()?.copied()
     }
 
     /// Answers the pages whose wait is over.
@@ -126,4 +132,9 @@ impl DiaryDesk {
     pub fn take_excerpts(&mut self) -> Vec<(ConnectionId, Excerpt)> {
         std::mem::take(&mut self.excerpts)
     }
+}
+
+/// `None` if the name is off the curve.
+fn writers_key(diary: &DiaryName) -> Option<DhPublic> {
+    Some(DhPublic(CompressedEdwardsY(diary.0).decompress()?.to_montgomery().to_bytes()))
 }

@@ -40,7 +40,7 @@ struct Chores {
 }
 
 /// Does the chores at each pulse, until its sender is dropped. It tells `mended` when a store that
-/// has failed is worth giving up for a reopening.
+/// has failed is worth giving up for a reopening, and `spare` how many bytes the disk has for records.
 pub(super) async fn run(
     store: DiskStore,
     data_dir: PathBuf,
@@ -48,6 +48,7 @@ pub(super) async fn run(
     mut pulses: watch::Receiver<Pulse>,
     mended: mpsc::Sender<()>,
     reports: Reports,
+    spare: watch::Sender<u64>,
 ) {
     let mut chores = Chores {
         released_at_table_bytes: store.table_bytes(),
@@ -92,6 +93,7 @@ pub(super) async fn run(
                 continue;
             }
         };
+        spare.send_replace(spare_bytes);
         let low = spare_bytes == 0;
         if std::mem::replace(&mut was_low, low) != low {
             tracing::warn!(refusing_records = low, "the disk's room for writes has changed");
@@ -103,7 +105,7 @@ pub(super) async fn run(
         }
 
         // It writes the live records anew before it frees the old tables.
-        let fits = latest.bytes < spare_bytes + RESERVED_BYTES / 2;
+        let fits = latest.bytes + latest.diary_bytes < spare_bytes + RESERVED_BYTES / 2;
         let is_new = compacted_at_bytes != Some(latest.bytes);
         let is_due = (is_new || busy_at.elapsed() >= retry_after) && Instant::now() >= rest_until;
         if !compaction.is_empty() {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tallyfern_wire::GroupId;
-use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::diary::{self, Excerpt, MAX_READ_BYTES, MIN_PAGE_BYTES, PageId, Wanted};
+use tallyfern_wire::diary::{
+    self, DiaryName, Excerpt, MAX_READ_BYTES, MIN_PAGE_BYTES, PageId, Wanted,
+};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 
 use super::{FromMate, MAX_SHELVES, ToMate};
-use crate::archive::{Archive, CACHED_CHANNELS, Contents, Filed};
+use crate::archive::{Archive, CACHED_CHANNELS, Contents, Filed, Origin};
 use crate::store::{Result, Store};
 
 /// More than an honest mate's answer has. Each takes a signature to check.
@@ -18,10 +19,10 @@ const MAX_PAGES: usize = MAX_READ_BYTES as usize / MIN_PAGE_BYTES;
 /// Lists every diary once, and from then on those that grow.
 pub(super) struct DiarySupplier {
     /// The last that has been listed, while a pass over all of them goes on.
-    sweep: Option<Option<VerifyKey>>,
-    grown: BTreeSet<VerifyKey>,
+    sweep: Option<Option<DiaryName>>,
+    grown: BTreeSet<DiaryName>,
     /// In the order of their growth, so that no diaries can hide the others.
-    queue: VecDeque<VerifyKey>,
+    queue: VecDeque<DiaryName>,
 }
 
 impl DiarySupplier {
@@ -29,7 +30,7 @@ impl DiarySupplier {
         Self { sweep: Some(None), grown: BTreeSet::new(), queue: VecDeque::new() }
     }
 
-    pub fn note_growth(&mut self, key: VerifyKey) {
+    pub fn note_growth(&mut self, key: DiaryName) {
         self.queue.extend(self.grown.insert(key).then_some(key));
         if self.grown.len() > CACHED_CHANNELS {
             *self = Self::new();
@@ -59,7 +60,7 @@ impl DiarySupplier {
 
 pub(super) fn copy<S: Store>(
     archive: &Archive<S>,
-    wants: &[(VerifyKey, Wanted)],
+    wants: &[(DiaryName, Wanted)],
 ) -> Result<FromMate> {
     let (mut copies, mut budget_bytes) = (Vec::new(), MAX_READ_BYTES.into());
     for (key, wanted) in wants.iter().take(MAX_SHELVES) {
@@ -76,7 +77,7 @@ pub(super) fn copy<S: Store>(
 
 /// The diaries of which a mate has pages that this tower lacks.
 #[derive(Default)]
-pub(super) struct DiaryWants(VecDeque<(VerifyKey, Wanted)>);
+pub(super) struct DiaryWants(VecDeque<(DiaryName, Wanted)>);
 
 impl DiaryWants {
     pub fn is_empty(&self) -> bool {
@@ -93,7 +94,7 @@ impl DiaryWants {
         &mut self,
         archive: &Archive<S>,
         (directory, heir): (&Directory, Option<GroupId>),
-        listed: Vec<(VerifyKey, Contents)>,
+        listed: Vec<(DiaryName, Contents)>,
     ) -> Result<()> {
         self.0.clear();
         for (key, theirs) in listed.into_iter().take(MAX_SHELVES) {
@@ -125,7 +126,12 @@ impl DiaryWants {
             let Some((ticket, Excerpt { pages, next })) = copies else { continue };
             let mut worst = Filed::Needless;
             for page in &pages {
+                let page = (page, Origin::Unknown);
                 worst = worst.max(archive.file_page(directory, (&key, &ticket), page)?);
+                // A phone can sign its own pages badly, and each of them would be checked again and again.
+                if worst == Filed::Refused && !page.0.is_of(&key) {
+                    break;
+                }
             }
             had_room &= worst != Filed::Full;
             // Only genuine pages move it on, so no mate can keep it fetching.
@@ -140,6 +146,6 @@ impl DiaryWants {
     }
 }
 
-fn own_contents<S: Store>(archive: &Archive<S>, key: &VerifyKey) -> Result<Contents> {
+fn own_contents<S: Store>(archive: &Archive<S>, key: &DiaryName) -> Result<Contents> {
     Ok(archive.diary(key)?.map(|it| it.contents).unwrap_or_default())
 }

@@ -17,8 +17,7 @@ pub(crate) use parting::Parting;
 pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
-use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::diary::{Excerpt, Wanted};
+use tallyfern_wire::diary::{DiaryName, Excerpt, Wanted};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, StateNumber};
 
@@ -36,7 +35,7 @@ pub enum ToMate {
     Fetch(Vec<(ShelfName, StateNumber)>),
     /// `List`, from the first shelf again.
     ListAgain,
-    FetchDiaries(Vec<(VerifyKey, Wanted)>),
+    FetchDiaries(Vec<(DiaryName, Wanted)>),
     Offer(Vec<Offer>),
     /// From a retiring tower, which will need no further key. It has no answer.
     NoMoreOffers,
@@ -53,7 +52,7 @@ pub enum FromMate {
     /// For the first shelves of a fetch, in order. `None` for one that has gone.
     Copies(Vec<Option<(Summary, Copies)>>),
     /// Answers every other `List`, while there are diaries to list.
-    Diaries(Vec<(VerifyKey, Contents)>),
+    Diaries(Vec<(DiaryName, Contents)>),
     /// For the first diaries of a fetch, in order.
     DiaryCopies(Vec<Option<(Ticket, Excerpt)>>),
     /// One for each offer.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::diary::DiaryName;
 use tallyfern_wire::{Height, StateNumber, TowerId};
 
 use super::diaries::{self, DiarySupplier};
@@ -74,7 +74,7 @@ impl Supplier {
         }
     }
 
-    pub fn note_diary_growth(&mut self, key: VerifyKey) {
+    pub fn note_diary_growth(&mut self, key: DiaryName) {
         self.diaries.note_growth(key);
     }
 
@@ -173,6 +173,7 @@ fn copy<S: Store>(
 
 #[cfg(test)]
 mod tests {
+    use tallyfern_wire::crypto::VerifyKey;
     use tallyfern_wire::{RelayId, Tag};
 
     use super::*;

@@ -25,7 +25,7 @@ const KEYSPACES: [&str; 2] = ["penalties", "index"];
 
 const UNSAVED_BYTES: usize = 24 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
-/// Their product is the size of the first level, all of which each compaction rewrites.
+/// Their product is the least size of the first level, all of which each compaction rewrites.
 const TABLE_BYTES: u64 = 8 << 20;
 const SAVES_TO_COMPACT: u8 = 10;
 /// Less dead space than this is not worth a rewrite.
@@ -173,6 +173,10 @@ impl Store for DiskStore {
             let (key, value) = entry?;
             Ok((key.to_vec(), value.to_vec()))
         }))
+    }
+
+    fn is_behind(&self) -> bool {
+        self.opened().is_ok_and(LoggedStore::is_behind)
     }
 
     fn write(&self, writes: &Writes) -> Result<()> {

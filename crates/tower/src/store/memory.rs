@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::{Entries, Result, Store, Writes};
@@ -10,12 +11,20 @@ type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Clones share their contents, as handles to one disk do.
 #[derive(Clone, Default)]
-pub struct MemoryStore(Arc<Mutex<Map>>);
+pub struct MemoryStore {
+    map: Arc<Mutex<Map>>,
+    is_behind: Arc<AtomicBool>,
+}
 
 impl MemoryStore {
     /// A copy that later writes do not change.
     pub fn backup(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.contents())))
+        Self { map: Arc::new(Mutex::new(self.contents())), ..Self::default() }
+    }
+
+    /// Plays a store whose compactions lag.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.is_behind.store(is_behind, Relaxed);
     }
 
     pub fn contents(&self) -> Map {
@@ -23,7 +32,7 @@ impl MemoryStore {
     }
 
     fn map(&self) -> MutexGuard<'_, Map> {
-        self.0.lock().expect("no holder panics")
+        self.map.lock().expect("no holder panics")
     }
 }
 
@@ -39,6 +48,10 @@ impl Store for MemoryStore {
             keys.start = [key, &[0][..]].concat();
             Some(Ok((key.clone(), value.clone())))
         }))
+    }
+
+    fn is_behind(&self) -> bool {
+        self.is_behind.load(Relaxed)
     }
 
     fn write(&self, writes: &Writes) -> Result<()> {

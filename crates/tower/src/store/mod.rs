@@ -63,6 +63,10 @@ pub trait Store: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
     /// In order. Both ends begin with the same byte.
     fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_>;
+    /// Whether more than a trickle of writes would soon have to wait for the store's own work.
+    fn is_behind(&self) -> bool {
+        false
+    }
     /// Durable when it returns. One call at a time.
     fn write(&self, writes: &Writes) -> Result<()>;
 }

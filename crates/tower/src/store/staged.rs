@@ -55,6 +55,10 @@ impl<S: Store> Staged<S> {
         self.open_bytes > CONGESTED_BYTES
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.store.is_behind()
+    }
+
     pub fn is_large(&self) -> bool {
         self.open_bytes >= LARGE_BYTES
     }

@@ -2,12 +2,12 @@
 
 use tallyfern_net::{ConnectionId, Event};
 use tallyfern_tower::{FromMate, Input, MemoryStore, Output, Quotas};
-use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::diary::{
-    DiaryPage, DiaryRequest, Excerpt, MAX_READ_BYTES, MIN_PAGE_BYTES, PageId, PageSet, PageUpload,
-    Wanted, pair_key, reading_digest,
+    DiaryKey, DiaryPage, DiaryRequest, Excerpt, MAX_READ_BYTES, MIN_PAGE_BYTES, PageId, PageMark,
+    PageSet, PageUpload, Wanted, pair_key, reading_digest,
 };
 use tallyfern_wire::envelope::Finding::{self, Denied, Full, Good};
+use tallyfern_wire::envelope::PairKey;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
 use tallyfern_wire::{GroupId, RelayId, Tag, codec};
@@ -17,8 +17,8 @@ use crate::support::network::seed;
 
 const READER: ConnectionId = ConnectionId(50);
 
-fn key(wallet: usize) -> SignKey {
-    seed("diary", wallet).identity_key()
+fn key(wallet: usize) -> DiaryKey {
+    DiaryKey::new(seed("diary", wallet))
 }
 
 fn id(number: u32) -> PageId {
@@ -46,15 +46,28 @@ fn offer(
     (wallet, ticket): (usize, Ticket),
     page: DiaryPage,
 ) -> Option<Finding> {
-    let (diary, writer, subject) =
-        (key(wallet).public(), seed("diary", wallet).link_key(), page.subject());
-    let (request, upload) =
-        (RequestId { session: 0, number: 0 }, PageUpload { diary, writer: writer.public(), page });
+    let mark = PageMark::new(&pair(wallet, tower), &page.subject());
+    offer_marked(rig, tower, (wallet, ticket), page, vec![mark])
+}
+
+fn pair(wallet: usize, tower: usize) -> PairKey {
+    let (key, tower) = (key(wallet), seed("tower", tower).link_key().public());
+    pair_key(key.link(), &tower, &key.name()).unwrap()
+}
+
+fn offer_marked(
+    rig: &mut Rig,
+    tower: usize,
+    (wallet, ticket): (usize, Ticket),
+    page: DiaryPage,
+    marks: Vec<PageMark>,
+) -> Option<Finding> {
+    let (request, subject) = (RequestId { session: 0, number: 0 }, page.subject());
+    let upload = PageUpload { diary: key(wallet).name(), page, marks };
     tell(rig, tower, RELAY, DiaryRequest::Write { request, ticket, is_earned: true, upload });
     rig.settle();
     let attestation = rig.nodes[tower].answers.pop()?.attestation;
-    let pair = pair_key(&writer, &seed("tower", tower).link_key().public(), &diary).unwrap();
-    assert!(pair.verifies(&subject, &attestation));
+    assert!(pair(wallet, tower).verifies(&subject, &attestation));
     Some(attestation.finding)
 }
 
@@ -73,7 +86,7 @@ fn ask(
     rig.settle();
     let proof = key(prover).sign(reading_digest(&seed("tower", tower).link_key().public()));
     let read =
-        DiaryRequest::Read { diary: key(wallet).public(), proof, wanted, most_bytes: u32::MAX };
+        DiaryRequest::Read { diary: key(wallet).name(), proof, wanted, most_bytes: u32::MAX };
     tell(rig, tower, READER, read);
     match rig.nodes[tower].tower.as_mut().unwrap().take_outputs_but_write().pop().unwrap() {
         Output::Send(READER, bytes) => Some(codec::decode(&bytes).unwrap()),
@@ -88,7 +101,7 @@ fn read(rig: &mut Rig, tower: usize, wallet: usize) -> Vec<u32> {
     while let Some(first) = from {
         let wanted = Wanted::new(first, &PageSet::default());
         let Excerpt { pages, next } = ask(rig, tower, [wallet; 2], wanted).unwrap();
-        assert!(pages.iter().all(|page| page.is_of(&key(wallet).public())));
+        assert!(pages.iter().all(|page| page.is_of(&key(wallet).name())));
         assert!(pages.len() * MIN_PAGE_BYTES <= MAX_READ_BYTES as usize);
         numbers.extend(pages.iter().map(|page| page.id.number));
         from = next;
@@ -122,12 +135,18 @@ fn a_page_is_acknowledged_only_from_the_disk_and_outlives_every_channel() {
 #[test]
 fn only_its_own_key_writes_or_reads_a_diary_and_no_page_replaces_another() {
     let mut rig = Rig::new(1);
-    let forged = Ticket::new(RelayId(0), &key(0), Tag([3; 16]), ticket(0).uploader);
+    let forged =
+        Ticket::new(RelayId(0), &seed("diary", 0).identity_key(), Tag([3; 16]), ticket(0).uploader);
     assert_eq!(offer(&mut rig, 0, (0, forged), page(0, 0, 0)), Some(Denied));
     (0..3).for_each(|number| assert_eq!(write(&mut rig, 0, 0, page(0, number, 0)), Good));
     assert_eq!(write(&mut rig, 0, 0, page(0, 2, 0)), Good);
     assert_eq!(write(&mut rig, 0, 0, page(0, 2, 2)), Denied);
-    assert_eq!(write(&mut rig, 0, 0, page(1, 3, 3)), Denied);
+    // A forger has its own mark, one from a colluding tower, and one from a genuine page.
+    let (forgery, genuine) = (page(1, 3, 3), page(0, 2, 0));
+    let marks = [(pair(1, 0), &forgery), (pair(0, 1), &forgery), (pair(0, 0), &genuine)];
+    let marks = marks.map(|(pair, page)| PageMark::new(&pair, &page.subject())).to_vec();
+    assert_eq!(offer_marked(&mut rig, 0, (0, ticket(0)), forgery, marks), Some(Denied));
+    assert_eq!(offer_marked(&mut rig, 0, (1, ticket(0)), page(1, 0, 0), Vec::new()), Some(Good));
     let mut held = PageSet::default();
     held.insert(id(1));
     assert_eq!(ask(&mut rig, 0, [0, 1], Wanted::new(id(0), &held)), None);
@@ -204,8 +223,8 @@ fn full_diaries_refuse_no_record_and_can_shrink_or_move_to_another_relay() {
 fn wallets_with_no_funded_channel_leave_half_of_the_room_to_the_others() {
     let mut rig = Rig::with_quotas(1, Quotas { relay_bytes: 4 << 20, ..Quotas::UNLIMITED });
     let is_refused = |wallet: &usize| {
-        let (diary, writer) = (key(*wallet).public(), seed("diary", *wallet).link_key().public());
-        let upload = PageUpload { diary, writer, page: page(*wallet, 0, 0) };
+        let (diary, page) = (key(*wallet).name(), page(*wallet, 0, 0));
+        let upload = PageUpload { diary, page, marks: Vec::new() };
         let request = RequestId { session: 0, number: 0 };
         let write = DiaryRequest::Write { request, ticket: ticket(0), is_earned: false, upload };
         tell(&mut rig, 0, RELAY, write);

@@ -46,6 +46,38 @@ fn an_empty_or_old_disk_refills_and_then_punishes_alone() {
 }
 
 #[test]
+fn a_refill_slows_to_a_trickle_while_the_store_lags_and_uploads_go_on() {
+    let mut rig = Rig::new(2);
+    rig.kill(1);
+    upload(&mut rig, 0, 0, &Vec::from_iter((0..20_000).map(junk)));
+    rig.nodes[1].store.set_behind(true);
+    rig.start(1);
+    rig.mine(3);
+    upload(&mut rig, 1, 1, &[junk(0)]);
+    assert!((2..10_000).contains(&rig.records(1)), "it has {}", rig.records(1));
+    rig.nodes[1].store.set_behind(false);
+    rig.settle();
+    assert_eq!(rig.records(1), 20_001);
+}
+
+#[test]
+fn days_left_follow_new_records_through_a_restart_and_not_a_refill() {
+    let mut rig = Rig::with_quotas(2, Quotas { disk_bytes: 1 << 30, ..Quotas::UNLIMITED });
+    let status = |rig: &Rig, at: usize| rig.nodes[at].tower.as_ref().unwrap().status(rig.now_ms);
+    rig.mine(1);
+    upload(&mut rig, 0, 0, &Vec::from_iter((0..1000).map(junk)));
+    assert_eq!(status(&rig, 0).days_left, None, "it is too early to say");
+    (0..2).for_each(|tower| rig.kill(tower));
+    rig.nodes[1].store = MemoryStore::default();
+    (0..2).for_each(|tower| rig.start(tower));
+    // A twentieth of a day.
+    rig.mine(2160);
+    let used = status(&rig, 0).record_bytes;
+    assert_eq!(status(&rig, 0).days_left, Some(((1 << 30) - used) / (20 * used)));
+    assert_eq!((rig.records(1), status(&rig, 1).days_left), (1000, None));
+}
+
+#[test]
 fn a_mates_copy_of_a_claim_is_not_late_and_is_acted_on() {
     let mut rig = Rig::new(2);
     let channel = rig.open_channel();

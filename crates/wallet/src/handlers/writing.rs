@@ -130,7 +130,8 @@ impl WritingHandler<'_> {
             Errand { page: id, subject, group, route, through, is_notice, until_ms, findings };
         let (now_ms, courier) = (self.context.now_ms(), &mut self.diary_calls.courier);
         let number = courier.add(errand, now_ms);
-        let upload = self.diary_calls.keys(&self.settings.seed).upload(page);
+        let upload =
+            self.diary_calls.keys(&self.settings.seed).upload(page, self.directory.group(group));
         if through.is_some() {
             return self.link.say(&ToRelay::Page {
                 request: number,

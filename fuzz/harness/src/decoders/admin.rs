@@ -118,6 +118,7 @@ fn roles() -> [Role; 3] {
     let chain =
         ChainStatus { height: 7, block_ms: Some(200), mempool_txs: 1, fee_rate: 1, replica: None };
     let tower = TowerStatus {
+        days_left: Some(400),
         id: TowerId(0),
         group: GroupId(0),
         directory_serial: 1,

@@ -2,6 +2,7 @@
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::diary::{DiaryRequest, MAX_PAGE_BYTES, PageUpload};
+use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
@@ -22,7 +23,9 @@ impl CarryingHandler<'_> {
         (number, group): (u32, GroupId),
         upload: PageUpload,
     ) -> Result<(), Violation> {
-        require(upload.page.sealed.len() <= MAX_PAGE_BYTES, "a page does not fit")?;
+        let fits =
+            upload.page.sealed.len() <= MAX_PAGE_BYTES && upload.marks.len() <= MAX_GROUP_TOWERS;
+        require(fits, "a page does not fit")?;
         let directory = self.settings.directory.clone();
         let bytes = upload.page.sealed.len() as u64 + SHELVING_BYTES;
         let is_down = self.towers.is_down(group, &directory, self.context.now_ms);
@@ -49,10 +52,13 @@ impl CarryingHandler<'_> {
             && let Party::Phone { ticket, .. } = record.party
         {
             let (account, allowances) = ((ticket.tag, Cargo::Pages), self.towers.allowances_mut());
-            if record.funding().is_none_or(|funding| funding.is_in_a_block()) {
-                let source =
-                    allowances.take(account, &record.channel, bytes, self.context.now_ms)?;
-                return Some((ticket, source == PaidFrom::Earned));
+            let source = allowances.take(account, &record.channel, bytes, self.context.now_ms);
+            // A signed funding ties up one of the relay's coins, so strangers cannot have many. It earns
+            // the room for its own page, or else their free pages could stop every opening.
+            if source == Some(PaidFrom::Earned)
+                || record.funding().is_none_or(|it| it.is_in_a_block())
+            {
+                return source.map(|source| (ticket, source == PaidFrom::Earned));
             }
             own = Some(ticket);
         }

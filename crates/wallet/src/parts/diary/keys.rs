@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_wire::crypto::{
-    DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, SignKey, Signature, VerifyKey,
+use tallyfern_wire::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
+use tallyfern_wire::diary::{
+    self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId,
+    PageMark, PageUpload,
 };
-use tallyfern_wire::diary::{self, DiaryPage, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId, PageUpload};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::PairKey;
 use tallyfern_wire::{GroupId, codec};
@@ -22,8 +23,7 @@ pub(crate) const FEW_ENTRY_BYTES: usize = MAX_ENTRY_BYTES - (MAX_PAGE_BYTES - MI
 
 pub(crate) struct DiaryKeys {
     sealing: Secret,
-    signer: SignKey,
-    link: Arc<DhKey>,
+    key: DiaryKey,
     /// By the tower's link key, which a later directory may replace.
     pairs: BTreeMap<DhPublic, PairKey>,
 }
@@ -31,16 +31,16 @@ pub(crate) struct DiaryKeys {
 impl DiaryKeys {
     pub fn new(seed: &Secret) -> Self {
         let root = seed.derive("diary", &[]);
-        let (signer, link) = (root.identity_key(), root.link_key().into());
-        Self { sealing: root.derive("pages", &[]), signer, link, pairs: BTreeMap::new() }
+        let key = DiaryKey::new(root.derive("key", &[]));
+        Self { sealing: root.derive("pages", &[]), key, pairs: BTreeMap::new() }
     }
 
-    pub fn name(&self) -> VerifyKey {
-        self.signer.public()
+    pub fn name(&self) -> DiaryName {
+        self.key.name()
     }
 
     pub fn link(&self) -> Arc<DhKey> {
-        self.link.clone()
+        self.key.link().clone()
     }
 
     pub fn group_order(&self, directory: &Directory) -> Vec<GroupId> {
@@ -52,18 +52,25 @@ impl DiaryKeys {
         if !self.pairs.contains_key(&tower.link_key) {
             self.pairs.insert(
                 tower.link_key,
-                diary::pair_key(&self.link, &tower.link_key, &self.name())?,
+                diary::pair_key(self.key.link(), &tower.link_key, &self.name())?,
             );
         }
         self.pairs.get(&tower.link_key).copied()
     }
 
-    pub fn reading_proof(&self, tower: &TowerEntry) -> Signature {
-        self.signer.sign(diary::reading_digest(&tower.link_key))
+    pub fn reading_proof(&self, tower: &TowerEntry) -> DiarySignature {
+        self.key.sign(diary::reading_digest(&tower.link_key))
     }
 
-    pub fn upload(&self, page: DiaryPage) -> PageUpload {
-        PageUpload { diary: self.name(), writer: self.link.public(), page }
+    pub fn upload<'a>(
+        &mut self,
+        page: DiaryPage,
+        towers: impl Iterator<Item = &'a TowerEntry>,
+    ) -> PageUpload {
+        let subject = page.subject();
+        let pairs = towers.filter_map(|tower| self.pair(tower));
+        let marks = pairs.map(|pair| PageMark::new(&pair, &subject)).collect();
+        PageUpload { diary: self.name(), page, marks }
     }
 
     /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
@@ -72,7 +79,7 @@ impl DiaryKeys {
         let bytes = (plain.len() + SEALING_BYTES).next_power_of_two().max(MIN_PAGE_BYTES);
         plain.resize(bytes - SEALING_BYTES, 0);
         let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
-        DiaryPage::new(&self.signer, id, keep_from, sealed)
+        DiaryPage::new(&self.key, id, keep_from, sealed)
     }
 
     /// `None` unless these words wrote it. One that only a later release can read has no entries.
