@@ -69,7 +69,6 @@ fn writes_that_outrun_the_compactions_wait_and_go_on() {
 fn a_store_of_many_times_its_first_size_has_no_more_tables() {
     let folder = folder_in_memory();
     let (store, mut random) = (open(folder.path(), 2048), ChaCha8Rng::seed_from_u64(0));
-    store.save_at(NEVER);
     for _ in 0..40 {
         let mut batch = Batch::default();
         for _ in 0..500 {

@@ -23,7 +23,9 @@ const STAMP_PREFIX: u8 = b'#';
 
 const KEYSPACES: [&str; 2] = ["penalties", "index"];
 
-const UNSAVED_BYTES: usize = 24 << 20;
+/// Small saves spare memory. A large store has large levels, and would rewrite them too often.
+const UNSAVED_BYTES: (u64, u64) = (6 << 20, 24 << 20);
+const STORED_PER_UNSAVED_BYTE: u64 = 128;
 const CACHE_BYTES: u64 = 32 << 20;
 /// Their product is the least size of the first level, all of which each compaction rewrites.
 const TABLE_BYTES: u64 = 8 << 20;
@@ -40,7 +42,7 @@ pub(crate) enum DiskStore {
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self> {
-        let store = LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES)?;
+        let store = LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES.1 as usize)?;
         if !store.takes_writes() {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
@@ -180,6 +182,9 @@ impl Store for DiskStore {
     }
 
     fn write(&self, writes: &Writes) -> Result<()> {
+        let unsaved_bytes = self.table_bytes() / STORED_PER_UNSAVED_BYTE;
+        self.opened()?
+            .save_early_at(unsaved_bytes.clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1) as usize);
         let mut batch = Batch::default();
         writes.iter().for_each(|(key, change)| batch.push((key, change.as_deref())));
         Ok(self.opened()?.write(&batch, true)?)
