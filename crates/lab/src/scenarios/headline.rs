@@ -1,4 +1,5 @@
-//! The run that counts: 2 million phones, a storm, and a machine that fails at its peak.
+//! The run that counts: 2 million phones, a storm, and a machine that fails at its peak. And the
+//! same storm at two of the hundred relays that would serve a whole country.
 
 use std::collections::HashSet;
 
@@ -27,6 +28,13 @@ const FAILOVER_MS: Millis = 10_000;
 const SCRIPT_LAG_MS: u32 = 100;
 const SET_UP_S: u32 = 600;
 const REPLICA_MB: u32 = 300;
+
+/// A fiftieth of 40 million phones, beside the headline's 2 million.
+const LARGE_SCALE: f64 = 0.4;
+/// Twenty times the headline's phones make four times its payments.
+const LARGE_LOAD: f64 = 0.2;
+const LARGE_FAILOVER_MS: u32 = 3000;
+const LARGE_REPLICA_MB: u32 = 1000;
 
 fn traffic(options: &Options) -> generate::Options {
     let (size, load) = (options.scale, options.load.unwrap_or(1.0));
@@ -61,16 +69,36 @@ fn traffic(options: &Options) -> generate::Options {
 }
 
 pub(super) fn headline(options: &Options) -> anyhow::Result<Scenario> {
-    let traffic = traffic(options);
+    scenario(traffic(options), None, REPLICA_MB)
+}
+
+pub(super) fn large_relays(options: &Options) -> anyhow::Result<Scenario> {
+    let (scale, load) = (LARGE_SCALE * options.scale, LARGE_LOAD * options.load.unwrap_or(1.0));
+    let traffic = traffic(&Options { scale, load: Some(load), ..*options });
+    let traffic = generate::Options { relays: 2, towers: 6, ..traffic };
+    scenario(traffic, Some(LARGE_FAILOVER_MS), LARGE_REPLICA_MB)
+}
+
+/// With no `failover_ms`, the failed machine's phones are measured against the run's p99.
+fn scenario(
+    traffic: generate::Options,
+    failover_ms: Option<u32>,
+    replica_mb: u32,
+) -> anyhow::Result<Scenario> {
     let script = Script::Generated(Box::new(traffic.clone()));
     Scenario::new(script, move |evidence| {
         let lag_ms = evidence.report.measured.script_lag_ms.p99;
-        let figures = waits(evidence, &traffic).into_iter().chain(costs(evidence, &traffic));
+        let figures = waits(evidence, &traffic, failover_ms).into_iter();
+        let figures = figures.chain(costs(evidence, &traffic, replica_mb));
         Ok(figures.map(|figure| figure.with_lag(lag_ms)).collect())
     })
 }
 
-fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
+fn waits(
+    evidence: &Evidence,
+    traffic: &generate::Options,
+    failover_ms: Option<u32>,
+) -> Vec<Figure> {
     let (report, record) = (evidence.report, &evidence.record);
     let storm_t = Millis::from(STORM_AT_S) * 1000;
     let peak = storm_t..storm_t + Millis::from(traffic.storm_s) * 100;
@@ -91,8 +119,9 @@ fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
         figures.extend([
             Figure::count("replicas killed", killed).at_least(traffic.relays.div_ceil(10)),
             Figure::new("the failed machine's phones: wake-to-paid p99, ms", failed.p99()),
-            Figure::new("the failed machine's phones: the longest, ms", failed.longest())
-                .at_most(report.wake_to_paid_ms.p99 + FAILURE_COST_MS),
+            Figure::new("the failed machine's phones: the longest, ms", failed.longest()).at_most(
+                failover_ms.map_or(report.wake_to_paid_ms.p99 + FAILURE_COST_MS, f64::from),
+            ),
         ]);
     }
     let racing = || record.payments.iter().filter(|payment| payment.expires_at.is_some());
@@ -124,7 +153,7 @@ fn failed_machines_waits(evidence: &Evidence) -> Option<Waits> {
     }))
 }
 
-fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
+fn costs(evidence: &Evidence, traffic: &generate::Options, replica_mb: u32) -> Vec<Figure> {
     let (report, measured) = (evidence.report, &evidence.report.measured);
     let extra = |key: &str| measured.extra.get(key)?.as_f64();
     let mut figures = vec![
@@ -149,7 +178,7 @@ fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
                 "kB to the device for a delivered payment",
                 each.and_then(|it| it.device_kb),
             ),
-            Figure::new("memory of the largest replica, MB", largest_mb).at_most(REPLICA_MB),
+            Figure::new("memory of the largest replica, MB", largest_mb).at_most(replica_mb),
         ]);
     }
     figures

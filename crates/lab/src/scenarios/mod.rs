@@ -46,6 +46,8 @@ const VERSION: u8 = 1;
 pub enum Name {
     /// 2 million phones pay 3,000 times a second, in a storm, while a machine fails.
     Headline,
+    /// The same storm at two relays of 400,000 phones and a million held payments each.
+    LargeRelays,
     /// 60,000 phones on links that lose packets, block UDP or are far away.
     Lossy,
     /// Two relays are offered 4,000 payments a second: server CPU for each.
@@ -208,11 +210,12 @@ impl Options {
             || self.sites != generate::SiteOptions::default()
             || self.link != generate::LinkOptions::default();
         ensure!(
-            !is_tuned || self.name == Name::Headline,
-            "only `headline` takes --load, --seconds, --tower-history, --no-kill and the options of sites and links"
+            !is_tuned || matches!(self.name, Name::Headline | Name::LargeRelays),
+            "only `headline` and `large-relays` take --load, --seconds, --tower-history, --no-kill and the options of sites and links"
         );
         match self.name {
             Name::Headline => headline::headline(self),
+            Name::LargeRelays => headline::large_relays(self),
             Name::Lossy => lossy::lossy(self),
             Name::Saturation => saturation::saturation(self),
             Name::Breach => breach::mass(self, 20_000, Hardship::None),
