@@ -42,11 +42,12 @@ pub(crate) struct Effects {
     deadlines: BTreeSet<(Height, Due)>,
     packages: Vec<Vec<Transaction>>,
     payees: Vec<PhoneId>,
+    ended_sessions: Vec<TakeoverToken>,
 }
 
 impl Effects {
-    pub fn new(now_ms: u64, deadlines: BTreeSet<(Height, Due)>) -> Self {
-        Self { turn: Turn { at_ms: now_ms, ..Turn::default() }, deadlines, ..Self::default() }
+    pub fn new(now_ms: u64) -> Self {
+        Self { turn: Turn { at_ms: now_ms, ..Turn::default() }, ..Self::default() }
     }
 
     pub fn set_time(&mut self, now_ms: u64) {
@@ -84,6 +85,14 @@ impl Effects {
 
     pub fn take_payees(&mut self) -> impl Iterator<Item = PhoneId> {
         self.payees.drain(..)
+    }
+
+    pub fn note_ended_session(&mut self, token: TakeoverToken) {
+        self.ended_sessions.push(token);
+    }
+
+    pub fn take_ended_sessions(&mut self) -> impl Iterator<Item = TakeoverToken> {
+        self.ended_sessions.drain(..)
     }
 
     pub fn push(&mut self, wake_token: Vec<u8>) {

@@ -2,14 +2,28 @@
 
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainEvent, Cursor};
-use tallyfern_replica::{Bytes, StateView};
+use tallyfern_replica::StateView;
 use tallyfern_wire::{Amount, Height};
 
 use crate::config::Settings;
 use crate::io::{Input, Output};
-use crate::parts::mail::Mail;
 use crate::relay::Relay;
-use crate::store::{LoadError, Prefix, Table, read_record};
+use crate::store::{LoadError, Prefix, Table};
+
+/// A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
+const TABLES: [Prefix; 11] = [
+    Prefix::BooksByDay,
+    Prefix::Coins,
+    Prefix::Cursor,
+    Prefix::Channels,
+    Prefix::ActiveChannels,
+    Prefix::CurrentChannels,
+    Prefix::ChannelsByFunding,
+    Prefix::ChannelSums,
+    Prefix::Mail,
+    Prefix::ActiveMail,
+    Prefix::MailSums,
+];
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing. It
 /// broadcasts only penalties, and commitments at a summons's last call, which are right however old the
@@ -31,16 +45,8 @@ impl Sentry {
 
     pub fn load(settings: Settings, state: &StateView) -> Result<Self, LoadError> {
         let state = state.with_unapplied()?;
-        // A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
-        let is_active = |(_, value): &(Bytes, Bytes)| {
-            !read_record::<Mail>(value).is_ok_and(|mail| mail.is_resting())
-        };
-        let mail =
-            state.scan(&[Prefix::Mail as u8]).filter(|it| it.as_ref().map_or(true, is_active));
-        let whole = [Prefix::BooksByDay, Prefix::Channels, Prefix::Coins, Prefix::Cursor]
-            .map(|it| state.scan(&[it as u8]));
-        let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
-        let relay = Relay::load(settings, &copy, 0)?.into_sentry();
+        let excerpt = state.only(TABLES.map(|it| it as u8).into())?;
+        let relay = Relay::load(settings, &excerpt, 0)?.into_sentry();
         let (log_end, first_block) = (state.log_end()?, relay.cursor());
         Ok(Self { relay, log_end, first_block, has_reached_later_tip: false })
     }

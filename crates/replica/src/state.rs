@@ -4,10 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use crate::layout::{Header, PREFIX_BYTES, state_key};
 use crate::logged::Logged;
-use crate::store::{Bytes, MemoryStore, Store, View};
+use crate::store::{Bytes, MemoryStore, Pairs, Store, View};
 use crate::{Batch, Error, MAX_KEY_BYTES};
 
-/// The state at one moment. Drop it soon: it keeps all later writes in memory.
+/// The state at one moment. While it is kept, so are the files that the store had then.
 #[derive(Clone)]
 pub struct StateView(Arc<dyn View>, Arc<OnceLock<Header>>);
 
@@ -23,6 +23,12 @@ impl StateView {
     /// proves itself.
     pub fn with_unapplied(&self) -> Result<Self, Error> {
         Ok(Self(Arc::new(Logged::read(self.0.clone(), self.header()?)?), self.1.clone()))
+    }
+
+    /// With just the keys that begin with one of these bytes.
+    pub fn only(&self, first_bytes: Vec<u8>) -> Result<Self, Error> {
+        self.header()?;
+        Ok(Self(Arc::new(Excerpt { whole: self.0.clone(), first_bytes }), self.1.clone()))
     }
 
     /// The term of the leader that last changed it.
@@ -83,6 +89,35 @@ impl StateView {
         }
         let header = Header::read(&*self.0)?.unwrap_or_default();
         Ok(self.1.get_or_init(|| header))
+    }
+}
+
+struct Excerpt {
+    whole: Arc<dyn View>,
+    first_bytes: Vec<u8>,
+}
+
+impl Excerpt {
+    fn has(&self, key: &[u8]) -> bool {
+        key.get(PREFIX_BYTES).is_some_and(|first| self.first_bytes.contains(first))
+    }
+}
+
+impl View for Excerpt {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        if self.has(key) { self.whole.get(key) } else { Ok(None) }
+    }
+
+    /// It reads none of the keys that are left out.
+    fn range(&self, start: Vec<u8>, end: Vec<u8>) -> Pairs<'_> {
+        let kept = (0..=u8::MAX).filter(|first| self.first_bytes.contains(first));
+        let stretches = kept.filter_map(move |first| {
+            let least = [&start[..PREFIX_BYTES], &[first]].concat();
+            let beyond = [&least[..], &[u8::MAX; MAX_KEY_BYTES]].concat();
+            let (from, to) = (least.max(start.clone()), beyond.min(end.clone()));
+            (from < to).then(|| self.whole.range(from, to))
+        });
+        Box::new(stretches.flatten())
     }
 }
 

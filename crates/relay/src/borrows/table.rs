@@ -26,7 +26,8 @@ query! {
 
 query! {
     invariants: InvariantsQuery;
-    reads channels, liquidity, loans, mail, payments, peers, sessions, utxos;
+    reads channels, forwardings, liquidity, loans, mail, members, notes, payments, peers, sessions,
+        utxos;
 }
 
 handler! {

@@ -124,7 +124,6 @@ impl AdmittingHandler<'_> {
             expiry: face.expiry,
             offered_by: Side::Guest,
         };
-        self.effects.watch(payment.past_cutoff(self.settings.margins()));
         self.payments.add(payment);
         Ok(hold)
     }

@@ -11,6 +11,7 @@ impl PartingHandler<'_> {
         self.gauges.on_gone(connection);
         self.pace.on_gone(connection, self.context.now_ms);
         let Some(mut session) = self.sessions.end(connection) else { return };
+        self.effects.note_ended_session(session.taken().token());
         drop_offered(session.take_offer(), self.utxos);
         for hash in session.letters_mut().take_locked().into_hashes() {
             self.mailing().give_back(hash);

@@ -1,4 +1,5 @@
-//! The feature *wake*: keeping phones' tokens, and pushing for those whose payments wait.
+//! Calling the phones whose payments wait: by a push if they sleep (the feature *wake*), and by a
+//! summons if their leader fails.
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::ConnectionId;
@@ -19,6 +20,15 @@ impl WakingHandler<'_> {
             session.tell_wrapped(&ToPhone::WakeTokenStored);
         }
         Ok(())
+    }
+
+    /// At the end of a turn, in which the sessions of `talkers` were looked over.
+    pub fn note_collectors(&mut self, talkers: impl Iterator<Item = ConnectionId>) {
+        self.effects.take_ended_sessions().for_each(|it| self.wakes.set_collecting(it, false));
+        for session in talkers.filter_map(|it| self.sessions.get(&it)) {
+            let has_mail = self.mail.has_any_for(&session.phone());
+            self.wakes.set_collecting(session.taken().token(), has_mail);
+        }
     }
 
     pub fn push_due(&mut self) {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_PAST_RELAYS};
@@ -12,8 +13,9 @@ use tallyfern_wire::payment::{Notice, SpareKey};
 use tallyfern_wire::phone::Offer;
 use tallyfern_wire::{PaymentHash, RelayId};
 
+use crate::invariants::{Broken, holds};
 use crate::parts::payments::{Address, Payments};
-use crate::store::{LoadError, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Table, stored};
 
 /// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
 pub(crate) const MAX_LOG_RECORDS: u64 = 1_000_000;
@@ -25,34 +27,64 @@ const MAX_ASSURED_RECORDS: usize = 3 * MAX_BUCKET_RECORDS;
 /// How often a phone that stays here can renew its records under one leader. It does at a restore.
 const MAX_RENEWALS: usize = 16 * MAX_PAST_RELAYS;
 
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct BucketSum {
+    records: usize,
+    ranks: u64,
+}
+
 pub(crate) struct Forwardings {
-    all: Table<(Bucket, VerifyKey), Forwarding>,
+    all: PagedTable<(Bucket, VerifyKey), Forwarding>,
+    sums: PagedTable<Bucket, BucketSum>,
     /// Those of this relay's phones, in order of arrival.
-    log: Table<u64, Forwarding>,
+    log: PagedTable<u64, Forwarding>,
     /// How much of each relay's log this one has, its own included.
     read: Table<RelayId, u64>,
     renewals: BTreeMap<VerifyKey, usize>,
 }
 
-stored!(Forwardings: all, log, read);
+stored!(Forwardings: all, sums, log, read);
 
 impl Forwardings {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let mut all = PagedTable::open(state, Prefix::Forwardings)?;
+        let mut sums = PagedTable::open(state, Prefix::BucketSums)?;
+        if state.scan(&[Prefix::BucketSums as u8]).next().transpose()?.is_none() {
+            all.index_all(|_, record| count(&mut sums, record, None))?;
+        }
         Ok(Self {
-            all: Table::load(state, Prefix::Forwardings)?,
-            log: Table::load(state, Prefix::ForwardingLog)?,
+            all,
+            sums,
+            log: PagedTable::open(state, Prefix::ForwardingLog)?,
             read: Table::load(state, Prefix::ForwardingsRead)?,
             renewals: BTreeMap::new(),
         })
     }
 
-    pub fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = &Forwarding> {
-        self.all.range((bucket, VerifyKey([0; 32]))..=(bucket, VerifyKey([0xff; 32])))
+    pub fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = Forwarding> {
+        let read =
+            move || self.all.copies((bucket, VerifyKey([0; 32]))..=(bucket, VerifyKey([0xff; 32])));
+        (self.count_in(bucket) > 0).then(read).into_iter().flatten()
+    }
+
+    pub fn count_in(&self, bucket: Bucket) -> usize {
+        self.sums.get(&bucket).map_or(0, |it| it.records)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let mut sums = BTreeMap::<_, BucketSum>::new();
+        self.all.inspect(|&(bucket, _), record| {
+            sums.entry(bucket).or_default().add(record, None);
+            holds(record.bucket() == bucket, "a forwarding record lies in its bucket")
+        })?;
+        self.sums
+            .inspect(|bucket, &sum| holds(sums.remove(bucket) == Some(sum), "a bucket adds up"))?;
+        holds(sums.is_empty(), "each bucket has a sum")
     }
 
     /// Grows whenever a record of the bucket is added or replaced.
     pub fn version(&self, bucket: Bucket) -> u64 {
-        self.bucket(bucket).map(Forwarding::rank).sum()
+        self.sums.get(&bucket).map_or(0, |it| it.ranks)
     }
 
     pub fn of(&self, identity: VerifyKey, from: RelayId) -> Option<&Forwarding> {
@@ -79,7 +111,7 @@ impl Forwardings {
 
     fn bucket_takes(&self, record: &Forwarding) -> bool {
         let bucket = || self.bucket(record.bucket());
-        match bucket().count().checked_sub(MAX_BUCKET_RECORDS) {
+        match self.count_in(record.bucket()).checked_sub(MAX_BUCKET_RECORDS) {
             None => true,
             Some(beyond) => {
                 beyond < MAX_ASSURED_RECORDS
@@ -90,11 +122,13 @@ impl Forwardings {
 
     /// Tells whether the record was news.
     pub fn keep(&mut self, record: Forwarding) -> bool {
-        let is_news = match self.of(record.identity, record.from) {
-            Some(known) => known.rank() < record.rank(),
+        let known = self.of(record.identity, record.from).map(Forwarding::rank);
+        let is_news = match known {
+            Some(rank) => rank < record.rank(),
             None => record.moves > 0 && self.bucket_takes(&record),
         };
         if is_news {
+            count(&mut self.sums, &record, known);
             self.all.insert((record.bucket(), record.identity), record);
         }
         is_news
@@ -110,7 +144,8 @@ impl Forwardings {
     }
 
     pub fn page(&self, from: u64) -> Vec<Forwarding> {
-        self.log.range(from..).take(MAX_BATCH).copied().collect()
+        let numbers = (from..MAX_LOG_RECORDS).take(MAX_BATCH);
+        numbers.map_while(|number| self.log.peek(&number, |it| *it)).collect()
     }
 
     pub fn set_read(&mut self, relay: RelayId, count: u64) {
@@ -122,14 +157,20 @@ impl Forwardings {
     }
 
     /// `None` too if the bucket is as the payer knew it.
-    pub fn payees_record(&self, hash: &PaymentHash, payments: &Payments) -> Option<&Forwarding> {
+    pub fn payees_record(&self, hash: &PaymentHash, payments: &Payments) -> Option<Forwarding> {
         let Address { bucket: (bucket, known), notice, spare, .. } =
             payments.addresses().get(hash)?;
         self.record_for((*bucket, *known), notice, spare)
     }
 
     pub fn has_payee_moved(&self, offer: &Offer) -> bool {
-        self.record_for(offer.bucket, &offer.notice, &offer.spare).is_some()
+        self.unheeded_by(offer).is_some()
+    }
+
+    /// The record of the offer's payee, if it names another relay than the offer does.
+    pub fn unheeded_by(&self, offer: &Offer) -> Option<Forwarding> {
+        let record = self.record_for(offer.bucket, &offer.notice, &offer.spare);
+        record.filter(|it| it.to != offer.payee_relay)
     }
 
     fn record_for(
@@ -137,8 +178,22 @@ impl Forwardings {
         (bucket, known): (Bucket, u64),
         notice: &Notice,
         spare: &SpareKey,
-    ) -> Option<&Forwarding> {
+    ) -> Option<Forwarding> {
         (self.version(bucket) != known).then_some(())?;
         self.bucket(bucket).find(|it| notice.key_from(spare, &it.identity).is_some())
     }
+}
+
+impl BucketSum {
+    /// `replaced` is the rank of the record whose place it takes.
+    fn add(&mut self, record: &Forwarding, replaced: Option<u64>) {
+        self.records += usize::from(replaced.is_none());
+        self.ranks += record.rank() - replaced.unwrap_or(0);
+    }
+}
+
+fn count(sums: &mut PagedTable<Bucket, BucketSum>, record: &Forwarding, replaced: Option<u64>) {
+    let mut sum = sums.get(&record.bucket()).copied().unwrap_or_default();
+    sum.add(record, replaced);
+    sums.insert(record.bucket(), sum);
 }

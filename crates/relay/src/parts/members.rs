@@ -1,9 +1,9 @@
 //! Every phone that has ever had a channel here, with its last hello and its latest restore.
 
 use std::collections::BTreeMap;
-use std::thread;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::Tally;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::StateView;
 use tallyfern_wire::backup::Generation;
@@ -12,7 +12,8 @@ use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{PhoneId, Tag, upgrade};
 
-use crate::store::{LoadError, Prefix, Table, joined, stored};
+use crate::invariants::{Broken, holds};
+use crate::store::{LoadError, PagedTable, Prefix, Sums, stored};
 
 /// The latest restore of a phone's words that this relay has heard of.
 #[derive(Serialize, Deserialize)]
@@ -48,51 +49,74 @@ pub(crate) struct LastHello {
     rank: HelloRank,
     /// By which the next leader can call the phone, if that connection still stands.
     token: TakeoverToken,
+    /// Only known ones, or phones could make a count for each set of bits.
     #[serde(with = "upgrade::added")]
     features: Features,
 }
 
-/// Strangers leave no record.
-pub(crate) struct Members {
-    table: Table<PhoneId, Member>,
-    /// The last that each member has had taken.
-    hellos: Table<PhoneId, LastHello>,
-    /// How many of those have each set of features.
-    by_features: BTreeMap<Features, u64>,
-    restores: Table<PhoneId, Restore>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Count {
+    Members,
+    /// The last hellos that have just these features.
+    Hellos(Features),
 }
 
-stored!(Members: table, hellos, restores);
+/// Strangers leave no record.
+pub(crate) struct Members {
+    table: PagedTable<PhoneId, Member>,
+    /// The last that each member has had taken.
+    hellos: PagedTable<PhoneId, LastHello>,
+    restores: PagedTable<PhoneId, Restore>,
+    counts: Sums<Count>,
+}
+
+stored!(Members: table, hellos, restores, counts);
 
 impl LastHello {
     pub fn new(hello: &Hello, token: TakeoverToken) -> Self {
-        Self { rank: HelloRank::of(hello), token, features: hello.features }
+        Self {
+            rank: HelloRank::of(hello),
+            token,
+            features: hello.features.shared_with(Features::KNOWN),
+        }
     }
 
     pub fn features(&self) -> Features {
         self.features
     }
-}
 
-/// Only known features are told apart, or phones could make a count for each set of bits.
-fn count_of<'a>(counts: &'a mut BTreeMap<Features, u64>, hello: &LastHello) -> &'a mut u64 {
-    counts.entry(hello.features.shared_with(Features::KNOWN)).or_default()
+    pub fn token(&self) -> TakeoverToken {
+        self.token
+    }
+
+    fn count(&self) -> Count {
+        Count::Hellos(self.features)
+    }
 }
 
 impl Members {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let (table, hellos) = thread::scope(|scope| {
-            let hellos = scope.spawn(|| Table::load(state, Prefix::Hellos));
-            (Table::load(state, Prefix::Members), joined(hellos))
-        });
-        let (hellos, mut by_features): (Table<_, LastHello>, _) = (hellos?, BTreeMap::new());
-        hellos.iter().for_each(|(_, it)| *count_of(&mut by_features, it) += 1);
-        Ok(Self {
-            table: table?,
-            hellos,
-            by_features,
-            restores: Table::load(state, Prefix::Restores)?,
-        })
+        let mut table = PagedTable::open(state, Prefix::Members)?;
+        let mut hellos = PagedTable::<_, LastHello>::open(state, Prefix::Hellos)?;
+        let mut counts = Sums::load(state, Prefix::MemberSums)?;
+        if counts.is_empty() {
+            table.index_all(|_, _| counts.set(Count::Members, 0, true))?;
+            hellos.index_all(|_, hello| counts.set(hello.count(), 0, true))?;
+        }
+        Ok(Self { table, hellos, restores: PagedTable::open(state, Prefix::Restores)?, counts })
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let mut counted = Vec::new();
+        self.table.inspect(|_, _| {
+            counted.push((Count::Members, 0));
+            Ok(())
+        })?;
+        self.hellos.inspect(|phone, hello| {
+            counted.push((hello.count(), 0));
+            holds(self.table.peek(phone, |_| ()).is_some(), "only a member's hello is kept")
+        })?;
+        holds(self.counts.are_of(counted), "each member and its features are counted")
     }
 
     pub fn has(&self, phone: &PhoneId) -> bool {
@@ -100,7 +124,7 @@ impl Members {
     }
 
     pub fn has_any(&self) -> bool {
-        self.table.len() > 0
+        self.counts.get(Count::Members).count > 0
     }
 
     /// The phone's channel number `index` has been signed. `hello` is that of its session.
@@ -109,6 +133,7 @@ impl Members {
             Some(member) => member.last_index = member.last_index.max(index),
             None => {
                 self.table.insert(phone, Member { last_index: index, identity: None });
+                self.counts.set(Count::Members, 0, true);
                 hello.into_iter().for_each(|hello| self.on_hello_taken(phone, hello));
             }
         }
@@ -140,8 +165,11 @@ impl Members {
 
     pub fn on_hello_taken(&mut self, phone: PhoneId, hello: LastHello) {
         if self.has(&phone) {
-            self.hellos.get(&phone).inspect(|last| *count_of(&mut self.by_features, last) -= 1);
-            *count_of(&mut self.by_features, &hello) += 1;
+            let last = self.hellos.get(&phone).map(LastHello::count);
+            if last != Some(hello.count()) {
+                last.inspect(|&last| self.counts.set(last, 0, false));
+                self.counts.set(hello.count(), 0, true);
+            }
             self.hellos.insert(phone, hello);
         }
     }
@@ -152,16 +180,15 @@ impl Members {
     }
 
     pub fn counts_by_features(&self) -> BTreeMap<String, u64> {
-        let counts = self.by_features.iter().filter(|(_, count)| **count > 0);
-        counts.map(|(features, &count)| (features.to_string(), count)).collect()
+        let named = |(counted, sum): (Count, Tally)| match counted {
+            Count::Hellos(features) => Some((features.to_string(), sum.count)),
+            Count::Members => None,
+        };
+        self.counts.iter().filter_map(named).collect()
     }
 
     pub fn takeover_token(&self, phone: &PhoneId) -> Option<TakeoverToken> {
         self.hellos.get(phone).map(|it| it.token)
-    }
-
-    pub fn takeover_tokens(&self) -> impl Iterator<Item = (&PhoneId, TakeoverToken)> {
-        self.hellos.iter().map(|(phone, it)| (phone, it.token))
     }
 
     /// The generation that has replaced `own`, if any has. Only a session knows a stranger's: `awake`.

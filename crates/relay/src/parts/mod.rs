@@ -144,33 +144,29 @@ impl Parts {
         state: &StateView,
         now_ms: u64,
     ) -> Result<(Self, Unfinished), LoadError> {
-        let margins = settings.margins();
-        // Nobody is served while a leader loads, so the large tables are read side by side.
-        let (channels, payments, mail, members, wakes) = thread::scope(|scope| {
-            let payments = scope.spawn(|| Payments::load(state, margins));
-            let mail = scope.spawn(|| Mailboxes::load(state, margins));
-            let members = scope.spawn(|| Members::load(state));
-            let wakes = scope.spawn(|| Wakes::load(state));
-            (Channels::load(state), joined(payments), joined(mail), joined(members), joined(wakes))
+        // Nobody is served while a leader loads, so the active records are read side by side.
+        let (channels, payments, mail) = thread::scope(|scope| {
+            let payments = scope.spawn(|| Payments::load(state));
+            let mail = scope.spawn(|| Mailboxes::load(state));
+            (Channels::load(state), joined(payments), joined(mail))
         });
-        let ((mut channels, hosted), (mut payments, mut sent), (mut mail, mut received)) =
+        let ((channels, hosted), (mut payments, sent), (mut mail, received)) =
             (channels?, payments?, mail?);
         let last = hosted.last_relay.max(sent.last_relay).max(received.last_relay);
         if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
             return Err(LoadError::MissingRelay(missing));
         }
-        sent.due.append(&mut received.due);
         let mut utxos = UtxoPool::new(settings.seed.coin_key(), Table::load(state, Prefix::Coins)?);
         let recent = Recent::load(state)?;
         recent.reserve_inputs(&mut utxos);
         let parts = Self {
             context: Context::new(&settings, now_ms),
-            effects: Effects::new(now_ms, sent.due),
-            members: members?,
+            effects: Effects::new(now_ms),
+            members: Members::load(state)?,
             sessions: Sessions::default(),
             pace: Pace::default(),
             forwardings: Forwardings::load(state)?,
-            wakes: wakes?,
+            wakes: Wakes::load(state)?,
             archive: Archive::load(state, settings.directory.block_ms)?,
             books: Books::load(state, &mut payments, &mut mail)?,
             withdrawals: Withdrawals::load(state, &settings, &mut utxos)?,
@@ -179,7 +175,7 @@ impl Parts {
             releases: Releases::default(),
             mail,
             receipts: PhoneReceipts::load(state)?,
-            sunset: Sunset::load(state, channels.take_obsolete())?,
+            sunset: Sunset::load(state, channels.obsolete())?,
             channels,
             seeds: Seeds::new(Secret([0; 32])),
             signatures: Signatures::default(),
@@ -215,9 +211,9 @@ impl Parts {
         let (most, mut has_excess) = (self.settings.resident_records, false);
         self.visit_tables(&mut |table| {
             let most = match table.prefix() {
-                Prefix::Channels => most / 2,
-                Prefix::Addresses => most / 4,
-                _ => most,
+                Prefix::Channels | Prefix::CurrentChannels | Prefix::MailByPayee => most / 2,
+                Prefix::Payments | Prefix::Mail => most,
+                _ => most / 4,
             };
             has_excess |= table.page_out(state, stored, most);
         });

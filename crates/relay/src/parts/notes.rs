@@ -9,6 +9,7 @@ use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::purse::{AddressDigest, Spend};
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId};
 
+use crate::invariants::{Broken, holds};
 use crate::store::{LoadError, PagedTable, Prefix, stored};
 
 /// With this many notes in its stored spends, a phone can lock no more.
@@ -22,13 +23,16 @@ const NAMED_PER_SECOND: usize = 512;
 
 pub(crate) struct Notes {
     table: PagedTable<PaymentHash, (Height, Taken)>,
-    by_expiry: BTreeSet<(Height, PaymentHash)>,
-    counts: BTreeMap<Owner, usize>,
+    /// Big-endian, so that the stored rows are in order.
+    by_expiry: PagedTable<([u8; 4], PaymentHash), ()>,
+    /// No row has an earlier expiry.
+    least_expiry: Height,
+    counts: PagedTable<Owner, usize>,
     /// In the second that it names.
     named: (u64, BTreeMap<ConnectionId, usize>),
 }
 
-stored!(Notes: table);
+stored!(Notes: table, by_expiry, counts);
 
 #[derive(Serialize, Deserialize)]
 enum Taken {
@@ -38,7 +42,7 @@ enum Taken {
     Reserved(RelayId),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Owner {
     Phone(PhoneId),
     Relay(RelayId),
@@ -56,21 +60,27 @@ impl Taken {
 
 impl Notes {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let (mut by_expiry, mut counts) = (Vec::new(), BTreeMap::new());
-        let table =
-            PagedTable::load(state, Prefix::Notes, |hash, (expiry, taken): &(_, Taken)| {
-                by_expiry.push((*expiry, hash));
-                taken
-                    .charge()
-                    .inspect(|&(owner, count)| *counts.entry(owner).or_default() += count);
-                false
-            })?;
         Ok(Self {
-            table,
-            by_expiry: by_expiry.into_iter().collect(),
-            counts,
+            table: PagedTable::open(state, Prefix::Notes)?,
+            by_expiry: PagedTable::open(state, Prefix::NotesByExpiry)?,
+            least_expiry: 0,
+            counts: PagedTable::open(state, Prefix::NoteCounts)?,
             named: <_>::default(),
         })
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let (mut rows, mut counts) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
+        self.table.inspect(|&hash, (until, taken)| {
+            rows.insert((until.to_be_bytes(), hash));
+            taken.charge().inspect(|&(owner, count)| *counts.entry(owner).or_default() += count);
+            Ok(())
+        })?;
+        self.counts.inspect(|owner, &count| {
+            holds(counts.remove(owner) == Some(count), "an owner's notes add up")
+        })?;
+        holds(counts.is_empty(), "each note is counted")?;
+        holds(self.by_expiry.has_just(rows), "just the notes' hashes have expiries")
     }
 
     pub fn has(&self, hash: &PaymentHash) -> bool {
@@ -135,26 +145,33 @@ impl Notes {
 
     fn insert(&mut self, hash: PaymentHash, until: Height, taken: Taken) {
         self.remove(hash);
-        taken.charge().inspect(|&(owner, count)| *self.counts.entry(owner).or_default() += count);
-        self.by_expiry.insert((until, hash));
+        taken
+            .charge()
+            .inspect(|&(owner, more)| self.counts.insert(owner, self.count(owner) + more));
+        self.by_expiry.insert((until.to_be_bytes(), hash), ());
+        self.least_expiry = self.least_expiry.min(until);
         self.table.insert(hash, (until, taken));
     }
 
     fn remove(&mut self, hash: PaymentHash) {
         let Some((until, taken)) = self.table.remove(&hash) else { return };
-        self.by_expiry.remove(&(until, hash));
+        self.by_expiry.delete((until.to_be_bytes(), hash));
         if let Some((owner, count)) = taken.charge() {
-            let left = self.counts.remove(&owner).expect("it was charged") - count;
-            self.counts.extend((left > 0).then_some((owner, left)));
+            match self.count(owner) - count {
+                0 => self.counts.delete(owner),
+                left => self.counts.insert(owner, left),
+            }
         }
     }
 
     /// Once a block.
     pub fn forget_expired(&mut self, height: Height) {
-        let expired = self.by_expiry.iter().take_while(|(until, _)| *until < height);
-        for (_, hash) in Vec::from_iter(expired.take(FORGOTTEN_PER_BLOCK).copied()) {
-            self.remove(hash);
-        }
+        let first = |expiry: Height| (expiry.to_be_bytes(), PaymentHash([0; 32]));
+        let expired = self.by_expiry.keys(first(self.least_expiry.min(height))..first(height));
+        let expired = Vec::from_iter(expired.take(FORGOTTEN_PER_BLOCK));
+        let last = expired.get(FORGOTTEN_PER_BLOCK - 1);
+        self.least_expiry = last.map_or(height, |&(until, _)| Height::from_be_bytes(until));
+        expired.into_iter().for_each(|(_, hash)| self.remove(hash));
     }
 
     /// Counts a message that names `notes`, and tells whether to act on it.
@@ -187,6 +204,7 @@ mod tests {
             notes.is_reserved_against(other, &first) && !notes.is_reserved_against(one, &first)
         );
         notes.forget_expired(31);
-        assert!(!notes.has(&first) && notes.counts.is_empty() && notes.by_expiry.is_empty());
+        assert!(!notes.has(&first) && notes.count(Owner::Relay(one)) == 0);
+        notes.check().unwrap();
     }
 }

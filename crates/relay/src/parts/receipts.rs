@@ -6,13 +6,13 @@ use tallyfern_wire::{PaymentHash, PhoneId};
 
 use crate::parts::mail::Mailboxes;
 use crate::parts::payments::Payments;
-use crate::store::{LoadError, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, stored};
 use crate::upgrade::OwnerlessReceipts;
 
 /// A payer and its payee each have their own, so that neither can push the other's out.
 pub(crate) struct PhoneReceipts {
     /// Newest first.
-    owned: Table<PaymentHash, Vec<(PhoneId, Receipt)>>,
+    owned: PagedTable<PaymentHash, Vec<(PhoneId, Receipt)>>,
     shared: OwnerlessReceipts,
 }
 
@@ -20,7 +20,7 @@ stored!(PhoneReceipts: owned, shared);
 
 impl PhoneReceipts {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let owned = Table::load(state, Prefix::OwnedReceipts)?;
+        let owned = PagedTable::open(state, Prefix::OwnedReceipts)?;
         Ok(Self { owned, shared: OwnerlessReceipts::load(state)? })
     }
 

@@ -1,12 +1,14 @@
-//! Phones' wake tokens, and when each is next given to the push gateway.
+//! Calling payees: phones' wake tokens, when each is next given to the push gateway, and whom the
+//! next leader must call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_net::TakeoverToken;
 use tallyfern_replica::StateView;
 use tallyfern_wire::PhoneId;
 
 use crate::effects::{Effects, Timer};
-use crate::store::{LoadError, PagedTable, Prefix, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Roster, stored};
 
 /// A phone that is online has collected by then, and needs no push.
 const FIRST_WAIT_MS: u64 = 2000;
@@ -15,20 +17,45 @@ const PAUSE_MS: u64 = 60_000;
 /// Each may read a token and a letter from the disk.
 const MAX_LOOKS_A_TURN: usize = 64;
 
-/// A phone is in `looks` exactly when it is in `has_news`.
+/// A phone is in `looks` exactly when it is in `has_news` and `to_push`.
 pub(crate) struct Wakes {
     tokens: PagedTable<PhoneId, Vec<u8>>,
     looks: BTreeSet<(u64, PhoneId)>,
     /// Whether a letter has come since the phone's last push.
     has_news: BTreeMap<PhoneId, bool>,
+    /// The next leader pushes these, as this one may die before its push arrives.
+    to_push: Roster<PhoneId>,
+    /// Of the sessions whose phones have mail. Idle phones hear of a takeover only slowly.
+    to_summon: Roster<TakeoverToken>,
 }
 
-stored!(Wakes: tokens);
+stored!(Wakes: tokens, to_push, to_summon);
 
 impl Wakes {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let tokens = PagedTable::load(state, Prefix::WakeTokens, |_, _| false)?;
-        Ok(Self { tokens, looks: BTreeSet::new(), has_news: BTreeMap::new() })
+        Ok(Self {
+            tokens: PagedTable::open(state, Prefix::WakeTokens)?,
+            looks: BTreeSet::new(),
+            has_news: BTreeMap::new(),
+            to_push: Roster::load(state, Prefix::PayeesToPush)?,
+            to_summon: Roster::load(state, Prefix::PayeesToSummon)?,
+        })
+    }
+
+    /// For a new leader.
+    pub fn call_payees(&mut self, now_ms: u64, effects: &mut Effects) {
+        for token in Vec::from_iter(self.to_summon.iter()) {
+            effects.summon([token]);
+            self.to_summon.set(token, false);
+        }
+        for payee in Vec::from_iter(self.to_push.iter()) {
+            self.on_letter(payee, now_ms);
+        }
+    }
+
+    /// Whether the session with this token stands, and its phone has mail.
+    pub fn set_collecting(&mut self, token: TakeoverToken, is_collecting: bool) {
+        self.to_summon.set(token, is_collecting);
     }
 
     /// An empty token takes the last one back.
@@ -42,6 +69,7 @@ impl Wakes {
     pub fn on_letter(&mut self, payee: PhoneId, now_ms: u64) {
         if self.has_news.insert(payee, true).is_none() {
             self.looks.insert((now_ms + FIRST_WAIT_MS, payee));
+            self.to_push.set(payee, true);
         }
     }
 
@@ -63,6 +91,8 @@ impl Wakes {
                 effects.push(token);
                 self.has_news.insert(phone, false);
                 self.looks.insert((now_ms + PAUSE_MS, phone));
+            } else {
+                self.to_push.set(phone, false);
             }
         }
         effects.is_due(now_ms + 1, Timer::Pushes);

@@ -30,6 +30,9 @@ impl InvariantsQuery<'_> {
         self.channels.check()?;
         self.payments.check()?;
         self.mail.check()?;
+        self.notes.check()?;
+        self.members.check()?;
+        self.forwardings.check()?;
         self.sessions.check()?;
         self.utxos.check()?;
         self.liquidity.check()?;

@@ -9,6 +9,7 @@ use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use super::Relay;
 use crate::effects::Due;
+use crate::parts::Parts;
 
 /// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
 const DEADLINES_PER_TURN: usize = 2000;
@@ -73,6 +74,14 @@ impl Relay {
         }
     }
 
+    /// One more than a turn meets, so that the turn knows if more are left.
+    fn read_cutoffs(&mut self, tip: Height) {
+        let Parts { payments, mail, effects, settings, .. } = &mut self.parts;
+        let (margins, most) = (settings.margins(), DEADLINES_PER_TURN + 1);
+        let due = payments.take_due(tip, margins, most).chain(mail.take_due(tip, margins, most));
+        due.for_each(|deadline| effects.watch(deadline));
+    }
+
     /// Does a bounded share of what is due, nearest deadline first. Tells whether more is left.
     pub(super) fn meet_deadlines(&mut self) -> bool {
         // A later block may show that a payment was claimed, so nothing is refunded on the way.
@@ -94,6 +103,7 @@ impl Relay {
             self.parts.tending().close_if_retired();
             self.parts.tending().close_obsolete_channels();
         }
+        self.read_cutoffs(height);
         for _ in 0..DEADLINES_PER_TURN {
             let Some(due) = self.parts.effects.next_deadline_by(height) else { break };
             match due {

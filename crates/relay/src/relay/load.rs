@@ -37,7 +37,7 @@ impl Relay {
         for peer in self.parts.settings.other_relays() {
             self.parts.paying().recall_unproposed_locks(peer);
         }
-        self.parts.mailing().summon_payees();
+        self.parts.wakes.call_payees(self.parts.context.now_ms, &mut self.parts.effects);
     }
 
     pub(crate) fn into_sentry(mut self) -> Self {

@@ -24,7 +24,7 @@ use crate::parts::rollback::WITNESSED_TABLES;
 use crate::parts::signatures::MIN_SHARED_JOBS;
 use crate::store::{has_changes_in, take_changes};
 
-/// One term of one leader. The tables are replicated; all else is rebuilt from them.
+/// One term of one leader. The tables and their indexes are replicated; all else is rebuilt from them.
 pub struct Relay {
     parts: Parts,
 }
@@ -232,6 +232,7 @@ impl Relay {
         for (connection, frames) in towers.take_frames() {
             frames.for_each(|bytes| effects.send_at_once(connection, bytes));
         }
+        self.parts.waking().note_collectors(talkers.iter().copied());
         self.keep_books();
         if has_changes_in(&mut self.parts, &WITNESSED_TABLES) {
             self.parts.rollback.begin_edition(self.parts.context.now_ms, &mut self.parts.effects);

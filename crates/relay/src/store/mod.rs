@@ -1,9 +1,19 @@
 //! The replicated tables: how they are read, written and paged out.
+//!
+//! A new leader reads each [`Table`], [`Roster`] and [`Sums`] whole. So what grows with the phones or
+//! the held payments goes in a [`PagedTable`], and its indexes in [`Lists`] or a [`Calendar`].
 
+mod cache;
+mod calendar;
 mod groups;
+mod lists;
 mod paged;
 mod paging;
 mod prefix;
+#[cfg(test)]
+pub(crate) mod rig;
+mod roster;
+mod sums;
 mod survey;
 mod table;
 
@@ -13,12 +23,16 @@ use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::{Height, RelayId};
 
+pub(crate) use self::calendar::Calendar;
 pub(crate) use self::groups::{Groups, tags_at};
-pub(crate) use self::paged::{PagedTable, still_readable};
+pub(crate) use self::lists::Lists;
+pub(crate) use self::paged::PagedTable;
 pub(crate) use self::paging::Paging;
 pub use self::prefix::Prefix;
-pub(crate) use self::survey::{Survey, sorted};
-pub(crate) use self::table::{Table, read_all, read_one, read_record, write_one};
+pub(crate) use self::roster::Roster;
+pub(crate) use self::sums::Sums;
+pub(crate) use self::survey::Survey;
+pub(crate) use self::table::{Table, read_all, read_one, write_one};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -30,6 +44,8 @@ pub enum LoadError {
     MissingRelay(RelayId),
     #[error("the relay's records end at block {0}, which no chain reaches")]
     Tip(Height),
+    #[error("the relay's table {0:?} lacks a record that its index lists")]
+    MissingRecord(Prefix),
 }
 
 // Not `#[from]`: the message has the cause, and a chain of sources would print it again.
@@ -37,6 +53,15 @@ impl From<DecodeError> for LoadError {
     fn from(cause: DecodeError) -> Self {
         Self::Decode(cause)
     }
+}
+
+/// A relay that cannot read a record must not go on as if it had never been there, so its process
+/// ends and another replica takes over.
+pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
+    read.unwrap_or_else(|error| match error {
+        LoadError::Store(error) => std::panic::panic_any(error),
+        error => panic!("this replica's disk has failed: {error}"),
+    })
 }
 
 pub(crate) fn joined<T>(reader: thread::ScopedJoinHandle<T>) -> T {
@@ -51,6 +76,12 @@ pub(crate) trait Stored {
 /// How a table's records reach the disk and leave memory. It can change none of them.
 pub(crate) trait AnyTable {
     fn prefix(&self) -> Prefix;
+
+    /// All that it writes under.
+    #[cfg(test)]
+    fn prefixes(&self) -> Vec<Prefix> {
+        vec![self.prefix()]
+    }
 
     fn has_changes(&self) -> bool;
 

@@ -1,47 +1,28 @@
-//! A table too large to keep decoded. Its keys and its recently used records are in memory, and the
-//! others are read from the replica's own copy.
+//! A table too large for memory. Its records are read from the replica's own copy as they are needed.
 
-use std::cell::Cell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::hash::Hash;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 
-use elsa::FrozenMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyfern_replica::{Batch, StateView};
+use tallyfern_replica::{Batch, Bytes, StateView};
+use tallyfern_wire::codec;
 
+use super::cache::Cache;
 use super::prefix::Prefix;
-use super::table::{read_all, read_one, write_one};
-use super::{AnyTable, LoadError};
-use crate::invariants::Broken;
+use super::roster::Roster;
+use super::table::{read_all, read_one, read_record, write_one};
+use super::{AnyTable, LoadError, still_readable};
+use crate::invariants::{Broken, holds};
 
-/// A record that had to be read back is in use: its phone is awake, and each step looks at its whole
-/// mailbox. It stays until this many calls of `page_out` have passed with no use, about ten seconds,
-const READ_BACK_CALLS: usize = 50;
-/// while the table holds no more than this many times its usual number.
-const READ_BACK_FACTOR: usize = 24;
+/// Whether a record only waits, so that a new leader need not read it.
+type IsResting<V> = fn(&V) -> bool;
 
 pub(crate) struct PagedTable<K, V> {
-    prefix: Prefix,
-    keys: BTreeSet<K>,
-    residents: FrozenMap<K, Box<Resident<V>>>,
-    changed: BTreeSet<K>,
-    /// Holds every record that is not resident.
-    state: StateView,
-    uses: Cell<u64>,
-    /// At each of the latest calls of `page_out`.
-    earlier_uses: VecDeque<u64>,
-    /// A state with a higher mark holds what changes now.
-    mark: u64,
-}
-
-struct Resident<V> {
-    record: V,
-    last_use: Cell<u64>,
-    was_read_back: bool,
-    /// The least mark of a state that holds it as it is.
-    stored_at_mark: u64,
+    records: Cache<K, Option<V>>,
+    /// The keys of the records that do not rest, as of the last turn.
+    active: Option<(Roster<K>, IsResting<V>)>,
 }
 
 impl<K, V> PagedTable<K, V>
@@ -49,208 +30,229 @@ where
     K: Copy + Ord + Hash + Serialize + DeserializeOwned,
     V: Serialize + DeserializeOwned,
 {
-    /// Shows each record to `keep`, in the order of keys, which says whether it stays resident.
-    pub fn load(
-        state: &StateView,
-        prefix: Prefix,
-        mut keep: impl FnMut(K, &V) -> bool,
-    ) -> Result<Self, LoadError> {
-        let residents = FrozenMap::new();
-        let keys = read_all(state, prefix).map(|entry| {
+    pub fn open(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
+        Ok(Self { records: Cache::open(state, prefix, read_one)?, active: None })
+    }
+
+    /// Has the table keep a roster of its active records under `prefix`.
+    pub fn with_roster(self, prefix: Prefix, is_resting: IsResting<V>) -> Result<Self, LoadError> {
+        Ok(Self { active: Some((Roster::load(self.records.state(), prefix)?, is_resting)), ..self })
+    }
+
+    /// For a table that an earlier release has left with no indexes. Makes its roster, and shows
+    /// every record to `index`.
+    pub fn index_all(&mut self, mut index: impl FnMut(K, &V)) -> Result<(), LoadError> {
+        for entry in read_all(self.records.state(), self.records.prefix()) {
             let (key, record) = entry?;
-            if keep(key, &record) {
-                residents.insert(key, Resident::new(record, 0));
+            if let Some((roster, is_resting)) = &mut self.active {
+                roster.set(key, !is_resting(&record));
             }
-            Ok(key)
-        });
-        let keys = keys.collect::<Result<_, LoadError>>()?;
-        let (changed, uses, mark) = (BTreeSet::new(), Cell::new(0), read_mark(state)?);
-        Ok(Self {
-            prefix,
-            keys,
-            residents,
-            changed,
-            state: state.clone(),
-            uses,
-            earlier_uses: VecDeque::new(),
-            mark,
-        })
+            index(key, &record);
+        }
+        Ok(())
+    }
+
+    /// For a new leader: the records on the roster, in the order of their keys.
+    pub fn read_active(&self) -> Result<Vec<(K, &V)>, LoadError> {
+        let read = |key| match self.records.try_get(&key)? {
+            Some(record) => Ok((key, record)),
+            None => Err(LoadError::MissingRecord(self.records.prefix())),
+        };
+        self.active.iter().flat_map(|(roster, _)| roster.iter()).map(read).collect()
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        let resident = match self.residents.get(key) {
-            Some(resident) => resident,
-            None => {
-                let mut resident = Resident::new(self.read(key)?, 0);
-                resident.was_read_back = true;
-                self.residents.insert(*key, resident)
-            }
-        };
-        resident.last_use.set(self.next_use());
-        Some(&resident.record)
+        self.records.get(key).as_ref()
     }
 
     pub fn edit(&mut self, key: &K) -> Option<&mut V> {
         self.get(key)?;
-        self.changed.insert(*key);
-        let resident = self.residents.as_mut().get_mut(key)?;
-        resident.stored_at_mark = self.mark + 1;
-        Some(&mut resident.record)
+        self.records.edit(key).as_mut()
     }
 
     pub fn insert(&mut self, key: K, record: V) {
-        let resident = Resident::new(record, self.mark + 1);
-        resident.last_use.set(self.next_use());
-        self.residents.as_mut().insert(key, resident);
-        self.keys.insert(key);
-        self.changed.insert(key);
+        self.records.put(key, Some(record));
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.edit(key)?;
-        self.keys.remove(key);
-        self.residents.as_mut().remove(key).map(|resident| resident.record)
+        self.get(key)?;
+        let record = self.records.edit(key).take();
+        self.delete(*key);
+        record
     }
 
-    pub fn len(&self) -> usize {
-        self.keys.len()
+    /// Removes a record without reading it.
+    pub fn delete(&mut self, key: K) {
+        self.records.put(key, None);
     }
 
+    /// It reads a block of each of the store's files, so it is for rare or batched work. Within
+    /// `keys`, encoded keys must sort as the keys do.
+    pub fn keys(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = K> {
+        self.rows(keys).map(|(key, _)| key)
+    }
+
+    /// Copies of the records of [`Self::keys`], with no effect on what stays in memory.
+    pub fn copies(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = V>
+    where
+        V: Copy,
+    {
+        self.rows(keys).filter_map(|(key, stored)| match self.records.if_resident(&key) {
+            Some(&record) => record,
+            None => Some(still_readable(read_record(&stored?))),
+        })
+    }
+
+    /// The records of [`Self::keys`].
     pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = &V> {
-        self.keys.range(keys).filter_map(|key| self.get(key))
+        self.keys(keys).filter_map(|key| self.get(&key))
     }
 
     /// Reads a record with no effect on what stays in memory.
     pub fn peek<T>(&self, key: &K, read: impl FnOnce(&V) -> T) -> Option<T> {
-        match self.residents.get(key) {
-            Some(resident) => Some(read(&resident.record)),
-            None => self.read(key).as_ref().map(read),
-        }
+        self.records.peek(key, |record| record.as_ref().map(read))
     }
 
     pub fn inspect(
         &self,
         mut check: impl FnMut(&K, &V) -> Result<(), Broken>,
     ) -> Result<(), Broken> {
-        self.keys.iter().filter_map(|key| self.peek(key, |record| check(key, record))).collect()
+        let stored = self.stored_rows((Bound::Unbounded, Bound::Unbounded)).map(|(key, _)| key);
+        let keys = BTreeSet::from_iter(stored.chain(self.records.unstored(..)));
+        keys.iter().filter_map(|key| self.peek(key, |record| check(key, record))).collect()
     }
 
-    fn read(&self, key: &K) -> Option<V> {
-        let record = still_readable(read_one(&self.state, self.prefix, self.keys.get(key)?));
-        Some(record.expect("this replica's disk has lost a record"))
+    /// As `inspect`, and compares the roster with the records.
+    pub fn check(&self, mut check: impl FnMut(&K, &V) -> Result<(), Broken>) -> Result<(), Broken> {
+        let Some((roster, is_resting)) = &self.active else { return self.inspect(check) };
+        let mut active = Vec::new();
+        self.inspect(|key, record| {
+            active.extend((!is_resting(record)).then_some(*key));
+            check(key, record)
+        })?;
+        let is_written = |key: &K| !self.records.has_changed(key);
+        holds(
+            roster.iter().filter(is_written).eq(active.into_iter().filter(is_written)),
+            "a roster lists just the records that do not rest",
+        )
     }
 
-    fn next_use(&self) -> u64 {
-        self.uses.update(|uses| uses + 1);
-        self.uses.get()
+    /// Each key that has a record now, with what the store has under it.
+    fn rows(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (K, Option<Bytes>)> {
+        let bounds = (keys.start_bound().cloned(), keys.end_bound().cloned());
+        let mut stored = self.stored_rows(bounds).peekable();
+        let mut unstored = self.records.unstored(bounds).peekable();
+        let merged = std::iter::from_fn(move || {
+            let key =
+                *stored.peek().map(|(key, _)| key).into_iter().chain(unstored.peek()).min()?;
+            unstored.next_if_eq(&key);
+            Some((key, stored.next_if(|row| row.0 == key).map(|(_, value)| value)))
+        });
+        merged.filter(|(key, _)| self.records.if_resident(key).is_none_or(Option::is_some))
+    }
+
+    fn stored_rows(&self, (start, end): (Bound<K>, Bound<K>)) -> impl Iterator<Item = (K, Bytes)> {
+        let prefix = self.records.prefix() as u8;
+        let at = |key| codec::encode_versioned(prefix, &key);
+        let after = |key| [at(key), vec![0]].concat();
+        let start = match start {
+            Bound::Included(key) => at(key),
+            Bound::Excluded(key) => after(key),
+            Bound::Unbounded => vec![prefix],
+        };
+        let end = match end {
+            Bound::Included(key) => after(key),
+            Bound::Excluded(key) => at(key),
+            Bound::Unbounded => vec![prefix + 1],
+        };
+        self.records.state().range(&start, &end).map(|pair| {
+            let (key, value) = still_readable(pair.map_err(LoadError::from));
+            (still_readable(codec::decode(&key[1..]).map_err(LoadError::from)), value)
+        })
+    }
+}
+
+/// A table of keys alone is an index that is written without being read.
+impl<K: Copy + Ord + Hash + Serialize + DeserializeOwned> PagedTable<K, ()> {
+    pub fn has_just(&self, mut keys: BTreeSet<K>) -> bool {
+        self.inspect(|key, ()| holds(keys.remove(key), "")).is_ok() && keys.is_empty()
     }
 }
 
 impl<K, V> AnyTable for PagedTable<K, V>
 where
-    K: Copy + Ord + Hash + Serialize,
+    K: Copy + Ord + Hash + Serialize + DeserializeOwned,
     V: Serialize,
 {
     fn prefix(&self) -> Prefix {
-        self.prefix
+        self.records.prefix()
+    }
+
+    #[cfg(test)]
+    fn prefixes(&self) -> Vec<Prefix> {
+        self.active.iter().map(|(roster, _)| roster.prefix()).chain([self.prefix()]).collect()
     }
 
     fn has_changes(&self) -> bool {
-        !self.changed.is_empty()
+        self.records.has_changes() || self.active.iter().any(|(roster, _)| roster.has_changes())
     }
 
     fn write_changes(&mut self, batch: &mut Batch) {
-        for key in std::mem::take(&mut self.changed) {
-            write_one(batch, self.prefix, &key, self.residents.get(&key).map(|it| &it.record));
-        }
+        let prefix = self.prefix();
+        self.records.take_changes(|key, record| {
+            write_one(batch, prefix, &key, record.as_ref());
+            if let Some((roster, is_resting)) = &mut self.active {
+                roster.set(key, !record.as_ref().is_none_or(*is_resting));
+            }
+        });
+        self.active.iter_mut().for_each(|(roster, _)| roster.write_changes(batch));
     }
 
     fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
-        self.state = state.clone();
-        self.earlier_uses.push_back(self.uses.get());
-        let is_full = self.earlier_uses.len() > READ_BACK_CALLS;
-        let long_ago = self.earlier_uses.pop_front_if(|_| is_full);
-        let residents = self.residents.as_mut();
-        if residents.len() <= most {
-            return false;
-        }
-        let mut uses: Vec<_> = residents.values().map(|it| it.last_use.get()).collect();
-        let mut last_use_beyond = |kept: usize| {
-            uses.len().checked_sub(kept + 1).map(|place| *uses.select_nth_unstable(place).1)
-        };
-        let stale = last_use_beyond(most * 7 / 8);
-        let stale_if_read = last_use_beyond(most * READ_BACK_FACTOR).max(long_ago).min(stale);
-        residents.retain(|_, it| {
-            Some(it.last_use.get()) > if it.was_read_back { stale_if_read } else { stale }
-                || it.stored_at_mark > its_mark
-        });
-        residents.shrink_to(2 * most);
-        residents.len() > most
+        self.records.page_out(state, its_mark, most)
     }
 
     fn set_mark(&mut self, mark: u64) {
-        self.mark = mark;
+        self.records.set_mark(mark);
     }
-}
-
-impl<V> Resident<V> {
-    fn new(record: V, stored_at_mark: u64) -> Box<Self> {
-        Box::new(Self { record, last_use: Cell::new(0), was_read_back: false, stored_at_mark })
-    }
-}
-
-pub(crate) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
-    Ok(read_one(state, Prefix::PagingMark, &())?.unwrap_or(0))
-}
-
-/// The records were readable when the term began. A relay that has lost one must not go on as if
-/// it had never been there, so its process ends and another replica takes over.
-pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
-    read.unwrap_or_else(|error| match error {
-        LoadError::Store(error) => std::panic::panic_any(error),
-        error => panic!("this replica's disk has failed: {error}"),
-    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
-    use tallyfern_replica::store::{MemoryStore, Store};
-
     use super::*;
+    use crate::store::cache::READ_BACK_CALLS;
+    use crate::store::rig::Rig;
 
-    /// The first copy of the state, as a replica lays it out.
-    fn apply(store: &MemoryStore, batch: &Batch) {
-        let mut stored = Batch::default();
-        for (key, value) in batch.iter() {
-            stored.push((&[b"s\0\0\0\0\0\0\0\0", key].concat(), value));
-        }
-        store.write(&stored, true).unwrap();
+    fn residents<V>(table: &PagedTable<u8, V>) -> usize {
+        (0..=u8::MAX).filter_map(|key| table.records.if_resident(&key)).count()
     }
 
     #[test]
     fn records_that_were_read_back_stay_while_they_are_used_and_then_leave() {
-        let (store, mut batch) = (MemoryStore::default(), Batch::default());
-        (0..40u8).for_each(|key| write_one(&mut batch, Prefix::Mail, &key, Some(&key)));
-        apply(&store, &batch);
-        let state = StateView::of(&store);
-        let mut table = PagedTable::<u8, u8>::load(&state, Prefix::Mail, |_, _| false).unwrap();
+        let mut rig = Rig::default();
+        let mut table = PagedTable::open(&rig.state(), Prefix::Mail).unwrap();
+        (0..40u8).for_each(|key| table.insert(key, key));
+        let state = rig.commit(&mut table);
+        let mut table = PagedTable::<u8, u8>::open(&state, Prefix::Mail).unwrap();
         for _ in 0..2 * READ_BACK_CALLS {
             assert!((0..40).all(|key| table.get(&key) == Some(&key)));
             table.page_out(&state, 0, 4);
-            assert_eq!(table.residents.len(), 40);
+            assert_eq!(residents(&table), 40);
         }
         (0..READ_BACK_CALLS).for_each(|_| _ = table.page_out(&state, 0, 4));
-        assert!(table.residents.len() <= 4);
+        assert!(residents(&table) <= 4);
     }
 
     #[test]
     fn records_leave_memory_only_once_stored_and_come_back_as_they_were() {
-        let (store, mut model) = (MemoryStore::default(), BTreeMap::new());
-        let mut table =
-            PagedTable::load(&StateView::of(&store), Prefix::Mail, |_, _| false).unwrap();
-        let mut in_flight = Batch::default();
+        let open = |state: &StateView| {
+            let table = PagedTable::<u8, u64>::open(state, Prefix::Mail).unwrap();
+            table.with_roster(Prefix::ActiveMail, |it| it % 2 == 0).unwrap()
+        };
+        let (mut rig, mut model) = (Rig::default(), BTreeMap::new());
+        let mut table = open(&rig.state());
         for mark in 1..200u64 {
             for key in (0..7).map(|step| ((mark * 11 + step * step) % 40) as u8) {
                 match (mark + u64::from(key)) % 3 {
@@ -265,13 +267,12 @@ mod tests {
                     }
                 }
             }
-            // The store is always one batch behind.
-            apply(&store, &std::mem::take(&mut in_flight));
-            table.write_changes(&mut in_flight);
-            table.set_mark(mark);
-            table.page_out(&StateView::of(&store), mark - 1, 0);
-            assert!(table.residents.len() <= 7);
+            rig.end_turn(&mut table);
+            assert!(residents(&table) <= 7);
+            assert!(table.range(5..=30).eq(model.range(5..=30).map(|(_, record)| record)));
             assert!((0..40).all(|key| table.get(&key) == model.get(&key)));
         }
+        let active = model.iter().filter(|(_, it)| *it % 2 == 1).map(|(key, it)| (*key, it));
+        assert_eq!(open(&rig.commit(&mut table)).read_active().unwrap(), Vec::from_iter(active));
     }
 }

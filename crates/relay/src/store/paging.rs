@@ -5,10 +5,9 @@
 
 use tallyfern_replica::StateView;
 
-use super::LoadError;
-use super::paged::{read_mark, still_readable};
 use super::prefix::Prefix;
 use super::table::Table;
+use super::{LoadError, read_one, still_readable};
 use crate::store::stored;
 
 pub(crate) struct Paging {
@@ -37,3 +36,7 @@ impl Paging {
 }
 
 stored!(Paging: mark);
+
+pub(super) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
+    Ok(read_one(state, Prefix::PagingMark, &())?.unwrap_or(0))
+}

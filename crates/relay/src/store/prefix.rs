@@ -4,6 +4,10 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Prefix {
+    PayeesToPush = b'!',
+    PayeesToSummon = b'#',
+    NotesByExpiry = b'&',
+    NoteCounts = b'(',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     Doubts = b'D',
@@ -47,4 +51,50 @@ pub enum Prefix {
     Notes = b't',
     Forwardings = b'w',
     Receipts = b'x',
+
+    // Indexes, which follow from the tables above.
+    ActiveChannels = b'0',
+    CurrentChannels = b'1',
+    ChannelsByFunding = b'2',
+    ObsoleteChannels = b'3',
+    ChannelSums = b'4',
+    ActivePayments = b'5',
+    PaymentsByPayer = b'6',
+    PaymentsByExpiry = b'7',
+    PaymentsByBucket = b'8',
+    PaymentSums = b'9',
+    ExpirySums = b':',
+    ActiveMail = b';',
+    MailByPayee = b'<',
+    MailByExpiry = b'=',
+    MailSums = b'>',
+    MemberSums = b'?',
+    LoanSums = b'@',
+    BucketSums = b'%',
+    UnspentNotesByPayer = b'$',
+}
+
+impl Prefix {
+    /// Earlier releases stored none of these. A leader that finds none makes them.
+    pub const INDEXES: &[Self] = &[
+        Self::ActiveChannels,
+        Self::CurrentChannels,
+        Self::ChannelsByFunding,
+        Self::ObsoleteChannels,
+        Self::ChannelSums,
+        Self::ActivePayments,
+        Self::PaymentsByPayer,
+        Self::PaymentsByExpiry,
+        Self::PaymentsByBucket,
+        Self::PaymentSums,
+        Self::ExpirySums,
+        Self::ActiveMail,
+        Self::MailByPayee,
+        Self::MailByExpiry,
+        Self::MailSums,
+        Self::MemberSums,
+        Self::LoanSums,
+        Self::BucketSums,
+        Self::UnspentNotesByPayer,
+    ];
 }

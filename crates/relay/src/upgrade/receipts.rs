@@ -4,15 +4,15 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::backup::Receipt;
 
-use crate::store::{LoadError, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, stored};
 
-pub(crate) struct OwnerlessReceipts(Table<PaymentHash, Vec<Receipt>>);
+pub(crate) struct OwnerlessReceipts(PagedTable<PaymentHash, Vec<Receipt>>);
 
 stored!(OwnerlessReceipts: 0);
 
 impl OwnerlessReceipts {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        Table::load(state, Prefix::Receipts).map(Self)
+        PagedTable::open(state, Prefix::Receipts).map(Self)
     }
 
     pub fn of(&self, hash: &PaymentHash) -> impl Iterator<Item = Receipt> {

@@ -140,11 +140,17 @@ impl World {
             state.scan(&[table as u8]).map(|row| row.expect("it is in memory").0).collect();
         let mut batch = Batch::default();
         for (key, _) in store.view().range(Vec::new(), vec![u8::MAX]).flatten() {
-            if rows.iter().any(|row| key.ends_with(row)) {
+            // A replica puts a letter and the number of a copy before each key of its state.
+            if key[0] == b's' && rows.iter().any(|row| key[1 + size_of::<u64>()..] == **row) {
                 batch.delete(key.to_vec());
             }
         }
         store.write(&batch, true).expect("it is in memory");
+    }
+
+    /// Leaves a stopped replica's records as releases before 0.7.0 stored them, with no indexes.
+    pub fn drop_indexes(&mut self, replica: Party) {
+        Prefix::INDEXES.iter().for_each(|&index| self.drop_table(replica, index));
     }
 
     /// Changes every value on a stopped replica's disk, as if another release had written it.

@@ -12,7 +12,7 @@ use tallyfern_wire::forwarding::{Bucket, Forwarding};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_PHONE_FRAME_BYTES};
 use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{Offer, ToRelay};
+use tallyfern_wire::phone::{Offer, ToPhone, ToRelay};
 use tallyfern_wire::{RefundToken, RelayId, codec};
 
 use crate::handset::Handset;
@@ -167,8 +167,8 @@ fn a_phone_cannot_stop_a_payment_from_following_by_a_hold_on_its_hash() {
     assert!(is_paid_after_a_move(&mut world), "the payee is not paid");
 }
 
-/// The payee's relay makes up so many records for its bucket. Tells whether it is paid.
-fn follows_behind(others: usize) -> bool {
+/// The payee's relay makes up so many records for its bucket.
+fn with_bucket_of(others: usize) -> World {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     let bucket = |key| Bucket::of(&key, RelayId(1));
     let own = bucket(world.wallet(PAYEE).invoice().payee.identity_key);
@@ -179,8 +179,28 @@ fn follows_behind(others: usize) -> bool {
         next += page.len() as u64;
         assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page.into(), next)));
     }
+    world
+}
+
+/// Tells whether the payee is paid.
+fn follows_behind(others: usize) -> bool {
+    let mut world = with_bucket_of(others);
     hold(&mut world, life(970));
     is_paid_after_a_move(&mut world)
+}
+
+/// A drained relay of 400,000 phones leaves that many records in each bucket.
+#[test]
+fn of_a_large_bucket_a_payer_is_sent_only_its_own_payees_record() {
+    let mut world = with_bucket_of(390);
+    let heard = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYER)));
+    let records = || heard.take().iter().filter(|it| matches!(it, ToPhone::Forwarding(_))).count();
+    hold(&mut world, life(970));
+    assert_eq!(records(), 0, "the payee has not moved yet");
+    assert!(is_paid_after_a_move(&mut world));
+    hold(&mut world, life(970));
+    assert_eq!(records(), 1);
+    wait(&mut world, |world| world.events(PAYEE).filter(|it| is_received(it)).count() == 2);
 }
 
 #[test]

@@ -163,6 +163,7 @@ pub mod solo_claims {
         };
         world.kill(RELAY, Death::Crash);
         world.edit_disk(RELAY, edit);
+        world.drop_indexes(RELAY);
         world.start(RELAY, Disk::Kept);
         let (mut store, mark) = world.image(PAYEE);
         edit(&mut store.account);

@@ -1,10 +1,11 @@
-//! Whom a new leader calls first, and its first greetings.
+//! What a new leader reads, whom it calls first, and its first greetings.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tallyfern_net::takeover_token;
-use tallyfern_relay::{Gate, Input, Relay};
+use tallyfern_relay::{Gate, Input, Prefix, Relay};
+use tallyfern_replica::{Bytes, StateView};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::peer::ToPeer;
@@ -43,7 +44,7 @@ fn a_hello_that_beats_the_new_leaders_links_is_greeted_with_their_answers() {
 
 /// The simulator's links carry no tokens, so this loads a leader of its own.
 #[test]
-fn a_new_leader_summons_just_the_phones_that_have_mail_or_get_some() {
+fn a_new_leader_summons_just_the_phones_that_were_collecting_or_get_mail() {
     let mut world = World::new(Shape { phones: 6, ..Shape::default() });
     let (tokens, notices) = (Rc::new(RefCell::new([[0; 7]; 6])), Rc::new(RefCell::new(Vec::new())));
     let (seen_tokens, seen_notices) = (tokens.clone(), notices.clone());
@@ -62,7 +63,13 @@ fn a_new_leader_summons_just_the_phones_that_have_mail_or_get_some() {
         Action::Pass
     });
     [1, 3, 5].into_iter().for_each(|phone| visit(&mut world, phone));
-    hold(&mut world, 0, 1, DAY);
+    [1, 5].into_iter().for_each(|payee| _ = hold(&mut world, 0, payee, DAY));
+    // The first wakes and does not get past its hello, and the other sleeps on.
+    world.tap(|frame, _| match frame.from {
+        Party::Phone(1) if !frame.is_hello => Action::Drop,
+        _ => Action::Pass,
+    });
+    world.wake(1);
     world.run_for(2000);
     let state = world.replica_state(world.leader(1).unwrap());
     let mut relay = Relay::load(world.relay_settings(1), &state, 0).unwrap();
@@ -88,4 +95,65 @@ fn a_new_leader_counts_closes_apart_from_channels() {
     world.close(0).unwrap();
     world.wake(0);
     assert!(world.run_until(10_000, |it| closing(it) == 1));
+}
+
+/// Three phones of each relay have paid three of the other, which sleep.
+fn with_held_payments(expiry: Expiry) -> World {
+    let mut world = World::new(Shape { phones: 12, ..Shape::default() });
+    (0..6).for_each(|payer| _ = hold(&mut world, payer, 6 + (payer ^ 1), expiry));
+    world.run_for(10_000);
+    world
+}
+
+#[test]
+fn a_new_leader_reads_no_record_of_a_sleeping_phone_and_knows_their_totals() {
+    use Prefix::*;
+    let world = with_held_payments(DAY);
+    let state = world.replica_state(world.leader(0).unwrap());
+    let trunks = world.trunks(0, 1);
+    let unread = [
+        [Channels, Payments, Mail, Addresses, Members, Hellos, Loans].as_slice(),
+        &[Accounts, CurrentChannels, ChannelsByFunding, PaymentsByPayer, MailByPayee],
+    ];
+    let is_unread = |key: &[u8]| {
+        unread.concat().iter().any(|&table| table as u8 == key[0])
+            && trunks.iter().all(|trunk| key[1..] != trunk.0)
+    };
+    let spoil = |(key, value): (Bytes, Bytes)| match is_unread(&key) {
+        true => (key, Bytes::new([0xff].as_slice())),
+        false => (key, value),
+    };
+    let state = StateView::of_pairs(state.scan(&[]).map(|pair| pair.map(spoil))).unwrap();
+    let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+    relay.poll(0);
+    let status = relay.status();
+    assert_eq!(status.channels, 6 + trunks.len() as u64);
+    assert_eq!(status.mailbox_letters, 3);
+    assert_eq!(status.held.iter().map(|band| band.payments.count).sum::<u64>(), 3);
+}
+
+/// Earlier releases stored no indexes. The leader that makes them is not the one that needs them.
+#[test]
+fn payments_that_no_leader_has_read_are_refunded_at_their_cutoff() {
+    for lacks_indexes in [false, true] {
+        let expiry = 400 + World::new(Shape::default()).margins().cutoff_blocks();
+        let mut world = with_held_payments(Expiry::At(expiry));
+        let leader = world.leader(0).unwrap();
+        for is_first in [true, false] {
+            world.kill_relay(0);
+            if is_first && lacks_indexes {
+                world.drop_indexes(leader);
+            }
+            world.start_relay(0);
+            world.run_for(10_000);
+        }
+        let left = |world: &mut World, height| {
+            world.run_to_height(height);
+            world.run_for(1500);
+            let status = world.leader_status(0);
+            (status.held.iter().map(|it| it.payments.count).sum::<u64>(), status.mailbox_letters)
+        };
+        assert_eq!([400, 401].map(|height| left(&mut world, height)), [(3, 3), (0, 0)]);
+        world.finish();
+    }
 }

@@ -130,7 +130,6 @@ impl MailingHandler<'_> {
 
     fn put_in_mailbox(&mut self, mail: Mail) {
         let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
-        self.effects.watch(mail.past_cutoff(self.settings.margins()));
         self.mail.post(mail);
         self.effects.note_payee(payee);
         match self.sessions.touch_phone(&payee) {
@@ -295,15 +294,5 @@ impl MailingHandler<'_> {
     /// For a phone that has mail and no session. Idle phones hear of a takeover only slowly.
     fn summon(&mut self, phone: &PhoneId) {
         self.effects.summon(self.members.takeover_token(phone));
-    }
-
-    pub fn summon_payees(&mut self) {
-        let payees =
-            self.members.takeover_tokens().filter(|(phone, _)| self.mail.has_any_for(phone));
-        for (&payee, token) in payees {
-            self.effects.summon([token]);
-            // The last leader may have died before its push.
-            self.effects.note_payee(payee);
-        }
     }
 }

@@ -27,7 +27,7 @@ impl PayingHandler<'_> {
         if self.movable_from(&hash).is_none() {
             return;
         }
-        if let Some(&record) = self.forwardings.payees_record(&hash, self.payments) {
+        if let Some(record) = self.forwardings.payees_record(&hash, self.payments) {
             self.follow(hash, &record);
         }
     }

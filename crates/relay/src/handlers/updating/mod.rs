@@ -21,8 +21,7 @@ impl UpdatingHandler<'_> {
         match version == self.forwardings.version(bucket) {
             true => self.sessions[&connection].agenda_mut().add_offer(offer),
             false => self.sessions[&connection].look_up(
-                bucket,
-                offer.face.hash,
+                offer,
                 self.forwardings,
                 self.context.now_ms,
                 self.effects,

@@ -2,12 +2,13 @@
 
 mod close;
 mod funding;
+mod index;
 mod questions;
 mod record;
 mod share;
 mod summons;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_admin::Money;
@@ -17,11 +18,11 @@ use tallyfern_wire::{PhoneId, Tag};
 
 pub(crate) use self::close::{Close, spends_from};
 pub(crate) use self::funding::{Offered, Spent, Unconfirmed, drop_offered};
+use self::index::ChannelIndex;
 pub(crate) use self::record::{ChannelRecord, Party, Phase};
 use crate::invariants::{Broken, holds};
 use crate::parts::recent::Recent;
-use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored, tags_at};
-use crate::upgrade::is_obsolete;
+use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, stored, tags_at};
 
 /// Channels, each with the relay's share of it.
 pub(crate) type Shares = Vec<(Tag, Money)>;
@@ -29,31 +30,29 @@ pub(crate) type Shares = Vec<(Tag, Money)>;
 pub(crate) struct Channels {
     table: PagedTable<Tag, ChannelRecord>,
     index: PhaseIndex,
-    /// Those that were of an obsolete kind when the term began, until they are taken.
-    obsolete: Vec<Tag>,
+    stored: ChannelIndex,
     /// Those that this turn has added, and those that it has removed.
     turnover: (Shares, Shares),
 }
 
-stored!(Channels: table);
+stored!(Channels: table, stored);
 
+/// Of the channels that are not simply open. A new leader makes it from their records.
 #[derive(Default, PartialEq)]
 struct PhaseIndex {
-    current: BTreeMap<PhoneId, Tag>,
     attempts: Groups<PhoneId, Tag>,
     replaced: Groups<PhoneId, Tag>,
     closing: Groups<PhoneId, Tag>,
-    /// Funding outputs, and the inputs of fundings that are not final.
-    watched: BTreeSet<(OutPoint, Tag)>,
+    /// The inputs of fundings that are not final.
+    inputs: BTreeSet<(OutPoint, Tag)>,
     unsettled: BTreeSet<Tag>,
     ended: BTreeSet<Tag>,
 }
 
 impl PhaseIndex {
     fn set(&mut self, tag: Tag, record: &ChannelRecord, is_in: bool) {
-        let inputs = record.funding().into_iter().flat_map(Unconfirmed::inputs);
-        for &outpoint in inputs.chain([&record.channel.terms().funding]) {
-            set(&mut self.watched, (outpoint, tag), is_in);
+        for &outpoint in record.funding().into_iter().flat_map(Unconfirmed::inputs) {
+            set(&mut self.inputs, (outpoint, tag), is_in);
         }
         if let Phase::Funding(_) | Phase::Closing(_) = record.phase {
             set(&mut self.unsettled, tag, is_in);
@@ -64,11 +63,6 @@ impl PhaseIndex {
         let Some(phone) = record.phone() else { return };
         match record.phase {
             Phase::Funding(_) => self.attempts.set(phone, tag, is_in),
-            Phase::Open | Phase::Splicing if is_in => _ = self.current.insert(phone, tag),
-            // A splice opens before its old channel is replaced.
-            Phase::Open | Phase::Splicing if self.current.get(&phone) == Some(&tag) => {
-                self.current.remove(&phone);
-            }
             Phase::Replaced { phone_has_left: false } => self.replaced.set(phone, tag, is_in),
             Phase::Closing(_) => self.closing.set(phone, tag, is_in),
             Phase::Open | Phase::Splicing | Phase::Replaced { .. } => {}
@@ -78,29 +72,25 @@ impl PhaseIndex {
 
 impl Channels {
     pub fn load(state: &StateView) -> Result<(Self, Survey<Tag>), LoadError> {
-        let (mut survey, mut current, mut watched) = (Survey::new(), Vec::new(), Vec::new());
-        let mut obsolete = Vec::new();
-        let table = PagedTable::load(state, Prefix::Channels, |tag, record: &ChannelRecord| {
-            obsolete.extend(is_obsolete(record.channel.terms().kind).then_some(tag));
-            let resting = record.phone().filter(|_| record.is_resting());
-            if let Some(phone) = resting {
-                current.push((phone, tag));
-                watched.push((record.channel.terms().funding, tag));
+        let is_resting = |it: &ChannelRecord| it.phone().is_some() && it.is_resting();
+        let table = PagedTable::open(state, Prefix::Channels)?;
+        let mut table = table.with_roster(Prefix::ActiveChannels, is_resting)?;
+        let stored = ChannelIndex::open(state, &mut table)?;
+        let mut survey = Survey { active: Vec::new(), last_relay: None };
+        let mut index = PhaseIndex::default();
+        for (tag, record) in table.read_active()? {
+            index.set(tag, record, true);
+            survey.active.push(tag);
+            if let Party::Relay(relay) = record.party {
+                survey.last_relay = survey.last_relay.max(Some(relay));
             }
-            let peer = if let Party::Relay(relay) = record.party { Some(relay) } else { None };
-            survey.note(tag, peer, resting.is_some())
-        })?;
-        current.sort_unstable();
-        let (current, watched) = (current.into_iter().collect(), sorted(watched));
-        let mut index = PhaseIndex { current, watched, ..PhaseIndex::default() };
-        for &tag in &survey.active {
-            table.peek(&tag, |record| index.set(tag, record, true));
         }
-        Ok((Self { table, index, obsolete, turnover: Default::default() }, survey))
+        Ok((Self { table, index, stored, turnover: Default::default() }, survey))
     }
 
-    pub fn take_obsolete(&mut self) -> Vec<Tag> {
-        std::mem::take(&mut self.obsolete)
+    /// Those of a kind from before 0.6.0.
+    pub fn obsolete(&self) -> Vec<Tag> {
+        self.stored.obsolete().collect()
     }
 
     pub fn take_turnover(&mut self) -> (Shares, Shares) {
@@ -112,7 +102,7 @@ impl Channels {
     }
 
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.stored.len()
     }
 
     /// How many are closing, or have been replaced by a splice.
@@ -122,11 +112,11 @@ impl Channels {
 
     /// The phone's channel that is open, or being spliced.
     pub fn current(&self, phone: &PhoneId) -> Option<Tag> {
-        self.index.current.get(phone).copied()
+        self.stored.current(phone)
     }
 
     pub fn all_current(&self) -> impl Iterator<Item = Tag> {
-        self.index.current.values().copied()
+        self.stored.all_current()
     }
 
     /// The phone's signed fundings that are not final.
@@ -150,7 +140,10 @@ impl Channels {
 
     /// Those that a spend of `outpoint` would fund, undo or end.
     pub fn watchers(&self, outpoint: OutPoint) -> impl Iterator<Item = Tag> {
-        tags_at(&self.index.watched, outpoint)
+        let mut tags = self.stored.funded_by(outpoint);
+        tags.extend(tags_at(&self.index.inputs, outpoint));
+        tags.sort_unstable();
+        tags.into_iter()
     }
 
     /// A bell is a funding's neighbour, and so needs no index.
@@ -163,6 +156,7 @@ impl Channels {
     pub fn add(&mut self, record: ChannelRecord) -> Tag {
         let tag = record.channel.terms().tag();
         self.index.set(tag, &record, true);
+        self.stored.set(tag, &record, true);
         self.turnover.0.push((tag, record.share()));
         self.table.insert(tag, record);
         tag
@@ -173,12 +167,14 @@ impl Channels {
         self.index.set(tag, record, false);
         record.phase = phase;
         self.index.set(tag, record, true);
+        self.stored.on_new_phase(tag, record);
         record
     }
 
     pub fn remove(&mut self, tag: Tag) -> ChannelRecord {
         let record = self.table.remove(&tag).expect("the caller has seen the channel");
         self.index.set(tag, &record, false);
+        self.stored.set(tag, &record, false);
         self.turnover.1.push((tag, record.share()));
         record
     }
@@ -234,10 +230,7 @@ impl Channels {
 
     pub fn check(&self) -> Result<(), Broken> {
         let mut index = PhaseIndex::default();
-        self.inspect(|&tag, record| {
-            let is_current = matches!(record.phase, Phase::Open | Phase::Splicing);
-            let other = record.phone().filter(|_| is_current).and_then(|it| index.current.get(&it));
-            holds(other.is_none(), "a phone has at most one open channel")?;
+        self.stored.check(&self.table, |tag, record| {
             index.set(tag, record, true);
             let is_spliced = matches!(record.phase, Phase::Splicing | Phase::Replaced { .. });
             holds(record.channel.terms().tag() == tag, "a channel lies under its tag")?;

@@ -5,7 +5,7 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
-use crate::store::{LoadError, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Table, stored};
 
 const DAY_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS;
 const HOUR_BLOCKS: Height = DAY_BLOCKS / 24;
@@ -16,7 +16,7 @@ pub(crate) struct Losses {
     /// How much of each close is counted.
     by_close: Table<Tag, Amount>,
     /// A member with none came before these were kept.
-    accounts: Table<PhoneId, LossAccount>,
+    accounts: PagedTable<PhoneId, LossAccount>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl Losses {
         Ok(Self {
             by_hour: Table::load(state, Prefix::LossesByHour)?,
             by_close: Table::load(state, Prefix::LossesByClose)?,
-            accounts: Table::load(state, Prefix::Accounts)?,
+            accounts: PagedTable::open(state, Prefix::Accounts)?,
         })
     }
 

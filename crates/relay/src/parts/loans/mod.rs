@@ -15,11 +15,11 @@ use crate::invariants::{Broken, holds};
 use crate::parts::channels::{Channels, Party};
 use crate::parts::members::Members;
 use crate::parts::recent::Recent;
-use crate::store::{LoadError, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Sums, Table, stored};
 
 pub(crate) struct Loans {
-    by_phone: Table<PhoneId, Amount>,
-    total: Amount,
+    by_phone: PagedTable<PhoneId, Amount>,
+    total: Sums<()>,
     /// What lending has cost.
     losses: Losses,
     top_ups: Table<PhoneId, TopUp>,
@@ -27,23 +27,21 @@ pub(crate) struct Loans {
     has_much_unused: bool,
 }
 
-stored!(Loans: by_phone, losses, top_ups);
+stored!(Loans: by_phone, total, losses, top_ups);
 
 impl Loans {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let by_phone = Table::load(state, Prefix::Loans)?;
+        let mut by_phone = PagedTable::open(state, Prefix::Loans)?;
+        let mut total = Sums::load(state, Prefix::LoanSums)?;
+        if total.is_empty() {
+            by_phone.index_all(|_, &amount| total.set((), amount, true))?;
+        }
         let (losses, top_ups) = (Losses::load(state)?, Table::load(state, Prefix::TopUps)?);
-        Ok(Self {
-            total: by_phone.iter().map(|(_, amount)| amount).sum(),
-            by_phone,
-            losses,
-            top_ups,
-            has_much_unused: false,
-        })
+        Ok(Self { total, by_phone, losses, top_ups, has_much_unused: false })
     }
 
     pub fn total(&self) -> Amount {
-        self.total
+        self.total.get(()).amount
     }
 
     pub fn losses(&self) -> &Losses {
@@ -58,18 +56,21 @@ impl Loans {
         if self.by_phone.get(&phone) == loan.as_ref() {
             return;
         }
-        self.total -= self.by_phone.remove(&phone).unwrap_or(0);
+        self.by_phone.remove(&phone).inspect(|&amount| self.total.set((), amount, false));
         if let Some(amount) = loan {
             self.by_phone.insert(phone, amount);
-            self.total += amount;
+            self.total.set((), amount, true);
         }
     }
 
     /// `has_channel` tells whether a phone has one that is open or closing, or a funding that is not final.
     pub fn check(&self, has_channel: impl Fn(PhoneId) -> bool) -> Result<(), Broken> {
-        let total: Amount = self.by_phone.iter().map(|(_, amount)| amount).sum();
-        holds(self.total == total, "the loans add up")?;
-        holds(self.by_phone.iter().all(|(&phone, _)| has_channel(phone)), "a loan is in a channel")
+        let mut loans = Vec::new();
+        self.by_phone.inspect(|&phone, &amount| {
+            loans.push(((), amount));
+            holds(has_channel(phone), "a loan is in a channel")
+        })?;
+        holds(self.total.are_of(loans), "the loans add up")
     }
 
     /// Call it whenever the phone's channel or its fundings change.

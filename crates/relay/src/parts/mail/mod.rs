@@ -1,10 +1,10 @@
 //! Every phone's mailbox. A letter's record changes only through the steps here.
 
+mod index;
 mod record;
 mod refunded;
 mod rivals;
 
-use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use tallyfern_channel::State;
@@ -14,54 +14,48 @@ use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
+use self::index::MailIndex;
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 pub(crate) use self::rivals::RivalName;
 use self::rivals::Rivals;
+use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::leftovers::Leftovers;
-use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Survey, stored};
 
 /// A relay can have this many letters in a full mailbox, so that no other can shut it out.
 const ASSURED_LETTERS: usize = 1000;
 
 pub(crate) struct Mailboxes {
     table: PagedTable<PaymentHash, Mail>,
-    by_payee: Groups<PhoneId, (Height, PaymentHash)>,
-    counts: BTreeMap<(PhoneId, RelayId), usize>,
+    index: MailIndex,
     rivals: Rivals,
     refunded: RefundedLetters,
     leftovers: Leftovers,
 }
 
-stored!(Mailboxes: table, rivals, refunded);
+stored!(Mailboxes: table, index, rivals, refunded);
 
 impl Mailboxes {
-    pub fn load(
-        state: &StateView,
-        margins: Margins,
-    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
-        let (mut survey, mut places) = (Survey::new(), Vec::new());
-        let (mut due, mut counts) = (Vec::new(), BTreeMap::new());
-        let table = PagedTable::load(state, Prefix::Mail, |hash, mail: &Mail| {
-            places.push(place_of(mail));
-            *counts.entry((mail.payee, mail.origin)).or_default() += 1;
-            due.push(mail.past_cutoff(margins));
-            survey.note(hash, Some(mail.origin), mail.is_resting())
-        })?;
-        survey.due = sorted(due);
+    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let table = PagedTable::open(state, Prefix::Mail)?;
+        let mut table = table.with_roster(Prefix::ActiveMail, Mail::is_resting)?;
+        let index = MailIndex::open(state, &mut table)?;
+        let active = table.read_active()?.into_iter().map(|(hash, _)| hash).collect();
+        let survey = Survey { active, last_relay: index.last_origin() };
         let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
-        Ok((
-            Self {
-                table,
-                by_payee: places.into(),
-                counts,
-                rivals,
-                refunded,
-                leftovers: Leftovers::default(),
-            },
-            survey,
-        ))
+        Ok((Self { table, index, rivals, refunded, leftovers: Leftovers::default() }, survey))
+    }
+
+    /// The deadlines of the next `most` letters that have passed their cutoffs.
+    pub fn take_due(
+        &mut self,
+        tip: Height,
+        margins: Margins,
+        most: usize,
+    ) -> impl Iterator<Item = (Height, Due)> {
+        self.index.take_due(tip, margins, most).map(|(height, hash)| (height, Due::Mail(hash)))
     }
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&Mail> {
@@ -69,7 +63,7 @@ impl Mailboxes {
     }
 
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.index.len()
     }
 
     pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
@@ -78,15 +72,15 @@ impl Mailboxes {
 
     /// Nearest expiry first.
     pub fn of(&self, payee: PhoneId) -> impl Iterator<Item = &Mail> + Clone {
-        self.by_payee.of(&payee).filter_map(|(_, hash)| self.table.get(hash))
+        self.index.by_payee().of(&payee).filter_map(|(_, hash, _)| self.table.get(hash))
     }
 
     pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
-        self.by_payee.of(payee).next().map(|&(expiry, _)| expiry)
+        self.index.by_payee().of(payee).next().map(|&(expiry, ..)| expiry)
     }
 
     pub fn count_for(&self, payee: &PhoneId) -> usize {
-        self.by_payee.count(payee)
+        self.index.by_payee().count(payee)
     }
 
     pub fn has_any_for(&self, payee: &PhoneId) -> bool {
@@ -100,15 +94,16 @@ impl Mailboxes {
 
     /// Crowded letters leave half of a mailbox to others.
     pub fn has_room_for(&self, mail: &Mail) -> bool {
-        self.by_payee.count(&mail.payee) < MAX_MAILBOX / if mail.crowded { 2 } else { 1 }
-            || self.counts.get(&(mail.payee, mail.origin)).is_none_or(|&it| it < ASSURED_LETTERS)
+        let letters = self.index.by_payee().unordered(&mail.payee);
+        // A relay that has just used up its share has the latest letters.
+        let mut its_own = letters.iter().rev().filter(|(.., origin)| *origin == mail.origin);
+        letters.len() < MAX_MAILBOX / if mail.crowded { 2 } else { 1 }
+            || its_own.nth(ASSURED_LETTERS - 1).is_none()
     }
 
     pub fn post(&mut self, mail: Mail) {
-        let (payee, place @ (_, hash)) = place_of(&mail);
-        *self.counts.entry((payee, mail.origin)).or_default() += 1;
-        self.table.insert(hash, mail);
-        self.by_payee.set(payee, place, true);
+        self.index.set(&mail, true);
+        self.table.insert(mail.letter.face.hash, mail);
     }
 
     pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
@@ -213,11 +208,7 @@ impl Mailboxes {
     fn remove(&mut self, hash: &PaymentHash) -> Option<Mail> {
         let mut mail = self.table.remove(hash)?;
         self.leftovers.add(*hash, std::mem::take(&mut mail.uncleared));
-        let sender = (mail.payee, mail.origin);
-        let left = self.counts.remove(&sender).expect("each letter is counted") - 1;
-        self.counts.extend((left > 0).then_some((sender, left)));
-        let (payee, place) = place_of(&mail);
-        self.by_payee.set(payee, place, false);
+        self.index.set(&mail, false);
         Some(mail)
     }
 
@@ -233,9 +224,9 @@ impl Mailboxes {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        let mut places = Vec::new();
-        self.inspect(|hash, mail| {
-            places.push(place_of(mail));
+        let mut letters = Vec::new();
+        self.table.check(|hash, mail| {
+            letters.push((mail.payee, mail.origin, mail.letter.face));
             holds(mail.letter.face.hash == *hash, "a letter lies under its hash")?;
             holds(mail.preimage.is_none_or(|it| it.hash() == *hash), "a letter's preimage fits")?;
             holds(
@@ -243,9 +234,7 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
-        holds(self.counts.values().all(|&it| it <= MAX_MAILBOX), "a mailbox is within its limit")?;
-        holds(self.counts.values().sum::<usize>() == places.len(), "each letter is counted")?;
-        holds(self.by_payee == places.into(), "each mailbox lists just its payee's letters")
+        self.index.check(letters)
     }
 
     pub fn waiting_for(&self, phone: PhoneId) -> Amount {
@@ -264,10 +253,6 @@ impl Mailboxes {
     }
 }
 
-fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
-    (mail.payee, (mail.letter.face.expiry, mail.letter.face.hash))
-}
-
 #[cfg(test)]
 mod tests {
     use tallyfern_replica::store::MemoryStore;
@@ -282,8 +267,7 @@ mod tests {
 
     #[test]
     fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
-        let (mut mailboxes, _) =
-            Mailboxes::load(&StateView::of(&MemoryStore::default()), Margins::LONG).unwrap();
+        let (mut mailboxes, _) = Mailboxes::load(&StateView::of(&MemoryStore::default())).unwrap();
         let mut fill_from = |origin: u16| {
             let letters = (0u32..).map(|number| {
                 let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));

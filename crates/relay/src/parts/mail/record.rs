@@ -101,7 +101,9 @@ impl Mail {
 
     /// Whether it only waits for its payee.
     pub fn is_resting(&self) -> bool {
-        self.upstream.is_none() && (self.preimage.is_none() || self.verdict.is_some())
+        self.upstream.is_none()
+            && (self.preimage.is_none() || self.verdict.is_some())
+            && !self.owes_decline
     }
 
     pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {

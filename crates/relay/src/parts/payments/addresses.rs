@@ -9,6 +9,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::payment::{Notice, SpareKey};
 
+use crate::invariants::{Broken, holds};
 use crate::store::{LoadError, PagedTable, Prefix, stored};
 
 /// What it takes to send an undecided payment elsewhere.
@@ -24,29 +25,38 @@ pub(crate) struct Address {
 
 pub(crate) struct Addresses {
     table: PagedTable<PaymentHash, Address>,
-    by_bucket: BTreeSet<(Bucket, PaymentHash)>,
+    by_bucket: PagedTable<(Bucket, PaymentHash), ()>,
 }
 
-stored!(Addresses: table);
+stored!(Addresses: table, by_bucket);
 
 impl Addresses {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let mut by_bucket = Vec::new();
-        let table = PagedTable::load(state, Prefix::Addresses, |hash, address: &Address| {
-            by_bucket.push((address.bucket.0, hash));
-            false
+    pub(super) fn open(state: &StateView, is_indexed: bool) -> Result<Self, LoadError> {
+        let mut table = PagedTable::<_, Address>::open(state, Prefix::Addresses)?;
+        let mut by_bucket = PagedTable::open(state, Prefix::PaymentsByBucket)?;
+        if !is_indexed {
+            table.index_all(|hash, address| by_bucket.insert((address.bucket.0, hash), ()))?;
+        }
+        Ok(Self { table, by_bucket })
+    }
+
+    pub(super) fn check(&self) -> Result<(), Broken> {
+        let mut rows = BTreeSet::new();
+        self.table.inspect(|hash, address| {
+            rows.insert((address.bucket.0, *hash));
+            Ok(())
         })?;
-        Ok(Self { table, by_bucket: by_bucket.into_iter().collect() })
+        holds(self.by_bucket.has_just(rows), "each bucket lists just its own payments")
     }
 
     pub fn keep(&mut self, hash: PaymentHash, address: Address) {
-        self.by_bucket.insert((address.bucket.0, hash));
+        self.by_bucket.insert((address.bucket.0, hash), ());
         self.table.insert(hash, address);
     }
 
     pub fn forget(&mut self, hash: PaymentHash) {
         if let Some(address) = self.table.remove(&hash) {
-            self.by_bucket.remove(&(address.bucket.0, hash));
+            self.by_bucket.delete((address.bucket.0, hash));
         }
     }
 
@@ -60,7 +70,7 @@ impl Addresses {
 
     pub fn in_bucket(&self, bucket: Bucket) -> Vec<PaymentHash> {
         let [first, last] = [0, 0xff].map(|byte| (bucket, PaymentHash([byte; 32])));
-        self.by_bucket.range(first..=last).map(|(_, hash)| *hash).collect()
+        self.by_bucket.keys(first..=last).map(|(_, hash)| hash).collect()
     }
 
     pub fn set_key(&mut self, hash: &PaymentHash, key: Secret) {

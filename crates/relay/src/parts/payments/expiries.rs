@@ -1,74 +1,98 @@
-//! Held payments, counted by the height at which they expire.
-
-use std::collections::BTreeMap;
+//! The undecided payments, by the height at which they expire.
 
 use tallyfern_admin::{EXPIRY_BANDS, HeldBand, Tally};
-use tallyfern_wire::Height;
+use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Height, PaymentHash};
 
-/// A report adds up whole spans, and the single heights of one span for each band. So it reads under
-/// 1,200 entries, however many payments there are.
+use crate::invariants::{Broken, holds};
+use crate::store::{Calendar, LoadError, Prefix, Sums, stored};
+
+/// A report adds up whole spans, and reads the payments of the one span in which each band ends.
 const SPAN_BLOCKS: Height = 256;
+/// A span with more payments counts whole in the earlier band, so that a report's work has a bound.
+const MAX_SPLIT_PAYMENTS: u64 = 1024;
 
-#[derive(Default, PartialEq)]
 pub(super) struct Expiries {
-    by_height: BTreeMap<Height, Tally>,
-    by_span: BTreeMap<Height, Tally>,
-    all: Tally,
+    calendar: Calendar,
+    by_span: Sums<Height>,
 }
 
+stored!(Expiries: calendar, by_span);
+
 impl Expiries {
-    pub fn add(&mut self, face: Face) {
-        self.change(face, |tally| *tally += Tally::one(face.amount));
+    pub fn open(state: &StateView) -> Result<Self, LoadError> {
+        let calendar = Calendar::open(state, Prefix::PaymentsByExpiry)?;
+        Ok(Self { calendar, by_span: Sums::load(state, Prefix::ExpirySums)? })
     }
 
-    pub fn remove(&mut self, face: Face) {
-        self.change(face, |tally| *tally -= Tally::one(face.amount));
+    pub fn set(&mut self, face: Face, is_in: bool) {
+        self.calendar.set(face, is_in);
+        self.by_span.set(face.expiry / SPAN_BLOCKS, face.amount, is_in);
     }
 
-    fn change(&mut self, Face { expiry, .. }: Face, change: impl Fn(&mut Tally)) {
-        change(&mut self.all);
-        for (map, key) in [(&mut self.by_height, expiry), (&mut self.by_span, expiry / SPAN_BLOCKS)]
-        {
-            let tally = map.entry(key).or_default();
-            change(tally);
-            if tally.count == 0 {
-                map.remove(&key);
-            }
-        }
+    /// See [`Calendar::remind`].
+    pub fn remind(&mut self, face: Face) {
+        self.calendar.remind(face);
+    }
+
+    /// See [`Calendar::take_due`].
+    pub fn take_due(
+        &mut self,
+        tip: Height,
+        margins: Margins,
+        most: usize,
+    ) -> impl Iterator<Item = (Height, PaymentHash)> {
+        self.calendar.take_due(tip, margins, most)
     }
 
     fn up_to(&self, height: Height) -> Tally {
-        let span = height / SPAN_BLOCKS;
-        let rest = self.by_height.range(span * SPAN_BLOCKS..=height);
-        self.by_span.range(..span).chain(rest).map(|(_, tally)| *tally).sum()
+        let last = height / SPAN_BLOCKS;
+        let within = |(span, all): (Height, Tally)| {
+            if span < last || all.count > MAX_SPLIT_PAYMENTS {
+                return all;
+            }
+            let faces = self.calendar.expiring(span * SPAN_BLOCKS..height + 1);
+            faces.map(|face| Tally::one(face.amount)).sum()
+        };
+        self.by_span.iter().take_while(|(span, _)| *span <= last).map(within).sum()
     }
 
     pub fn bands(&self, tip: Height) -> Vec<HeldBand> {
         let mut earlier = Tally::default();
         let band = |within_blocks| {
-            let is_last = Some(&within_blocks) == EXPIRY_BANDS.last();
-            let mut payments = if is_last { self.all } else { self.up_to(tip + within_blocks) };
+            let mut payments = match Some(&within_blocks) == EXPIRY_BANDS.last() {
+                true => self.by_span.iter().map(|(_, all)| all).sum(),
+                false => self.up_to(tip + within_blocks),
+            };
             payments -= earlier;
             earlier += payments;
             HeldBand { within_blocks, payments }
         };
         EXPIRY_BANDS.map(band).into()
     }
+
+    pub fn check(&self, undecided: Vec<Face>) -> Result<(), Broken> {
+        let spans = undecided.iter().map(|it| (it.expiry / SPAN_BLOCKS, it.amount));
+        holds(self.by_span.are_of(spans.collect()), "the payments' expiries add up")?;
+        holds(self.calendar.has_just(undecided), "just the undecided payments have cutoffs")
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyfern_wire::PaymentHash;
-
     use super::*;
+    use crate::store::rig::Rig;
 
     #[test]
     fn bands_agree_with_a_count_of_every_payment() {
         let face = |n: u32| Face { hash: PaymentHash([0; 32]), amount: n.into(), expiry: n * 7 };
-        let mut expiries = Expiries::default();
-        (0..9000).for_each(|n| expiries.add(face(n)));
-        (0..9000).step_by(3).for_each(|n| expiries.remove(face(n)));
+        let mut rig = Rig::default();
+        let mut expiries = Expiries::open(&rig.state()).unwrap();
+        (0..9000).for_each(|n| expiries.set(face(n), true));
+        let mut expiries = Expiries::open(&rig.commit(&mut expiries)).unwrap();
+        (0..9000).step_by(3).for_each(|n| expiries.set(face(n), false));
         for tip in [0, 1, 211, 212, 255, 256, 5000, 62_000] {
             let band_of = |face: Face| EXPIRY_BANDS.partition_point(|&it| tip + it < face.expiry);
             for (place, band) in expiries.bands(tip).into_iter().enumerate() {
@@ -77,5 +101,15 @@ mod tests {
                 assert_eq!(band.payments, within.map(|face| Tally::one(face.amount)).sum());
             }
         }
+    }
+
+    #[test]
+    fn a_crowded_span_is_never_shown_as_later_than_it_is() {
+        let mut expiries = Expiries::open(&Rig::default().state()).unwrap();
+        let face =
+            |amount| Face { hash: PaymentHash([0; 32]), amount, expiry: EXPIRY_BANDS[0] + 1 };
+        (0..=MAX_SPLIT_PAYMENTS).for_each(|amount| expiries.set(face(amount), true));
+        let counts = expiries.bands(0).into_iter().map(|it| it.payments.count);
+        assert!(counts.eq([MAX_SPLIT_PAYMENTS + 1, 0, 0, 0, 0]));
     }
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod doubts;
 mod expiries;
+mod index;
 mod offered;
 mod record;
 mod totals;
@@ -20,21 +21,23 @@ use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken
 pub(crate) use self::addresses::Address;
 use self::addresses::Addresses;
 use self::doubts::Doubts;
+use self::index::{Entry, PaymentIndex};
 pub(crate) use self::offered::{Destination, Offered};
 use self::record::NoteState;
 pub(crate) use self::record::{Payment, PaymentStatus};
 use self::totals::{Summand, Totals};
+use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
 use crate::parts::leftovers::Leftovers;
-use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, sorted, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Survey, stored};
 
 /// Unfinished payments of one payer.
 const CROWD: usize = 64;
 
 pub(crate) struct Payments {
     table: PagedTable<PaymentHash, Payment>,
-    by_payer: Groups<PhoneId, PaymentHash>,
+    index: PaymentIndex,
     totals: Totals,
     addresses: Addresses,
     doubts: Doubts,
@@ -43,35 +46,37 @@ pub(crate) struct Payments {
     wanted_promises: BTreeSet<PaymentHash>,
 }
 
-stored!(Payments: table, addresses, doubts);
+stored!(Payments: table, index, addresses, doubts);
 
 impl Payments {
-    pub fn load(
-        state: &StateView,
-        margins: Margins,
-    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
-        let (mut survey, mut payers, mut totals) = (Survey::new(), Vec::new(), Totals::default());
-        let mut due = Vec::new();
-        let table = PagedTable::load(state, Prefix::Payments, |hash, payment: &Payment| {
-            payers.push((payment.payer, hash));
+    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let table = PagedTable::open(state, Prefix::Payments)?;
+        let mut table = table.with_roster(Prefix::ActivePayments, Payment::is_resting)?;
+        let mut index = PaymentIndex::open(state)?;
+        let addresses = Addresses::open(state, !index.is_empty())?;
+        if index.is_empty() {
+            table.index_all(|_, payment| index.replace(None, Some(Entry::of(payment))))?;
+        }
+        let mut survey = Survey { active: Vec::new(), last_relay: index.last_relay() };
+        let mut totals = Totals::default();
+        for (hash, payment) in table.read_active()? {
             totals.add(Summand::of(payment));
-            due.push(payment.past_cutoff(margins));
-            survey.note(hash, Some(payment.payee_relay), payment.is_resting())
-        })?;
-        survey.due = sorted(due);
-        let (addresses, doubts) = (Addresses::load(state)?, Doubts::load(state)?);
-        Ok((
-            Self {
-                table,
-                by_payer: payers.into(),
-                totals,
-                addresses,
-                doubts,
-                leftovers: Leftovers::default(),
-                wanted_promises: BTreeSet::new(),
-            },
-            survey,
-        ))
+            survey.active.push(hash);
+        }
+        let (doubts, (leftovers, wanted_promises)) = (Doubts::load(state)?, Default::default());
+        Ok((Self { table, index, totals, addresses, doubts, leftovers, wanted_promises }, survey))
+    }
+
+    /// The deadlines of the next `most` undecided payments that have passed their cutoffs, and of
+    /// those that have just left a stale letter.
+    pub fn take_due(
+        &mut self,
+        tip: Height,
+        margins: Margins,
+        most: usize,
+    ) -> impl Iterator<Item = (Height, Due)> {
+        let due = self.index.expiries_mut().take_due(tip, margins, most);
+        due.map(|(height, hash)| (height, Due::Payment(hash)))
     }
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&Payment> {
@@ -88,15 +93,15 @@ impl Payments {
     }
 
     pub fn of(&self, payer: PhoneId) -> impl Iterator<Item = &Payment> {
-        self.by_payer.of(&payer).filter_map(|hash| self.table.get(hash))
+        self.index.by_payer().of(&payer).filter_map(|hash| self.table.get(hash))
     }
 
     pub fn count_of(&self, payer: &PhoneId) -> usize {
-        self.by_payer.count(payer)
+        self.index.by_payer().count(payer)
     }
 
     pub fn unspent_notes_of(&self, payer: &PhoneId) -> usize {
-        self.totals.notes.get(payer).copied().unwrap_or(0)
+        self.index.unspent_notes_of(payer)
     }
 
     /// Whether its payments go behind others in outboxes and mailboxes.
@@ -106,12 +111,12 @@ impl Payments {
 
     /// What all unspent notes add up to.
     pub fn in_notes(&self) -> Amount {
-        self.totals.in_notes
+        self.index.in_notes()
     }
 
     /// What the undecided payments to `relay` add up to.
     pub fn held_for(&self, relay: RelayId) -> Amount {
-        self.totals.held.get(&relay).copied().unwrap_or(0)
+        self.index.held_for(relay)
     }
 
     /// What must be repaid to `relay`, and is on no trunk yet (R3).
@@ -125,7 +130,7 @@ impl Payments {
     }
 
     pub fn held_bands(&self, tip: Height) -> Vec<HeldBand> {
-        self.totals.expiries.bands(tip)
+        self.index.expiries().bands(tip)
     }
 
     pub fn first_forwarded_expiry(&self) -> Option<Height> {
@@ -146,7 +151,7 @@ impl Payments {
 
     /// The first step: its hold is about to be proposed.
     pub fn add(&mut self, payment: Payment) {
-        self.by_payer.set(payment.payer, payment.face.hash, true);
+        self.index.replace(None, Some(Entry::of(&payment)));
         self.totals.add(Summand::of(&payment));
         self.table.insert(payment.face.hash, payment);
     }
@@ -318,7 +323,10 @@ impl Payments {
     }
 
     pub fn set_stale_letter(&mut self, hash: &PaymentHash, is_stale: bool) {
-        self.change(hash, |it| it.has_stale_letter = is_stale);
+        let face = self.change(hash, |it| it.has_stale_letter = is_stale).face;
+        if is_stale {
+            self.index.expiries_mut().remind(face);
+        }
     }
 
     /// A record goes once nobody needs it.
@@ -355,7 +363,7 @@ impl Payments {
         let payment = self.table.remove(hash)?;
         self.wanted_promises.remove(hash);
         self.leftovers.add(*hash, payment.uncleared);
-        self.by_payer.set(payment.payer, *hash, false);
+        self.index.replace(Some(Entry::of(&payment)), None);
         self.totals.remove(Summand::of(&payment));
         Some(payment)
     }
@@ -365,8 +373,9 @@ impl Payments {
             .table
             .edit(hash)
             .expect("the caller has seen the payment, or a lock that keeps it");
-        let before = Summand::of(payment);
+        let (before, entry) = (Summand::of(payment), Entry::of(payment));
         change(payment);
+        self.index.replace(Some(entry), Some(Entry::of(payment)));
         if Summand::of(payment) != before {
             self.totals.remove(before);
             self.totals.add(Summand::of(payment));
@@ -382,10 +391,13 @@ impl Payments {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        let (mut payers, mut totals) = (Vec::new(), Totals::default());
-        self.inspect(|hash, it| {
-            payers.push((it.payer, *hash));
-            totals.add(Summand::of(it));
+        let (mut entries, mut totals) = (Vec::new(), Totals::default());
+        self.table.check(|hash, it| {
+            entries.push(Entry::of(it));
+            // As a new leader would count them.
+            if !it.is_resting() {
+                totals.add(Summand::of(it));
+            }
             let (is_early, has_ended) = (it.is_proposed() || it.is_held(), it.outcome().is_some());
             holds(it.face.hash == *hash, "a payment lies under its hash")?;
             holds(it.outcome().is_none_or(|it| it.ending.hash() == *hash), "an outcome fits")?;
@@ -399,7 +411,8 @@ impl Payments {
             holds(it.refund_token.is_none() || it.is_in_doubt(), "only a doubt has a token")?;
             holds(!it.owes_peer || !has_ended || it.is_debt(), "a refund leaves no debt")
         })?;
-        holds(self.by_payer == payers.into(), "each payer has just its own payments")?;
+        self.index.check(&entries)?;
+        self.addresses.check()?;
         holds(self.totals == totals, "the totals are those of the payments")
     }
 

@@ -1,23 +1,16 @@
-//! Sums and indexes that follow from where the payments stand.
+//! Indexes of the payments that are under way. A new leader makes them from their records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{Height, PaymentHash, RelayId};
 
-use super::expiries::Expiries;
 use super::record::Payment;
 use crate::store::Groups;
 
-/// All that follows from where the payments stand.
+/// No payment that rests is in any of these.
 #[derive(Default, PartialEq)]
 pub(super) struct Totals {
-    /// What the undecided payments add up to, by the payee's relay.
-    pub held: BTreeMap<RelayId, Amount>,
-    /// Unspent notes count as held for this relay too.
-    pub in_notes: Amount,
-    pub notes: BTreeMap<PhoneId, usize>,
-    pub expiries: Expiries,
     /// Nearest expiry first.
     pub forwarded: BTreeSet<(Height, PaymentHash)>,
     pub sighted: BTreeSet<PaymentHash>,
@@ -31,9 +24,6 @@ pub(super) struct Totals {
 pub(super) struct Summand {
     face: Face,
     relay: RelayId,
-    is_undecided: bool,
-    /// The payer of an unspent note.
-    purse_of: Option<PhoneId>,
     is_forwarded: bool,
     is_sighted: bool,
     is_unplaced_debt: bool,
@@ -45,8 +35,6 @@ impl Summand {
         Self {
             face: payment.face,
             relay: payment.payee_relay,
-            is_undecided: payment.outcome().is_none(),
-            purse_of: payment.unspent_note().map(|_| payment.payer),
             is_forwarded: payment.is_forwarded(),
             is_sighted: payment.sighted_at().is_some(),
             is_unplaced_debt: payment.is_debt() && payment.trunk.is_none(),
@@ -57,31 +45,13 @@ impl Summand {
 
 impl Totals {
     pub fn add(&mut self, share @ Summand { face, relay, .. }: Summand) {
-        if share.is_undecided {
-            *self.held.entry(relay).or_default() += face.amount;
-            self.expiries.add(face);
-        }
-        if let Some(payer) = share.purse_of {
-            self.in_notes += face.amount;
-            *self.notes.entry(payer).or_default() += 1;
-        }
         self.forwarded.extend(share.is_forwarded.then_some((face.expiry, face.hash)));
         self.sighted.extend(share.is_sighted.then_some(face.hash));
         self.debts.set(relay, face.hash, share.is_unplaced_debt);
         self.lockless.set(relay, face.hash, share.is_lockless);
     }
 
-    pub fn remove(&mut self, share @ Summand { face, relay, .. }: Summand) {
-        if share.is_undecided {
-            let held = self.held.remove(&relay).expect("it was added") - face.amount;
-            self.held.extend((held > 0).then_some((relay, held)));
-            self.expiries.remove(face);
-        }
-        if let Some(payer) = share.purse_of {
-            self.in_notes -= face.amount;
-            let left = self.notes.remove(&payer).expect("it was added") - 1;
-            self.notes.extend((left > 0).then_some((payer, left)));
-        }
+    pub fn remove(&mut self, Summand { face, relay, .. }: Summand) {
         self.forwarded.remove(&(face.expiry, face.hash));
         self.sighted.remove(&face.hash);
         self.debts.set(relay, face.hash, false);

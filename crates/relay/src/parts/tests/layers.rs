@@ -16,7 +16,9 @@ fn each_prefix_is_written_by_one_table() {
     let variants = include_str!("../../store/prefix.rs").split("= b'").skip(1);
     let mut declared = Vec::from_iter(variants.map(|rest| rest.as_bytes()[0] as char));
     let mut written = Vec::new();
-    parts().visit_tables(&mut |table| written.push(table.prefix() as u8 as char));
+    parts().visit_tables(&mut |table| {
+        written.extend(table.prefixes().iter().map(|&it| it as u8 as char))
+    });
     declared.sort();
     written.sort();
     assert_eq!(written, declared);

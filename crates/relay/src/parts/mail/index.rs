@@ -1,0 +1,87 @@
+//! The stored indexes of the letters.
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::limits::MAX_MAILBOX;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Height, PaymentHash, PhoneId, RelayId};
+
+use super::record::Mail;
+use crate::invariants::{Broken, holds};
+use crate::store::{Calendar, Lists, LoadError, PagedTable, Prefix, Sums, stored};
+
+/// A letter's expiry, hash and origin.
+type Place = (Height, PaymentHash, RelayId);
+
+pub(super) struct MailIndex {
+    by_payee: Lists<PhoneId, Place>,
+    by_expiry: Calendar,
+    by_origin: Sums<RelayId>,
+}
+
+stored!(MailIndex: by_payee, by_expiry, by_origin);
+
+impl MailIndex {
+    pub fn open(
+        state: &StateView,
+        table: &mut PagedTable<PaymentHash, Mail>,
+    ) -> Result<Self, LoadError> {
+        let mut index = Self {
+            by_payee: Lists::open(state, Prefix::MailByPayee)?,
+            by_expiry: Calendar::open(state, Prefix::MailByExpiry)?,
+            by_origin: Sums::load(state, Prefix::MailSums)?,
+        };
+        if index.by_origin.is_empty() {
+            table.index_all(|_, mail| index.set(mail, true))?;
+        }
+        Ok(index)
+    }
+
+    pub fn set(&mut self, mail: &Mail, is_in: bool) {
+        let face = mail.letter.face;
+        self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
+        self.by_expiry.set(face, is_in);
+        self.by_origin.set(mail.origin, 0, is_in);
+    }
+
+    pub fn by_payee(&self) -> &Lists<PhoneId, Place> {
+        &self.by_payee
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_origin.iter().map(|(_, sum)| sum.count as usize).sum()
+    }
+
+    pub fn last_origin(&self) -> Option<RelayId> {
+        self.by_origin.iter().map(|(origin, _)| origin).max()
+    }
+
+    pub fn take_due(
+        &mut self,
+        tip: Height,
+        margins: Margins,
+        most: usize,
+    ) -> impl Iterator<Item = (Height, PaymentHash)> {
+        self.by_expiry.take_due(tip, margins, most)
+    }
+
+    /// `letters` are all that the table has, each with its payee and origin.
+    pub fn check(&self, mut letters: Vec<(PhoneId, RelayId, Face)>) -> Result<(), Broken> {
+        letters.sort_unstable_by_key(|&(payee, origin, _)| (payee, origin));
+        let mut shares = letters.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
+        holds(shares.all(|it| it.len() <= MAX_MAILBOX), "a mailbox is within its limit")?;
+        let origins = letters.iter().map(|&(_, origin, _)| (origin, 0));
+        holds(self.by_origin.are_of(origins.collect()), "each letter is counted")?;
+        let faces = letters.iter().map(|&(.., face)| face);
+        holds(self.by_expiry.has_just(faces), "just the letters have cutoffs")?;
+        let places = letters.iter().map(|&(payee, origin, face)| (payee, place_of(origin, face)));
+        holds(
+            self.by_payee.has_just(places.collect()),
+            "each mailbox lists just its payee's letters",
+        )
+    }
+}
+
+fn place_of(origin: RelayId, face: Face) -> Place {
+    (face.expiry, face.hash, origin)
+}

@@ -1,0 +1,132 @@
+//! The stored indexes of the payments.
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
+
+use super::expiries::Expiries;
+use super::record::Payment;
+use crate::invariants::{Broken, holds};
+use crate::store::{Lists, LoadError, Prefix, Sums, stored};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+enum Sum {
+    /// By the payee's relay.
+    Undecided(RelayId),
+    Decided(RelayId),
+    UnspentNotes,
+}
+
+/// What the indexes need to know of one payment.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Entry {
+    payer: PhoneId,
+    face: Face,
+    relay: RelayId,
+    is_undecided: bool,
+    is_unspent_note: bool,
+}
+
+impl Entry {
+    pub fn of(payment: &Payment) -> Self {
+        Self {
+            payer: payment.payer,
+            face: payment.face,
+            relay: payment.payee_relay,
+            is_undecided: payment.outcome().is_none(),
+            is_unspent_note: payment.unspent_note().is_some(),
+        }
+    }
+
+    fn sums(self) -> impl Iterator<Item = (Sum, Amount)> {
+        let by_relay = if self.is_undecided { Sum::Undecided } else { Sum::Decided };
+        let sums = [by_relay(self.relay)].into_iter();
+        let sums = sums.chain(self.is_unspent_note.then_some(Sum::UnspentNotes));
+        sums.map(move |sum| (sum, self.face.amount))
+    }
+}
+
+pub(super) struct PaymentIndex {
+    by_payer: Lists<PhoneId, PaymentHash>,
+    unspent_notes: Lists<PhoneId, PaymentHash>,
+    expiries: Expiries,
+    sums: Sums<Sum>,
+}
+
+stored!(PaymentIndex: by_payer, unspent_notes, expiries, sums);
+
+impl PaymentIndex {
+    pub fn open(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self {
+            by_payer: Lists::open(state, Prefix::PaymentsByPayer)?,
+            unspent_notes: Lists::open(state, Prefix::UnspentNotesByPayer)?,
+            expiries: Expiries::open(state)?,
+            sums: Sums::load(state, Prefix::PaymentSums)?,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sums.is_empty()
+    }
+
+    /// For one payment, which is added, changed or removed. Only what differs is written.
+    pub fn replace(&mut self, old: Option<Entry>, new: Option<Entry>) {
+        let Some(Entry { payer, face, .. }) = old.or(new).filter(|_| old != new) else { return };
+        let turned = |is: fn(Entry) -> bool| {
+            Some(new.is_some_and(is)).filter(|&now| now != old.is_some_and(is))
+        };
+        turned(|_| true).inspect(|&is_in| self.by_payer.set(payer, face.hash, is_in));
+        turned(|it| it.is_undecided).inspect(|&is_in| self.expiries.set(face, is_in));
+        turned(|it| it.is_unspent_note).inspect(|&is| self.unspent_notes.set(payer, face.hash, is));
+        for (entry, is_in) in [(old, false), (new, true)] {
+            for (sum, amount) in entry.into_iter().flat_map(Entry::sums) {
+                self.sums.set(sum, amount, is_in);
+            }
+        }
+    }
+
+    pub fn by_payer(&self) -> &Lists<PhoneId, PaymentHash> {
+        &self.by_payer
+    }
+
+    pub fn unspent_notes_of(&self, payer: &PhoneId) -> usize {
+        self.unspent_notes.count(payer)
+    }
+
+    pub fn in_notes(&self) -> Amount {
+        self.sums.get(Sum::UnspentNotes).amount
+    }
+
+    pub fn expiries(&self) -> &Expiries {
+        &self.expiries
+    }
+
+    pub fn expiries_mut(&mut self) -> &mut Expiries {
+        &mut self.expiries
+    }
+
+    pub fn held_for(&self, relay: RelayId) -> Amount {
+        self.sums.get(Sum::Undecided(relay)).amount
+    }
+
+    /// The highest that a payment names.
+    pub fn last_relay(&self) -> Option<RelayId> {
+        let relays = self.sums.iter().map(|(sum, _)| match sum {
+            Sum::Undecided(relay) | Sum::Decided(relay) => Some(relay),
+            Sum::UnspentNotes => None,
+        });
+        relays.max().flatten()
+    }
+
+    /// `all` are those of every record.
+    pub fn check(&self, all: &[Entry]) -> Result<(), Broken> {
+        let sums = all.iter().flat_map(|it| it.sums());
+        holds(self.sums.are_of(sums.collect()), "the sums are those of the payments")?;
+        let pair = |it: &Entry| (it.payer, it.face.hash);
+        let payers = all.iter().map(pair).collect();
+        holds(self.by_payer.has_just(payers), "each payer has just its own payments")?;
+        let unspent_notes = all.iter().filter(|it| it.is_unspent_note).map(pair).collect();
+        holds(self.unspent_notes.has_just(unspent_notes), "each payer has just its own notes")?;
+        self.expiries.check(all.iter().filter(|it| it.is_undecided).map(|it| it.face).collect())
+    }
+}
