@@ -8,3 +8,26 @@ and smaller runs have neither the mesh of 40 relays nor the busiest merchants. T
 of 6 cores, and the audit one more.
 
 `remote plan` knew nothing of sites: of 40 relays on 12 hosts, several had two replicas in one. Hosts now go round the world's sites.
+
+## The run: it collapses
+
+Commit bdf8730f, `scenario headline --no-kill --sites 3 --seed 4711`, on links of frames. The machines were shared, and lost from 0 to 40% of their time
+to other tenants. Their links were tunnels, which took 1.3 of each machine's cores at about 60,000 packets a second. The set-up took 999 s, of which
+openings took 11 minutes, with the chain's main thread at a whole core. At 71 s one site was cut off and killed, and at 192 s it came back.
+The run was stopped at about 250 s, so **it has no audit and no p99.**
+
+| seconds | received a second | median wake to paid, for a twelfth of the phones | servers |
+| --- | --- | --- | --- |
+| 0 to 40, before the storm | 3,050 | 1,750 ms | Half idle. A leader takes 0.35 of a core, a tower 0.13 and a follower 0.04: about 8 ms a payment |
+| 40 to 70 | 8,500 | 2,500 ms | |
+| 70 to 125, on two sites | 8,400, and then 4,600 as the storm eases | 4,400, and then 2,100 ms | 10% idle. New leaders served 1.5 to 2.2 s after the cut |
+| From 135 on | **Under 10** | | A third to a half idle. It did not recover when the site came back |
+
+**What gave way is the packets that a machine can carry, and not its cores.** Between 120 and 128 s, nine leaders handed over because their machine was short of CPU,
+though every machine was. Each move sent about 7,500 phones dialling. A phone machine's datagrams then rose from 15,000 to 62,000 a second, for 25,000 phones, and it held
+80,000 TCP sockets. One server held 19,000. Relays' links, Raft's and the chain's timed out, more leaders fell, and more phones dialled. The counts are measured.
+That the moves began it, and that the tunnels dropped the servers' own packets, are readings of the logs' order.
+
+Admission control did not help, as it works only where hellos arrive and are answered. It had been tested with starved CPUs and perfect links.
+
+Leaders also moved over 130 times in the set-up, and led from 0 to 6 relays on a machine when the storm began. Relays' links went down about 70 times in 10 s before any fault.
