@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use fjall::KeyspaceCreateOptions;
 use fjall::compaction::Leveled;
 use fjall::config::{
-    BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
+    BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
     PartitioningPolicy, PinningPolicy,
 };
 use tallyfern_disk::{Fault, LoggedStore, Scrub, Tables};
@@ -32,40 +32,27 @@ const LOG_SHARE: u64 = 8;
 /// leaves a second mark. No other key may begin with this byte.
 const MARK: u8 = 0;
 
-/// How an owner reads its state, for which the tables are laid out.
+/// How much memory a store may use to spare its disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reads {
-    /// By long scans, and otherwise only keys that it has.
-    Scans,
-    /// Key by key, all over a state that is too large for memory, and often in vain.
-    Scattered,
+pub enum Memory {
+    /// For an owner that keeps what it uses in memory itself.
+    Little,
+    Much,
 }
 
-impl Reads {
+impl Memory {
     /// Drawn anew at each start, or replicas that share a disk and a load would all save at once.
     fn unsaved_bytes(self) -> Range<usize> {
         match self {
-            Self::Scans => 6 << 20..8 << 20,
-            Self::Scattered => 48 << 20..64 << 20,
+            Self::Little => 6 << 20..8 << 20,
+            Self::Much => 48 << 20..64 << 20,
         }
     }
 
     fn cache_bytes(self) -> u64 {
         match self {
-            Self::Scans => 4 << 20,
-            Self::Scattered => 64 << 20,
-        }
-    }
-
-    fn lay_out(self, options: KeyspaceCreateOptions) -> KeyspaceCreateOptions {
-        match self {
-            // The last level then needs no filter.
-            Self::Scans => options
-                .data_block_size_policy(BlockSizePolicy::all(32 << 10))
-                .expect_point_read_hits(true),
-            Self::Scattered => options
-                .index_block_pinning_policy(PinningPolicy::all(true))
-                .index_block_partitioning_policy(PartitioningPolicy::all(false)),
+            Self::Little => 4 << 20,
+            Self::Much => 64 << 20,
         }
     }
 }
@@ -79,32 +66,30 @@ pub struct DiskStore {
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self, Error> {
-        Self::open_for(Reads::Scans, folder)
+        Self::open_for(Memory::Little, folder)
     }
 
-    pub fn open_for(reads: Reads, folder: &Path) -> Result<Self, Error> {
+    pub fn open_for(memory: Memory, folder: &Path) -> Result<Self, Error> {
         let levels = Leveled::default().with_table_target_size(TABLE_BYTES);
         let filter = BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY);
+        // Owners read key by key, all over a state that is too large for memory, and often in vain.
         let options = KeyspaceCreateOptions::default()
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PartitioningPolicy::all(false))
             .data_block_compression_policy(CompressionPolicy::disabled())
             .compaction_strategy(Arc::new(levels.with_l0_threshold(SAVES_TO_COMPACT)))
             .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(filter)))
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PartitioningPolicy::all(false));
-        let store = Tables::open(
-            folder,
-            reads.cache_bytes(),
-            vec![("replica", reads.lay_out(options))],
-            |_| 0,
-        )
-        .and_then(|tables| {
-            let (save_at_bytes, mut unpacker) =
-                (rand::random_range(reads.unsaved_bytes()), Unpacker::default());
-            LoggedStore::open_with(tables, save_at_bytes, |recipe, view| {
-                redo(recipe, view, &mut unpacker)
+        let store = Tables::open(folder, memory.cache_bytes(), vec![("replica", options)], |_| 0)
+            .and_then(|tables| {
+                let (save_at_bytes, mut unpacker) =
+                    (rand::random_range(memory.unsaved_bytes()), Unpacker::default());
+                LoggedStore::open_with(tables, save_at_bytes, |recipe, view| {
+                    redo(recipe, view, &mut unpacker)
+                })
             })
-        })
-        .map_err(|fault| Error::in_folder(fault, folder))?;
+            .map_err(|fault| Error::in_folder(fault, folder))?;
         let is_marked = has_one_mark(&store.view())?.into();
         Ok(Self { scrub: store.tables().scrub().into(), store, is_marked })
     }

@@ -4,7 +4,7 @@ mod disk;
 mod memory;
 mod seeding;
 
-pub use disk::{DiskStore, Reads};
+pub use disk::{DiskStore, Memory};
 pub use memory::MemoryStore;
 
 use crate::{Batch, Error};

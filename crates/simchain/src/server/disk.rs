@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use fjall::{Database, KeyspaceCreateOptions, PersistMode};
 use tallyfern_chain::{Block, Cursor};
 use tallyfern_disk::{check_journals_order, prepare_store, sparing_journals};
-use tallyfern_replica::store::{DiskStore, Reads};
+use tallyfern_replica::store::{DiskStore, Memory};
 use tallyfern_replica::{self as replica, Error, StateView};
 use tallyfern_wire::files::sync_path;
 
@@ -31,7 +31,7 @@ pub(super) fn open(config: &replica::Config) -> Result<DiskStore, Error> {
 
 /// Each step is safe to repeat after a crash.
 fn open_converted(folder: &Path) -> Result<DiskStore, Error> {
-    let store = DiskStore::open_for(Reads::Scattered, folder)?;
+    let store = DiskStore::open_for(Memory::Much, folder)?;
     let (ledger, converted) = (folder.join(LEDGER), folder.join(CONVERTED));
     if ledger.is_dir() {
         tracing::info!("converting the chain's data of an earlier release");
