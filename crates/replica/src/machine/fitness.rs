@@ -96,6 +96,8 @@ impl Fitness {
         let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
         let has_more_cores = theirs.millicores >= own.millicores / 3 * 4 + LEAST_GAIN_MILLICORES;
         let has_as_many_cores = theirs.millicores >= own.millicores / 8 * 7;
+        // A move makes every phone dial again, which is worse than any wait that is kept up with.
+        let falls_behind = own.is_starved && !own.has_time;
         let is_calm = own.has_time && !own.is_starved && !heir.is_resting;
         let causes = [
             (Cause::Damage, !self.is_sound),
@@ -104,7 +106,7 @@ impl Fitness {
             (Cause::SlowDisk, is_slower),
             (
                 Cause::BusyMachine,
-                (is_as_quick || their_ms < SLOW_MS) && own.is_starved && has_more_cores,
+                (is_as_quick || their_ms < SLOW_MS) && falls_behind && has_more_cores,
             ),
             (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
         ];

@@ -108,6 +108,7 @@ fn the_lead_moves_once_to_the_best_heir_and_only_for_a_large_gain() {
         ([far(900), far(400), far(400)], None),
         ([starved(900), starved(1100), starved(1300)], None),
         ([with(1000), SOUND, SOUND], None),
+        ([Vitals { has_time: true, ..starved(2400) }, SOUND, SOUND], None),
     ];
     for (seed, (vitals, expected)) in (0..).zip(cases) {
         let (mut cluster, leader, term) = lightly_loaded(seed);
