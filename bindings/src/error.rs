@@ -1,7 +1,7 @@
 //! Failures, sorted by what an app can do about them.
 
 use tallyfern_wallet::phone::{AddressError, CodeError, Error, Problem, WordsError};
-use tallyfern_wallet::{AcceptError, FundsError, HandoverError, PayError};
+use tallyfern_wallet::{AcceptError, FundsError, HandoverError, PayError, PurseError};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::RequestError;
 
@@ -98,6 +98,12 @@ impl From<Error> for WalletError {
             | Error::UnknownPayment(_) => Self::BadInput,
             Error::Sale(cause) if cause.is_clash() => Self::IdTaken,
             Error::Sale(_) => Self::BadInput,
+            Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {
+                Self::TooLittleMoney
+            }
+            Error::Purse(PurseError::NotOffered) => Self::NotReady,
+            Error::Purse(PurseError::Made(_)) => Self::IdTaken,
+            Error::Purse(_) => Self::BadInput,
             Error::Chain(_) => Self::Chain,
             Error::Pay(_)
             | Error::Funds(_)

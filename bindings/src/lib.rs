@@ -12,6 +12,7 @@ mod log_thread;
 mod logging;
 mod making;
 mod online;
+mod purse;
 mod records;
 mod sales;
 mod schedule;

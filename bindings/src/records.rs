@@ -56,9 +56,15 @@ struct Holdings {
     on_chain: u64,
     /// Once that relay is summoned: the block from which a sync takes the channel without it.
     exit_height: Option<u32>,
-    /// Taken on tickets, and yet to arrive. It is no part of the total.
+    /// Taken on tickets or in bound notes, and yet to arrive. It is no part of the total.
     #[uniffi(default = 0)]
     accepted: u64,
+    /// Likewise, in open notes.
+    #[uniffi(default = 0)]
+    unconfirmed: u64,
+    /// Locked in notes that are not known to be spent. It is a part of the total.
+    #[uniffi(default = 0)]
+    purse: u64,
 }
 
 #[uniffi::remote(Enum)]
@@ -356,6 +362,20 @@ pub enum EventKind {
         amount: u64,
         memo: String,
     },
+    /// As `Accepted`, for open notes: they are funded, and not confirmed.
+    Funded {
+        hash: String,
+        amount: u64,
+        memo: String,
+        collect_by_ms: u64,
+    },
+    /// So much of a funded sale will not arrive. `proof` has its buyer's two signatures.
+    SpentTwice {
+        hash: String,
+        amount: u64,
+        memo: String,
+        proof: String,
+    },
 }
 
 impl Event {
@@ -384,6 +404,12 @@ impl Event {
             }
             Happened::Missed { hash, amount, memo } => {
                 EventKind::Missed { hash: hash.to_string(), amount, memo }
+            }
+            Happened::Funded { hash, amount, memo, collect_by_ms } => {
+                EventKind::Funded { hash: hash.to_string(), amount, memo, collect_by_ms }
+            }
+            Happened::SpentTwice { hash, amount, memo, proof } => {
+                EventKind::SpentTwice { hash: hash.to_string(), amount, memo, proof }
             }
             Happened::Opened => EventKind::Opened,
             Happened::HandedOver => EventKind::HandedOver,

@@ -24,13 +24,22 @@ pub struct AcceptedPayment {
     memo: String,
     /// Sync before this Unix time.
     collect_by_ms: u64,
+    /// False for open notes, which a cheat can spend twice. Show those as funded, not confirmed.
+    is_confirmed: bool,
 }
 
 impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
     fn from(it: &tallyfern_wallet::Accepted) -> Self {
         let (hash, reference) = (it.face.hash.to_string(), it.face.hash.reference().to_string());
         let (amount, memo) = (it.face.amount, it.memo.clone());
-        Self { hash, reference, amount, memo, collect_by_ms: it.collect_by_ms }
+        Self {
+            hash,
+            reference,
+            amount,
+            memo,
+            collect_by_ms: it.collect_by_ms,
+            is_confirmed: it.is_confirmed,
+        }
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Events {
     pub events: Vec<Event>,
 }
 
-/// The first twelve are a payment's new status.
+/// The first fourteen are a payment's new status.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
@@ -44,6 +44,8 @@ pub enum EventKind {
     Cancelled,
     Accepted,
     Missed,
+    Funded,
+    SpentTwice,
     Deposited,
     Withdrawn,
     Opened,
@@ -124,6 +126,12 @@ pub(crate) fn take_in(
         Happened::Refunded { id, .. } => (EventKind::Refunded, sent(id)?),
         Happened::Accepted { hash, amount, memo, .. } => {
             (EventKind::Accepted, ticket(hash, amount, memo))
+        }
+        Happened::Funded { hash, amount, memo, .. } => {
+            (EventKind::Funded, ticket(hash, amount, memo))
+        }
+        Happened::SpentTwice { hash, amount, memo, .. } => {
+            (EventKind::SpentTwice, ticket(hash, amount, memo))
         }
         Happened::Missed { hash, amount, memo } => (EventKind::Missed, ticket(hash, amount, memo)),
         Happened::Rejected { id, reason: Rejection::Cancelled } => {

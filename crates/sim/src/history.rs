@@ -54,11 +54,22 @@ pub struct Sale {
     pub price: Amount,
 }
 
+/// One showing of a note.
+pub struct TenderedNote {
+    /// Of its order.
+    pub id: u64,
+    /// Names its sale.
+    pub memo: String,
+    /// Its buyer's wallet has not stored it as spent.
+    pub is_forgotten: bool,
+}
+
 #[derive(Default)]
 pub struct History {
     pub margins: Margins,
     /// By id.
     pub orders: BTreeMap<u64, Order>,
+    pub notes: BTreeMap<PaymentHash, Vec<TenderedNote>>,
     pub events: Vec<Noted<Event>>,
     /// What relays, replicas and towers have logged.
     pub logs: Vec<Noted<String>>,

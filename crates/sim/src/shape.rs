@@ -183,7 +183,10 @@ impl Shape {
             group_changes: Vec::new(),
             margins: self.margins,
             currency: None,
-            features: FeatureRules { on: Features::TICKETS, required: Vec::new() },
+            features: FeatureRules {
+                on: Features::TICKETS.with(Features::NOTES),
+                required: Vec::new(),
+            },
             rotations: Default::default(),
             treasury: Default::default(),
             later: Default::default(),

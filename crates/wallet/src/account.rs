@@ -22,6 +22,8 @@ use crate::parts::ownership::OwnershipRecord;
 use crate::parts::payee::accepted::AcceptedRecord;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::profile::Profile;
+use crate::parts::purse::PursesRecord;
+use crate::parts::purse::till::TillRecord;
 use crate::parts::recovery::backup_starts::BackupStarts;
 use crate::parts::recovery::{RecoveryRecord, Restore};
 use crate::parts::relays::RelaysRecord;
@@ -99,6 +101,10 @@ layout! {
     profile: Profile = profile,
     #[serde(with = "upgrade::added")]
     accepted: AcceptedRecord = accepted,
+    #[serde(with = "upgrade::added")]
+    purses: PursesRecord = purses,
+    #[serde(with = "upgrade::added")]
+    till: TillRecord = till,
 }
 
 impl Account {
@@ -140,6 +146,8 @@ impl Account {
             wake_token: KeptWakeToken::default(),
             last_closed: None,
             accepted: AcceptedRecord::default(),
+            purses: PursesRecord::default(),
+            till: TillRecord::default(),
             profile: Profile::default(),
         }
     }
@@ -164,6 +172,8 @@ macro_rules! each_stored {
             $parts.wake_token.$method(),
             $parts.profile.$method(),
             $parts.accepted.$method(),
+            $parts.purses.$method(),
+            $parts.till.$method(),
             $parts.last_height.$method(),
             $parts.reserved_attempts.$method(),
         ]
@@ -225,6 +235,8 @@ impl Parts {
             wake_token: Stored::new(account.wake_token),
             profile: Stored::new(account.profile),
             accepted: Stored::new(account.accepted),
+            purses: Stored::new(account.purses),
+            till: Stored::new(account.till),
             last_height: Stored::new(account.last_height),
             reserved_attempts: Stored::new(account.attempts),
             outgoing: Default::default(),

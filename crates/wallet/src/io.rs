@@ -206,4 +206,34 @@ pub enum Event {
         amount: Amount,
         memo: String,
     },
+    /// As `Accepted`, for open notes: they are funded, and not confirmed. `hash` is the largest's.
+    Funded {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+        collect_by_ms: u64,
+    },
+    /// So much of a funded sale will not arrive. `proof` has its buyer's two signatures, in hex.
+    SpentTwice {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+        proof: String,
+    },
+}
+
+impl Event {
+    /// Of the payment that it is about, if this wallet has made that.
+    pub fn order_id(&self) -> Option<u64> {
+        match *self {
+            Self::Queued { id, .. }
+            | Self::Rejected { id, .. }
+            | Self::Saved { id, .. }
+            | Self::Delivered { id, .. }
+            | Self::Refunded { id, .. }
+            | Self::Declined { id } => Some(id),
+            Self::Elsewhere { id, .. } => id,
+            _ => None,
+        }
+    }
 }

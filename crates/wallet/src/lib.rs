@@ -111,4 +111,5 @@ pub use records::outgoing::{Expiry, Outgoing, OutgoingStage};
 pub use records::payment::{Direction, Payment};
 pub use records::phase::CloseReport;
 pub use records::purchase::Purchase;
+pub use records::purse::{LostNotes, PaidInNotes, PurseError, PurseSummary, PurseWish};
 pub use wallet::Wallet;

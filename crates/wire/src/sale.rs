@@ -13,8 +13,8 @@ use crate::{Amount, Reference, codec};
 const MAX_ORDER_NAME_BYTES: usize = 128;
 /// The name with its length, the amount, the expiry and the seal.
 const MAX_BILL_BYTES: usize = MAX_ORDER_NAME_BYTES + 2 + 10 + 5 + 8;
-/// Besides those two: the time, a return address, a reference, five options and a length.
-pub(crate) const MAX_SLIP_BYTES: usize = MAX_BILL_BYTES + MAX_NAME_BYTES + 4 + 103 + 8 + 6;
+/// Besides those two: the time, a return address, two references, six options and a length.
+pub(crate) const MAX_SLIP_BYTES: usize = MAX_BILL_BYTES + MAX_NAME_BYTES + 4 + 103 + 16 + 7;
 
 /// Seconds from the Unix epoch, by somebody's clock. Big-endian, so that they sort.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,6 +128,8 @@ pub struct Details {
     pub return_to: Option<Payee>,
     /// The payment that this one gives back.
     pub refund_of: Option<Reference>,
+    /// For a note: the largest of its sale's notes. Together they pay for one thing.
+    pub part_of: Option<Reference>,
 }
 
 impl Slip {
@@ -141,8 +143,13 @@ impl Slip {
     }
 
     pub fn details(&self) -> &Details {
-        const NONE: &Details =
-            &Details { bill: None, payer_name: None, return_to: None, refund_of: None };
+        const NONE: &Details = &Details {
+            bill: None,
+            payer_name: None,
+            return_to: None,
+            refund_of: None,
+            part_of: None,
+        };
         self.details.as_deref().unwrap_or(NONE)
     }
 
@@ -181,6 +188,7 @@ pub(crate) mod tests {
             payer_name: "x".repeat(MAX_NAME_BYTES).parse().ok(),
             return_to: Some(payee),
             refund_of: Some(Reference([1; 8])),
+            part_of: Some(Reference([2; 8])),
         };
         Slip::new(Moment::of_ms(u64::MAX), details)
     }

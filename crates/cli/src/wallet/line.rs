@@ -18,6 +18,7 @@ use super::history::Row;
 use super::names::Naming;
 use super::office::OfficeLine;
 use super::orders::SaleLine;
+use super::purse::PurseLine;
 use super::stall::StallLine;
 use super::upkeep::Upkeep;
 use crate::terminal::harmless;
@@ -189,6 +190,8 @@ pub enum Line {
     #[serde(untagged)]
     Stall(StallLine),
     #[serde(untagged)]
+    Purse(PurseLine),
+    #[serde(untagged)]
     Batch(BatchLine),
     #[serde(untagged)]
     Office(OfficeLine),
@@ -244,6 +247,12 @@ impl Line {
             Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
             Event::Elsewhere { id, hash } => Self::Elsewhere { id: id.map(Id), hash },
+            Event::Funded { hash, amount, memo, collect_by_ms } => {
+                Self::Purse(PurseLine::funded(hash, amount, memo, collect_by_ms))
+            }
+            Event::SpentTwice { amount, memo, proof, .. } => {
+                Self::Purse(PurseLine::SpentTwice { amount, memo, proof })
+            }
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
@@ -393,6 +402,7 @@ impl Line {
             Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),
             Self::Stall(line) => line.write(currency, f),
+            Self::Purse(line) => line.write(currency, f),
             Self::Batch(line) => line.write(currency, f),
             Self::Office(line) => line.write(currency, f),
             Self::Balance(holdings) => write_balance(holdings, currency, f),
@@ -409,9 +419,11 @@ fn write_balance(
     let money = |amount| shown(amount, currency);
     write!(f, "Balance: {} to spend", money(holdings.spendable))?;
     let others = [
+        (holdings.purse, "in the purse"),
         (holdings.sending, "on its way out"),
         (holdings.pending, "pending"),
         (holdings.accepted, "accepted, and yet to be collected"),
+        (holdings.unconfirmed, "funded and not confirmed"),
         (holdings.withdrawing, "being withdrawn"),
         (holdings.closing.saturating_sub(holdings.stuck), "waiting for the close"),
         (holdings.stuck, "stuck until the old channel's relay closes it or gives its true state"),

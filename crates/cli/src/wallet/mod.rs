@@ -18,6 +18,7 @@ mod options;
 mod orders;
 mod pay;
 mod printer;
+mod purse;
 mod refund;
 mod serving;
 mod stall;
@@ -137,6 +138,12 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Serve(options) => serving::serve(common, options, printer).await.map_err(explain),
         Command::Token(command) => office::token(&open_store()?, command, printer),
         Command::Webhook(command) => office::webhook(&open_store()?, command, printer),
+        Command::Purse(purse::Purse { keep: None, .. }) => Ok(store()?
+            .wallet_on(&*keys::keystore()?)
+            .map(|it| purse::show_purses(&it, printer))?),
+        Command::Till(purse::Till { cap: None, .. }) => {
+            Ok(store()?.wallet().map(|it| purse::show_till(&it, printer))?)
+        }
         Command::Accepted => stall::list_accepted(&store()?, printer),
         // The picture is written here, as a daemon has another folder.
         Command::Ticket(ticket) => {
@@ -161,6 +168,10 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
         Command::PayBatch(options) => batch::pay(online, input, options).await,
         Command::Cancel(options) => stall::cancel(online, options).await,
         Command::Ticket(ticket) => ticket.fetch(online).await,
+        Command::Purse(options @ purse::Purse { keep: Some(keep), .. }) => {
+            options.fill(online, keep).await
+        }
+        Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap),
         Command::Accept(accept) => accept.run(online, input),
         Command::Sync { stay, .. } => sync(online, *stay).await,
         Command::Deposit { faucet, id, .. } => {

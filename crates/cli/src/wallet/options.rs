@@ -142,6 +142,10 @@ pub enum Command {
     /// List the accepted payments that have yet to be collected, the most urgent first.
     #[command(after_help = "Example:\n  tallyfern wallet accepted")]
     Accepted,
+    /// Keep money in notes, which pay where neither phone has coverage, and show them.
+    Purse(super::purse::Purse),
+    /// Show or set how much `accept` takes in open notes, with the proofs of any that were spent twice.
+    Till(super::purse::Till),
     /// Show how an order stands, for its seller or its buyer.
     Order(orders::Options),
     /// Give a received payment back, wholly or in part.
@@ -289,6 +293,8 @@ impl Command {
             | Self::Ticket(stall::Ticket { budget, .. })
             | Self::Accept(stall::Accept { budget, .. })
             | Self::Sync { budget, .. }
+            | Self::Purse(super::purse::Purse { budget, keep: Some(_), .. })
+            | Self::Till(super::purse::Till { budget, cap: Some(_) })
             | Self::Refund(refund::Options { budget, .. })
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }
@@ -374,6 +380,7 @@ pub struct Picture {
 }
 
 #[derive(Args)]
+#[command(mut_arg("qr", |it| it.requires("from_purse")), mut_arg("png", |it| it.requires("from_purse")))]
 pub struct Pay {
     /// The payee's invoice or URI, or - to read it from standard input.
     pub invoice: String,
@@ -413,6 +420,13 @@ pub struct Pay {
     /// Only show the fee and the total, and pay nothing.
     #[arg(long)]
     pub quote: bool,
+    // Off, as notes must be locked beforehand and each pays a fee. It pays with both phones offline:
+    // use it at a stall with no coverage (journal 2840).
+    /// Pay with notes from the purse, with no coverage, and show the code for the payee's `accept`.
+    #[arg(long, conflicts_with_all = ["quote", "collect_within", "expiry", "send_within", "no_ticket"])]
+    pub from_purse: bool,
+    #[command(flatten)]
+    pub picture: Picture,
     // Off, as a person should read the name first. It saves the question: use it in a script that
     // runs at a terminal. The gain was not measured (journal 2821).
     /// At a terminal, do not ask before paying a payee that has a name.

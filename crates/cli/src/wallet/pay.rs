@@ -6,12 +6,12 @@ use tallyfern_wallet::{Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
 
-use super::history;
 use super::line::{Id, Line};
 use super::names::introduce;
 use super::online::{Online, Payments};
 use super::options::Pay;
 use super::upkeep::mention_update;
+use super::{history, purse};
 
 pub async fn pay(
     mut online: Online<'_>,
@@ -27,7 +27,7 @@ pub async fn pay(
         Err(InvoiceError::UnknownRelay(_))
     );
     let is_between_channels = matches!(wallet.status(), Status::Closing | Status::Reopening);
-    if (is_new_relay || is_between_channels) && !options.offline {
+    if (is_new_relay || is_between_channels) && !options.offline && !options.from_purse {
         online.catch_up().await?;
     }
     online.refuse_read_only()?;
@@ -36,12 +36,18 @@ pub async fn pay(
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
         introduce(&invoice, online.phone.directory(), online.printer);
+    }
+    if !is_repeat && !options.from_purse {
         let fee = online.phone.wallet().fee(amount);
         online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
-    let expiry = lifetime.expiry();
-    online.phone.pay_with(Order { id, invoice, amount, memo, expiry }, options.wishes())?;
-    see_through(&mut online, id, is_repeat, options.offline).await?;
+    let order = Order { id, invoice, amount, memo, expiry: lifetime.expiry() };
+    if options.from_purse {
+        purse::pay(&mut online, order, &options.picture)?;
+    } else {
+        online.phone.pay_with(order, options.wishes())?;
+        see_through(&mut online, id, is_repeat, options.offline).await?;
+    }
     let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
     let PaymentSummary { created_ms, status, .. } = entry.into();
     let (time, status) = (history::time(created_ms), status.name());

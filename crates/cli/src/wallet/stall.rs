@@ -6,7 +6,7 @@ use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Store};
-use tallyfern_wallet::{Accepted, Span};
+use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -14,6 +14,7 @@ use super::line::{Id, Line, with_memo};
 use super::offline::draw;
 use super::online::{Online, Payments};
 use super::options::{Budget, Picture};
+use super::purse::PurseLine;
 use super::{Printer, history};
 
 #[derive(Args)]
@@ -118,6 +119,10 @@ impl StallLine {
 
 pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyhow::Result<()> {
     online.hear_of(Payments::One(id));
+    if online.phone.wallet().paid_in_notes(id).is_some() && online.phone.withhold_sale(id)? {
+        online.printer.line(&Line::Purse(PurseLine::Withheld { id: Id(id) }));
+        return Ok(());
+    }
     let was_queued = online.phone.wallet().outbox().any(|it| it == id);
     let cancellation = online.phone.cancel(id)?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
@@ -167,7 +172,15 @@ impl Ticket {
 
 impl Accept {
     pub fn run(&self, Online { mut phone, printer, .. }: Online, code: &str) -> anyhow::Result<()> {
-        phone.accept(code, self.collect_within).context("not accepted")?;
+        let answer = phone.accept(code, self.collect_within);
+        if let Err(Error::Accept(AcceptError::OverCap { amount, unconfirmed, cap })) = answer {
+            let [amount, unconfirmed, cap] = [amount, unconfirmed, cap].map(|it| printer.money(it));
+            anyhow::bail!(
+                "not accepted: these open notes are worth {amount}, and {unconfirmed} is unconfirmed \
+                 already. That is over this wallet's cap of {cap}, which `till --cap` sets"
+            );
+        }
+        answer.context("not accepted")?;
         phone.take_events().for_each(|event| printer.event(event));
         Ok(())
     }
@@ -179,9 +192,12 @@ pub fn list_accepted(store: &Store, printer: &Printer) -> anyhow::Result<()> {
     if all.is_empty() && !printer.is_json() {
         printer.text("No accepted payment waits.");
     }
-    for Accepted { face, memo, collect_by_ms, .. } in all {
-        let line = StallLine::accepted(face.hash, face.amount, memo.clone(), *collect_by_ms);
-        printer.line(&Line::Stall(line));
+    for Accepted { face, memo, collect_by_ms, is_confirmed, .. } in all {
+        let (hash, amount, memo) = (face.hash, face.amount, memo.clone());
+        printer.line(&match is_confirmed {
+            true => Line::Stall(StallLine::accepted(hash, amount, memo, *collect_by_ms)),
+            false => Line::Purse(PurseLine::funded(hash, amount, memo, *collect_by_ms)),
+        });
     }
     Ok(())
 }

@@ -106,6 +106,8 @@ struct Accepted {
     memo: String,
     /// The wallet must reach its relay before then.
     collect_by: Time,
+    /// False for open notes, which a cheat can spend twice.
+    confirmed: bool,
 }
 
 impl From<&tallyfern_wallet::Accepted> for Accepted {
@@ -116,6 +118,7 @@ impl From<&tallyfern_wallet::Accepted> for Accepted {
             amount: Units(it.face.amount),
             memo: it.memo.clone(),
             collect_by: Time::from_unix_ms(it.collect_by_ms),
+            confirmed: it.is_confirmed,
         }
     }
 }

@@ -6,6 +6,7 @@ mod channels;
 mod closes;
 mod envelopes;
 mod money;
+mod notes;
 mod orders;
 mod payments;
 mod relay_books;
@@ -48,6 +49,7 @@ impl World {
         self.check_payments(&payments, &mut findings);
         self.check_stalls(&payments, &mut findings);
         self.check_orders(&payments, &mut findings);
+        self.check_notes(&payments, &mut findings);
         self.check_closes(&payments, &mut findings);
         self.check_summonses(&mut findings);
         self.check_money(&payments, &mut findings);

@@ -10,7 +10,7 @@ use bitcoin::{OutPoint, TxOut};
 use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, State, records};
-use tallyfern_wallet::{IncomingStage, OutgoingStage};
+use tallyfern_wallet::{IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{
     OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment, is_exit,
@@ -240,14 +240,16 @@ impl World {
         };
         let in_channel: Amount = open.iter().map(|it| it.balances.guest + locked(it)).sum();
         // A hold too small to take back is lost to the chain's fees too.
-        let is_left = |it: &Trail| {
-            it.sent.is_some_and(|sent| {
-                closes.iter().any(|close| close.locks.get(&sent.face.hash) == Some(&Fate::Open))
-            })
+        let is_hold_left = |sent: &Outgoing| {
+            closes.iter().any(|close| close.locks.get(&sent.face.hash) == Some(&Fate::Open))
         };
+        let is_left = |it: &Trail| it.sent.is_some_and(is_hold_left);
         let refunded = trails.values().filter(|it| it.order.from == phone && !it.is_delivered());
         let dust: Amount =
             refunded.filter(|it| is_left(it)).map(cost).filter(|&it| it <= DUST).sum();
+        let spare =
+            self.spare_notes(phone).into_iter().filter(|it| is_hold_left(it)).map(Outgoing::total);
+        let dust = dust + spare.filter(|&it| it <= DUST).sum::<Amount>();
         let gain = signed(in_channel + coins + fees + dust) - owed;
         let describe = || {
             format!(

@@ -90,19 +90,31 @@ impl World {
             (id, Trail { order, sent, got, relays, forgetful, is_contradicted, is_left_elsewhere })
         };
         let mut trails: Trails = history.orders.iter().map(trail).collect();
+        let notes = self.note_orders();
+        for (hash, tenders) in &history.notes {
+            let losers = tenders.iter().filter(|it| notes.get(hash) != Some(&it.id));
+            losers.for_each(|it| _ = trails.remove(&it.id));
+        }
         for (phone, store) in self.env.phone_stores.iter().enumerate() {
             let lost = history.lost_payments.get(&phone).into_iter().flatten();
             for payment in lost.chain(store.payments.values()) {
                 match &payment.direction {
+                    // A note's first record ends so when it is spent.
+                    Direction::Outgoing(sent)
+                        if sent.is_unspent_note()
+                            && sent.stage == OutgoingStage::Elsewhere
+                            && !history.lost_payments.contains_key(&phone) => {}
                     Direction::Outgoing(sent) => {
-                        let Some(trail) = trails.get_mut(&sent.id) else { continue };
+                        let id = notes.get(&sent.face.hash).unwrap_or(&sent.id);
+                        let Some(trail) = trails.get_mut(id) else { continue };
                         trail.relays =
                             history.routes.get(&sent.face.hash).copied().unwrap_or(trail.relays);
 
                         trail.add_sent(sent);
                     }
                     Direction::Incoming(got) => {
-                        let trail = got.memo.parse().ok().and_then(|id| trails.get_mut(&id));
+                        let id = notes.get(&got.face.hash).copied().or(got.memo.parse().ok());
+                        let trail = id.and_then(|id| trails.get_mut(&id));
                         trail
                             .filter(|it| it.order.to == phone)
                             .into_iter()
@@ -132,6 +144,9 @@ impl World {
                 Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
                 | Event::Rejected { id, .. } => ("an outcome", id.to_string()),
+                Event::Received { hash, .. } if self.env.history.notes.contains_key(hash) => {
+                    ("received", hash.to_string())
+                }
                 Event::Received { memo, .. } => ("received", memo.clone()),
                 Event::Saved { id, .. } => {
                     let stage = trails.get(id).and_then(|it| it.sent).map(|sent| sent.stage);
@@ -300,6 +315,8 @@ impl World {
             let is_due = is_moving && !outbid.contains(&id)
                 && trail.count(IncomingStage::Received) == 0
                 && payee.is_online()
+                // Nobody may have submitted a note that its payee does not have.
+                && (!sent.is_note() || payee.wallet.accepted().iter().any(|it| it.face == sent.face))
                 && trail.expiry().is_none_or(|expiry| self.height() < self.margins().cutoff(expiry))
                 && self.is_among_honest(&trail)
                 && self.is_in_business(from)

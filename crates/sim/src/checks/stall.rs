@@ -50,7 +50,7 @@ impl World {
         }
     }
 
-    fn may_lack_end(&self, trail: &Trail) -> bool {
+    pub(super) fn may_lack_end(&self, trail: &Trail) -> bool {
         let payee = Party::Phone(trail.order.to);
         self.has_lost_a_store(payee)
             || trail.count(IncomingStage::Elsewhere) + trail.count(IncomingStage::Pending) > 0
@@ -58,7 +58,7 @@ impl World {
     }
 
     /// Its payer may be a cheat.
-    fn was_taken_back(&self, trail: &Trail) -> bool {
+    pub(super) fn was_taken_back(&self, trail: &Trail) -> bool {
         let is_early =
             |decided| trail.expiry().is_some_and(|it| decided <= self.margins().cutoff(it));
         trail.relays.iter().all(|&relay| self.is_honest_relay(relay))

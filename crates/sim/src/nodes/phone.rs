@@ -12,6 +12,7 @@ use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output,
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
 
@@ -159,6 +160,29 @@ impl Phone {
         env.trace(self.me(), format_args!("is shown a ticket: {answer:?}"));
         self.turn(env);
         answer
+    }
+
+    pub(crate) fn accept_notes(
+        &mut self,
+        env: &mut Env,
+        code: &SealedTender,
+        least: Option<wallet::Span>,
+    ) -> Result<wallet::Accepted, wallet::AcceptError> {
+        let (store, now_ms) = (&env.phone_stores[self.number], self.clock_ms(env));
+        let answer = self.wallet.accept_notes(
+            now_ms,
+            code,
+            least,
+            |hash| Ok(has_received(store, hash)),
+            |order| Ok(towards(store, order)),
+        );
+        env.trace(self.me(), format_args!("is shown notes: {answer:?}"));
+        self.turn(env);
+        answer
+    }
+
+    pub(crate) fn clock_ms(&self, env: &Env) -> u64 {
+        self.epoch_ms + env.now_ms()
     }
 
     fn count_frame(&mut self) {

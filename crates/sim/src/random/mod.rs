@@ -5,6 +5,7 @@ mod faults;
 mod groups;
 mod lives;
 mod mix;
+mod notes;
 mod orders;
 mod reorgs;
 mod stall;
@@ -91,6 +92,7 @@ impl Run {
         self.world.env.history.chain_is_harsh = self.mix.is_harsh();
         let end_ms = self.world.now_ms() + self.mix.duration_ms;
         self.start_users();
+        self.open_market();
         self.plan_fault();
         self.plan_life_event();
         self.plan_regrouping();
@@ -154,6 +156,7 @@ impl Run {
             }
             Event::Missed { .. } => Some("tickets missed"),
             Event::Rejected { .. } => Some("payments rejected"),
+            Event::SpentTwice { .. } => Some("double spends proved"),
             Event::Lapsed { .. } => Some("claims that lapsed"),
             Event::Spliced { .. } => Some("splices"),
             Event::Moved { .. } => Some("moves"),

@@ -39,6 +39,7 @@ impl World {
             self.restore_from_seed(phone);
         }
         self.finish_handovers();
+        phones.iter().for_each(|&phone| self.end_purses(phone));
         phones.iter().for_each(|&phone| self.wake(phone));
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
@@ -121,6 +122,8 @@ impl World {
     fn mine_until_settled(&mut self) {
         let windows = 2 * u32::from(self.env.shape.penalty_window);
         let last_expiry = self.payments().values().filter_map(|it| it.expiry()).max().unwrap_or(0);
+        let notes = (0..self.env.shape.phones).flat_map(|phone| self.spare_notes(phone));
+        let last_expiry = notes.map(|it| it.face.expiry).fold(last_expiry, u32::max);
         let last_height = self.height().max(last_expiry) + windows + SPARE_BLOCKS;
         let quiet_ms = QUICK_BLOCK_MS + 2 * self.env.shape.phone_rtt_ms;
         // Nothing is promised to a former liar's phones, but they get the time to finish.

@@ -4,6 +4,7 @@ mod drain;
 mod faults;
 mod groups;
 mod lives;
+mod notes;
 mod phones;
 mod reorgs;
 mod stall;

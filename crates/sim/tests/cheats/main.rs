@@ -26,6 +26,7 @@ mod listed_again;
 mod lookups;
 mod lost_records;
 mod moves;
+mod notes;
 mod on_payees;
 mod on_payers;
 mod on_records;

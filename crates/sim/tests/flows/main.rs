@@ -20,6 +20,7 @@ mod liquidity;
 mod lives;
 mod losses;
 mod mid_claim;
+mod notes;
 mod operators;
 mod orders;
 mod outages;

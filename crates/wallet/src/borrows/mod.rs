@@ -28,11 +28,13 @@ macro_rules! part {
     (outgoing) => { crate::parts::payer::OutgoingPayments };
     (ownership) => { crate::parts::ownership::Ownership };
     (patience) => { crate::parts::relays::patience::Patience };
+    (purses) => { crate::parts::purse::Purses };
     (recovery) => { crate::parts::recovery::Recovery };
     (relays) => { crate::parts::relays::Relays };
     (reserved_attempts) => { crate::parts::link::attempts::ReservedAttempts };
     (search) => { crate::parts::relays::search::Search };
     (silences) => { crate::parts::towers::silences::StoredSilences };
+    (till) => { crate::parts::purse::till::Till };
     (towers) => { crate::parts::towers::Towers };
     (unburied) => { crate::parts::chain::unburied::StoredUnburied };
     (unopened) => { crate::parts::payee::unopened::Unopened };

@@ -87,7 +87,7 @@ handler! {
     offering: OfferingHandler;
     changes last_height, link, offered_early, outgoing, waits;
     reads backup_fetch, chain, channels, directory, funds, incoming, link_history, ownership,
-        recovery, relays, silences, towers, unburied, visits, wake_token;
+        purses, recovery, relays, silences, towers, unburied, visits, wake_token;
     calls conversation, heights, payments, reorgs, speed;
 }
 
@@ -104,8 +104,8 @@ handler! {
     paying: PayingHandler;
     changes link, outgoing, visits;
     lends diary_calls, incoming, last_height, offered_early, unopened, waits;
-    reads backup_fetch, chain, channels, directory, funds, link_history, ownership, recovery,
-        relays, silences, towers, unburied, wake_token;
+    reads backup_fetch, chain, channels, directory, funds, link_history, ownership, purses,
+        recovery, relays, silences, towers, unburied, wake_token;
     calls acknowledging, conversation, heights, offering, payments, receiving;
 }
 
@@ -114,8 +114,8 @@ handler! {
     changes link, outgoing, visits;
     lends chain, channels, diary_calls, funds, incoming, last_height, offered_early, unopened,
         waits;
-    reads backup_fetch, directory, link_history, ownership, recovery, relays, silences, towers,
-        unburied, wake_token;
+    reads backup_fetch, directory, link_history, ownership, purses, recovery, relays, silences,
+        towers, unburied, wake_token;
     calls closes, closing, conversation, heights, paying, receiving;
 }
 
@@ -170,7 +170,7 @@ handler! {
     changes channels, diary, silences, towers;
     lends chain, diary_calls, directory, directory_lookup, incoming, last_height, link,
         offered_early, outgoing, patience, recovery, unopened, visits, waits;
-    reads backup_fetch, funds, link_history, ownership, relays, unburied, wake_token;
+    reads backup_fetch, funds, link_history, ownership, purses, relays, unburied, wake_token;
     calls claims, consulting, heights, learning, paying, receiving, suspecting;
 }
 
@@ -209,8 +209,8 @@ handler! {
     claiming: ClaimingHandler;
     changes channels, incoming, link, numbers, towers;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup;
-    reads directory, funds, link_history, outgoing, recovery, relays, silences, unburied, visits,
-        wake_token;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
+        visits, wake_token;
     calls claims, conversation, heights, redialling;
 }
 
@@ -260,7 +260,7 @@ handler! {
     changes chain, channels, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, last_height,
         link, offered_early, ownership, towers, unburied, unopened, visits, waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls claiming, money, offering, payments, recovering, visiting;
 }
 
@@ -269,7 +269,7 @@ handler! {
     changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height, link,
         offered_early, ownership, towers, unburied, unopened, visits, waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls money, noting, recovering, restoring, visiting;
 }
 
@@ -279,7 +279,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, directory, funds, incoming, last_height, link,
         numbers, offered_early, outgoing, ownership, recovery, relays, towers, unburied, unopened,
         visits, waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls closes, learning, recalling, yielding;
 }
 
@@ -289,7 +289,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, funds, last_height, numbers, offered_early, ownership, recovery, relays,
         towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls acknowledging, claims, reading;
 }
 
@@ -298,7 +298,8 @@ handler! {
     changes attempts, link, reserved_attempts;
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, silences, towers, visits, waits;
-    reads channels, diary, funds, incoming, link_history, ownership, unburied, unopened, wake_token;
+    reads channels, diary, funds, incoming, link_history, ownership, purses, unburied, unopened,
+        wake_token;
     calls backups, consulting, conversation, offering, standing, visiting;
 }
 
@@ -308,7 +309,7 @@ handler! {
     lends chain, channels, closed_claims, diary, diary_calls, directory, directory_lookup, funds,
         incoming, last_height, link, numbers, offered_early, outgoing, ownership, relays, towers,
         unburied, unopened, visits, waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls backups, conversation, learning, recovering, redialling, restoring, visiting;
 }
 
@@ -316,7 +317,7 @@ handler! {
     judging: JudgingHandler;
     changes channels, incoming, outgoing;
     lends diary_calls, last_height, link, offered_early, unopened, visits, waits;
-    reads backup_fetch, chain, directory, funds, link_history, ownership, recovery, relays,
+    reads backup_fetch, chain, directory, funds, link_history, ownership, purses, recovery, relays,
         silences, towers, unburied, wake_token;
     calls paying, receiving, reorgs;
 }
@@ -335,8 +336,8 @@ handler! {
     changes chain, link, towers, unopened;
     lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
         waits;
-    reads directory, funds, link_history, outgoing, recovery, relays, silences, unburied, visits,
-        wake_token;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
+        visits, wake_token;
     calls claiming, claims, conversation, guarding;
 }
 
@@ -346,7 +347,7 @@ handler! {
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, relays, unopened, visits,
         waits;
-    reads link_history, silences, wake_token;
+    reads accepted, link_history, purses, silences, wake_token;
     calls claims, closes, closing, judging, learning, money, redialling, reorgs, scanning,
         suspecting, unlocking, visiting, yielding;
 }
@@ -357,7 +358,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, search, silences, unopened, visits,
         waits;
-    reads link_history, ownership, wake_token;
+    reads link_history, ownership, purses, wake_token;
     calls choosing, closing, consulting, conversation, money, paying, redialling;
 }
 
@@ -366,8 +367,8 @@ handler! {
     changes chain, link;
     lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
         towers, unopened, waits;
-    reads directory, funds, link_history, outgoing, recovery, relays, silences, unburied, visits,
-        wake_token;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
+        visits, wake_token;
     calls conversation, receiving, unlocking;
 }
 
@@ -385,7 +386,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary_calls, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         unburied, unopened, visits, waits;
-    reads directory, link_history, silences, wake_token;
+    reads accepted, directory, link_history, purses, silences, wake_token;
     calls closing, conversation, inquiring, offering, paying, suspecting, vouching, yielding;
 }
 
@@ -395,7 +396,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, diary, diary_calls, directory, directory_lookup,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         search, silences, towers, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls asking, choosing, conversation, following, funding, money, payments, redialling, scanning,
         vouching, yielding;
 }
@@ -406,7 +407,7 @@ handler! {
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, relays, search,
         silences, towers, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls closing, following, funding, reorgs, scanning;
 }
 
@@ -416,7 +417,7 @@ handler! {
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, recovery, relays, search,
         silences, towers, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls choosing, closing, money, rechecking, redialling, scanning;
 }
 
@@ -426,7 +427,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, incoming, last_height, link, offered_early, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls money, payments, scanning, spending;
 }
 
@@ -452,15 +453,30 @@ handler! {
     changes channels, incoming, link, patience;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, last_height, numbers,
         offered_early, outgoing, towers, unopened, visits, waits;
-    reads chain, directory, funds, link_history, ownership, recovery, relays, silences, unburied,
-        wake_token;
+    reads accepted, chain, directory, funds, link_history, ownership, purses, recovery, relays,
+        silences, unburied, wake_token;
     calls claiming, claims, conversation, heights, offering, paying, receiving, redialling, speed,
         vouching;
 }
 
+query! {
+    notes: PurseQuery;
+    reads accepted, chain, channels, directory, funds, incoming, last_height, link, outgoing,
+        ownership, purses, recovery, relays, silences, till, towers, unburied, visits, wake_token;
+    calls conversation, money, payments;
+}
+
+handler! {
+    purse: PurseHandler;
+    changes accepted, link, numbers, outgoing, purses, till;
+    reads backup_fetch, chain, channels, directory, funds, incoming, last_height, link_history,
+        ownership, recovery, relays, silences, towers, unburied, visits, wake_token;
+    calls conversation, heights, money, notes, payments, speed;
+}
+
 handler! {
     accepting: AcceptingHandler;
-    changes accepted;
+    changes accepted, till;
     reads chain, channels, diary, directory, funds, incoming, last_height, link, outgoing,
         ownership, recovery, relays, silences, towers;
     calls heights;
@@ -494,7 +510,7 @@ handler! {
     lends backup_fetch, channels, closed_claims, diary, diary_calls, directory, directory_lookup,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, recovery, relays,
         search, silences, towers, unburied, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls asking, choosing, closes, following, money, offering, opening, recalling, rechecking,
         recovering, scanning, spending, suspecting;
 }
@@ -505,7 +521,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, directory, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
-    reads link_history, wake_token;
+    reads accepted, link_history, purses, wake_token;
     calls backups, conversation, heights, learning, noting, opening, paying, reading, speed;
 }
 
@@ -557,6 +573,8 @@ impl Parts {
     presigning!(pub);
     updating!(pub);
     accepting!(pub);
+    notes!(pub);
+    purse!(pub);
     cancelling!(pub);
     ticketing!(pub);
     waking!(pub);

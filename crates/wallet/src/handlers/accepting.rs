@@ -1,5 +1,7 @@
 //! Taking a payment on its proof, with no coverage, and following it until it has arrived.
 
+mod notes;
+
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
 use tallyfern_wire::payment::{Face, Note};
@@ -29,7 +31,10 @@ impl AcceptingHandler<'_> {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
-        Ok(self.admit(vec![(face, note)], promise.height(), least, is_stored, towards)?.remove(0))
+        let (mut sale, height) =
+            self.judge(vec![(face, note)], promise.height(), least, is_stored, towards)?;
+        self.effects.emit(self.accepted.add(sale[0].clone(), height));
+        Ok(sale.remove(0))
     }
 
     fn check_ticket(&self, ticket: &PaymentTicket) -> Result<ProvedTicket, AcceptError> {
@@ -57,15 +62,15 @@ impl AcceptingHandler<'_> {
         if keeps_channel && !lacks_history { Ok(()) } else { Err(AcceptError::NotReady) }
     }
 
-    /// Accepts all of one sale's payments, or none. A relay had signed for them at `signed_at`.
-    pub fn admit<E: From<AcceptError>>(
+    /// Gives one sale's payments and the height, if all may be accepted. A relay had signed for them at `signed_at`.
+    pub(super) fn judge<E: From<AcceptError>>(
         &mut self,
         sale: Vec<(Face, Note)>,
         signed_at: Height,
         least: Option<Span>,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
-    ) -> Result<Vec<Accepted>, E> {
+    ) -> Result<(Vec<Accepted>, Height), E> {
         self.check_readiness()?;
         for (Face { hash, .. }, _) in &sale {
             self.check_is_new(hash)?;
@@ -83,9 +88,7 @@ impl AcceptingHandler<'_> {
         }
         let height = self.reckon_height(signed_at).ok_or(AcceptError::Clock)?;
         let timed = sale.into_iter().map(|(face, note)| self.timed(face, note, height, least));
-        let all = timed.collect::<Result<Vec<_>, _>>()?;
-        all.iter().for_each(|it| self.effects.emit(self.accepted.add(it.clone(), height)));
-        Ok(all)
+        Ok((timed.collect::<Result<_, _>>()?, height))
     }
 
     fn check_orders<E: From<AcceptError>>(
@@ -148,7 +151,7 @@ impl AcceptingHandler<'_> {
         }
         let accepted_ms = self.context.now_ms();
         let collect_by_ms = accepted_ms + 1000 * left.seconds();
-        Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms })
+        Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms, is_confirmed: true })
     }
 
     /// Last in a turn, while it still has the payments that it has finished.

@@ -6,7 +6,6 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::payment::Face;
 
 use crate::borrows::DecliningHandler;
-use crate::io::Event;
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::Outgoing;
@@ -17,14 +16,7 @@ impl DecliningHandler<'_> {
         self.reading().recall_if_due();
         for listed in self.outgoing.take_restored().into_iter().filter(|it| has_ended(it)) {
             self.outgoing.discard(&listed.face.hash);
-            self.effects.retain_events(|event| match event {
-                Event::Saved { id, .. }
-                | Event::Delivered { id, .. }
-                | Event::Refunded { id, .. }
-                | Event::Declined { id }
-                | Event::Rejected { id, .. } => *id != listed.id,
-                _ => true,
-            });
+            self.effects.retain_events(|event| event.order_id() != Some(listed.id));
         }
     }
 

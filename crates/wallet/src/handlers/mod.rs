@@ -30,6 +30,7 @@ mod ordering;
 mod overruling;
 mod paying;
 mod presigning;
+mod purse;
 mod reading;
 mod recalling;
 mod receiving;

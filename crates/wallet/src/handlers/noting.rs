@@ -59,7 +59,9 @@ impl News<'_> {
     fn add_payments(&mut self, is_all: bool) {
         let NotingHandler { outgoing, incoming, .. } = self.wallet;
         // An order is told with the first complete state that holds it, in that envelope's flight.
-        let is_due = |sent: &Outgoing| sent.stage != OutgoingStage::Queued || sent.payee.is_none();
+        let is_due = |sent: &Outgoing| {
+            sent.stage != OutgoingStage::Queued || (sent.payee.is_none() && !sent.is_note())
+        };
         for (number, sent, is_open) in outgoing.changes(is_all) {
             let state = self.wallet.channels.line(sent.line).map(|home| home.channel.state());
             if is_due(sent) || state.is_some_and(|it| it.lock(&sent.face.hash).is_some()) {

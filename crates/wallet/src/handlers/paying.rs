@@ -207,8 +207,12 @@ impl PayingHandler<'_> {
     }
 
     fn hand_out_token(&mut self, hash: PaymentHash) {
-        if self.outgoing.get(&hash).is_some_and(|sent| self.conversation().is_here(sent.line)) {
-            self.link.say(&ToRelay::RefundToken(hash, self.payments().refund_token(&hash)));
+        if let Some(sent) =
+            self.outgoing.get(&hash).filter(|it| self.conversation().is_here(it.line))
+        {
+            let of_note = sent.purchase.note.map(|note| note.secret.refund_token());
+            let token = of_note.unwrap_or_else(|| self.payments().refund_token(&hash));
+            self.link.say(&ToRelay::RefundToken(hash, token));
         }
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod ownership;
 pub(crate) mod payee;
 pub(crate) mod payer;
 pub(crate) mod profile;
+pub(crate) mod purse;
 pub(crate) mod recovery;
 pub(crate) mod relays;
 pub(crate) mod stored;
@@ -45,6 +46,8 @@ use crate::parts::payee::unopened::Unopened;
 use crate::parts::payer::OutgoingPayments;
 use crate::parts::payer::early::{OfferedEarly, StoredLastHeight};
 use crate::parts::profile::StoredProfile;
+use crate::parts::purse::Purses;
+use crate::parts::purse::till::Till;
 use crate::parts::recovery::Recovery;
 use crate::parts::recovery::backup_fetch::BackupFetch;
 use crate::parts::recovery::backup_starts::StoredBackupStarts;
@@ -85,6 +88,8 @@ pub(crate) struct Parts {
     pub wake_token: StoredWakeToken,
     pub profile: StoredProfile,
     pub accepted: AcceptedPayments,
+    pub purses: Purses,
+    pub till: Till,
     pub last_height: StoredLastHeight,
     pub reserved_attempts: ReservedAttempts,
 

@@ -27,6 +27,7 @@ impl Profile {
         let is_open = !self.pays_anonymously;
         let is_sale = refund_of.is_none() && (invoice.bill().is_some() || invoice.card().is_some());
         Details {
+            part_of: None,
             bill: invoice.bill().cloned(),
             payer_name: self.card.as_ref().filter(|_| is_open).map(|card| card.name.clone()),
             return_to: (is_open && is_sale).then(own_address),

@@ -381,7 +381,8 @@ impl Page<'_> {
 
     fn unexplained(&self) -> i64 {
         let wallet = &self.wallet;
-        let sent = wallet.parts.outgoing.iter().map(|sent| sent.change());
+        let sent =
+            wallet.parts.outgoing.iter().filter(|it| !it.is_unspent_note()).map(Outgoing::change);
         let open: i64 = sent.chain(wallet.parts.incoming.iter().map(|got| got.change())).sum();
         wallet.holdings().total().cast_signed() - self.books.sum - open
     }

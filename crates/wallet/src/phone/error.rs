@@ -9,7 +9,9 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
 use super::{KeyKind, NoTicket, PaymentStatus};
-use crate::{AcceptError, CloseError, FundsError, HandoverError, OpenError, PayError, ReadOnly};
+use crate::{
+    AcceptError, CloseError, FundsError, HandoverError, OpenError, PayError, PurseError, ReadOnly,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,6 +68,8 @@ pub enum Error {
     #[error(transparent)]
     Pay(#[from] PayError),
     #[error(transparent)]
+    Purse(PurseError),
+    #[error(transparent)]
     Sale(#[from] super::SaleError),
     #[error(transparent)]
     Close(#[from] CloseError),
@@ -73,6 +77,15 @@ pub enum Error {
     Funds(#[from] FundsError),
     #[error(transparent)]
     Chain(#[from] ChainError),
+}
+
+impl From<PurseError> for Error {
+    fn from(error: PurseError) -> Self {
+        match error {
+            PurseError::Pay(cause) => Self::Pay(cause),
+            _ => Self::Purse(error),
+        }
+    }
 }
 
 impl Error {

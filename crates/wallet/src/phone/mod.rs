@@ -10,6 +10,7 @@ mod hosts;
 mod keystore;
 mod leaving;
 mod orders;
+mod purse;
 mod qr;
 mod queueing;
 mod radio;

@@ -133,11 +133,9 @@ impl Phone {
     /// `None` if `id` is free. False if its order has other terms, or has ended with its money back.
     fn is_live(&self, intent: &Intent, id: u64) -> Result<Option<bool>, Error> {
         Ok(match &intent.0 {
-            Kind::Pay { amount, memo, .. } | Kind::PayOrder { amount, memo, .. } => {
-                self.sent(id)?.map(|sent| {
-                    (sent.face.amount, &sent.memo) == (*amount, memo) && !sent.has_failed()
-                })
-            }
+            Kind::Pay { amount, memo, .. } | Kind::PayOrder { amount, memo, .. } => self
+                .sent(id)?
+                .map(|sent| (sent.price(), &sent.memo) == (*amount, memo) && !sent.has_failed()),
             Kind::Withdraw { amount, to } => self.store.withdrawal(id)?.map(|known| {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled

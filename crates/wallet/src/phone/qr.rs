@@ -32,7 +32,8 @@ impl Qr {
     fn of_text(text: &str) -> Self {
         Self(
             QrCode::with_error_correction_level(text, EcLevel::M)
-                .expect("the longest request fits"),
+                .or_else(|_| QrCode::with_error_correction_level(text, EcLevel::L))
+                .expect("the longest code fits"),
         )
     }
 

@@ -80,7 +80,7 @@ impl Phone {
 }
 
 fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
-    let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo)
+    let has_same_terms = (sent.price(), &sent.memo) == (order.amount, &order.memo)
         && sent.purchase.slip.bill() == order.invoice.bill();
     match sent.is_to(&order.invoice.payee) {
         Some(true) if has_same_terms => Ok(()),

@@ -2,6 +2,7 @@
 
 use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::purse::SealedTender;
 
 use super::{Error, PaymentStatus, Phone, Store};
 use crate::{AcceptError, Accepted, Direction, Order, Outgoing, OutgoingStage, Span, Wishes};
@@ -25,6 +26,8 @@ pub enum NoTicket {
     Unfetched,
     #[error("the payment is from before a restore, which brings back no tickets. It is still paid")]
     Restored,
+    #[error("the payment was made from the purse. Give that order again to see its code")]
+    InNotes,
     #[error("this network has not turned the feature tickets on")]
     FeatureOff,
 }
@@ -50,6 +53,7 @@ impl Store {
         let cause = match sent.ticket() {
             _ if sent.stage != OutgoingStage::Saved => NoTicket::NotSaved(sent.stage.into()),
             Some(ticket) => return Ok(ticket),
+            None if sent.is_note() => NoTicket::InNotes,
             None if sent.payee.is_none() => NoTicket::Restored,
             None if self.directory()?.features.on.contains(Features::TICKETS) => {
                 NoTicket::Unfetched
@@ -95,6 +99,9 @@ impl Phone {
     /// Takes a payment on the code that its payer shows, with or without coverage. It is on the disk
     /// when this returns, and the same payment is refused from then on. See [`crate::Wallet::accept`].
     pub fn accept(&mut self, code: &str, least: Option<Span>) -> Result<Accepted, Error> {
+        if SealedTender::is_in(code) {
+            return self.accept_notes(&code.parse().map_err(AcceptError::Notes)?, least);
+        }
         let ticket: PaymentTicket = code.parse().map_err(AcceptError::from)?;
         // The device may have slept, or its clock have been set, since the last turn.
         self.finish_turn()?;

@@ -76,6 +76,7 @@ impl Payment {
     /// What it adds to [`Holdings::total`].
     pub fn change(&self) -> i64 {
         match &self.direction {
+            Direction::Outgoing(sent) if sent.is_unspent_note() => 0,
             Direction::Outgoing(sent) => sent.change(),
             Direction::Incoming(got) => got.change(),
         }
@@ -155,7 +156,9 @@ pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
         Direction::Outgoing(sent) => sent.face.hash,
         Direction::Incoming(got) => got.face.hash,
     };
-    let is_over = payment.status() == PaymentStatus::Elsewhere && !payment.is_open();
+    let is_over = payment.status() == PaymentStatus::Elsewhere
+        && !payment.is_open()
+        && !payment.is_unspent_note();
     is_over.then(|| Event::Elsewhere { id: payment.order_id(), hash })
 }
 

@@ -8,6 +8,7 @@ mod features;
 mod heights;
 mod money;
 mod payments;
+mod purse;
 mod reorgs;
 mod speed;
 mod standing;

@@ -120,13 +120,17 @@ impl<'a> MoneyQuery<'a> {
     pub fn balance(&self) -> Balance {
         let is_stranded = |line| self.channels.line(line).is_some_and(Home::is_stranded);
         let is_away = |sent: &&Outgoing| !sent.awaits_outcome() || is_stranded(sent.line);
-        let sent = self.outgoing.iter().filter(|it| it.is_undecided()).filter(is_away);
+        let undecided = || self.outgoing.iter().filter(|it| it.is_undecided());
+        let sent = undecided().filter(|it| !it.is_unspent_note()).filter(is_away);
+        let notes =
+            undecided().filter(|it| it.is_unspent_note() && self.ownership.read_only().is_none());
         let is_apart = |got: &&Incoming| !got.settled || self.channels.may_go_back(got);
         let pending =
             self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending).filter(is_apart);
         let stuck = self.channels.ended.iter().filter(|home| home.is_stuck() || home.is_stranded());
         let mut balance = Balance {
             sending: sent.map(Outgoing::total).sum(),
+            purse: notes.map(Outgoing::total).sum(),
             pending: pending.map(|payment| payment.face.amount).sum(),
             on_chain: OwnCoin::sum(&self.funds.coins),
             stuck: stuck.map(|home| home.channel.state().balances.guest).sum(),

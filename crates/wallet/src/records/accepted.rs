@@ -1,10 +1,11 @@
 //! A payment that the wallet has taken on its proof, and has yet to collect.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::RelayId;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
+use tallyfern_wire::purse::TenderError;
 use tallyfern_wire::sale::{OrderName, Slip};
+use tallyfern_wire::{Amount, RelayId};
 
 use crate::records::custody::ReadOnly;
 use crate::records::life::Span;
@@ -21,6 +22,8 @@ pub struct Accepted {
     pub accepted_ms: u64,
     /// The cutoff, by the same clock.
     pub collect_by_ms: u64,
+    /// False for an open note, which a cheat can spend twice.
+    pub is_confirmed: bool,
 }
 
 /// Why no goods should be given for a code.
@@ -30,6 +33,15 @@ pub enum AcceptError {
     ReadOnly(#[from] ReadOnly),
     #[error(transparent)]
     Ticket(#[from] TicketError),
+    #[error(transparent)]
+    Notes(#[from] TenderError),
+    #[error(
+        "these open notes are worth {amount}, and {unconfirmed} is unconfirmed already. That is over \
+         this wallet's cap of {cap}"
+    )]
+    OverCap { amount: Amount, unconfirmed: Amount, cap: Amount },
+    #[error("these notes are from a purse that has spent notes twice")]
+    KnownCheat,
     #[error("this payment was accepted {ago} ago, and counts only once")]
     AcceptedBefore { ago: Span },
     #[error("this payment has been collected already, and counts only once")]

@@ -11,8 +11,12 @@ pub struct Holdings {
     pub spendable: Amount,
     pub sending: Amount,
     pub pending: Amount,
-    /// Taken on tickets, and yet to arrive. It is no part of the total.
+    /// Taken on tickets or in bound notes, and yet to arrive. It is no part of the total.
     pub accepted: Amount,
+    /// Likewise, in open notes.
+    pub unconfirmed: Amount,
+    /// Locked in notes that are not known to be spent, with their fees.
+    pub purse: Amount,
     pub withdrawing: Amount,
     pub closing: Amount,
     /// The part of `closing` that waits for a relay to close a channel from before a restore.
@@ -25,7 +29,7 @@ pub struct Holdings {
 impl Holdings {
     /// All that is not on its way out. The history's lines add up to it.
     pub fn total(&self) -> Amount {
-        self.spendable + self.pending + self.closing + self.on_chain
+        self.spendable + self.purse + self.pending + self.closing + self.on_chain
     }
 }
 
@@ -35,6 +39,8 @@ pub struct Balance {
     pub spendable: Amount,
     /// Payments that are queued or held, with their fees, until their money is back.
     pub sending: Amount,
+    /// Likewise, for notes that are not known to be spent.
+    pub purse: Amount,
     /// Claimed, but not yet known to be delivered.
     pub pending: Amount,
     /// What the last complete commitment pays this phone, while the channel is open.

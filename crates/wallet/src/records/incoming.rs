@@ -1,9 +1,10 @@
 //! The stored record of a payment that this wallet claims.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::digest;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::sale::{Bill, Slip};
-use tallyfern_wire::{Preimage, RefundHash, StateNumber, upgrade};
+use tallyfern_wire::{PaymentHash, Preimage, RefundHash, StateNumber, codec, upgrade};
 
 use crate::invariants::{Broken, holds};
 use crate::records::home::Line;
@@ -48,14 +49,23 @@ pub enum IncomingStage {
     Elsewhere,
 }
 
-/// A smaller part is a plain payment, so that no order has many to add up.
+/// A smaller part is a plain payment unless it is a note, so that no order has many to add up.
 const MOST_PARTS: u64 = 20;
 
 pub(crate) fn counted_bill(face: Face, slip: &Slip) -> Option<&Bill> {
-    slip.bill().filter(|bill| face.amount >= bill.amount().div_ceil(MOST_PARTS))
+    let is_note = slip.details().part_of.is_some();
+    slip.bill().filter(|bill| is_note || face.amount >= bill.amount().div_ceil(MOST_PARTS))
 }
 
 impl Incoming {
+    /// Names its sale. Anybody can call a payment a part of another's sale, so the payer counts too.
+    pub(crate) fn sale_hash(&self) -> PaymentHash {
+        let details = self.slip.details();
+        let of_notes =
+            |sale| digest("sale in notes", &[&codec::encode(&(sale, details.return_to))]);
+        details.part_of.map(of_notes).map_or(self.face.hash, PaymentHash)
+    }
+
     pub(crate) fn is_received(&self) -> bool {
         self.stage == IncomingStage::Received
     }

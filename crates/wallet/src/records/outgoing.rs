@@ -13,6 +13,7 @@ use tallyfern_wire::{Amount, Height, Preimage, RelayId, StateNumber, upgrade};
 use crate::invariants::{Broken, holds};
 use crate::records::handling::Handling;
 use crate::records::home::Line;
+use crate::records::note::{NotePlace, PurseId};
 use crate::records::purchase::Purchase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +64,7 @@ pub(crate) enum Origin {
 }
 
 /// Tells a payee from others, at whichever relay it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PayeeMark([u8; PAYEE_MARK_BYTES]);
 
 impl PayeeMark {
@@ -112,6 +113,28 @@ impl Outgoing {
     /// What its payer shows its payee, if it was wished for and has come.
     pub fn ticket(&self) -> Option<PaymentTicket> {
         self.handling.ticket().cloned()
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.purchase.note.is_some()
+    }
+
+    pub(crate) fn purse(&self) -> Option<PurseId> {
+        let NotePlace::Purse(id) = self.purchase.note?.place else { return None };
+        Some(id)
+    }
+
+    /// Such a note is in no history. One that a lost phone has spent is shown once it is delivered.
+    pub fn is_unspent_note(&self) -> bool {
+        self.purse().is_some() && !matches!(self.stage, OutgoingStage::Delivered { .. })
+    }
+
+    /// What was ordered: for a note, its whole sale.
+    pub fn price(&self) -> Amount {
+        match self.purchase.note.map(|it| it.place) {
+            Some(NotePlace::Sale(price)) => price,
+            _ => self.face.amount,
+        }
     }
 
     pub(crate) fn is_queued(&self) -> bool {
@@ -211,7 +234,7 @@ impl Outgoing {
         );
         holds(!was_saved || self.face.expiry > 0, "only a payment that was offered is saved")?;
         holds(
-            self.payee.is_some() == self.sealing().is_some(),
+            self.is_note() || self.payee.is_some() == self.sealing().is_some(),
             "an order has all that its offer takes",
         )
     }

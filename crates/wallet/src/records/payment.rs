@@ -50,6 +50,11 @@ impl Payment {
         if let Direction::Incoming(got) = &self.direction { Some(got) } else { None }
     }
 
+    /// See [`Outgoing::is_unspent_note`].
+    pub fn is_unspent_note(&self) -> bool {
+        self.outgoing().is_some_and(Outgoing::is_unspent_note)
+    }
+
     pub(crate) fn check(&self) -> Result<(), Broken> {
         match &self.direction {
             Direction::Outgoing(sent) => {

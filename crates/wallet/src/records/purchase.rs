@@ -4,12 +4,16 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::name::KnownName;
 use tallyfern_wire::sale::{Details, Moment, Slip};
 
+use crate::records::note::OwnNote;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
     /// It is sealed to the payee, and must be the same in every offer of the payment.
     pub slip: Slip,
     /// As it was judged when the payment was made.
     pub payee_name: Option<KnownName>,
+    /// The payment is a note, from a purse.
+    pub(crate) note: Option<OwnNote>,
 }
 
 impl Purchase {
@@ -17,7 +21,7 @@ impl Purchase {
     pub(crate) fn brief(&self) -> Option<Box<Self>> {
         let details = Details { payer_name: None, return_to: None, ..self.slip.details().clone() };
         let slip = Slip::new(Moment::default(), details);
-        let brief = Self { slip, payee_name: self.payee_name.clone() };
+        let brief = Self { slip, payee_name: self.payee_name.clone(), note: self.note };
         (brief != Self::default()).then(|| brief.into())
     }
 }

@@ -129,7 +129,8 @@ impl Wallet {
             ToPhone::Promise(hash, promise) => {
                 _ = self.parts.ticketing().on_promise(hash, *promise)
             }
-            ToPhone::Backing(_) | ToPhone::Assigned(_) => {}
+            ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),
+            ToPhone::Assigned(answer) => self.parts.purse().on_assigned(*answer),
             ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {
                 self.parts.greeting().on_last_revoked(state, secret)

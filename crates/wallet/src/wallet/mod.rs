@@ -4,6 +4,7 @@ mod checks;
 mod frames;
 mod orders;
 mod progress;
+mod purse;
 mod questions;
 mod stall;
 mod status;
@@ -98,6 +99,7 @@ impl Wallet {
             self.parts.redialling().fall_silent();
         }
         self.parts.accepting().follow_accepted();
+        self.parts.purse().tidy_notes();
         let is_unsaved = self.parts.is_unsaved();
         self.parts.noting().note_in_diary(is_unsaved);
         let mut turn = self.parts.effects.take_turn();
@@ -141,6 +143,8 @@ impl Wallet {
         self.parts.claiming().release_letters();
         self.parts.offering().remember_height();
         self.parts.paying().drop_lapsed_offers();
+        self.parts.purse().fill_purses();
+        self.parts.purse().ask_about_notes();
         self.parts.offering().offer_payments();
         self.parts.presigning().presign();
 

@@ -107,11 +107,15 @@ impl Wallet {
         self.parts.ordering().pay_all(vec![refund])
     }
 
-    fn with_purchase(&self, order: Order, refund_of: Option<Reference>) -> (Order, Purchase) {
+    pub(super) fn with_purchase(
+        &self,
+        order: Order,
+        refund_of: Option<Reference>,
+    ) -> (Order, Purchase) {
         let (now, invoice) = (Moment::of_ms(self.parts.context.now_ms()), &order.invoice);
         let details = self.parts.profile.details_for(invoice, refund_of, || self.invoice().payee);
         let payee_name = invoice.payee_name(&self.parts.directory, now);
-        (order, Purchase { slip: Slip::new(now, details), payee_name })
+        (order, Purchase { slip: Slip::new(now, details), payee_name, note: None })
     }
 
     /// It holds for the invoices and payments that are made from now on.

@@ -131,6 +131,7 @@ impl Wallet {
             && !self.has_funding_work()
             && !self.parts.channels.has_channel_work()
             && !self.has_payment_work()
+            && !self.parts.notes().has_work()
             && self.has_read_chain()
     }
 

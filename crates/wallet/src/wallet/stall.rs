@@ -1,8 +1,8 @@
 //! The calls for a sale with little coverage: cancelling, tickets and accepting.
 
+use tallyfern_wire::PaymentHash;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::sale::OrderName;
-use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::custody::ReadOnly;
@@ -15,7 +15,9 @@ impl Wallet {
     /// It changes nothing in a payment that has ended. [`crate::Outgoing::ticket`] gives the ticket.
     pub fn wish(&mut self, id: u64, wishes: Wishes) -> Result<(), ReadOnly> {
         self.check_writer()?;
-        self.parts.outgoing.handle(|it| it.id == id && it.is_undecided(), |it| it.wish(wishes));
+        self.parts
+            .outgoing
+            .handle(|it| it.id == id && it.is_undecided() && !it.is_note(), |it| it.wish(wishes));
         Ok(())
     }
 
@@ -51,9 +53,5 @@ impl Wallet {
         let mut all = Vec::from_iter(self.parts.accepted.iter().filter(is_awaited));
         all.sort_by_key(|it| it.face.expiry);
         all
-    }
-
-    pub(super) fn accepted_amount(&self) -> Amount {
-        self.accepted().iter().map(|it| it.face.amount).fold(0, Amount::saturating_add)
     }
 }

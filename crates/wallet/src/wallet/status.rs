@@ -206,7 +206,7 @@ impl Wallet {
 
     /// With how much of the pending money is nowhere in the wallet, as `leave` has sent it on.
     pub(crate) fn count_holdings(&self) -> (Holdings, Amount) {
-        let Balance { spendable, sending, pending, channel, stuck, .. } =
+        let Balance { spendable, sending, purse, pending, channel, stuck, .. } =
             self.parts.money().balance();
         let (status, withdrawing) = (self.parts.standing().status(), self.awaited_withdrawal());
         let mut closing = self.awaited_from_closes();
@@ -237,7 +237,9 @@ impl Wallet {
             closing,
             stuck,
             on_chain,
-            accepted: self.accepted_amount(),
+            purse,
+            accepted: self.parts.accepted.awaited(&self.parts.incoming, true),
+            unconfirmed: self.parts.accepted.awaited(&self.parts.incoming, false),
             exit_height: self.parts.channels.exit_height(),
         };
         (holdings, if self.parts.ownership.read_only().is_some() { 0 } else { apart })

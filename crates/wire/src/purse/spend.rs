@@ -95,11 +95,17 @@ impl DoubleSpend {
         self.0[0].purse
     }
 
+    pub fn is_of(&self, note: &PaymentHash) -> bool {
+        let [own, rival] =
+            self.0.each_ref().map(|spend| spend.notes.iter().find(|it| it.0 == *note));
+        own.zip(rival).is_some_and(|(own, rival)| own != rival)
+    }
+
     /// `None` unless the two prove it.
     pub fn of(own: Spend, rival: Spend) -> Option<Self> {
         let are_signed = own.purse == rival.purse && own.is_signed() && rival.is_signed();
-        let differs = |(hash, to): &_| rival.notes.iter().any(|it| it.0 == *hash && it.1 != *to);
-        (are_signed && own.notes.iter().any(differs)).then_some(Self([own, rival]))
+        let proof = are_signed.then_some(Self([own, rival]));
+        proof.filter(|proof| proof.0[0].notes.iter().any(|(hash, _)| proof.is_of(hash)))
     }
 }
 

@@ -15,6 +15,7 @@ use crate::directory::Directory;
 use crate::invoice::Payee;
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
 use crate::payment::{Face, Note};
+use crate::sale::{Details, Slip};
 use crate::text::squeezed;
 use crate::{Amount, PaymentHash, RelayId, codec};
 
@@ -96,6 +97,13 @@ impl Tender {
         Face { hash: note.secret.hash(), amount: note.amount, expiry: self.purse.expiry }
     }
 
+    fn words_of_notes(&self) -> SaleWords {
+        let SaleWords { memo, slip } = self.words.clone();
+        let part_of = self.notes.last().map(|it| it.secret.hash().reference());
+        let details = Details { part_of, ..slip.details().clone() };
+        SaleWords { memo, slip: Slip::new(slip.sold().unwrap_or_default(), details) }
+    }
+
     /// A bound note's address was fixed before its sale, and so has no words.
     fn addresses(
         &self,
@@ -105,7 +113,7 @@ impl Tender {
         let mut payee = *payee;
         payee.relay = self.payee_relay;
         let relay = directory.relay(payee.relay).ok_or(TenderError::UnknownRelay(payee.relay))?;
-        let words = if self.is_bound { &SaleWords::default() } else { &self.words };
+        let words = if self.is_bound { &SaleWords::default() } else { &self.words_of_notes() };
         let address = |note: &TenderedNote| {
             let face = self.face(note);
             let address = note.secret.address(&face, (&payee, &relay.link_key), words)?;
@@ -140,7 +148,7 @@ impl Tender {
             && assignment.spend().is_signed();
         is_funded.then_some(()).ok_or(TenderError::Unfunded)?;
         let payment = |it: &TenderedNote| {
-            (self.face(it), it.secret.with_words(self.words.clone(), payment_key))
+            (self.face(it), it.secret.with_words(self.words_of_notes(), payment_key))
         };
         Ok(Funded { payments: self.notes.iter().map(payment).collect(), assignment })
     }

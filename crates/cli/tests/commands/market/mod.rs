@@ -2,6 +2,7 @@
 
 mod daemons;
 mod names;
+mod notes;
 mod orders;
 mod rig;
 mod tickets;
@@ -18,6 +19,9 @@ fn a_market_day() {
     let sale = orders::two_buyers_pay_one_order(&market);
     orders::a_part_is_refunded(&market, &sale);
     orders::a_plain_payment_is_refunded_to_an_invoice(&market);
+    notes::a_sale_with_both_phones_offline(&market);
+    notes::a_regular_pays_in_bound_notes(&market);
+    notes::a_buyer_spends_her_notes_twice(&market);
     tickets::the_trader_loses_his_phone(&market);
     orders::the_new_phone_knows_the_sale(&market, &sale);
 }

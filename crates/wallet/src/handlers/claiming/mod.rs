@@ -65,7 +65,13 @@ impl ClaimingHandler<'_> {
         }
     }
 
-    pub fn add_incoming(&mut self, letter: OpenLetter, line: Line, paid_from: Option<StateNumber>) {
+    pub fn add_incoming(
+        &mut self,
+        mut letter: OpenLetter,
+        line: Line,
+        paid_from: Option<StateNumber>,
+    ) {
+        self.accepted.get(&letter.face.hash).inspect(|it| letter.take_words_of(it));
         let pending = self.incoming.claim(self.numbers.take(), letter, line, paid_from);
         self.effects.emit(pending);
     }

@@ -7,13 +7,14 @@ use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::payment::Notice;
 use tallyfern_wire::phone::{Offer, Rejection, ToRelay};
+use tallyfern_wire::purse::{NoteOffer, NoteTerms};
 use tallyfern_wire::{Height, PaymentHash, StateNumber, codec};
 
 use crate::borrows::OfferingHandler;
 use crate::parts::link::presigning::Cue;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::towers::heights::Reckoning;
-use crate::records::outgoing::{Expiry, Outgoing, PayeeMark, Sealing};
+use crate::records::outgoing::{Expiry, Outgoing, Sealing};
 use crate::timing::NEWS_MS;
 
 /// The kinds of label have different keys, as one payment may be offered with each.
@@ -33,11 +34,17 @@ impl OfferingHandler<'_> {
             let height = self.payments().start_of_life(&hash, reckoning);
             let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
             let lookups = std::mem::take(&mut self.link.talk().lookups);
-            let offer = self.make_offer(hash, height, &lookups);
+            let offer = match self.offer_note(&hash) {
+                Some(note) => Ok(ToRelay::OfferNote(note.into())),
+                None => self.make_offer(hash, height, &lookups).map(|it| ToRelay::Offer(it.into())),
+            };
             self.link.talk().lookups = lookups;
             match offer {
                 Ok(offer) => {
-                    self.link.say(&ToRelay::Offer(Box::new(offer)));
+                    match offer {
+                        ToRelay::OfferNote(_) => self.link.talk().say_wrapped(&offer),
+                        _ => self.link.say(&offer),
+                    }
                     self.link.talk().offers.make(hash);
                     self.link.talk().presigning.give(Cue::Change);
                 }
@@ -100,6 +107,24 @@ impl OfferingHandler<'_> {
         })
     }
 
+    fn offer_note(&self, hash: &PaymentHash) -> Option<NoteOffer> {
+        let sent @ &Outgoing { face, fee, .. } = self.outgoing.get(hash)?;
+        let (purse, secret) = (self.purses.get(sent.purse()?)?, sent.purchase.note?.secret);
+        let terms = NoteTerms { purse: purse.name.key, binding: purse.binding(secret, &face) };
+        let release_hash = secret.payment_secret().release_token().hash();
+        Some(NoteOffer { face, fee, release_hash, terms, label: self.label(sent) })
+    }
+
+    fn label(&self, sent: &Outgoing) -> Vec<u8> {
+        let home = self.channels.usable_home().expect("it trades");
+        let offered_in = (home.index, home.channel.newest_state().number);
+        let mut words =
+            codec::encode(&(sent.id, &sent.memo, sent.payee_mark().unwrap_or_default()));
+        words.extend(sent.purchase.brief().iter().flat_map(codec::encode));
+        let key = self.payments().label_key(MARKED, &sent.face, sent.fee, offered_in);
+        codec::encode(&(offered_in, key.seal([0; 12], &[], words)))
+    }
+
     fn make_offer(
         &mut self,
         hash: PaymentHash,
@@ -107,8 +132,6 @@ impl OfferingHandler<'_> {
         lookups: &Lookups,
     ) -> Result<Offer, Rejection> {
         let note = self.payments().note_of(self.outgoing.get(&hash).ok_or(Rejection::Lapsed)?);
-        let home = self.channels.usable_home().expect("it trades");
-        let offered_in = (home.index, home.channel.newest_state().number);
         let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing()));
         let (payee, Sealing { ephemeral, secret, .. }) = order.ok_or(Rejection::Lapsed)?;
         // Only an outbox from before 0.5.0 can have too many.
@@ -121,11 +144,7 @@ impl OfferingHandler<'_> {
         self.outgoing.note_payees_relay(&hash, payee_relay);
         let sent = self.outgoing.fix_expiry(&hash, height);
         let (face, fee) = (sent.face, sent.fee);
-        let mut words = codec::encode(&(sent.id, &sent.memo, PayeeMark::of(&payee)));
-        words.extend(sent.purchase.brief().iter().flat_map(codec::encode));
-        let sealed =
-            self.payments().label_key(MARKED, &face, fee, offered_in).seal([0; 12], &[], words);
-        let label = codec::encode(&(offered_in, sealed));
+        let label = self.label(self.outgoing.get(&hash).expect("it has just been changed"));
         let notice = self.directory.relay(payee_relay).and_then(|relay| {
             Notice::seal(
                 &DhKey::new(ephemeral),

@@ -180,6 +180,9 @@ impl RecallingHandler<'_> {
             }
             return None;
         }
+        if !is_open && sent.is_unspent_note() {
+            return None;
+        }
         // The history itself shows whether it has a delivery or a refund.
         if is_known && matches!(sent.stage, OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere) {
             return None;

@@ -1,8 +1,10 @@
-//! What one session has asked about closes, so that it asks nothing twice or too often.
+//! What one session has asked about closes and notes, so that it asks nothing twice or too often.
 
 use std::collections::BTreeSet;
 
 use tallyfern_wire::{PaymentHash, StateNumber};
+
+use crate::parts::purse::asks::NoteAsks;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
@@ -11,6 +13,7 @@ pub(crate) struct Inquiries {
     asked_letters: BTreeSet<PaymentHash>,
     awaits_waivers: bool,
     next_for_waivers_ms: u64,
+    pub notes: NoteAsks,
 }
 
 impl Inquiries {

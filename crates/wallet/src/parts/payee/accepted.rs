@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Height, PaymentHash};
+use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::io::Event;
+use crate::parts::payee::IncomingPayments;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::stored::Stored;
 use crate::records::accepted::{Accepted, MAX_ACCEPTED};
@@ -29,6 +30,14 @@ impl AcceptedPayments {
 
     pub fn iter(&self) -> impl Iterator<Item = &Accepted> {
         self.payments.values()
+    }
+
+    /// What has yet to be claimed, of those that are confirmed or of the others.
+    pub fn awaited(&self, incoming: &IncomingPayments, is_confirmed: bool) -> Amount {
+        let all = self.iter().filter(|it| it.is_confirmed == is_confirmed).map(|it| it.face);
+        all.filter(|it| incoming.get(&it.hash).is_none())
+            .map(|it| it.amount)
+            .fold(0, Amount::saturating_add)
     }
 
     pub fn has_room_for(&self, count: usize) -> bool {

@@ -13,6 +13,7 @@ use tallyfern_wire::sale::{Bill, OrderName};
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
 use crate::parts::payee::contests::{Bid, Headway, Ruling};
+use crate::records::accepted::Accepted;
 use crate::records::incoming::counted_bill;
 
 const MAX_LETTERS: usize = 2 * MAX_ANNOUNCED_LETTERS;
@@ -26,6 +27,11 @@ pub(crate) struct OpenLetter {
 impl OpenLetter {
     pub fn new(letter: &Letter, key: &DhKey) -> Option<Self> {
         letter.open(key).map(|(secret, note)| Self { face: letter.face, secret, note })
+    }
+
+    /// A bound note's letter is older than its sale, so only its code has the words.
+    pub fn take_words_of(&mut self, accepted: &Accepted) {
+        (self.note.memo, self.note.slip) = (accepted.memo.clone(), accepted.slip.clone());
     }
 
     fn bill(&self) -> Option<&Bill> {

@@ -112,6 +112,22 @@ impl OutgoingPayments {
         self.selected(hash).handling.keep_ticket(ticket);
     }
 
+    /// It has no event, as it is no payment to its user yet.
+    pub fn queue_note(&mut self, number: u64, terms: Terms) {
+        self.0.add(terms.face.hash, number, terms.queued());
+    }
+
+    /// Ends an unspent note's record, so that [`Self::add_part`] can put it in the history at its sale.
+    pub fn take_note(&mut self, hash: &PaymentHash) -> Outgoing {
+        let note = self.selected(hash).clone();
+        self.leave_to_other_copy(hash);
+        note
+    }
+
+    pub fn add_part(&mut self, number: u64, part: Outgoing) {
+        self.0.add(part.face.hash, number, part);
+    }
+
     /// For an offer that is made at `height`.
     pub fn fix_expiry(&mut self, hash: &PaymentHash, height: Height) -> &Outgoing {
         let sent = self.selected(hash);

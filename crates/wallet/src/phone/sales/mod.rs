@@ -139,10 +139,13 @@ impl Store {
         accepted: &[Accepted],
     ) -> Result<Sale, Error> {
         let mut lines = self.about(&Topic::Sale(kept.bill.order()))?;
-        for got in incoming(&lines).into_iter().filter(Incoming::is_received) {
-            lines.extend(self.refunds_of(&got.face.hash)?.into_iter().flatten());
+        let mut sales = std::collections::BTreeSet::new();
+        for got in
+            incoming(&lines).iter().filter(|it| it.is_received() && sales.insert(it.sale_hash()))
+        {
+            lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
-        let is_accepted = accepted.iter().any(|it| it.is_for(kept.bill.order()));
+        let is_accepted = accepted.iter().any(|it| it.is_confirmed && it.is_for(kept.bill.order()));
         let report = OrderReport::new(kept.bill, lines, is_accepted, Clock::now().unix_ms());
         Ok(Sale {
             number,

@@ -3,6 +3,8 @@
 //! A refund's id follows from the words, the sale's hash and the refund's number. A restore gets
 //! every id back, so any wallet with the words finds all of a sale's refunds, or knows that it cannot.
 
+use std::collections::BTreeMap;
+
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, PaymentHash, Reference};
 
@@ -83,6 +85,16 @@ impl Store {
         own_id(self.seed().derive("refund id", &[&sale.0, &[number]]))
     }
 
+    /// A sale in notes is refunded as one payment, under any of its notes' references.
+    pub(super) fn whole_sale(&self, mut got: Incoming) -> Result<Incoming, Error> {
+        let Some(sale) = got.slip.details().part_of else { return Ok(got) };
+        let notes = incoming(&self.about(&Topic::Notes(sale))?);
+        let own = notes.iter().filter(|it| it.is_received() && it.sale_hash() == got.sale_hash());
+        let amounts = BTreeMap::from_iter(own.map(|it| (it.face.hash, it.face.amount)));
+        (got.face.hash, got.face.amount) = (got.sale_hash(), amounts.values().sum());
+        Ok(got)
+    }
+
     /// With a place for each number. A refund that was only queued leaves a gap after a restore.
     pub(super) fn refunds_of(&self, sale: &PaymentHash) -> Result<Vec<Option<Entry>>, Error> {
         (1..=MAX_REFUNDS).map(|number| self.order(self.refund_id(sale, number))).collect()
@@ -121,6 +133,7 @@ impl Phone {
         let lines = incoming(&self.store.about(&Topic::Received(order.sale))?);
         let sale = lines.into_iter().find(Incoming::is_received);
         let sale = sale.ok_or(SaleError::NotReceived(order.sale))?;
+        let sale = self.store.whole_sale(sale)?;
         let made = self.refunds_made(&sale)?;
 
         let number = order.number.or_else(|| made.number_for(order.amount));

@@ -20,7 +20,7 @@ pub const SCHEMA: &str = "
 const PUT_TRANSFER: &str = "INSERT INTO transfers VALUES (?, ?, ?, ?)
     ON CONFLICT (number) DO UPDATE SET body = excluded.body";
 const ID_HOLDER: &str = "SELECT 1 FROM transfers WHERE order_id = ? AND number != ?";
-const PAGE: &str = "WHERE number < ? ORDER BY number DESC LIMIT ?";
+const PAGE: &str = "WHERE number < ? ORDER BY number DESC";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryLine {
@@ -126,7 +126,7 @@ impl Store {
 
     /// As [`Self::history`], with only the payments.
     pub fn payments(&self, before: Option<u64>, limit: u32) -> Result<Vec<Entry>, Error> {
-        at(&self.path, || self.entries(PAGE, params![page_end(before), limit]))
+        at(&self.path, || self.shown_entries(PAGE, [page_end(before)], limit))
     }
 
     /// The withdrawal that this wallet made under `id`, finished or not.

@@ -8,6 +8,9 @@ use super::history::page_end;
 use super::{Entry, HistoryLine, Store, at};
 use crate::phone::{Error, Problem};
 
+/// Unspent notes have rows, and are no lines.
+const NO_LIMIT: i64 = -1;
+
 /// One page of the history.
 #[derive(Clone, Debug)]
 pub struct Selection {
@@ -33,8 +36,11 @@ impl Store {
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
             let page = params![page_end(before), from, to, limit];
-            let mut lines =
-                Vec::from_iter(self.entries(&filter, page)?.into_iter().map(HistoryLine::Payment));
+            let mut lines = Vec::from_iter(
+                self.shown_entries(&filter, params![page_end(before), from, to, NO_LIMIT], limit)?
+                    .into_iter()
+                    .map(HistoryLine::Payment),
+            );
             if is_incoming.is_none() {
                 let line = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
                 lines.extend(self.transfers(&filter, page)?.into_iter().map(line));
@@ -53,7 +59,11 @@ impl Store {
             let mut statement = self.connection.prepare_cached(query)?;
             let rows =
                 statement.query_map([page_end(Some(number))], |row| Ok(self.entry(row).ok()))?;
-            let sound = rows.filter_map(Result::transpose).take(limit as usize);
+            let sound = rows
+                .filter_map(|row| {
+                    row.map(|it| it.filter(|it| !it.payment.is_unspent_note())).transpose()
+                })
+                .take(limit as usize);
             sound.map(|row| row.map_err(Problem::from)).collect()
         })
     }

@@ -30,6 +30,8 @@ pub(in crate::phone) enum Topic<'a> {
     PurchaseNamed(&'a OrderName),
     /// What has come back for a payment of this wallet's.
     Refund(Reference),
+    /// The notes that have paid this wallet for one sale.
+    Notes(Reference),
 }
 
 impl<'a> Topic<'a> {
@@ -41,15 +43,17 @@ impl<'a> Topic<'a> {
                     Some(Self::Sent(sent.face.hash.reference())),
                     sent.payee_mark().zip(bill).map(|(payee, bill)| Self::Purchase(payee, bill)),
                     bill.map(|bill| Self::PurchaseNamed(bill.order())),
+                    None,
                 ]
             }
             Direction::Incoming(got) => [
                 Some(Self::Received(got.face.hash.reference())),
                 got.bill().map(|bill| Self::Sale(bill.order())),
                 got.slip.details().refund_of.map(Self::Refund),
+                got.slip.details().part_of.map(Self::Notes),
             ],
         };
-        topics.into_iter().flatten()
+        topics.into_iter().flatten().filter(|_| !payment.is_unspent_note())
     }
 
     /// Keyed, as the file does not show which payments or orders it has had.

@@ -1,0 +1,257 @@
+//! Sales with both phones offline.
+
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{AcceptError, Event, PurseError};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::purse::SealedTender;
+use tallyfern_wire::{Amount, Height};
+
+use crate::{BALANCE, shown, visit};
+
+const BUYER: usize = 0;
+const TRADER: usize = 1;
+/// At the buyer's relay.
+const NEIGHBOUR: usize = 2;
+const PURSE: Amount = 5000;
+const PRICE: Amount = 2550;
+const BLOCKS: Height = 200;
+
+fn market(bound_to: Option<usize>) -> World {
+    let mut world = World::new(Shape::default());
+    for trader in [TRADER, NEIGHBOUR] {
+        world.with_wallet(trader, |wallet| wallet.set_note_cap(PURSE)).unwrap();
+    }
+    world.keep_purse(BUYER, PURSE, BLOCKS, bound_to).unwrap();
+    sync(&mut world, BUYER);
+    assert_eq!(in_purse(&world), PURSE);
+    world
+}
+
+/// No longer than the wallet says that it needs.
+fn sync(world: &mut World, phone: usize) {
+    world.wake(phone);
+    assert!(world.run_until(60_000, |world| world.wallet(phone).is_synced()));
+    world.sleep(phone);
+}
+
+fn in_purse(world: &World) -> Amount {
+    world.wallet(BUYER).purses().iter().flat_map(|it| &it.notes).sum()
+}
+
+fn sell(world: &mut World, trader: usize, price: Amount) -> SealedTender {
+    let code = world.pay_from_purse(BUYER, trader, price).unwrap();
+    assert_eq!(world.accept_notes(trader, &code).unwrap().face.amount, price);
+    code
+}
+
+fn gain(world: &World, phone: usize) -> Amount {
+    let received = |it: &Event| if let Event::Received { amount, .. } = it { *amount } else { 0 };
+    world.events(phone).map(received).sum()
+}
+
+#[test]
+fn a_trader_collects_notes_in_one_sync_though_the_buyer_stays_away() {
+    for (trader, is_bound) in
+        [(TRADER, false), (TRADER, true), (NEIGHBOUR, false), (NEIGHBOUR, true)]
+    {
+        let mut world = market(is_bound.then_some(trader));
+        assert_eq!(shown!(world, BUYER, Saved), 0);
+        let code = sell(&mut world, trader, PRICE);
+        sell(&mut world, trader, PURSE - PRICE);
+        assert_eq!(world.pay_from_purse(BUYER, trader, 1), Err(PurseError::Empty));
+        let held = world.wallet(trader).holdings();
+        assert_eq!(
+            [held.accepted, held.unconfirmed],
+            if is_bound { [PURSE, 0] } else { [0, PURSE] }
+        );
+        assert!(matches!(
+            world.accept_notes(trader, &code),
+            Err(AcceptError::AcceptedBefore { .. })
+        ));
+        sync(&mut world, trader);
+        assert_eq!(gain(&world, trader), PURSE);
+        let lacks_memo = |it: &Event| matches!(it, Event::Received { memo, .. } if memo.is_empty());
+        assert!(!world.events(trader).any(lacks_memo));
+        assert_eq!(world.accept_notes(trader, &code), Err(AcceptError::Collected));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_buyer_submits_notes_that_the_trader_never_scanned_and_refills_his_purse() {
+    let mut world = market(None);
+    world.pay_from_purse(BUYER, TRADER, PRICE).unwrap();
+    sync(&mut world, BUYER);
+    assert_eq!(in_purse(&world), PURSE);
+    sell(&mut world, TRADER, PURSE);
+    sync(&mut world, TRADER);
+    assert_eq!(gain(&world, TRADER), PRICE + PURSE);
+    world.finish();
+}
+
+#[test]
+fn open_notes_over_the_cap_are_refused_and_come_back_if_the_buyer_withholds_them() {
+    let mut world = market(None);
+    world.with_wallet(TRADER, |wallet| wallet.set_note_cap(PRICE - 1)).unwrap();
+    let code = world.pay_from_purse(BUYER, TRADER, PRICE).unwrap();
+    assert!(matches!(world.accept_notes(TRADER, &code), Err(AcceptError::OverCap { .. })));
+    assert_eq!(world.with_wallet(BUYER, |wallet| wallet.withhold_sale(0)), Ok(true));
+    sync(&mut world, BUYER);
+    sync(&mut world, TRADER);
+    world.run_to_height(world.height() + BLOCKS + 1);
+    sync(&mut world, BUYER);
+    assert_eq!(world.wallet(BUYER).holdings().total(), BALANCE);
+    world.finish();
+}
+
+#[test]
+fn unspent_notes_come_back_at_once_if_open_and_else_at_their_cutoff() {
+    for bound_to in [None, Some(TRADER)] {
+        let mut world = market(bound_to);
+        let cutoff = world.wallet(BUYER).purses()[0].cutoff;
+        assert_eq!(world.wallet(BUYER).holdings().total(), BALANCE);
+        world.keep_purse(BUYER, 0, BLOCKS, bound_to).unwrap();
+        sync(&mut world, BUYER);
+        assert_eq!(world.wallet(BUYER).balance().spendable == BALANCE, bound_to.is_none());
+        world.run_to_height(cutoff + 1);
+        sync(&mut world, BUYER);
+        assert_eq!(world.wallet(BUYER).balance().spendable, BALANCE);
+        assert_eq!(shown!(world, BUYER, Refunded), 0);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_purse_is_replaced_before_its_cutoff_and_delays_no_leave() {
+    let mut world = market(None);
+    let cutoff = world.wallet(BUYER).purses()[0].cutoff;
+    world.run_to_height(cutoff - 10);
+    assert_eq!(world.pay_from_purse(BUYER, TRADER, 1), Err(PurseError::Empty));
+    sync(&mut world, BUYER);
+    assert!(
+        matches!(&world.wallet(BUYER).purses()[..], [only] if only.cutoff > cutoff + BLOCKS / 2)
+    );
+    assert_eq!(in_purse(&world), PURSE);
+    world.leave(BUYER).unwrap();
+    world.wake(BUYER);
+    assert!(
+        world.run_until(20_000, |world| !world.ledger().coins(&world.bank_key(BUYER)).is_empty())
+    );
+    world.finish();
+}
+
+#[test]
+fn the_loser_of_a_double_spend_gets_the_rest_and_the_proof_however_late() {
+    for is_late in [false, true] {
+        let mut world = market(None);
+        let largest = *world.wallet(BUYER).purses()[0].notes.last().unwrap();
+        let code = world.pay_and_forget(BUYER, NEIGHBOUR, largest).unwrap();
+        world.accept_notes(NEIGHBOUR, &code).unwrap();
+        sell(&mut world, TRADER, largest + 100);
+        let next = world.pay_and_forget(BUYER, TRADER, 1).unwrap();
+        sync(&mut world, NEIGHBOUR);
+        world.run_to_height(world.height() + if is_late { 2 * BLOCKS } else { 0 });
+        sync(&mut world, TRADER);
+        assert_eq!(
+            [NEIGHBOUR, TRADER].map(|it| gain(&world, it)),
+            [largest, if is_late { 0 } else { 100 }]
+        );
+        assert!(matches!(world.wallet(TRADER).lost_notes(), [only] if only.amount == largest));
+        assert_eq!(world.wallet(TRADER).holdings().unconfirmed, 0);
+        assert_eq!(world.accept_notes(TRADER, &next), Err(AcceptError::KnownCheat));
+        world.finish();
+    }
+}
+
+#[test]
+fn nothing_that_the_buyer_does_to_his_channel_takes_spent_notes_back() {
+    let deeds: [fn(&mut World); 4] = [
+        |world| world.close(BUYER).unwrap(),
+        |world| world.restore_from_seed(BUYER),
+        |world| world.take_over(BUYER),
+        |world| assert!(world.steal(BUYER, Side::Guest)),
+    ];
+    for deed in deeds {
+        let mut world = market(None);
+        sell(&mut world, TRADER, PRICE);
+        world.with_wallet(BUYER, |wallet| wallet.withhold_sale(0)).unwrap();
+        deed(&mut world);
+        world.wake(BUYER);
+        world.run_to_height(world.height() + 60);
+        sync(&mut world, TRADER);
+        assert_eq!(gain(&world, TRADER), PRICE);
+        world.finish();
+    }
+}
+
+#[test]
+fn an_old_file_that_is_restored_hands_back_no_note_that_was_spent_since() {
+    let mut world = market(None);
+    let old = world.env.phone_stores[BUYER].clone();
+    sell(&mut world, TRADER, PRICE);
+    world.run_copy(BUYER, old);
+    assert!(matches!(world.pay_from_purse(BUYER, NEIGHBOUR, PRICE), Err(PurseError::Pay(_))));
+    world.take_over(BUYER);
+    world.wake(BUYER);
+    world.run_to_height(world.height() + 20);
+    sync(&mut world, TRADER);
+    assert_eq!(gain(&world, TRADER), PRICE);
+    world.finish();
+}
+
+#[test]
+fn bound_notes_follow_a_trader_whose_relay_drains() {
+    let mut world = market(Some(TRADER));
+    sell(&mut world, TRADER, PRICE);
+    world.set_status(1, RelayStatus::Draining);
+    world.wake(TRADER);
+    assert!(world.run_until(100_000, |it| it.wallet(TRADER).relay().0 == 0
+        && it.wallet(TRADER).is_synced()));
+    visit(&mut world, TRADER);
+    sell(&mut world, TRADER, 700);
+    assert_eq!(
+        world.wallet(TRADER).holdings().unconfirmed,
+        700,
+        "her new relay has reserved nothing"
+    );
+    sync(&mut world, TRADER);
+    assert_eq!(gain(&world, TRADER), PRICE + 700);
+    world.finish();
+}
+
+#[test]
+fn a_trader_waits_for_the_buyers_relay_to_come_back() {
+    let mut world = market(None);
+    sell(&mut world, TRADER, PRICE);
+    world.kill_relay(0);
+    world.wake(TRADER);
+    assert!(!world.run_until(10_000, |world| world.wallet(TRADER).is_synced()));
+    world.start_relay(0);
+    assert!(world.run_until(30_000, |world| gain(world, TRADER) == PRICE));
+    world.finish();
+}
+
+#[test]
+fn no_server_is_sent_a_notes_secret_or_its_preimage_before_the_claim() {
+    let mut world = World::new(Shape::default());
+    let heard = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let tapped = heard.clone();
+    world.tap(move |frame, _| {
+        if matches!(frame.from, Party::Phone(_)) {
+            tapped.borrow_mut().extend_from_slice(&frame.bytes);
+        }
+        tallyfern_sim::Action::Pass
+    });
+    world.keep_purse(BUYER, PURSE, BLOCKS, None).unwrap();
+    sync(&mut world, BUYER);
+    let code = world.pay_from_purse(BUYER, TRADER, PRICE).unwrap();
+    sync(&mut world, BUYER);
+    let notes =
+        code.open(&world.env.shape.seed_of(Party::Phone(TRADER)).payment_key()).unwrap().notes;
+    let was_sent = |bytes: &[u8]| heard.borrow().windows(bytes.len()).any(|it| it == bytes);
+    assert!(notes.iter().all(|it| was_sent(&it.secret.hash().0)));
+    assert!(!notes.iter().any(|it| was_sent(&it.secret.payment_secret().preimage().0)));
+    world.finish();
+    assert!(!notes.iter().any(|it| was_sent(&it.secret.0)) && !was_sent(b"sale 0"));
+}

@@ -1,0 +1,72 @@
+//! The notes that this wallet has accepted as a payee, until they have come or are lost.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::purse::{Assignment, DoubleSpend, SpendId};
+use tallyfern_wire::{Amount, Height};
+
+use crate::parts::stored::Stored;
+use crate::records::purse::LostNotes;
+
+/// The latest. Each is in an event too.
+const MAX_LOSSES: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TillRecord {
+    /// The most that may be accepted and not confirmed.
+    pub cap: Amount,
+    pub takings: Vec<Taking>,
+    pub losses: Vec<LostNotes>,
+}
+
+pub(crate) type Till = Stored<TillRecord>;
+
+/// One sale's notes. Each is an accepted payment too.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Taking {
+    pub assignment: Assignment,
+    /// Of each note, for a loss that is proved once its time is over.
+    pub amounts: Vec<Amount>,
+    pub memo: String,
+    pub expiry: Height,
+    /// Until its relay has answered, it is kept even if its time is over.
+    pub is_answered: bool,
+}
+
+impl Till {
+    pub fn set_cap(&mut self, cap: Amount) {
+        self.edit().cap = cap;
+    }
+
+    pub fn take(&mut self, taking: Taking) {
+        self.edit().takings.push(taking);
+    }
+
+    pub fn on_answer(&mut self, id: SpendId) -> Option<&Taking> {
+        let at = self.takings.iter().position(|it| it.assignment.id() == id)?;
+        if !self.takings[at].is_answered {
+            self.edit().takings[at].is_answered = true;
+        }
+        self.takings.get(at)
+    }
+
+    pub fn keep_takings(&mut self, is_open: impl Fn(&Taking) -> bool) {
+        if !self.takings.iter().all(&is_open) {
+            self.edit().takings.retain(is_open);
+        }
+    }
+
+    pub fn note_loss(&mut self, loss: LostNotes) {
+        let losses = &mut self.edit().losses;
+        losses.drain(..losses.len().saturating_sub(MAX_LOSSES - 1));
+        losses.push(loss);
+    }
+
+    pub fn has_proof(&self, proof: &DoubleSpend) -> bool {
+        self.losses.iter().any(|it| it.proof == *proof)
+    }
+
+    pub fn was_cheated_by(&self, purse: VerifyKey) -> bool {
+        self.losses.iter().any(|it| it.proof.purse() == purse)
+    }
+}

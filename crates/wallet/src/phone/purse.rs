@@ -1,0 +1,63 @@
+//! A sale with both phones offline. The payee calls [`Phone::accept`]. See `docs/notes.md`.
+
+use tallyfern_wire::Amount;
+use tallyfern_wire::purse::SealedTender;
+
+use super::{Error, Phone};
+use crate::{Accepted, Order, OrderId, PaidInNotes, PurseError, PurseWish, Span};
+
+impl Phone {
+    /// See [`crate::Wallet::keep_purse`].
+    pub fn keep_purse(&mut self, wish: PurseWish) -> Result<(), Error> {
+        self.wallet.keep_purse(wish)?;
+        self.finish_turn()
+    }
+
+    /// Needs no coverage. The notes are stored as spent when this returns. A repeated order pays
+    /// nothing more, and gives the same code until its notes have ended.
+    pub fn pay_from_purse(&mut self, order: Order) -> Result<PaidInNotes, Error> {
+        self.wallet.check_writer()?;
+        // The device may have slept since the last turn.
+        self.finish_turn()?;
+        if self.made(&order)?.is_some() {
+            return Ok(self
+                .wallet
+                .paid_in_notes(order.id)
+                .ok_or(PurseError::Made(order.id))?
+                .clone());
+        }
+        self.check_ids([OrderId::Payment(order.id)])?;
+        self.check_purchases(std::slice::from_ref(&order))?;
+        let paid = self.wallet.pay_from_purse(self.clock.unix_ms(), order)?;
+        self.finish_turn().map(|()| paid)
+    }
+
+    pub(super) fn accept_notes(
+        &mut self,
+        code: &SealedTender,
+        least: Option<Span>,
+    ) -> Result<Accepted, Error> {
+        self.finish_turn()?;
+        let (store, now_ms) = (&self.store, self.clock.unix_ms());
+        let accepted = self.wallet.accept_notes(
+            now_ms,
+            code,
+            least,
+            |hash| store.has_received(hash),
+            |order| store.payments_towards(order),
+        )?;
+        self.finish_turn().map(|()| accepted)
+    }
+
+    /// See [`crate::Wallet::withhold_sale`].
+    pub fn withhold_sale(&mut self, id: u64) -> Result<bool, Error> {
+        let is_withheld = self.wallet.withhold_sale(id)?;
+        self.finish_turn().map(|()| is_withheld)
+    }
+
+    /// See [`crate::Wallet::note_cap`].
+    pub fn set_note_cap(&mut self, cap: Amount) -> Result<(), Error> {
+        self.wallet.set_note_cap(cap)?;
+        self.finish_turn()
+    }
+}

@@ -1,0 +1,74 @@
+//! The calls for a sale with both phones offline: keeping notes, paying with them and accepting them.
+
+use tallyfern_wire::purse::SealedTender;
+use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::{Amount, PaymentHash};
+
+use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::custody::ReadOnly;
+use crate::records::incoming::Incoming;
+use crate::records::life::Span;
+use crate::records::orders::Order;
+use crate::records::purse::{LostNotes, PaidInNotes, PurseError, PurseSummary, PurseWish};
+use crate::wallet::Wallet;
+
+impl Wallet {
+    /// It takes the place of any other wish for that payee. The notes are locked under coverage.
+    pub fn keep_purse(&mut self, wish: PurseWish) -> Result<(), PurseError> {
+        self.parts.purse().keep_purse(wish)
+    }
+
+    pub fn purse_wishes(&self) -> &[PurseWish] {
+        &self.parts.purses.wishes
+    }
+
+    pub fn purses(&self) -> Vec<PurseSummary> {
+        self.parts.notes().summaries()
+    }
+
+    /// Needs no coverage. The order's id must be new, and the code must not be shown before the next
+    /// turn is stored.
+    pub fn pay_from_purse(&mut self, now_ms: u64, order: Order) -> Result<PaidInNotes, PurseError> {
+        self.parts.context.set_time(now_ms);
+        let (order, purchase) = self.with_purchase(order, None);
+        self.parts.purse().pay_from_purse(order, purchase)
+    }
+
+    /// Until all of that sale's notes have ended.
+    pub fn paid_in_notes(&self, id: u64) -> Option<&PaidInNotes> {
+        self.parts.purses.sale(id).map(|sale| &sale.paid)
+    }
+
+    /// For a sale whose code the payee has refused. This phone will not submit it, so its notes come
+    /// back at their cutoff unless she does. False if it may have been submitted already.
+    pub fn withhold_sale(&mut self, id: u64) -> Result<bool, ReadOnly> {
+        self.check_writer().map(|()| self.parts.purses.withhold(id))
+    }
+
+    /// As [`Self::accept`]. It gives the whole sale, under the hash of its largest note.
+    pub fn accept_notes<E: From<AcceptError>>(
+        &mut self,
+        now_ms: u64,
+        code: &SealedTender,
+        least: Option<Span>,
+        is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<Accepted, E> {
+        self.parts.context.set_time(now_ms);
+        self.parts.accepting().accept_notes(code, least, is_received, towards)
+    }
+
+    /// The most that the wallet accepts in open notes between two syncs. It is 0 at first.
+    pub fn note_cap(&self) -> Amount {
+        self.parts.till.cap
+    }
+
+    pub fn set_note_cap(&mut self, cap: Amount) -> Result<(), ReadOnly> {
+        self.check_writer().map(|()| self.parts.till.set_cap(cap))
+    }
+
+    /// The latest, oldest first.
+    pub fn lost_notes(&self) -> &[LostNotes] {
+        &self.parts.till.losses
+    }
+}
