@@ -18,6 +18,8 @@ const BESIDE_LETTERS: usize = 4;
 const NARROW_PORTION: usize = 100;
 /// so each comes with so many later deliveries in brief. They take 3 s at 8 kbit/s.
 const BRIEF_PORTION: usize = 256;
+/// Their frames then stay small, so that the phone can time them.
+const BRIEFS_IN_A_MESSAGE: usize = 32;
 
 /// The payments whose outcomes a session has yet to tell, refunds first. Their holds stand.
 #[derive(Default)]
@@ -125,8 +127,8 @@ impl Session {
             Some((*payment.preimage()?.0.first_chunk()?, payment.untold_outcome()?.decided))
         };
         let deliveries = Vec::from_iter(next.filter_map(brief));
-        if !deliveries.is_empty() {
-            self.tell(&ToPhone::Deliveries(deliveries));
+        for some in deliveries.chunks(BRIEFS_IN_A_MESSAGE) {
+            self.tell(&ToPhone::Deliveries(some.to_vec()));
         }
     }
 

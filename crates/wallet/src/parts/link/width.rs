@@ -24,8 +24,9 @@ pub(crate) struct Width {
 impl Width {
     pub fn on_frame(&mut self, bytes: usize, now_ms: u64) {
         let (since_ms, before) = self.flight.take().unwrap_or((now_ms, 0));
-        let total = before + bytes;
-        // The relay ends a frame early only if it has more to send.
+        // The time counts from the end of the first frame, however long that is.
+        let total = if before == 0 { bytes.min(PACKET_BYTES) } else { before + bytes };
+        // The relay ends each flight with a short frame.
         let goes_on = bytes >= SMALL_FRAME_BYTES;
         self.flight = goes_on.then_some((since_ms, total));
         if before > 0 && total >= if goes_on { LONG_FLIGHT_BYTES } else { LEAST_FLIGHT_BYTES } {
@@ -60,5 +61,21 @@ impl Width {
         let news = self.letters.filter(is_new).filter(|_| matters)?;
         self.told = Some(news);
         Some(news)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_first_frame_does_not_make_a_narrow_link_look_wide() {
+        let mut width = Width::default();
+        for (bytes, at_ms) in
+            [(2400, 2400), (100, 2500), (1100, 9000), (1100, 10_100), (900, 11_000)]
+        {
+            width.on_frame(bytes, at_ms);
+        }
+        assert!(width.is_narrow());
     }
 }
