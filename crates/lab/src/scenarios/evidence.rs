@@ -31,6 +31,10 @@ impl Waits {
         Self(Percentiles::of(spans.into_iter().map(wait)))
     }
 
+    pub fn p50(&self) -> Option<f64> {
+        self.0.any().map(|it| it.p50)
+    }
+
     pub fn p99(&self) -> Option<f64> {
         (self.0.count > 0).then_some(self.0.p99)
     }

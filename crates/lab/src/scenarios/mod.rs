@@ -102,6 +102,8 @@ pub enum Name {
     Till,
     /// A till wakes to 1,000 payments, at a 2 s round trip.
     SlowTill,
+    /// A till with 307 payments a second naps for 5 s at a time, on a link that loses packets.
+    NappingTill,
     /// An employer queues 5,000 wages with no coverage, and wakes.
     Payroll,
     /// Towns pay villages, through relays with limited funds, to payees with little room.
@@ -243,6 +245,7 @@ impl Options {
             Name::Overload => storm::overload(self),
             Name::Till => bursts::till(self, 20_000, 50),
             Name::SlowTill => bursts::till(self, 1000, 2000),
+            Name::NappingTill => bursts::napping_till(self),
             Name::Payroll => bursts::payroll(self),
             Name::OneWay => liquidity::one_way(self, 10_000),
             Name::OneWayNoRoom => liquidity::one_way(self, 0),
