@@ -64,7 +64,12 @@ impl OfferingHandler<'_> {
         }
         hello.presigned =
             self.payments().presigned_with(&chosen.into_iter().collect(), true).map(Box::new);
-        (codec::encode(hello).len() <= MAX_QUICK_HELLO_BYTES).then_some(())
+        let fits = |hello: &Hello| codec::encode(hello).len() <= MAX_QUICK_HELLO_BYTES;
+        // Without the guess they take a round trip more, but still wait for no claim.
+        if !fits(hello) {
+            hello.presigned = None;
+        }
+        fits(hello).then_some(())
     }
 
     /// The height to count the expiry from, and the same if the relay is to check it.
