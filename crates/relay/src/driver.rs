@@ -475,6 +475,7 @@ impl Driver {
     fn perform(&self, output: Output) {
         match output {
             Output::Send { connection, bytes } => self.switchboard.send(connection, bytes),
+            Output::Vouch { connection, bytes } => self.switchboard.vouch(connection, bytes),
             Output::Close { connection } => self.switchboard.close(connection),
             Output::Broadcast(packages) => drop(self.broadcasts.try_send(packages)),
         }

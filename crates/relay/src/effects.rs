@@ -59,6 +59,11 @@ impl Effects {
         self.turn.after_commit.push(Output::Send { connection, bytes });
     }
 
+    /// Call it ahead of the connection's greeting.
+    pub fn vouch(&mut self, connection: ConnectionId, bytes: usize) {
+        self.turn.after_commit.push(Output::Vouch { connection, bytes });
+    }
+
     /// Only for a frame that says nothing of the relay's records.
     pub fn send_at_once(&mut self, connection: ConnectionId, bytes: Vec<u8>) {
         self.turn.at_once.push(Output::Send { connection, bytes });

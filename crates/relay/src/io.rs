@@ -112,6 +112,11 @@ pub enum Output {
     Close {
         connection: ConnectionId,
     },
+    /// Ahead of a greeting: so many more bytes may go to an address that is not proved yet.
+    Vouch {
+        connection: ConnectionId,
+        bytes: usize,
+    },
     /// Packages. One that the chain refuses is offered again when it is due.
     Broadcast(Vec<Vec<Transaction>>),
 }

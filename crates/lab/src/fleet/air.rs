@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::datagram::{
-    MAX_FIRST_HELLO_BYTES, Outlook, first_answer_bytes, first_hello_bytes,
+    MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
 };
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
@@ -216,7 +216,9 @@ impl Air {
                 let (connecting, down) = match hello.len() > MAX_FIRST_HELLO_BYTES {
                     true => (coverage.round_trip(), Window::default()),
                     false => {
-                        let answer_bytes = first_answer_bytes(hello.len(), outlook);
+                        // A relay vouches for the greeting of a phone that answers its greetings.
+                        let answer_bytes =
+                            first_answer_bytes(hello.len(), outlook).max(WINDOW_BYTES);
                         (Duration::ZERO, Window::starting_with(answer_bytes))
                     }
                 };

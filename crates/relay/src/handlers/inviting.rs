@@ -1,5 +1,6 @@
 //! Bringing a phone's channel to rest, and inviting the phone to splice it.
 
+use tallyfern_channel::Channel;
 use tallyfern_wire::{ConnectionId, Tag};
 
 use crate::borrows::InvitingHandler;
@@ -38,8 +39,16 @@ impl InvitingHandler<'_> {
             .tag()
             .filter(|tag| self.channels.can_splice(tag))
             .and_then(|tag| self.channels.get(&tag));
-        if record.is_some_and(|it| it.channel.is_at_rest())
-            && (session.splice() == Splice::Wanted || self.tops_up_ahead(connection))
+        // The phone's request can come with its last revocation, which saves a round trip.
+        let lacks_only_revocation = |channel: &Channel| {
+            channel.draft_base().is_some_and(|it| it.claims.is_empty())
+                && session.letters().nearest_ready().is_none()
+        };
+        let is_due = |channel: &Channel| match session.splice() {
+            Splice::Wanted => channel.is_at_rest() || lacks_only_revocation(channel),
+            _ => channel.is_at_rest() && self.tops_up_ahead(connection),
+        };
+        if record.is_some_and(|it| is_due(&it.channel))
             && !self.sessions[&connection].letters().gathers_urgent_letter(
                 self.chain,
                 self.mail,

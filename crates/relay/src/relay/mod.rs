@@ -155,7 +155,7 @@ impl Relay {
                 Ok(())
             }
             None if self.parts.sessions.get(&connection).is_some() => {
-                self.parts.sessions.touch(connection);
+                self.parts.sessions.on_frame(connection, bytes.len());
                 read(bytes)?
                     .into_iter()
                     .try_for_each(|message| self.on_phone_message(connection, message))

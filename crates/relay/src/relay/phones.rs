@@ -55,11 +55,19 @@ impl Relay {
     pub(super) fn flush_session(&mut self, connection: ConnectionId) -> Option<()> {
         let Parts { sessions, effects, pace, context, .. } = &mut self.parts;
         let session = sessions.get_mut(&connection)?;
-        let mut frames = session.take_frames()?.peekable();
-        frames.peek()?;
-        frames.for_each(|bytes| effects.send(connection, bytes));
+        let frames = Vec::from_iter(session.take_frames()?);
+        frames.first()?;
+        if session.note_sending() && session.tag().is_some() {
+            let (phone, bytes) = (session.phone(), frames.iter().map(Vec::len).sum());
+            sessions
+                .overdrafts_mut()
+                .draw(phone, bytes)
+                .inspect(|&it| effects.vouch(connection, it));
+        }
+        frames.into_iter().for_each(|bytes| effects.send(connection, bytes));
         pace.is_busy(context.now_ms).then_some(())?;
-        let notice = codec::encode(&session.presence_mut().ask_for_patience(context.now_ms)?);
+        let presence = sessions[&connection].presence_mut();
+        let notice = codec::encode(&presence.ask_for_patience(context.now_ms)?);
         match pace.has_slow_commits() {
             true => effects.send_at_once(connection, notice),
             false => effects.send(connection, notice),

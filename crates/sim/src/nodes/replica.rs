@@ -336,6 +336,7 @@ impl Term {
 fn perform(env: &mut Env, me: Party, output: Output) {
     match output {
         Output::Send { connection, bytes } => env.send(connection, bytes),
+        Output::Vouch { .. } => {}
         Output::Close { connection } => env.close(connection),
         Output::Broadcast(packages) => env.call_chain(me, Call::Broadcast, move |env| {
             let timed_out = relay::timed_out(&packages);

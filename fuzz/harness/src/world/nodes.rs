@@ -97,6 +97,7 @@ impl World {
                 relay::Output::Send { connection, bytes } => {
                     self.send(Who::Relay(id), connection, bytes);
                 }
+                relay::Output::Vouch { .. } => {}
                 relay::Output::Close { connection } => self.hang_up(Who::Relay(id), connection),
                 relay::Output::Broadcast(packages) => self.broadcast(packages),
             }

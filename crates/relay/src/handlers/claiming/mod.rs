@@ -114,7 +114,7 @@ impl ClaimingHandler<'_> {
             if !session.is_ready() && blocked.is_some() {
                 // Whether the top-up goes first is known once the phone has answered.
                 due.clear();
-            } else if self.tops_up_first(connection, blocked) {
+            } else if session.splices_first(is_unused) && self.tops_up_first(connection, blocked) {
                 due.retain(|(face, ..)| self.chain.cannot_await_top_up(*face, self.settings));
             } else {
                 // New room is used before more is added, or a busy payee would go from splice to splice.
@@ -148,8 +148,7 @@ impl ClaimingHandler<'_> {
     /// On a slow link, claiming what fits would add three round trips to the wait of all the rest.
     fn tops_up_first(&mut self, connection: ConnectionId, blocked: Option<Amount>) -> bool {
         let session = &self.sessions[&connection];
-        if session.splices_first() && session.splice() == Splice::NotBefore(0) && blocked.is_some()
-        {
+        if session.splice() == Splice::NotBefore(0) && blocked.is_some() {
             self.sessions[&connection].letters_mut().set_blocked(blocked);
             return self.room().wanted_room(connection).is_some();
         }

@@ -7,6 +7,7 @@ mod letters;
 mod lookups;
 mod obstacles;
 mod outcomes;
+mod overdrafts;
 mod pages;
 mod presence;
 mod session;
@@ -24,6 +25,7 @@ use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
 use self::agenda::Agenda;
 use self::letters::Letters;
 use self::outcomes::Untold;
+use self::overdrafts::Overdrafts;
 use self::pages::Pages;
 use self::presence::Presence;
 use self::session::Stage;
@@ -42,6 +44,7 @@ pub(crate) struct Sessions {
     touched: BTreeSet<ConnectionId>,
     /// What each phone's last session has shown of its link.
     appetites: BTreeMap<PhoneId, Appetite>,
+    overdrafts: Overdrafts,
 }
 
 impl Sessions {
@@ -108,6 +111,16 @@ impl Sessions {
         self.touched.clear();
     }
 
+    pub fn on_frame(&mut self, connection: ConnectionId, bytes: usize) {
+        if let Some(phone) = self.touch(connection).map(|session| session.phone) {
+            self.overdrafts.repay(phone, bytes);
+        }
+    }
+
+    pub fn overdrafts_mut(&mut self) -> &mut Overdrafts {
+        &mut self.overdrafts
+    }
+
     pub fn keep_appetite(&mut self, phone: PhoneId, appetite: Appetite) {
         match appetite.is_worth_keeping() {
             true => self.appetites.insert(phone, appetite),
@@ -154,12 +167,13 @@ pub(crate) struct Session {
     /// The hello named a channel that has been spliced or forgotten.
     names_gone_channel: bool,
     frames: Frames,
+    has_sent: bool,
     agenda: Agenda,
     untold: Untold,
     letters: Letters,
     splice: Splice,
-    /// Its link is slow, and it has had no top-up yet.
-    splices_first: bool,
+    /// It has gone on in a spliced channel.
+    has_switched: bool,
     /// The phone has asked for one.
     wants_splice: bool,
     offered: Option<Box<Offered>>,

@@ -3,7 +3,7 @@
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::frame::Frames;
-use tallyfern_wire::limits::SLOW_LINK_MS;
+use tallyfern_wire::limits::SMALL_FRAME_BYTES;
 use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
 
@@ -66,7 +66,8 @@ impl Session {
                 hello: Box::new(hello),
                 welcome_at_ms: now_ms + GREETING_WAIT_MS,
             },
-            splices_first: false,
+            has_switched: false,
+            has_sent: false,
             unpaid_efforts: 0,
             frames: Frames::small(),
             agenda: Agenda::default(),
@@ -171,7 +172,6 @@ impl Session {
         self.end_greetings_invitation();
         if let Stage::Welcomed { at_ms } = self.stage {
             let round_trip_ms = now_ms - at_ms;
-            self.splices_first = round_trip_ms >= SLOW_LINK_MS;
             self.letters.shown.round_trip_ms = Some(round_trip_ms);
             self.presence.set_round_trip(round_trip_ms);
         }
@@ -220,7 +220,7 @@ impl Session {
     /// Letters and their releases carry over a splice. Offers are made again.
     pub fn switch_channel(&mut self, tag: Tag) {
         (self.tag, self.splice, self.wants_splice) = (Some(tag), Splice::NotBefore(0), false);
-        (self.unpaid_efforts, self.splices_first) = (0, false);
+        (self.unpaid_efforts, self.has_switched) = (0, true);
         self.names_gone_channel = false;
         self.letters.look_again();
         self.agenda = Agenda::default();
@@ -243,7 +243,17 @@ impl Session {
                 (has_channel && frame.len() > LONG_FRAME_BYTES).then(|| codec::encode(&notice));
             notice.into_iter().chain([frame])
         };
-        self.is_greeted().then(|| self.frames.take().flat_map(announced))
+        let mut frames = self.is_greeted().then(|| Vec::from_iter(self.frames.take()))?;
+        // The phone times its link until a short frame, and would count the pause after a full one.
+        if has_channel && frames.last().is_some_and(|last| last.len() >= SMALL_FRAME_BYTES) {
+            frames.push(Vec::new());
+        }
+        Some(frames.into_iter().flat_map(announced))
+    }
+
+    /// Frames are leaving. Tells whether they are the first.
+    pub fn note_sending(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_sent, true)
     }
 
     /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.

@@ -1,6 +1,7 @@
 //! A session's way to a new channel or a splice: the invitation, and the relay's offer.
 
 use tallyfern_wire::Tag;
+use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::Ticket;
 
@@ -22,8 +23,9 @@ impl Session {
         self.splice
     }
 
-    pub fn splices_first(&self) -> bool {
-        self.splices_first
+    /// On a slow link it does, unless the letters that fit have just waited for one splice.
+    pub fn splices_first(&self, is_room_unused: bool) -> bool {
+        self.presence.round_trip_ms() >= SLOW_LINK_MS && !(self.has_switched && is_room_unused)
     }
 
     pub fn wants_splice(&self) -> bool {
