@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use tokio::time::{Instant, sleep_until};
 
 use crate::budget::Share;
 use crate::connection::Connection;
@@ -10,33 +11,47 @@ use crate::framing::take_frame;
 use crate::pace::{FRAME_COST_BYTES, Pace};
 use crate::{CloseCause, Event};
 
-pub struct Delivery<'a> {
-    connection: &'a Connection,
+pub struct Delivery {
     share: Share,
     pace: Pace,
     /// Since the last `trim`.
     had_frames: bool,
 }
 
-impl<'a> Delivery<'a> {
-    pub fn new(connection: &'a Connection) -> Self {
+impl Delivery {
+    pub fn new(connection: &Connection) -> Self {
         let outbox = &connection.outbox;
         let share = Share::new(outbox.budget.clone(), Arc::downgrade(outbox));
         let is_accepted = outbox.budget.is_some();
         let bytes_per_s =
             if is_accepted { outbox.limits.max_read_bytes_per_s() } else { usize::MAX };
-        Self { connection, share, pace: Pace::new(bytes_per_s), had_frames: false }
+        Self { share, pace: Pace::new(bytes_per_s), had_frames: false }
     }
 
     /// Takes each whole frame out of `stream`.
-    pub async fn hand_over(&mut self, stream: &mut BytesMut) -> Result<(), CloseCause> {
-        let Connection { id, outbox, switchboard } = self.connection;
-        while let Some(bytes) = take_frame(stream, outbox.limits.max_frame_bytes)? {
-            switchboard.report(Event::Frame { connection: *id, bytes }).await;
-            self.pace(FRAME_COST_BYTES).await;
-            self.had_frames = true;
+    pub async fn hand_over(
+        &mut self,
+        connection: &Connection,
+        stream: &mut BytesMut,
+    ) -> Result<(), CloseCause> {
+        while let Some(frame) = self.next_frame(connection, stream)? {
+            connection.switchboard.report(frame).await;
+            self.pace(0).await;
         }
         Ok(())
+    }
+
+    pub fn next_frame(
+        &mut self,
+        connection: &Connection,
+        stream: &mut BytesMut,
+    ) -> Result<Option<Event>, CloseCause> {
+        let Some(bytes) = take_frame(stream, connection.outbox.limits.max_frame_bytes)? else {
+            return Ok(None);
+        };
+        self.spend(FRAME_COST_BYTES, Instant::now());
+        self.had_frames = true;
+        Ok(Some(Event::Frame { connection: connection.id, bytes }))
     }
 
     /// One byte left over must not keep the room of all that came before it.
@@ -52,6 +67,18 @@ impl<'a> Delivery<'a> {
     }
 
     pub async fn pace(&mut self, bytes: usize) {
-        self.pace.spend(bytes).await;
+        let now = Instant::now();
+        self.spend(bytes, now);
+        if let Some(until) = self.rests_until(now) {
+            sleep_until(until).await;
+        }
+    }
+
+    pub fn spend(&mut self, bytes: usize, now: Instant) {
+        self.pace.spend(bytes, now);
+    }
+
+    pub fn rests_until(&self, now: Instant) -> Option<Instant> {
+        self.pace.rests_until(now)
     }
 }

@@ -16,7 +16,7 @@ use crate::detour::{Trials, Way};
 use crate::framing::{Opening, put_payload, put_record};
 use crate::names::Route;
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
-use crate::outbox::Ending;
+use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Socket};
 use crate::standby::{stand_by, token_for};
 use crate::timers::patiently;
@@ -55,7 +55,14 @@ pub async fn dial_once(connection: Connection, dial: Box<Dial>) {
     .await;
     match handshake {
         Ok(Answered { place, session, .. }) => {
-            with_tokens_left(&connection, dial, place, connection.run(Ok(session))).await;
+            with_tokens_left(
+                &connection.switchboard,
+                &connection.outbox,
+                dial,
+                place,
+                connection.run(Ok(session)),
+            )
+            .await;
         }
         Err(cause) => connection.finish(Some(cause)).await,
     }
@@ -63,7 +70,8 @@ pub async fn dial_once(connection: Connection, dial: Box<Dial>) {
 
 /// While the connection is `carried`, the group's other servers can tell it of a takeover.
 pub async fn with_tokens_left(
-    connection: &Connection,
+    switchboard: &Switchboard,
+    outbox: &Outbox,
     dial: Box<Dial>,
     place: usize,
     carried: impl Future<Output = ()>,
@@ -75,7 +83,7 @@ pub async fn with_tokens_left(
     tokio::select! {
         biased;
         () = carried => {}
-        _ = Box::pin(stand_by(connection, token, others)), if needs_tokens => {}
+        _ = Box::pin(stand_by(switchboard, outbox, token, others)), if needs_tokens => {}
     }
 }
 
@@ -117,7 +125,7 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
         let carried = connection.run(Ok(session));
         tokio::select! {
             biased;
-            () = with_tokens_left(&connection, Box::new(dial.clone()), place, carried) => {}
+            () = with_tokens_left(&connection.switchboard, &connection.outbox, Box::new(dial.clone()), place, carried) => {}
             () = reroute => {}
         }
         drop(connection);

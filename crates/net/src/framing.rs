@@ -131,6 +131,12 @@ pub fn put_frame(
     Ok(())
 }
 
+pub fn has_whole_frame(stream: &[u8]) -> bool {
+    stream
+        .split_first_chunk()
+        .is_some_and(|(it, rest)| u32::from_be_bytes(*it) as usize <= rest.len())
+}
+
 pub fn take_frame(
     stream: &mut BytesMut,
     limit_bytes: usize,

@@ -24,6 +24,7 @@ mod sources;
 mod standby;
 mod switchboard;
 mod timers;
+mod udp;
 
 pub use detour::{Ferry, Group, Leader, Way};
 pub use dial::Dial;

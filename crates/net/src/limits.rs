@@ -22,6 +22,8 @@ pub struct Limits {
     /// Counts a listener's connections that have these very limits, so that phones cannot crowd
     /// out servers. Dials are not counted.
     pub max_connections: usize,
+    /// Of those, the ones with a TCP socket, and so a file descriptor.
+    pub max_sockets: usize,
     /// Of those, for peers that cannot make themselves new keys.
     pub max_connections_of_a_key: Option<usize>,
     /// Unsent bytes of one connection.
@@ -49,7 +51,8 @@ impl Limits {
     pub const fn phones() -> Self {
         Self {
             max_frame_bytes: MAX_PHONE_FRAME_BYTES,
-            max_connections: 17_000,
+            max_connections: 120_000,
+            max_sockets: 17_000,
             max_connections_of_a_key: None,
             max_queued_bytes: 8 * MAX_PHONE_FRAME_BYTES,
             handshake_timeout: Duration::from_secs(15),
@@ -63,6 +66,7 @@ impl Limits {
         Self {
             max_frame_bytes: MAX_SERVER_FRAME_BYTES,
             max_connections: 1024,
+            max_sockets: 1024,
             // Enough for a relay's replicas, and for links that have died unnoticed.
             max_connections_of_a_key: Some(16),
             max_queued_bytes: 16 * MAX_SERVER_FRAME_BYTES,

@@ -148,11 +148,14 @@ impl Hash for Sha256 {
     }
 }
 
-struct ChaChaPoly(Option<aead::LessSafeKey>);
+/// A prepared key takes 600 bytes, which an idle connection would keep twice.
+struct ChaChaPoly(Option<Secret>);
 
 impl ChaChaPoly {
-    fn key(&self) -> &aead::LessSafeKey {
-        self.0.as_ref().expect("snow sets a key before it uses a cipher")
+    fn key(&self) -> aead::LessSafeKey {
+        let Secret(key) = self.0.as_ref().expect("snow sets a key before it uses a cipher");
+        let key = aead::UnboundKey::new(&aead::CHACHA20_POLY1305, key);
+        aead::LessSafeKey::new(key.expect("the key is 32 bytes"))
     }
 }
 
@@ -168,8 +171,7 @@ impl Cipher for ChaChaPoly {
     }
 
     fn set(&mut self, key: &[u8; KEY_BYTES]) {
-        let key = aead::UnboundKey::new(&aead::CHACHA20_POLY1305, key);
-        self.0 = Some(aead::LessSafeKey::new(key.expect("the key is 32 bytes")));
+        self.0 = Some(Secret(*key));
     }
 
     fn encrypt(&self, counter: u64, associated: &[u8], plain: &[u8], out: &mut [u8]) -> usize {

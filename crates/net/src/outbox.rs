@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::task::Waker;
 
 use bytes::BytesMut;
 use tokio::sync::Notify;
@@ -42,6 +43,8 @@ pub struct Outbox {
     source: OnceLock<Source>,
     queue: Mutex<Queue>,
     writable: Notify,
+    /// Takes the place of `writable`, for a connection that has no task.
+    bell: OnceLock<Waker>,
     ended: Notify,
     business: Notify,
 }
@@ -60,6 +63,7 @@ impl Outbox {
                 source,
                 queue: Mutex::new(queue),
                 writable,
+                bell: OnceLock::new(),
                 ended,
                 business,
             }
@@ -115,13 +119,22 @@ impl Outbox {
                 *peak_bytes = stream.len().max(*peak_bytes);
                 let evicted = share.set(*peak_bytes);
                 drop(queue);
-                self.writable.notify_one();
+                self.wake_writer();
                 if frame.len() > PING_BYTES {
                     self.business.notify_waiters();
                 }
                 evicted.cut_off();
             }
         }
+    }
+
+    /// From now on, each frame and the ending wake `bell`, and nobody who waits in `take`.
+    pub fn ring_at(&self, bell: Waker) {
+        self.bell.get_or_init(|| bell);
+    }
+
+    fn wake_writer(&self) {
+        self.bell.get().map_or_else(|| self.writable.notify_one(), Waker::wake_by_ref);
     }
 
     /// Waits until the owner sends more than a ping.
@@ -139,7 +152,7 @@ impl Outbox {
             queue.stream = BytesMut::new();
         }
         drop(queue);
-        self.writable.notify_one();
+        self.wake_writer();
         self.ended.notify_one();
     }
 
@@ -169,9 +182,13 @@ impl Outbox {
         }
     }
 
+    pub fn try_ending(&self) -> Option<Ending> {
+        self.queue().ending.clone()
+    }
+
     pub async fn ending(&self) -> Ending {
         loop {
-            if let Some(ending) = self.queue().ending.clone() {
+            if let Some(ending) = self.try_ending() {
                 return ending;
             }
             self.ended.notified().await;

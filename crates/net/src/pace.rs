@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 /// What a frame counts for besides its bytes, as each one wakes the owner.
 pub const FRAME_COST_BYTES: usize = 2048;
@@ -20,12 +20,13 @@ impl Pace {
         Self { bytes_per_s, paid_until: Instant::now() }
     }
 
-    pub async fn spend(&mut self, bytes: usize) {
-        let now = Instant::now();
+    pub fn spend(&mut self, bytes: usize, now: Instant) {
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(1) as f64);
         self.paid_until = self.paid_until.max(now) + cost;
-        if self.paid_until > now + BURST {
-            sleep_until(self.paid_until - BURST).await;
-        }
+    }
+
+    /// When more may be read, if that is not now.
+    pub fn rests_until(&self, now: Instant) -> Option<Instant> {
+        (self.paid_until > now + BURST).then(|| self.paid_until - BURST)
     }
 }

@@ -12,8 +12,7 @@ use crate::{CloseCause, Holdings, Limits, Source};
 type Turn = u64;
 
 pub struct Seats {
-    most: usize,
-    most_for_a_key: Option<usize>,
+    limits: Limits,
     book: Mutex<Book>,
 }
 
@@ -21,6 +20,7 @@ pub struct Seats {
 struct Book {
     last_turn: Turn,
     taken: Holdings,
+    with_sockets: Holdings,
     guests: HashMap<Turn, Guest>,
     /// Oldest first, and only if keys have a limit.
     by_key: HashMap<DhPublic, Vec<Turn>>,
@@ -40,8 +40,7 @@ pub struct Seat {
 
 impl Seats {
     pub fn new(limits: &Limits) -> Arc<Self> {
-        let (most, most_for_a_key) = (limits.max_connections, limits.max_connections_of_a_key);
-        Arc::new(Self { most, most_for_a_key, book: Mutex::default() })
+        Arc::new(Self { limits: *limits, book: Mutex::default() })
     }
 
     fn book(&self) -> MutexGuard<'_, Book> {
@@ -49,18 +48,23 @@ impl Seats {
     }
 
     pub fn take(self: &Arc<Self>, key: DhPublic, source: Source) -> Option<Seat> {
-        let mut book = self.book();
+        let (mut book, has_socket) = (self.book(), source != Source::default());
         let of_key = book.by_key.get(&key).map_or(0, Vec::len);
-        if self.most_for_a_key.is_some_and(|most| of_key >= most) {
+        if self.limits.max_connections_of_a_key.is_some_and(|most| of_key >= most) {
             book.unseat_replay(key)?;
-        } else if book.taken.total() >= self.most {
-            book.unseat_hog(source)?;
+        } else if has_socket && book.with_sockets.total() >= self.limits.max_sockets {
+            book.unseat_hog(source, |it| &it.with_sockets)?;
+        } else if book.taken.total() >= self.limits.max_connections {
+            book.unseat_hog(source, |it| &it.taken)?;
         }
         book.last_turn += 1;
         let turn = book.last_turn;
         book.taken.set(turn, source, 1);
+        if has_socket {
+            book.with_sockets.set(turn, source, 1);
+        }
         book.guests.insert(turn, Guest { key, source, outbox: None });
-        if self.most_for_a_key.is_some() {
+        if self.limits.max_connections_of_a_key.is_some() {
             book.by_key.entry(key).or_default().push(turn);
         }
         Some(Seat { seats: self.clone(), turn })
@@ -79,10 +83,10 @@ impl Book {
 
     /// The hog's newest goes, as phones that share its address may be at work on the older ones.
     /// A datagram's address may be false, so it turns nobody out: its dialler soon asks by TCP.
-    fn unseat_hog(&mut self, newcomer: Source) -> Option<()> {
-        let (held, turns) = self.taken.hog().filter(|_| newcomer != Source::default())?;
+    fn unseat_hog(&mut self, newcomer: Source, among: fn(&Self) -> &Holdings) -> Option<()> {
+        let (held, turns) = among(self).hog().filter(|_| newcomer != Source::default())?;
         let newest = turns.iter().rev().find(|it| self.guests[it].outbox.is_some());
-        let newest = *newest.filter(|_| held > self.taken.of(newcomer) + 1)?;
+        let newest = *newest.filter(|_| held > among(self).of(newcomer) + 1)?;
         self.vacate(newest)?.end(Ending::Fail(CloseCause::Busy));
         Some(())
     }
@@ -90,6 +94,7 @@ impl Book {
     fn vacate(&mut self, turn: Turn) -> Option<Arc<Outbox>> {
         let Guest { key, outbox, .. } = self.guests.remove(&turn)?;
         self.taken.remove(turn);
+        self.with_sockets.remove(turn);
         if let Some(seated) = self.by_key.get_mut(&key) {
             seated.retain(|&it| it != turn);
             if seated.is_empty() {
@@ -106,6 +111,16 @@ impl Seat {
             outbox.note_source(guest.source);
             guest.outbox = Some(outbox.clone());
         }
+    }
+
+    /// Tells whether the connection may keep a pipe.
+    pub fn add_socket(&self, source: Source) -> bool {
+        let Book { guests, with_sockets, .. } = &mut *self.seats.book();
+        with_sockets.remove(self.turn);
+        let has_room = with_sockets.total() < self.seats.limits.max_sockets;
+        (has_room && guests.contains_key(&self.turn))
+            .then(|| with_sockets.set(self.turn, source, 1))
+            .is_some()
     }
 
     /// For a connection that began with a datagram, and has now proved an address.

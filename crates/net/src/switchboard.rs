@@ -315,6 +315,15 @@ impl Switchboard {
         }
     }
 
+    pub(crate) async fn report_all(&self, events: Vec<Event>) {
+        let mut events = events.into_iter();
+        while events.len() > 0 {
+            let places = self.0.events.reserve_many(events.len().min(MAX_QUEUED_EVENTS / 4));
+            let Ok(places) = places.await else { return self.close_all() };
+            places.zip(&mut events).for_each(|(place, event)| place.send(event));
+        }
+    }
+
     pub(crate) fn has_link(&self, link: LinkId) -> bool {
         self.table().links.contains_key(&link)
     }

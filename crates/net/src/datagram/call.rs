@@ -44,28 +44,60 @@ pub(super) fn padding(outlook: Outlook) -> (usize, usize) {
 }
 
 pub async fn call(connection: Connection, dial: Box<Dial>, outlook: Outlook) {
+    let (switchboard, outbox) = (connection.switchboard.clone(), connection.outbox.clone());
     // Boxed, so that an idle connection does not keep the room that its handshake needed.
-    let answered = Box::pin(async {
-        tokio::select! {
-            biased;
-            cause = called_off(&connection) => Err(cause),
-            answered = shake_hands(&connection.switchboard, &dial, outlook) => answered,
-        }
-    });
-    match answered.await {
-        Ok((place, carrier)) => {
-            with_tokens_left(&connection, dial, place, carrier.run(&connection)).await;
-        }
-        Err(cause) => connection.finish(Some(cause)).await,
+    if let Some(place) = Box::pin(connect_by_datagram(connection, &dial, outlook)).await
+        && dial.addresses.len() > 1
+    {
+        let ended = async { drop(outbox.ending().await) };
+        with_tokens_left(&switchboard, &outbox, dial, place, ended).await;
     }
 }
 
-/// Gives the place of the address that answered too.
-async fn shake_hands(
-    switchboard: &Switchboard,
+/// Gives the place of the address that has answered.
+async fn connect_by_datagram(
+    connection: Connection,
     dial: &Dial,
     outlook: Outlook,
-) -> Result<(usize, Box<Carrier>), CloseCause> {
+) -> Option<usize> {
+    let switchboard = &connection.switchboard.clone();
+    let answered = tokio::select! {
+        biased;
+        cause = called_off(&connection) => Err(cause),
+        answered = shake_hands(switchboard, dial, outlook) => answered,
+    };
+    let (call, inbox, Answer { place, server, way }) = match answered {
+        Ok(answered) => answered,
+        Err(cause) => {
+            connection.finish(Some(cause)).await;
+            return None;
+        }
+    };
+    let socket = switchboard.post().socket_for(switchboard, server).await.ok();
+    // A follower carries no datagrams, and would answer that the connection is gone.
+    let is_carried = matches!(&way, AnswerWay::Pipe(pipe, _) if pipe.reader.is_carried());
+    let (socket, id, route) = (socket.filter(|_| !is_carried), call.hello(0, 0).id(), call.route());
+    let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
+    let courier = Courier::dialler(server, outlook);
+    let mut carrier = Carrier::new(connection, courier, seal, socket, call.began);
+    match way {
+        AnswerWay::Datagram(arrival) => {
+            let meter = switchboard.meter().clone();
+            let pipe_dial =
+                async move { Box::pin(connect(&server.to_string(), route, &meter)).await };
+            carrier.start_by_datagram(*arrival, Box::pin(pipe_dial));
+        }
+        AnswerWay::Pipe(socket, record) => carrier.start_by_pipe(socket, &record),
+    }
+    switchboard.post().adopt(carrier, inbox);
+    Some(place)
+}
+
+async fn shake_hands<'a>(
+    switchboard: &'a Switchboard,
+    dial: &'a Dial,
+    outlook: Outlook,
+) -> Result<(Call<'a>, Inbox, Answer), CloseCause> {
     let call = Call::new(switchboard, dial, outlook)?;
     let id = call.hello(0, 0).id();
     let mut inbox = switchboard.post().inbox(id).expect("ephemeral keys do not repeat");
@@ -90,24 +122,7 @@ async fn shake_hands(
             answer => break answer?,
         }
     };
-    let (Answer { place, server, way }, route) = (answer, call.route());
-    let socket = switchboard.post().socket_for(switchboard, server).await.ok();
-    // A follower carries no datagrams, and would answer that the connection is gone.
-    let is_carried = matches!(&way, AnswerWay::Pipe(pipe, _) if pipe.reader.is_carried());
-    let socket = socket.filter(|_| !is_carried);
-    let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
-    let courier = Courier::dialler(server, outlook);
-    let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);
-    match way {
-        AnswerWay::Datagram(arrival) => {
-            let meter = switchboard.meter().clone();
-            let pipe_dial =
-                async move { Box::pin(connect(&server.to_string(), route, &meter)).await };
-            carrier.start_by_datagram(*arrival, Box::pin(pipe_dial))?;
-        }
-        AnswerWay::Pipe(socket, record) => carrier.start_by_pipe(socket, &record)?,
-    }
-    Ok((place, carrier))
+    Ok((call, inbox, answer))
 }
 
 struct Answer {

@@ -6,6 +6,7 @@
 mod call;
 mod carrier;
 mod courier;
+mod exchange;
 mod format;
 mod incoming;
 mod losses;
@@ -18,6 +19,7 @@ mod round_trip;
 mod routes;
 mod seal;
 mod trains;
+mod tray;
 mod width;
 
 use std::time::Duration;

@@ -9,25 +9,26 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, interval, sleep};
 
 use super::carrier::{Carrier, Welcome};
+use super::exchange::Exchange;
 use super::format::Message2;
-use super::routes::{Arrival, Inbox, Routes, Source};
+use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
-use super::{Courier, Datagram, Hello, Id, MAX_DATAGRAM_BYTES, Notice, WINDOW_BYTES};
-use crate::connection::Connection;
+use super::tray::TRAY_EVENTS;
+use super::{Courier, Datagram, Hello, Id, Notice, WINDOW_BYTES};
 use crate::framing::Opening;
 use crate::listen::{Admitted, Listener};
 use crate::outbox::Ending;
-use crate::seats::Seat;
-use crate::socket::{DatagramSocket, Socket};
+use crate::socket::Socket;
 use crate::standby::{self, Sign, Tokens};
 use crate::timers::patiently;
+use crate::udp::{DatagramSocket, Slots};
 use crate::{CloseCause, Switchboard};
 
 /// Connections whose dialler has only sent a datagram, perhaps under a false address. They can fill
 /// under half of the phones' seats. Past it hellos are dropped, and phones come by TCP.
 const MAX_UNPROVEN: usize = 8192;
-/// As many as a pass has tasks. An acknowledgement that is left unread makes its flight go again.
-const MAX_READS_AT_ONCE: usize = 1024;
+/// They bring more than a pass has turns. An acknowledgement that is left unread makes its flight go again.
+const MAX_READS_AT_ONCE: usize = 128;
 /// Lets a follower's datagrams gather, so that one wake-up reads many.
 const FOLLOWERS_READ_PAUSE: Duration = Duration::from_millis(20);
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
@@ -35,7 +36,9 @@ const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 pub struct Port {
     listener: Arc<Listener>,
     socket: OnceLock<DatagramSocket>,
-    routes: Routes,
+    exchange: Exchange,
+    /// So few handshakes wait at the owner's full queue that they cannot crowd out frames.
+    announcers: Semaphore,
     unproven: Arc<Semaphore>,
 }
 
@@ -54,9 +57,10 @@ struct Caller {
 impl Port {
     /// Phones can come by TCP, so the server does not stop for a port that is taken.
     pub async fn open(listener: Arc<Listener>, address: SocketAddr) -> Arc<Self> {
-        let (socket, routes) = Default::default();
+        let (socket, exchange) = Default::default();
         let unproven = Arc::new(Semaphore::new(MAX_UNPROVEN));
-        let port = Arc::new(Self { listener, socket, routes, unproven });
+        let announcers = Semaphore::new(TRAY_EVENTS);
+        let port = Arc::new(Self { listener, socket, exchange, announcers, unproven });
         let (own, meter) = (port.clone(), port.switchboard().meter().clone());
         let mut bound = DatagramSocket::bind(address, &meter).await;
         if let Err(error) = &bound {
@@ -80,18 +84,25 @@ impl Port {
 
     async fn serve(self: &Arc<Self>, socket: &DatagramSocket) {
         let (mut tokens, mut accepting) = (Tokens::default(), self.switchboard().watch_accepting());
-        let mut sweeps = interval(standby::SWEEP_EVERY);
+        let (mut sweeps, mut slots) = (interval(standby::SWEEP_EVERY), Slots::default());
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = accepting.changed() => {
-                    if self.switchboard().may_accept_soon() && !tokens.is_empty() { self.announce(socket, std::mem::take(&mut tokens));
+                    if self.switchboard().may_accept_soon() && !tokens.is_empty() {
+                        self.announce(socket, std::mem::take(&mut tokens));
                     }
                 }
                 _ = sweeps.tick(), if !tokens.is_empty() => tokens.sweep(Instant::now()),
                 () = socket.readable() => {
                     let mut reads = 0..MAX_READS_AT_ONCE;
-                    if reads.all(|_| self.read_one(socket, &mut tokens)) {
+                    let mut take = |bytes: &[u8], from, at| {
+                        if let Some(stray) = self.exchange.deliver(bytes, Source::Address(from), at) {
+                            self.take_stray(socket, stray, from, &mut tokens);
+                        }
+                    };
+                    // After an error it is still readable.
+                    if reads.all(|_| socket.try_receive(&mut slots, &mut take).unwrap_or(true)) {
                         yield_now().await;
                     } else if !self.switchboard().may_accept_soon() {
                         sleep(FOLLOWERS_READ_PAUSE).await;
@@ -102,22 +113,18 @@ impl Port {
     }
 
     fn announce(&self, socket: &DatagramSocket, tokens: Tokens) {
-        let (board, routes, line) =
-            (self.switchboard(), self.routes.clone(), tokens.into_line(Instant::now()));
-        board.spawn(board.post().news.announce(socket.clone(), line, move |id| !routes.has(id)));
+        let (board, exchange, line) =
+            (self.switchboard(), self.exchange.clone(), tokens.into_line(Instant::now()));
+        board.spawn(board.post().news.announce(socket.clone(), line, move |id| !exchange.has(id)));
     }
 
-    /// Tells whether there may be more to read.
-    fn read_one(self: &Arc<Self>, socket: &DatagramSocket, tokens: &mut Tokens) -> bool {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
-        let (bytes, from) = match socket.try_receive(&mut buffer) {
-            Ok(Some(received)) => received,
-            Ok(None) => return false,
-            // It is still readable, and the caller yields after a run of reads.
-            Err(_) => return true,
-        };
-        let arrival = Arrival::new(bytes, Source::Address(from));
-        let Some(stray) = arrival.and_then(|it| self.routes.deliver(it)) else { return true };
+    fn take_stray(
+        self: &Arc<Self>,
+        socket: &DatagramSocket,
+        stray: Box<Arrival>,
+        from: SocketAddr,
+        tokens: &mut Tokens,
+    ) {
         let answer = |notice: Notice, id| socket.send(&notice.datagram(id), from);
         match stray.datagram() {
             Datagram::Hello(hello) if !self.switchboard().may_accept_soon() => {
@@ -151,12 +158,10 @@ impl Port {
             }
             Datagram::Notice(..) => {}
         }
-        true
     }
 
     pub fn take_pipe(self: Arc<Self>, socket: Socket, first: &[u8], place: OwnedSemaphorePermit) {
-        let arrival = Arrival::new(first, Source::Pipe(socket));
-        if let Some(stray) = arrival.and_then(|it| self.routes.deliver(it)) {
+        if let Some(stray) = self.exchange.deliver(first, Source::Pipe(socket), Instant::now()) {
             self.take_caller(stray, place, None);
         }
     }
@@ -176,61 +181,48 @@ impl Port {
             Source::Pipe(socket) => socket.source(),
             Source::Address(_) => crate::Source::default(),
         };
-        let inbox = self.routes.inbox(id);
-        self.routes.deliver(arrival);
+        let (inbox, (way, bytes)) = (self.exchange.inbox(id), arrival.into_parts());
+        self.exchange.deliver(&bytes, way, began);
         let Some(inbox) = inbox else { return };
         let caller = Caller { id, source, message, round_trip_ms, began, inbox, place, unproven };
-        let greeted = Box::pin(self.clone().greet(caller));
-        tokio::spawn(async move {
-            match greeted.await {
-                Some((connection, Ok(carrier), _seat)) => carrier.run(&connection).await,
-                Some((connection, Err(cause), _seat)) => connection.finish(Some(cause)).await,
-                None => {}
-            }
-        });
+        tokio::spawn(self.clone().greet(caller));
     }
 
     /// No answer is sent before the owner's first frame: a leader that cannot answer must not win a dial.
-    async fn greet(
-        self: Arc<Self>,
-        caller: Caller,
-    ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, Arc<Seat>)> {
+    async fn greet(self: Arc<Self>, caller: Caller) {
         let Caller { id, source, message, round_trip_ms, began, inbox, place, unproven } = caller;
         if !self.switchboard().accepts_soon().await {
-            return None;
+            return;
         }
         let listener = self.listener.clone();
         let (admitted, message_2) =
             match self.listener.compute(move || shake_hands(&listener, &message, source)).await {
                 Ok(shaken) => shaken,
-                Err(refusal) => {
-                    refuse(inbox, refusal).await;
-                    return None;
-                }
+                Err(refusal) => return refuse(inbox, refusal).await,
             };
         let Admitted { handshake, peer, call, limits, seat, budget } = admitted;
         let connection = self.switchboard().register(limits, Some(budget));
-        let seat = Arc::new(seat);
         seat.give_to(&connection.outbox);
+        let announcer = self.announcers.acquire().await;
         self.listener.announce(connection.id, peer, call).await;
-        drop(place);
+        drop((announcer, place));
         let first = patiently(limits.handshake_timeout, connection.outbox.take(WINDOW_BYTES)).await;
-        let carrier = match first {
+        let cause = match first {
             Some(Ok(frames)) => {
-                let (mut courier, seal) =
-                    (Courier::answering(round_trip_ms), Seal::new(id, handshake));
+                let mut courier = Courier::answering(round_trip_ms);
                 courier.vouch(connection.outbox.vouched_bytes());
-                let socket = self.socket.get().cloned();
-                let mut carrier = Carrier::new(courier, seal, inbox, socket, began);
-                carrier.welcome_with(Welcome { message_2, mark: 0, _unproven: unproven }, frames);
-                carrier.charge_when_proved(seat.clone());
-                Ok(carrier)
+                courier.push(frames);
+                let (seal, socket) = (Seal::new(id, handshake), self.socket.get().cloned());
+                let mut carrier = Carrier::new(connection, courier, seal, socket, began);
+                carrier.welcome_with(Welcome { message_2, mark: 0, _unproven: unproven }, seat);
+                return self.exchange.adopt(carrier, inbox);
             }
-            Some(Err(Ending::Fail(cause))) => Err(cause),
-            Some(Err(Ending::Close | Ending::Abandon)) => Err(CloseCause::PeerClosed),
-            None => Err(CloseCause::HandshakeTimeout),
+            Some(Err(Ending::Fail(cause))) => cause,
+            Some(Err(Ending::Close | Ending::Abandon)) => CloseCause::PeerClosed,
+            None => CloseCause::HandshakeTimeout,
         };
-        Some((connection, carrier, seat))
+        drop(inbox);
+        connection.finish(Some(cause)).await;
     }
 }
 

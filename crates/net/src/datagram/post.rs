@@ -6,24 +6,30 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use tokio::sync::Mutex;
 
-use super::routes::{Arrival, Inbox, Routes, Source};
-use super::{Datagram, Id, MAX_DATAGRAM_BYTES, Notice, Sealed};
+use super::carrier::Carrier;
+use super::exchange::Exchange;
+use super::routes::{Inbox, Source};
+use super::{Datagram, Id, Notice, Sealed};
 use crate::Switchboard;
-use crate::socket::DatagramSocket;
 use crate::standby::News;
+use crate::udp::{DatagramSocket, Slots};
 
 #[derive(Default)]
 pub struct Post {
     /// For IPv4 and IPv6.
     sockets: [Mutex<Option<DatagramSocket>>; 2],
-    routes: Routes,
+    exchange: Exchange,
     /// For a switchboard that listens too.
     pub news: News,
 }
 
 impl Post {
     pub fn inbox(&self, id: Id) -> Option<Inbox> {
-        self.routes.inbox(id)
+        self.exchange.inbox(id)
+    }
+
+    pub fn adopt(&self, carrier: Carrier, inbox: Inbox) {
+        self.exchange.adopt(carrier, inbox);
     }
 
     /// Binds anew once a socket has failed: iOS takes back those of a suspended app.
@@ -41,9 +47,9 @@ impl Post {
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
         };
         let socket = DatagramSocket::bind(any, switchboard.meter()).await?;
-        let (read, routes) = (socket.clone(), self.routes.clone());
+        let (read, exchange) = (socket.clone(), self.exchange.clone());
         switchboard.spawn(async move {
-            let Err(error) = read_all(&read, routes).await;
+            let Err(error) = read_all(&read, exchange).await;
             tracing::debug!(%error, "a UDP socket has failed");
             read.give_up();
         });
@@ -51,19 +57,20 @@ impl Post {
     }
 }
 
-async fn read_all(socket: &DatagramSocket, routes: Routes) -> io::Result<Infallible> {
-    let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
+async fn read_all(socket: &DatagramSocket, exchange: Exchange) -> io::Result<Infallible> {
+    let mut slots = Slots::default();
+    let take = |bytes: &[u8], from, at| {
+        let stray = exchange.deliver(bytes, Source::Address(from), at);
+        // The answer to a dial that was called off.
+        if let Some(Datagram::Sealed(Sealed { id, welcome: Some(_), .. })) =
+            stray.as_ref().map(|it| it.datagram())
+        {
+            socket.send(&Notice::Gone.datagram(id), from);
+        }
+    };
     loop {
         socket.readable().await;
-        while let Some((bytes, from)) = socket.try_receive(&mut buffer)? {
-            let stray =
-                Arrival::new(bytes, Source::Address(from)).and_then(|it| routes.deliver(it));
-            // The answer to a dial that was called off.
-            if let Some(Datagram::Sealed(Sealed { id, welcome: Some(_), .. })) =
-                stray.as_ref().map(|it| it.datagram())
-            {
-                socket.send(&Notice::Gone.datagram(id), from);
-            }
+        while socket.try_receive(&mut slots, take)? {
             tokio::task::consume_budget().await;
         }
     }

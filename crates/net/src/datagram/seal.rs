@@ -4,7 +4,7 @@ use snow::{HandshakeState, StatelessTransportState};
 use tallyfern_wire::codec;
 
 use super::format::Message2;
-use super::{Datagram, Id, Packet, Sealed};
+use super::{Datagram, Id, MAX_DATAGRAM_BYTES, Packet, Sealed};
 use crate::CloseCause;
 use crate::noise::TAG_BYTES;
 
@@ -34,10 +34,11 @@ impl Seal {
         let number = self.next_number;
         self.next_number =
             number.checked_add(1).ok_or(CloseCause::Io(std::io::ErrorKind::QuotaExceeded))?;
-        let plain = codec::encode(packet);
-        let mut message = vec![0; plain.len() + TAG_BYTES];
-        self.ciphers.write_message(number.into(), &plain, &mut message).expect("a packet is short");
-        Ok(Datagram::Sealed(Sealed { id: self.id, welcome, number, message: &message }).to_bytes())
+        let [plain, message] = &mut [[0; MAX_DATAGRAM_BYTES]; 2];
+        let plain = postcard::to_slice(packet, plain).expect("a packet fits a datagram");
+        let message = &mut message[..plain.len() + TAG_BYTES];
+        self.ciphers.write_message(number.into(), plain, message).expect("a packet is short");
+        Ok(Datagram::Sealed(Sealed { id: self.id, welcome, number, message }).to_bytes())
     }
 
     pub fn open(&self, sealed: &Sealed) -> Option<Packet> {

@@ -11,11 +11,11 @@ use super::tokens::Line;
 use super::{TakeoverToken, token_in};
 use crate::Switchboard;
 use crate::datagram::{Id, Notice};
-use crate::socket::DatagramSocket;
+use crate::udp::DatagramSocket;
 
 const STEP: Duration = Duration::from_millis(5);
 /// Any faster, and phones that have business would queue behind the idle at each of their flights.
-const IDLE_A_STEP: usize = 5;
+const IDLE_A_STEP: usize = 1;
 const BUSY_A_STEP: usize = 20;
 /// Datagrams get lost, so each goes again this many steps after its first.
 const COPIES_AFTER_STEPS: [usize; 3] = [0, 30, 90];

@@ -8,10 +8,9 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{RENEW_EVERY, TakeoverToken, takeover_token};
-use crate::connection::Connection;
 use crate::datagram::{Datagram, Id, Notice};
-use crate::outbox::Ending;
-use crate::{CloseCause, Dial, names};
+use crate::outbox::{Ending, Outbox};
+use crate::{CloseCause, Dial, Switchboard, names};
 
 /// A short visit sends nothing. Until then its hello serves as a token.
 const ENLIST_AFTER: Duration = Duration::from_secs(1);
@@ -30,21 +29,25 @@ pub fn token_for(dial: &Dial) -> TakeoverToken {
 
 /// Keeps `token` at each of the `others`, until it is dropped. A last byte tells their answers apart.
 pub async fn stand_by(
-    connection: &Connection,
+    board: &Switchboard,
+    outbox: &Outbox,
     token: TakeoverToken,
     others: Vec<String>,
 ) -> Infallible {
     sleep(ENLIST_AFTER).await;
     let id = |place: usize| std::array::from_fn(|at| token.get(at).copied().unwrap_or(place as u8));
     let others = others.into_iter().enumerate();
-    join_all(others.map(|(place, address)| keep_token_at(connection, id(place), address))).await;
+    join_all(others.map(|(place, address)| keep_token_at(board, outbox, id(place), address))).await;
     pending().await
 }
 
-async fn keep_token_at(connection: &Connection, token: Id, address: String) -> Option<Infallible> {
-    let (board, servers) =
-        (&connection.switchboard, Box::pin(names::resolve(&address)).await.ok()?);
-
+async fn keep_token_at(
+    board: &Switchboard,
+    outbox: &Outbox,
+    token: Id,
+    address: String,
+) -> Option<Infallible> {
+    let servers = Box::pin(names::resolve(&address)).await.ok()?;
     let mut inbox = board.post().inbox(token)?;
     let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
     // Its hello has just said so.
@@ -61,11 +64,11 @@ async fn keep_token_at(connection: &Connection, token: Id, address: String) -> O
                 arrival = inbox.next() => match arrival.datagram() {
                     Datagram::Notice(Notice::Receipt, _) => (has_receipt, pause) = (true, RENEW_EVERY),
                     Datagram::Notice(Notice::TakenOver, _) => {
-                        connection.outbox.end(Ending::Fail(CloseCause::TakenOver));
+                        outbox.end(Ending::Fail(CloseCause::TakenOver));
                     }
                     _ => {}
                 },
-                () = business_after(connection, busy_again_at) => {
+                () = business_after(outbox, busy_again_at) => {
                     busy_again_at = Instant::now() + BUSY_EVERY;
                     send(Notice::Busy);
                 }
@@ -77,7 +80,7 @@ async fn keep_token_at(connection: &Connection, token: Id, address: String) -> O
     }
 }
 
-async fn business_after(connection: &Connection, at: Instant) {
+async fn business_after(outbox: &Outbox, at: Instant) {
     sleep_until(at).await;
-    connection.outbox.next_business().await;
+    outbox.next_business().await;
 }

@@ -8,9 +8,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::RENEW_EVERY;
+use crate::Limits;
 use crate::datagram::Id;
 
-const MAX_TOKENS: usize = 1 << 16;
+/// One for each of the leader's seats, and the hellos of a storm.
+const MAX_TOKENS: usize = Limits::phones().max_connections * 5 / 4;
 /// Outlasts one lost renewal.
 const KEEP_FOR: Duration = RENEW_EVERY.saturating_mul(2).saturating_add(Duration::from_secs(5));
 /// Outlasts an election that began just before the phone would have left a token.

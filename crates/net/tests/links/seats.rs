@@ -129,6 +129,26 @@ async fn seats_that_were_taken_by_datagram_count_for_their_address() {
     assert_eq!(turned_out(&mut server).await, held[3]);
 }
 
+#[tokio::test]
+async fn sockets_have_a_limit_of_their_own_and_datagrams_are_seated_past_it() {
+    let limits = Limits { max_connections: 20, max_sockets: 4, ..FOUR_PHONES };
+    let (mut server, mut hog) = (Node::relay(&free_address(), limits).await, Node::client());
+    for _ in 0..4 {
+        hog.connect(&mut server, limits).await;
+    }
+    let dial = dial_to(&[&server.address], Limits::phones());
+    let by_tcp = hog.board.dial(dial.clone());
+    assert_eq!(hog.closed(by_tcp).await, CloseCause::Busy);
+    let by_datagram = hog.board.dial_by_datagram(dial, Outlook::default());
+    server.answer(b"welcome").await;
+    hog.frame(by_datagram).await;
+    let _phone = start_on(connect_from_afar(&server.address).await, &PREAMBLE).await;
+    turned_out(&mut server).await;
+    assert!(
+        matches!(hog.next().await, Event::Closed { connection, .. } if connection != by_datagram)
+    );
+}
+
 /// A client has taken all 32 seats from these hosts of the loopback network. The phone's is 1.
 async fn assert_a_phone_is_seated_beside(hosts: std::ops::Range<u8>) {
     let limits = Limits { max_connections: 32, ..FOUR_PHONES };
