@@ -61,7 +61,8 @@ impl Limits {
         }
     }
 
-    /// Notices a hung or cut-off peer in a second.
+    /// A peer that is silent for seconds may only be short of CPU. A leader gives such a link up sooner
+    /// only for one that answers.
     pub const fn servers() -> Self {
         Self {
             max_frame_bytes: MAX_SERVER_FRAME_BYTES,
@@ -71,14 +72,13 @@ impl Limits {
             max_connections_of_a_key: Some(16),
             max_queued_bytes: 16 * MAX_SERVER_FRAME_BYTES,
             handshake_timeout: Duration::from_secs(3),
-            idle_timeout: Duration::from_secs(1),
-            keep_alive: Some(Duration::from_millis(250)),
+            idle_timeout: Duration::from_secs(6),
+            keep_alive: Some(Duration::from_millis(500)),
         }
     }
 
     /// Nobody waits for one tower, and there are thousands of such links, so they are quieter.
     pub const fn towers() -> Self {
-        let (idle_timeout, keep_alive) = (Duration::from_secs(6), Some(Duration::from_secs(2)));
-        Self { idle_timeout, keep_alive, ..Self::servers() }
+        Self { keep_alive: Some(Duration::from_secs(2)), ..Self::servers() }
     }
 }

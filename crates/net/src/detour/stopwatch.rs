@@ -14,6 +14,7 @@ pub struct Stopwatch(Mutex<Times>);
 #[derive(Default)]
 struct Times {
     pinged: Option<Instant>,
+    heard: Option<Instant>,
     is_awaited: bool,
     round_trips: [Duration; 2],
 }
@@ -39,6 +40,15 @@ impl Stopwatch {
         if let Some(waited) = times.waited() {
             (times.round_trips, times.is_awaited) = ([times.round_trips[1], waited], false);
         }
+    }
+
+    /// For any bytes that come.
+    pub fn note_life(&self) {
+        self.times().heard = Some(Instant::now());
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.times().heard.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
     /// It takes two slow answers in a row, or one that is very late.

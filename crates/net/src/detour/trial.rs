@@ -47,20 +47,29 @@ impl Trials<'_> {
         loop {
             next_beat(self.switchboard.epoch(), LOOK_EVERY).await;
             // An answer may be waiting behind the owner's own backlog.
-            let is_slow = stopwatch.is_slow() && !self.switchboard.is_backed_up();
+            let is_slow = stopwatch.is_slow() && !self.switchboard.is_backed_up()
+                || self.is_silent(stopwatch);
             if !is_slow {
                 pause = FIRST_PAUSE.max(pause.saturating_sub(LOOK_EVERY));
             }
             let may_return = !present.is_direct() && tried.elapsed() >= RETURN_AFTER;
             if may_return || is_slow && tried.elapsed() >= pause {
-                let is_better =
-                    |it: &Answered| it.way != present && (is_slow || it.way.is_direct());
+                let is_better = |it: &Answered| {
+                    it.way != present && (is_slow || it.way.is_direct())
+                        || self.is_silent(stopwatch)
+                };
                 if let Some(better) = self.run(present).await.filter(is_better) {
                     return better;
                 }
                 (pause, tried) = (LONGEST_PAUSE.min(2 * pause), Instant::now());
             }
         }
+    }
+
+    /// A server that was only busy shows life on its links before it answers a new one.
+    fn is_silent(&self, stopwatch: &Stopwatch) -> bool {
+        let is_overdue = |keep_alive: Duration| stopwatch.silence() > 2 * keep_alive;
+        self.dial.limits.keep_alive.is_some_and(is_overdue) && !self.switchboard.is_backed_up()
     }
 
     /// A detour must be twice as quick as the `present` way. The direct way need only be alike.

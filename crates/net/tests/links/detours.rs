@@ -188,3 +188,41 @@ async fn a_link_arrives_through_a_follower_of_a_leader_that_no_dialler_reaches()
     dialler.node.board.keep_dialling(dial);
     assert_comes_up(&mut dialler.node, Way { through: None, is_carried: true }).await;
 }
+
+#[tokio::test]
+async fn a_link_that_has_fallen_silent_gives_way_to_one_that_answers() {
+    let limits = Limits { idle_timeout: Duration::from_secs(600), ..Limits::servers() };
+    let peer = Node::server(limits).await;
+    let (path, delay_ms) = slow_path_to(&peer.address).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &path).await;
+    echo(peer);
+    leader.node.board.keep_dialling(dial_to(&[&path], limits));
+    assert_comes_up(&mut leader.node, Way::default()).await;
+    delay_ms.store(600_000, SeqCst);
+    sleep(Duration::from_millis(900)).await;
+    delay_ms.store(0, SeqCst);
+    assert_comes_up(&mut leader.node, Way::default()).await;
+}
+
+#[tokio::test]
+async fn a_link_outlasts_a_peer_that_stands_still_for_seconds() {
+    let (limits, address) = (Limits::servers(), free_address());
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &address).await;
+    leader.node.board.keep_dialling(dial_to(&[&address], limits));
+    let (_testing, tested) = tokio::sync::oneshot::channel::<()>();
+    let peer = async move {
+        let mut peer = Node::server_at(&address, limits).await;
+        let link = peer.answer(b"welcome").await;
+        peer.frame(link).await;
+        std::thread::sleep(Duration::from_millis(2500));
+        peer.board.send(link, b"back".into());
+        echo(peer);
+        tested.await.ok();
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::spawn(move || runtime.block_on(peer));
+    let Event::Dialled { connection, .. } = leader.node.next().await else { panic!("no link") };
+    assert_eq!(leader.node.frame(connection).await, b"welcome");
+    leader.node.board.send(connection, b"stand still".into());
+    assert_eq!(leader.node.frame(connection).await, b"back");
+}

@@ -7,7 +7,11 @@ use tallyfern_net::{CloseCause, Limits};
 use crate::raw::*;
 use crate::rig::*;
 
-const SERVERS: Limits = Limits::servers();
+const SERVERS: Limits = Limits {
+    idle_timeout: Duration::from_secs(1),
+    keep_alive: Some(Duration::from_millis(250)),
+    ..Limits::servers()
+};
 const LONGER_THAN_IDLE: Duration = SERVERS.idle_timeout.saturating_mul(2);
 
 #[tokio::test]

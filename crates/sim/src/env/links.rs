@@ -1,6 +1,7 @@
 //! Connections, as TCP has them: frames arrive in order, or the connection ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tallyfern_net::{CloseCause, Event, Limits, LinkId};
 use tallyfern_wire::ConnectionId;
@@ -64,7 +65,12 @@ pub(super) fn limits(one: Party, other: Party) -> Limits {
     match (one, other) {
         _ if !one.is_server() || !other.is_server() => Limits::phones(),
         (Party::Tower(_), _) | (_, Party::Tower(_)) => Limits::towers(),
-        _ => Limits::servers(),
+        // A real link is replaced this soon if another answers. Here every such silence ends it.
+        _ => Limits {
+            idle_timeout: Duration::from_secs(1),
+            keep_alive: Some(Duration::from_millis(250)),
+            ..Limits::servers()
+        },
     }
 }
 
