@@ -19,6 +19,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 pub const LINK_LIMITS: Limits = Limits {
     max_frame_bytes: MAX_VALUE_BYTES + (1 << 20),
     max_connections: 32,
+    max_sockets: 32,
     max_connections_of_a_key: Some(8),
     max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_VALUE_BYTES,
     // Two round trips.
