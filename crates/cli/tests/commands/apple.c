@@ -44,6 +44,10 @@ ssize_t recvfrom(int fd, void *data, size_t size, int flags, __SOCKADDR_ARG from
   return is_taken(fd) ? -1 : syscall(SYS_recvfrom, fd, data, size, flags, from.__sockaddr__, length);
 }
 
+int recvmmsg(int fd, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
+  return is_taken(fd) ? -1 : syscall(SYS_recvmmsg, fd, messages, count, flags, timeout);
+}
+
 ssize_t sendto(int fd, const void *data, size_t size, int flags, __CONST_SOCKADDR_ARG to, socklen_t length) {
   return is_taken(fd) ? -1 : syscall(SYS_sendto, fd, data, size, flags, to.__sockaddr__, length);
 }
