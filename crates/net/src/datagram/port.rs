@@ -98,7 +98,7 @@ impl Port {
                     let mut reads = 0..MAX_READS_AT_ONCE;
                     let mut take = |bytes: &[u8], from, at| {
                         if let Some(stray) = self.exchange.deliver(bytes, Source::Address(from), at) {
-                            self.take_stray(socket, stray, from, &mut tokens);
+                            self.take_stray(socket, *stray, from, &mut tokens);
                         }
                     };
                     // After an error it is still readable.
@@ -121,7 +121,7 @@ impl Port {
     fn take_stray(
         self: &Arc<Self>,
         socket: &DatagramSocket,
-        stray: Box<Arrival>,
+        stray: Arrival,
         from: SocketAddr,
         tokens: &mut Tokens,
     ) {
@@ -162,13 +162,13 @@ impl Port {
 
     pub fn take_pipe(self: Arc<Self>, socket: Socket, first: &[u8], place: OwnedSemaphorePermit) {
         if let Some(stray) = self.exchange.deliver(first, Source::Pipe(socket), Instant::now()) {
-            self.take_caller(stray, place, None);
+            self.take_caller(*stray, place, None);
         }
     }
 
     fn take_caller(
         self: &Arc<Self>,
-        arrival: Box<Arrival>,
+        arrival: Arrival,
         place: OwnedSemaphorePermit,
         unproven: Option<OwnedSemaphorePermit>,
     ) {
