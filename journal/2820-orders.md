@@ -21,6 +21,8 @@ A relay locks all that waits in one batch, with no release. So it was not enough
 - The second letter waits while the first is under way, and is declined only once the order is received in full or has a ticket. To decline it for a pending claim would leave the order unpaid if that claim lapsed.
 - If the first payer's relay is down, the second would wait until its cutoff. A release lasts as long as its session, so after 6 s and two round trips the phone dials again and gives the next letter its turn.
   To release both and cancel at the reveal would cancel every other payment in that batch too.
+- The first rule let a larger or a locked letter displace one that was released. The relay then locked that one again in every batch, and the phone cancelled each batch: 6 of 161 random runs with orders missed the 30 s.
+  Now a released letter goes first, and parts go together only if all are needed.
 - Parts add up, though no wallet of ours sends one. A part under a twentieth is a plain payment, which bounds the lookup.
 - `Decline` told nobody, and the payer waited a day for its money. `DeclinePaid` is passed on from a replicated record, and ends the payment as `Declined`. It carries no proof: a relay that lies only refunds early, which it could do before.
 

@@ -7,6 +7,7 @@ use std::io;
 use anyhow::anyhow;
 use tallyfern_serve::{Caller, Refusal, Shortfall};
 use tallyfern_wallet::Event;
+use tallyfern_wallet::phone::{Error, SaleError};
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{AmountError, Currency, TypedAmount, shown};
 use tallyfern_wire::directory::Directory;
@@ -69,6 +70,9 @@ impl Printer {
             }
             (_, Some(&RequestError::OtherAmount { asked, given })) => {
                 anyhow!("the request asks for {}, not {}", self.money(asked), self.money(given))
+            }
+            _ if let Some(&Error::Sale(SaleError::TooMuch { left })) = error.downcast_ref() => {
+                anyhow!("nothing was refunded: only {} of that payment is left", self.money(left))
             }
             _ => error,
         }

@@ -43,14 +43,17 @@ impl World {
     pub(super) fn was_rightly_declined(&self, id: u64, trails: &Trails) -> bool {
         let Some(sent) = trails[&id].sent else { return false };
         let OutgoingStage::Refunded { decided } = sent.stage else { return false };
+        let earlier = || self.env.history.events.iter().filter(move |it| it.height <= decided + 1);
         let came_first = |it: &Trail| {
             let stage = it.sent.map(|sent| sent.stage);
+            let is_its = |event: &Event| matches!(event, Event::Received { hash, .. } if *hash == it.got[0].face.hash);
+            // A payer may learn of its delivery only from a close, and a crash may swallow the payee's event.
             is_received(it)
-                && !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided)
+                && (earlier().any(|event| is_its(&event.what))
+                    || !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided))
         };
         let was_accepted = |(rival, _): (u64, &Trail)| {
-            let mut earlier = self.env.history.events.iter().filter(|it| it.height <= decided + 1);
-            earlier.any(
+            earlier().any(
                 |it| matches!(&it.what, Event::Accepted { memo, .. } if *memo == rival.to_string()),
             )
         };

@@ -1,6 +1,6 @@
 //! Several payments for one order.
 
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Death, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::payment::ticket::PaymentTicket;
@@ -85,6 +85,8 @@ fn a_payment_at_a_dead_relay_gives_way_and_its_payer_is_told_afterwards() {
     world.wake(TRADER);
     assert!(world.run_until(20_000, |it| shown!(it, TRADER, Received) == 1));
     world.run_for(1000);
+    world.kill(world.leader(1).unwrap(), Death::Crash);
+    world.start_relay(1);
     world.start_relay(0);
     world.run_for(10_000);
     assert_declined(&mut world, FAR);
@@ -155,4 +157,19 @@ fn a_declined_payments_ticket_is_refused_even_once_its_rival_is_missed() {
     world.run_to_height(world.height() + 210);
     assert!(world.run_until(60_000, |it| shown!(it, TRADER, Missed) == 1));
     assert_eq!(accept(&mut world, &second), Some(AcceptError::MayBeDeclined));
+}
+
+#[test]
+fn a_part_and_a_whole_payment_in_one_wake_hold_no_other_payment_up() {
+    let mut world = world();
+    buy(&mut world, FAR, AMOUNT / 2);
+    world.kill_relay(0);
+    world.wake(TRADER);
+    world.run_for(1000);
+    world.wake(NEAR);
+    world.pay_order((NEAR, TRADER), (17, AMOUNT), AMOUNT, LONG).unwrap();
+    world.pay(NEAR, TRADER, 7, LONG).unwrap();
+    assert!(world.run_until(20_000, |it| shown!(it, TRADER, Received) == 2));
+    world.finish();
+    assert_eq!(shown!(world, FAR, Declined), 1);
 }

@@ -17,7 +17,7 @@ impl SellingHandler<'_> {
         &mut self,
         mut stored: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<(), E> {
-        let mut leaders = Vec::new();
+        let (mut leaders, mut regrets_release) = (Vec::new(), false);
         let bids = self.bids();
         let mut unstored = self.payments_in_memory(&bids);
         for (order, bids) in bids {
@@ -29,13 +29,18 @@ impl SellingHandler<'_> {
             for (Bid { face, headway, .. }, ruling) in ruled {
                 // Its payer may have sealed another slip into the letter than into the proof.
                 let ruling = self.accepted.get(&face.hash).map_or(ruling, |_| Ruling::Take);
-                let leads = is_contested && ruling == Ruling::Take && headway != Headway::Locked;
+                let leads = is_contested && ruling == Ruling::Take && headway == Headway::Released;
+                regrets_release |= ruling == Ruling::Wait && headway == Headway::Released;
                 leaders.extend(leads.then_some(face.hash));
                 let refusal = self.link.talk().inbox.follow(face.hash, ruling);
                 refusal.iter().for_each(|refusal| self.link.say(refusal));
             }
         }
         self.time_leaders(leaders);
+        // Only a new session ends a release, whose lock would have every batch cancelled.
+        if regrets_release {
+            self.redialling().redial();
+        }
         Ok(())
     }
 
@@ -65,14 +70,14 @@ impl SellingHandler<'_> {
     /// A payment whose payer's relay is down must not keep its order from another. A release lasts as
     /// long as its session, so the next has its turn in a new one.
     fn time_leaders(&mut self, mut leaders: Vec<PaymentHash>) {
-        // Until then the relay is busy with other claims, or cannot begin any.
-        let is_due = self.link.session().is_some_and(|it| it.is_trading())
-            && !self.incoming.has_unfinished_claims();
+        // Otherwise no other payment could be claimed either.
+        let is_due =
+            self.link.session().is_some_and(|it| it.is_trading()) && self.channels.next.is_none();
         leaders.retain(|_| is_due);
         let now_ms = self.context.now_ms();
         let Some(since_ms) = self.contests.time(leaders, now_ms) else { return };
         let until_ms = since_ms + ORDER_TURN_MS + self.speed().patience_ms(2);
-        if self.effects.is_due(self.context, until_ms) {
+        if self.effects.is_due(self.context, until_ms) && !self.incoming.has_unfinished_claims() {
             self.contests.pass_leaders_over(now_ms);
             self.redialling().redial();
         }

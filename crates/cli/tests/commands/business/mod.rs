@@ -60,6 +60,34 @@ fn a_token_does_only_what_it_may_and_spends_only_its_limits() {
 }
 
 #[test]
+fn refunds_that_race_give_back_no_more_than_the_sale_and_keep_to_a_tokens_limit() {
+    let (shell, _up, _) = shillings();
+    let [till, clerk, all] = [
+        "till --may receive",
+        "clerk --may spend --daily-limit 300",
+        "all --may read,spend --no-limit",
+    ]
+    .map(|it| token(&shell, "bob", it));
+    let daemon = Daemon::start(&shell, "bob");
+    let order = daemon.client(&till).expect(201, "PUT /v1/orders/A1", &json!({"amount": "1000"}));
+    shell.ok(&format!("wallet pay -w alice {} --wait 90", order["request"]));
+    let sale = daemon.client(&till).get("/v1/orders/A1?wait=60")["payments"][0]["reference"].take();
+    let sale = sale.as_str().unwrap();
+    let refund = |token: &str, number: usize| {
+        let (client, line) =
+            (daemon.client(token), format!("PUT /v1/history/{sale}/refunds/{number}"));
+        std::thread::spawn(move || client.attempt(&line, &json!({"amount": "400"})).unwrap().0)
+    };
+    assert_eq!([&till, &clerk].map(|it| refund(it, 1).join().unwrap()), [403, 403]);
+    let calls: [_; 10] = std::array::from_fn(|at| refund(&all, 1 + at / 2));
+    let mut statuses = calls.map(|it| it.join().unwrap());
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 200, 201, 201, 422, 422, 422, 422, 422, 422]);
+    assert_eq!(shell.json(&format!("wallet refund -w bob {sale} --wait 90"))[0]["amount"], 200);
+    assert_eq!(daemon.client(&all).get("/v1/orders/A1")["state"], "refunded");
+}
+
+#[test]
 fn callers_that_race_for_one_key_pay_once() {
     let (shell, _up, bob) = shillings();
     let (daemon, all) =

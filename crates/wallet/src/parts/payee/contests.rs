@@ -50,11 +50,12 @@ impl Takings {
     }
 }
 
-/// How far a letter has got. One that is further on goes first.
+/// How far a letter has got, in the order in which they are taken. A relay locks a released letter
+/// again and again, each time with all else that waits, so none may displace that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Headway {
-    Locked,
     Released,
+    Locked,
     Shown,
 }
 
@@ -70,7 +71,7 @@ pub(crate) struct Bid {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ruling {
     Take,
-    /// Others that are under way would fill the order, and may yet fail.
+    /// Others that are under way leave no room for it, and may yet fail.
     Wait,
     Decline,
 }
@@ -94,15 +95,20 @@ impl Contests {
             let passed_over_ms = self.passed_over_ms.get(&face.hash);
             (*headway, passed_over_ms, std::cmp::Reverse(face.amount), face.expiry)
         });
-        let mut expected = takings.received.saturating_add(takings.pending);
+        let mut under_way = takings.pending;
+        // Parts go together only if all are needed, so that none has to wait once it is released.
+        let fits = |bid: Bid, under_way: Amount| {
+            under_way == 0
+                || under_way.saturating_add(bid.face.amount) <= bid.asked - takings.received
+        };
         let rule = |bid: Bid| match takings.accepted.first() {
             _ if takings.collected.contains(&bid.face.hash) => (bid, Ruling::Take),
             Some(_) if takings.accepted.contains(&bid.face.hash) => (bid, Ruling::Take),
             Some(_) => (bid, Ruling::Decline),
             None if takings.received >= bid.asked => (bid, Ruling::Decline),
-            None if expected >= bid.asked => (bid, Ruling::Wait),
+            None if !fits(bid, under_way) => (bid, Ruling::Wait),
             None => {
-                expected = expected.saturating_add(bid.face.amount);
+                under_way = under_way.saturating_add(bid.face.amount);
                 (bid, Ruling::Take)
             }
         };
@@ -162,7 +168,8 @@ mod tests {
         assert_eq!(rulings(had(0, 0), &[(50, Headway::Shown), whole[0]]), [Wait, Take]);
         assert_eq!(
             rulings(had(0, 0), &[(100, Headway::Released), (100, Headway::Locked)]),
-            [Wait, Take]
+            [Take, Wait]
         );
+        assert_eq!(rulings(had(0, 0), &[(50, Headway::Released), whole[0]]), [Take, Wait]);
     }
 }
