@@ -49,7 +49,11 @@ pub async fn pay(
         see_through(&mut online, id, is_repeat, options.offline).await?;
     }
     let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
-    let PaymentSummary { created_ms, status, .. } = entry.into();
+    let PaymentSummary { created_ms, status, sale, .. } = entry.into();
+    // An order is never meant to be paid again, so its repeat leaves no doubt.
+    if sale.order.is_some() {
+        return Ok(());
+    }
     let (time, status) = (history::time(created_ms), status.name());
     online.stop_at_equal(&format!("was made at {time} as payment {id}, and is {status}"))
 }

@@ -61,6 +61,14 @@ impl World {
             && (rivals_fill(id, trails, came_first) || rivals(id, trails).any(was_accepted))
     }
 
+    /// A restore forgets what was accepted, so its payee may take another payment for that order instead.
+    pub(super) fn has_forgotten_ticket(&self, memo: &str, trails: &Trails) -> bool {
+        memo.parse().is_ok_and(|id| {
+            self.has_lost_a_store(Party::Phone(trails[&id].order.to))
+                && self.was_rightly_declined(id, trails)
+        })
+    }
+
     pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {
         for (&id, trail) in trails
             .iter()

@@ -37,7 +37,7 @@ impl World {
                             "was accepted, and never heard of again",
                         ),
                         (
-                            !self.was_taken_back(trail),
+                            !self.was_taken_back(trail) || self.has_forgotten_ticket(memo, trails),
                             "was accepted, and refunded before its cutoff",
                         ),
                     ];

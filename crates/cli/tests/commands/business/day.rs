@@ -80,7 +80,7 @@ impl Firm {
     }
 
     fn sell(&self) {
-        let (client, order) = (self.client(), self.order(201, "A1"));
+        let (client, order) = (self.client(), self.order(200, "A1"));
         assert_eq!((&order["state"], &order), (&json!("unpaid"), &self.order(200, "A1")));
         client.expect(409, "PUT /v1/orders/A1", &json!({"amount": "2551", "memo": "lunch"}));
         self.order(201, "never-paid");
