@@ -114,7 +114,9 @@ impl Relay {
     }
 
     pub(super) fn advance_peer(&mut self, relay: RelayId) {
-        if let Some(Some(connection)) = self.parts.peers.link_to(relay) {
+        if self.parts.peers.may_have_work(relay)
+            && let Some(Some(connection)) = self.parts.peers.link_to(relay)
+        {
             self.parts.linking().run_errands(relay);
             self.parts.peers.expect_answers(relay, self.parts.context.now_ms);
             if let Err(violation) = self.parts.trunking().propose_on_trunks(relay) {

@@ -68,12 +68,11 @@ impl TrunkingHandler<'_> {
     }
 
     pub fn propose_on_trunks(&mut self, relay: RelayId) -> Result<(), Violation> {
-        let idle = self
-            .peers
-            .open_trunks(relay, self.channels)
-            .filter(|(.., it)| it.pending_changes().is_none());
-        let waiting: Vec<_> =
-            idle.filter_map(|(tag, trunk, _)| Some((tag, trunk.propose_at_ms()?))).collect();
+        let trunks = self.peers.trunks(relay).iter();
+        let wished = trunks.filter_map(|(&tag, trunk)| Some((tag, trunk.propose_at_ms()?)));
+        let is_idle =
+            |tag: &Tag| self.channels.open(tag).is_some_and(|it| it.pending_changes().is_none());
+        let waiting: Vec<_> = wished.filter(|(tag, _)| is_idle(tag)).collect();
         for (tag, at_ms) in waiting {
             if !self.effects.is_due(at_ms, Timer::Trunks) {
                 continue;

@@ -26,6 +26,8 @@ use crate::parts::silence::Silence;
 pub(crate) struct Peers {
     own: RelayId,
     all: Vec<PeerState>,
+    /// By peer: false only if it has nothing to propose or send. Few of many peers have, in one turn.
+    may_have_work: Vec<bool>,
     /// What this relay says to itself.
     loopback: VecDeque<ToPeer>,
 }
@@ -44,7 +46,7 @@ struct PeerState {
 impl Peers {
     pub fn new(own: RelayId, count: usize) -> Self {
         let all = std::iter::repeat_with(PeerState::default).take(count).collect();
-        Self { own, all, loopback: VecDeque::new() }
+        Self { own, all, may_have_work: vec![false; count], loopback: VecDeque::new() }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RelayId> + use<> {
@@ -56,7 +58,12 @@ impl Peers {
     }
 
     fn peer_mut(&mut self, relay: RelayId) -> &mut PeerState {
+        self.may_have_work[usize::from(relay.0)] = true;
         &mut self.all[usize::from(relay.0)]
+    }
+
+    pub fn may_have_work(&self, relay: RelayId) -> bool {
+        self.may_have_work[usize::from(relay.0)]
     }
 
     pub fn outbox(&self, relay: RelayId) -> &Outbox {
@@ -158,7 +165,12 @@ impl Peers {
     pub fn take_frames(
         &mut self,
     ) -> impl Iterator<Item = (ConnectionId, impl Iterator<Item = Vec<u8>>)> {
-        let links = self.all.iter_mut().filter_map(|peer| peer.link.as_mut());
+        let stirred = self.all.iter_mut().zip(&mut self.may_have_work).filter(|(_, may)| **may);
+        let links = stirred.filter_map(|(peer, may_have_work)| {
+            *may_have_work = !peer.outbox.is_all_sent()
+                || peer.trunks.iter().any(|(_, trunk)| trunk.propose_at_ms().is_some());
+            peer.link.as_mut()
+        });
         links.map(|(connection, frames)| (*connection, frames.take()))
     }
 

@@ -68,6 +68,10 @@ impl Outbox {
         }
     }
 
+    pub fn is_all_sent(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// A claim does not count, as its answer may wait for the chain.
     pub fn is_owed_an_answer(&self) -> bool {
         self.sent.last_key_value().is_some_and(|((errand, _), _)| *errand != Errand::Claimed)

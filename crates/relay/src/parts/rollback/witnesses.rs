@@ -214,11 +214,12 @@ impl Rollback {
         let is_behind = |(witness, link): &(&Node, &ConnectionId)| {
             witnesses.lacks_its_edition(**witness) && servers.get(link).is_some()
         };
-        let behind: Vec<_> =
-            witnesses.answered.iter().filter(is_behind).map(|(&it, &link)| (it, link)).collect();
-        if behind.is_empty() || !self.is_serving() || !effects.is_due(at_ms, Timer::Witnesses) {
+        let mut behind = witnesses.answered.iter().filter(is_behind).peekable();
+        if behind.peek().is_none() || !self.is_serving() || !effects.is_due(at_ms, Timer::Witnesses)
+        {
             return Vec::new();
         }
+        let behind: Vec<_> = behind.map(|(&it, &link)| (it, link)).collect();
         let witnesses = &mut self.witnesses;
         witnesses.next_edition_ms = now_ms + EDITION_MS;
         behind.iter().for_each(|(to, _)| _ = witnesses.blank.remove(to));
