@@ -1,12 +1,16 @@
 //! What the log holds of a value that has changed a little.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
 use rand::Rng;
-use tallyfern_replica::store::DiskStore;
-use tallyfern_replica::{Batch, StateView};
+use tallyfern_replica::store::{Bytes, DiskStore, MemoryStore, Pairs, Store, View};
+use tallyfern_replica::{Batch, Error, StateView};
 
 use crate::group::{Group, put};
 
 const BLOCK_BYTES: usize = 4096;
+const EMFILE: i32 = 24;
 
 fn log_of(group: &Group) -> [Vec<u8>; 2] {
     ["0.wal", "1.wal"].map(|name| std::fs::read(group.path(0).join(name)).unwrap())
@@ -46,4 +50,43 @@ async fn a_store_opens_with_all_that_it_had_applied_though_the_bases_are_in_its_
     assert!(tables.count() > 1, "nothing has been saved");
     let state = StateView::of(&DiskStore::open(&group.path(0)).unwrap());
     assert!(*state.get(b"value").unwrap().unwrap() == value);
+}
+
+/// So many more reads of the value find no descriptor.
+struct Starved<T>(T, Arc<AtomicUsize>);
+
+impl Store for Starved<MemoryStore> {
+    fn write(&self, batch: &Batch, sync: bool) -> Result<(), Error> {
+        self.0.write(batch, sync)
+    }
+
+    fn view(&self) -> Box<dyn View> {
+        Box::new(Starved(self.0.view(), self.1.clone()))
+    }
+}
+
+impl View for Starved<Box<dyn View>> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        let count_down = || self.1.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
+        match key.ends_with(b"value") && count_down().is_ok() {
+            true => Err(std::io::Error::from_raw_os_error(EMFILE).into()),
+            false => self.0.get(key),
+        }
+    }
+
+    fn range(&self, start: Vec<u8>, end: Vec<u8>) -> Pairs<'_> {
+        self.0.range(start, end)
+    }
+}
+
+#[tokio::test]
+async fn a_replica_with_no_descriptor_to_read_a_base_applies_the_entry_later() {
+    let (mut group, mut value) = (Group::stopped(1), vec![0; 5000]);
+    let refusals = Arc::new(AtomicUsize::new(2));
+    group.start_on(0, Arc::new(Starved(MemoryStore::default(), refusals.clone()))).await;
+    group.elect().await;
+    for at in 0..3 {
+        change(&mut group, &mut value, at).await;
+    }
+    assert_eq!(refusals.load(SeqCst), 0);
 }
