@@ -80,7 +80,7 @@ impl Firm {
     }
 
     fn sell(&self) {
-        let (client, order) = (self.client(), self.order(200, "A1"));
+        let (client, order) = (self.client(), self.order(201, "A1"));
         assert_eq!((&order["state"], &order), (&json!("unpaid"), &self.order(200, "A1")));
         client.expect(409, "PUT /v1/orders/A1", &json!({"amount": "2551", "memo": "lunch"}));
         self.order(201, "never-paid");
@@ -255,7 +255,8 @@ impl Firm {
         let first = |query: &str| client.list(&format!("/v1/events{query}"), "events").remove(0);
         assert_eq!(first(&format!("?after={cursor}")), first(""), "an old cursor misses nothing");
         assert_eq!(
-            ["A1", "A2", "never-paid"].map(|key| self.order(201, key)["state"].clone()),
+            [(200, "A1"), (200, "A2"), (201, "never-paid")]
+                .map(|(status, key)| self.order(status, key)["state"].clone()),
             ["paid", "paid", "unpaid"]
         );
     }
