@@ -286,8 +286,17 @@ impl Channel {
     /// The guest's split signatures for the update that it expects next. They commit it to nothing,
     /// as long as the seal keeps them from fitting any other state's commitment.
     pub fn presign(&self, expected: Changes) -> Option<Presigned> {
-        let may_guess = self.updates.is_empty() && self.terms.kind.seals_holds();
-        let pending = may_guess.then(|| self.begin(expected).ok())??;
+        self.updates.is_empty().then(|| self.presign_ahead(expected, self.their_next_hash))?
+    }
+
+    /// The same, behind an update that may lack the host's revocation, which would bring `hosts_hash`.
+    pub fn presign_ahead(
+        &self,
+        expected: Changes,
+        hosts_hash: RevocationHash,
+    ) -> Option<Presigned> {
+        let base = self.draft_base().filter(|_| self.terms.kind.seals_holds())?;
+        let pending = self.begin_after(base, hosts_hash, expected).ok()?;
         let digests = pending.digests(&self.terms);
         Some(Presigned {
             state: pending.next.state.number,

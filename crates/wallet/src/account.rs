@@ -13,7 +13,6 @@ use crate::parts::chain::unburied::Unburied;
 use crate::parts::channels::ChannelsRecord;
 use crate::parts::diary::Diary;
 use crate::parts::funds::FundsRecord;
-use crate::parts::link::bustle::Bustle;
 use crate::parts::link::history::LinkHistoryRecord;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::waking::KeptWakeToken;
@@ -87,7 +86,7 @@ layout! {
     attempts: u64 = reserved_attempts,
     last_height: Option<LastHeight> = last_height,
     silences: Silences = silences,
-    bustle: Bustle = link_history.bustle,
+    unused: u8 = link_history.unused,
     waited_ms: u64 = patience.waited_ms,
     #[serde(with = "upgrade::added")]
     diary: Diary = diary,
@@ -139,7 +138,7 @@ impl Account {
             attempts: 0,
             last_height: None,
             silences: Silences::default(),
-            bustle: Bustle::default(),
+            unused: 0,
             waited_ms: 0,
             diary: Diary::default(),
             backup_starts: BackupStarts::default(),
@@ -226,7 +225,7 @@ impl Parts {
             patience: Stored::new(PatienceRecord { waited_ms: account.waited_ms }),
             link_history: Stored::new(LinkHistoryRecord {
                 round_trip: account.round_trip,
-                bustle: account.bustle,
+                unused: account.unused,
             }),
             unburied: Stored::new(account.unburied),
             diary: Stored::new(account.diary),

@@ -302,6 +302,9 @@ pub enum ToPhone {
     Backing(Box<Backing>),
     /// Wrapped. Answers `Assign`.
     Assigned(Box<Assigned>),
+    /// With a signed proposal: the relay's revocation hash for the state after it, so that the phone
+    /// can guess that update a round trip sooner.
+    HashAhead(StateNumber, RevocationHash),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

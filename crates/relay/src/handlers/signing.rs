@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tallyfern_channel::{Examined, Violation};
+use tallyfern_channel::{Channel, Examined, Violation};
 use tallyfern_wire::channel::{Changes, Step};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -94,6 +94,10 @@ impl SigningHandler<'_> {
             match to {
                 Counterparty::Phone(connection, _) => {
                     if let Some(session) = self.sessions.get_mut(&connection) {
+                        let signed = self.channels.open(&tag).filter(|_| step.commitment.is_some());
+                        if let Some((state, hash)) = signed.map(Channel::hash_ahead) {
+                            session.tell(&ToPhone::HashAhead(state, hash));
+                        }
                         session.tell(&ToPhone::Step(step));
                     }
                 }

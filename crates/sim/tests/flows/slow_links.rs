@@ -86,14 +86,35 @@ fn a_payee_that_needs_a_top_up_is_paid_in_eight_round_trips_and_two_blocks() {
 }
 
 #[test]
-fn a_wallet_that_got_many_letters_expects_a_long_greeting_for_two_sessions() {
+fn a_payment_behind_the_payers_own_is_saved_a_round_trip_after_it() {
     let mut world = world();
-    for (payments, expects_many) in [(15, false), (16, true), (1, true), (0, false)] {
-        (0..payments).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
-        visit(&mut world, PAYEE);
-        world.restart_phone(PAYEE);
-        assert_eq!(world.wallet(PAYEE).outlook().long_answer, expects_many, "after {payments}");
+    world.env.shape.phone_rtt_ms = 1000;
+    world.wake(PAYER);
+    world.run_for(10_000);
+    for _ in 0..2 {
+        world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+        world.run_for(500);
     }
+    world.run_for(2000 + SERVERS_MS);
+    assert_eq!(shown!(world, PAYER, Saved), 2);
+    world.env.shape.phone_rtt_ms = 100;
+    world.finish();
+}
+
+#[test]
+fn a_slow_payees_second_top_up_of_a_wake_goes_before_the_payment_that_fits() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYER);
+    wait_ms(&mut world, 1);
+    world.run_for(20_000);
+    for amount in [10, 500_000] {
+        world.pay(PAYER, PAYEE, amount, LONG).unwrap();
+    }
+    assert!(world.run_until(30_000, |world| shown!(world, PAYER, Saved) == 3));
+    let wait_ms = wait_ms(&mut world, 2);
+    assert!(wait_ms <= 8 * 3000 + 4100, "{wait_ms} ms");
 }
 
 #[test]

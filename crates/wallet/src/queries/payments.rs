@@ -29,12 +29,18 @@ impl<'a> PaymentsQuery<'a> {
     ) -> Option<Presigned> {
         let home = self.channels.usable_home()?;
         let expected = self.expected_changes(offered, home)?;
+        if home.channel.pending_changes().is_some() {
+            let base = home.channel.newest_state();
+            let hash = self.link.session()?.presigning.relays_hash(base.number + 1)?;
+            (base.claims.is_empty() && !expected.added.is_empty()).then_some(())?;
+            return home.channel.presign_ahead(expected, hash);
+        }
         home.channel.presign((is_greeting || !expected.only_settles()).then_some(expected)?)
     }
 
     /// `None` if the next update must wait, or leaves no hold.
     fn expected_changes(&self, offered: &BTreeSet<PaymentHash>, home: &Home) -> Option<Changes> {
-        let (state, mut expected) = (home.channel.state(), Changes::default());
+        let (state, mut expected) = (home.channel.newest_state(), Changes::default());
         if !state.claims.is_empty() && home.claims == Claims::Refused {
             // Nothing rides on a cancellation.
             expected.claim_end = Some(ClaimEnd::Cancelled);

@@ -38,11 +38,7 @@ impl Wallet {
         if matches!(message, ToPhone::Step(_) | ToPhone::Draft(_) | ToPhone::Invitation) {
             self.parts.funding().follow_switch();
         }
-        let (now_ms, is_inert, bustle) = (
-            self.parts.context.now_ms(),
-            self.parts.ownership.is_inert(),
-            self.parts.link_history.bustle,
-        );
+        let (now_ms, is_inert) = (self.parts.context.now_ms(), self.parts.ownership.is_inert());
         let Some(connection) = self.parts.link.connection_mut().filter(|_| !is_inert) else {
             return Ok(());
         };
@@ -50,14 +46,6 @@ impl Wallet {
             connection.on_pong(now_ms);
         }
         let ends_greeting = matches!(message, ToPhone::Welcome(_));
-        let new_bustle = match message {
-            ToPhone::Welcome { .. } => bustle.after_welcome(),
-            ToPhone::Letter(_) => bustle.after_letters(connection.count_letter()),
-            _ => bustle,
-        };
-        if new_bustle != bustle {
-            self.parts.link_history.note_bustle(new_bustle);
-        }
         self.on_message(message).map_err(|violation| violation.to_string())?;
         if ends_greeting {
             self.parts.opening().weigh_invitation();
@@ -152,6 +140,9 @@ impl Wallet {
             ToPhone::Closing => self.parts.closing().begin_closing(false),
             ToPhone::Step(step) => return self.parts.updating().on_relays_step(*step),
             ToPhone::Draft(step) => return self.parts.updating().on_draft(*step),
+            ToPhone::HashAhead(state, hash) => {
+                self.parts.link.talk().presigning.on_hash_ahead(state, hash)
+            }
             ToPhone::Saved(state) => self.parts.offering().on_saved(state),
             ToPhone::Rejected(hash, reason) => self.parts.offering().on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.parts.link.talk().lookups.keep(*record),

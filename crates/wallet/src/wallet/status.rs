@@ -56,11 +56,7 @@ impl Wallet {
         let round_trip = Duration::from_millis(self.parts.link_history.round_trip_ms());
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.is_narrow() && self.parts.towers.has_tower_links());
-        Outlook {
-            round_trip,
-            long_answer: self.parts.link_history.bustle.expects_many(),
-            is_shared,
-        }
+        Outlook { round_trip, is_shared, ..Outlook::default() }
     }
 
     /// It never changes.

@@ -47,7 +47,6 @@ pub(crate) struct Connection {
     /// When each unanswered ping was sent, oldest first.
     pinged_ms: VecDeque<u64>,
     dead_at_ms: Option<u64>,
-    letters: usize,
 }
 
 impl Connection {
@@ -69,7 +68,6 @@ impl Connection {
             ping_at_ms: 0,
             pinged_ms: VecDeque::new(),
             dead_at_ms: None,
-            letters: 0,
         }
     }
 
@@ -157,12 +155,6 @@ impl Connection {
     fn on_busy(&mut self, until_ms: u64) {
         (self.busy_until_ms, self.dead_at_ms) = (until_ms, None);
         self.ping_at_ms = self.ping_at_ms.max(until_ms);
-    }
-
-    /// Gives how many there have been.
-    pub fn count_letter(&mut self) -> usize {
-        self.letters += 1;
-        self.letters
     }
 
     pub fn ping_now(&mut self) {

@@ -1,6 +1,5 @@
 //! What earlier sessions have shown of the link.
 
-use crate::parts::link::bustle::Bustle;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::stored::Stored;
 
@@ -8,16 +7,13 @@ pub(crate) type LinkHistory = Stored<LinkHistoryRecord>;
 
 pub(crate) struct LinkHistoryRecord {
     pub round_trip: RoundTrip,
-    pub bustle: Bustle,
+    /// Where 0.6.2 stored whether to pad its hellos.
+    pub unused: u8,
 }
 
 impl LinkHistory {
     pub fn round_trip_ms(&self) -> u64 {
         self.round_trip.ms()
-    }
-
-    pub fn note_bustle(&mut self, new_bustle: Bustle) {
-        self.edit().bustle = new_bustle;
     }
 
     pub fn note_round_trip(&mut self, new: RoundTrip) {

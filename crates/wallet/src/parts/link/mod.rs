@@ -2,7 +2,6 @@
 
 pub(crate) mod announcement;
 pub(crate) mod attempts;
-pub(crate) mod bustle;
 pub(crate) mod connection;
 pub(crate) mod drafts;
 pub(crate) mod history;

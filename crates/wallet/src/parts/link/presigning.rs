@@ -1,11 +1,13 @@
 //! Whether the relay's next update is to be guessed in this turn.
 
+use tallyfern_wire::{RevocationHash, StateNumber};
+
 /// Why the phone's last guess no longer holds, weakest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cue {
     #[default]
     None,
-    /// An offer, or the end of an update.
+    /// An offer, or the phone's last part of an update.
     Change,
     /// After which the relay resolves holds even if nothing else is to be done.
     Greeting,
@@ -15,6 +17,7 @@ pub(crate) enum Cue {
 #[derive(Default)]
 pub(crate) struct Presigning {
     cue: Cue,
+    relays_hash: Option<(StateNumber, RevocationHash)>,
 }
 
 impl Presigning {
@@ -25,6 +28,14 @@ impl Presigning {
     /// Of several cues in one turn, the strongest counts.
     pub fn give(&mut self, cue: Cue) {
         self.cue = self.cue.max(cue);
+    }
+
+    pub fn on_hash_ahead(&mut self, state: StateNumber, hash: RevocationHash) {
+        self.relays_hash = Some((state, hash));
+    }
+
+    pub fn relays_hash(&self, state: StateNumber) -> Option<RevocationHash> {
+        self.relays_hash.filter(|it| it.0 == state).map(|it| it.1)
     }
 
     pub fn clear(&mut self) {

@@ -110,6 +110,10 @@ impl Session {
 
     pub fn say(&mut self, message: &ToRelay) {
         self.frames.push(message);
+        // On a narrow link, offers and pages behind it would keep it from the towers for seconds.
+        if matches!(message, ToRelay::Upload(_)) {
+            self.frames.end_frame();
+        }
     }
 
     /// For a message of an optional feature.
