@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
 use crate::script::json::{self, Fields, Lines};
 use crate::script::{Disk, LineError, Millis, PaymentId, Phone, RunHeight, Target};
@@ -104,6 +104,90 @@ pub enum Event {
     Fault(Fault),
     Balance(Balance),
     Drain,
+    #[serde(untagged)]
+    Sale(SaleLine),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "ev", rename_all = "snake_case")]
+pub enum SaleLine {
+    /// The trader has accepted its notes.
+    Sold {
+        id: PaymentId,
+        amount: Amount,
+        cutoff: RunHeight,
+        confirmed: bool,
+    },
+    /// Either wallet has refused.
+    Unsold {
+        id: PaymentId,
+        reason: String,
+    },
+    NotePaid {
+        note: PaymentHash,
+        phone: Phone,
+        amount: Amount,
+        fee: Amount,
+    },
+    /// A bound note names its sale only if the trader has accepted it.
+    NoteReceived {
+        note: PaymentHash,
+        phone: Phone,
+        amount: Amount,
+        id: Option<PaymentId>,
+    },
+    NoteMissed {
+        id: PaymentId,
+        amount: Amount,
+    },
+    SpentTwice {
+        id: PaymentId,
+        amount: Amount,
+    },
+}
+
+impl SaleLine {
+    pub fn id(&self) -> Option<PaymentId> {
+        match *self {
+            Self::Sold { id, .. }
+            | Self::Unsold { id, .. }
+            | Self::NoteMissed { id, .. }
+            | Self::SpentTwice { id, .. } => Some(id),
+            Self::NoteReceived { id, .. } => id,
+            Self::NotePaid { .. } => None,
+        }
+    }
+
+    fn parse(name: &str, keys: &mut Fields) -> Result<Option<Self>, String> {
+        Ok(Some(match name {
+            "sold" => Self::Sold {
+                id: keys.required("id")?,
+                amount: keys.required("amount")?,
+                cutoff: height(keys, "cutoff")?,
+                confirmed: keys.required("confirmed")?,
+            },
+            "unsold" => Self::Unsold { id: keys.required("id")?, reason: keys.required("reason")? },
+            "note_paid" => Self::NotePaid {
+                note: keys.required("note")?,
+                phone: keys.required("phone")?,
+                amount: keys.required("amount")?,
+                fee: keys.required("fee")?,
+            },
+            "note_received" => Self::NoteReceived {
+                note: keys.required("note")?,
+                phone: keys.required("phone")?,
+                amount: keys.required("amount")?,
+                id: keys.optional("id")?,
+            },
+            "note_missed" => {
+                Self::NoteMissed { id: keys.required("id")?, amount: keys.required("amount")? }
+            }
+            "spent_twice" => {
+                Self::SpentTwice { id: keys.required("id")?, amount: keys.required("amount")? }
+            }
+            _ => return Ok(None),
+        }))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -280,7 +364,7 @@ impl Event {
                 coins: keys.optional("coins")?,
             }),
             "drain" => Self::Drain,
-            _ => return Ok(None),
+            other => return Ok(SaleLine::parse(other, keys)?.map(Self::Sale)),
         }))
     }
 }

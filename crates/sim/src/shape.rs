@@ -142,6 +142,11 @@ impl Shape {
             .derive("party", &[&self.seed.to_le_bytes(), format!("{party:?}").as_bytes()])
     }
 
+    /// Whether a random run with this seed has notes.
+    pub(crate) fn has_market(&self) -> bool {
+        (500_000_000_000..600_000_000_000).contains(&self.seed)
+    }
+
     pub fn relay_of(&self, phone: usize) -> u16 {
         (phone % usize::from(self.relays - self.added_relays)) as u16
     }

@@ -24,6 +24,15 @@ fn odd_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_notes_keep_every_promise_under_faults_and_cheats() {
+    const FIRST: u64 = 500_000_000_000;
+    pass(FIRST..FIRST + 12);
+    for role in [Role::Relay, Role::Phone, Role::Peer] {
+        assert_eq!(rogue::run(role, FIRST, false).findings, [], "{role:?}");
+    }
+}
+
+#[test]
 fn seeds_with_long_margins_keep_every_promise() {
     for seed in 0..20 {
         assert_eq!(random::run_with(Margins::LONG, seed, false).findings, [], "seed {seed}");

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_wallet::phone::{FolderKeystore, Key, Phone};
-use tallyfern_wallet::{Event, Order, Outgoing, OutgoingStage, Wallet};
+use tallyfern_wallet::{Event, Order, Outgoing, OutgoingStage, PurseWish, Span, Wallet};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, RelayId, StateNumber, TowerId};
 
@@ -73,6 +73,38 @@ impl Person {
         let (amount, fee) = (money(sent.face.amount), money(sent.fee));
         self.tell(format_args!("taps Pay with no coverage: {amount} for {}, fee {fee}", sent.memo));
         Ok(sent.id)
+    }
+
+    pub async fn fill_purse(&mut self, amount: Amount) -> anyhow::Result<()> {
+        self.phone.keep_purse(PurseWish::of(amount))?;
+        self.visit_until(|wallet| wallet.purses().iter().any(|it| !it.notes.is_empty())).await?;
+        let notes: usize = self.phone.wallet().purses().iter().map(|it| it.notes.len()).sum();
+        self.tell(format_args!(
+            "has {} more in a purse: {notes} notes with no payee yet",
+            money(amount)
+        ));
+        Ok(())
+    }
+
+    /// With no coverage. Gives the code.
+    pub fn pay_from_purse(&mut self, order: Order) -> anyhow::Result<String> {
+        let (amount, memo) = (money(order.amount), order.memo.clone());
+        let paid = self.phone.pay_from_purse(order)?;
+        let notes = paid.ids.len();
+        self.tell(format_args!(
+            "shows a QR code with no coverage: {amount} for {memo}, in {notes} notes"
+        ));
+        Ok(paid.code.to_string())
+    }
+
+    /// With no coverage.
+    pub fn accept(&mut self, code: &str) -> anyhow::Result<Amount> {
+        let amount = self.phone.accept(code, Some(Span::from_seconds(3600)))?.face.amount;
+        self.tell(format_args!(
+            "scans it with no coverage: {} is FUNDED, not confirmed",
+            money(amount)
+        ));
+        Ok(amount)
     }
 
     pub async fn visit(&mut self) -> anyhow::Result<()> {

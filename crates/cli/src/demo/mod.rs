@@ -1,4 +1,4 @@
-//! `demo`: a payment, a refund, a breach and a move on a real cluster, told as they happen.
+//! `demo`: a payment, a refund, a breach, a move and a sale with no coverage on a real cluster, told as they happen.
 
 mod breach;
 mod cast;
@@ -25,6 +25,7 @@ use crate::{local, process};
 
 const BLOCK_MS: u64 = 500;
 const BALANCE: Amount = 100_000;
+const PURSE: Amount = 5_000;
 const ROOM: Amount = 100_000;
 /// From the second payment's locking to its cutoff.
 const BLOCKS_TO_COLLECT: u32 = 15;
@@ -97,6 +98,7 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     let missed =
         order(2, 4_000, "bus fare", Life::Blocks(margins.cutoff_blocks() + BLOCKS_TO_COLLECT))?;
     let after_the_move = order(3, 9_000, "a hen", Life::Usual)?;
+    let at_the_stall = order(4, 2_550, "a tray of eggs", Life::Usual)?;
 
     say("\n1. Alice pays Bob. Their phones are never online together.")?;
     let id = alice.pay(collected)?;
@@ -129,5 +131,12 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     let id = alice.pay(after_the_move)?;
     alice.visit().await?;
     bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;
-    alice.visit_for_delivery(id).await
+    alice.visit_for_delivery(id).await?;
+
+    say("\n5. A sale with both phones offline. Alice never comes back.")?;
+    alice.fill_purse(PURSE).await?;
+    let code = alice.pay_from_purse(at_the_stall)?;
+    bob.phone.set_note_cap(PURSE)?;
+    let due = bob.phone.wallet().balance().spendable + bob.accept(&code)?;
+    bob.visit_until(|wallet| wallet.balance().spendable >= due).await
 }

@@ -16,7 +16,8 @@ fn the_demo_delivers_refunds_punishes_and_moves() {
     let mut rest = story.as_str();
     let payments = ["SAVED", "RECEIVED 25,000", "DELIVERED", "REFUNDED"];
     let breach = ["PUNISHED", "MOVES", "his 125,000", "RECEIVED 9,000", "DELIVERED"];
-    for step in payments.into_iter().chain(breach) {
+    for step in payments.into_iter().chain(breach).chain(["2,550 is FUNDED", "for a tray of eggs"])
+    {
         rest =
             rest.split_once(step).unwrap_or_else(|| panic!("no {step} in its place:\n{story}")).1;
     }

@@ -40,6 +40,32 @@ fn outcomes(report: &Value) -> [u64; 3] {
 }
 
 #[test]
+fn notes_are_sold_with_no_coverage_and_one_sale_is_spent_twice() {
+    // A script cannot wait for a purse to fill, so one that was too early is played slower.
+    let sold_at = |t: u32| {
+        let lab = Shell::with_script(&format!(
+            r#"{{"world": {{"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500}}}}
+            {{"t": 0, "op": "purse", "phone": 0, "amount": 900, "blocks": 400}}
+            {{"t": 0, "op": "purse", "phone": 3, "amount": 900, "blocks": 400, "to": 2}}
+            {{"t": 0, "op": "wake", "phone": 0}}
+            {{"t": 0, "op": "wake", "phone": 3}}
+            {{"t": {t}, "op": "sleep", "phone": 0}}
+            {{"t": {t}, "op": "sleep", "phone": 3}}
+            {{"t": {t}, "op": "sale", "id": 1, "from": 0, "to": 1, "amount": 255, "forget": true}}
+            {{"t": {t}, "op": "sale", "id": 2, "from": 0, "to": 2, "amount": 255}}
+            {{"t": {t}, "op": "sale", "id": 3, "from": 3, "to": 2, "amount": 77}}
+            {{"t": {t}, "op": "sale", "id": 4, "from": 3, "to": 1, "amount": 77}}
+            {{"t": {t}, "op": "end"}}"#
+        ));
+        lab.run();
+        (lab.lines("sold").len() == 3).then_some(lab)
+    };
+    let lab = [2000, 8000, 32_000].into_iter().find_map(sold_at).expect("the purses are filled");
+    let sum = |ev| lab.lines(ev).iter().map(|line| line["amount"].as_u64().unwrap()).sum::<u64>();
+    assert_eq!(["note_paid", "note_received", "spent_twice"].map(sum), [332, 332, 255]);
+}
+
+#[test]
 fn every_payment_gets_its_outcome_and_held_ones_wait_for_the_start() {
     let lab = Shell::with_script(
         r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500, "rtt_ms": 20}}

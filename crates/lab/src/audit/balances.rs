@@ -14,6 +14,7 @@ pub fn check(record: &Record, found: &mut Violations) {
             *spent.entry(payment.from).or_default() += i128::from(payment.amount) + i128::from(fee);
         }
     }
+    record.sales.costs().for_each(|(phone, cost)| *spent.entry(phone).or_default() += cost);
     // For each phone whose channel was closed: whether with a revoked state.
     let mut breached: HashMap<Phone, bool> = HashMap::new();
     for ((close, _), published) in &record.published {

@@ -6,6 +6,7 @@ mod closes;
 mod faults;
 mod payments;
 mod record;
+mod sales;
 mod spells;
 mod time;
 mod usage;
@@ -76,6 +77,7 @@ impl Audit {
         let (mut counts, mut found) = Default::default();
         let record = Record::read(script, history, &mut found)?;
         payments::check(&record, &mut counts, &mut found);
+        sales::check(&record, &mut found);
         closes::check(&record, &mut counts, &mut found);
         balances::check(&record, &mut found);
         Ok(Self { counts, found, chain_checked: false, chain_use: ChainUse::default(), record })

@@ -7,7 +7,7 @@ use crate::history::Publisher;
 use crate::script::{Millis, Phone};
 
 /// A payee with this much coverage before the cutoff is paid in it.
-const PROMISE_MS: Millis = 30_000;
+pub const PROMISE_MS: Millis = 30_000;
 /// A phone and its relay may go on this long after a theft, until its block has reached them.
 const CLOSING_MS: Millis = 10_000;
 

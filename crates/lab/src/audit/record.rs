@@ -9,6 +9,7 @@ use bitcoin::Txid;
 use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
 
 use super::faults::Faults;
+use super::sales::Sales;
 use super::spells::{self, Gap, Spells};
 use super::time::{Clock, Coverage, Edge, Moment};
 use super::{Kind, Violations};
@@ -132,6 +133,7 @@ pub struct Record {
     pub drain_t: Millis,
     /// In order of id.
     pub payments: Vec<Payment>,
+    pub sales: Sales,
     /// The phones that the script or the history names.
     pub phones: HashMap<Phone, PhoneRecord>,
     pub breaches_t: HashMap<RelayId, Vec<Millis>>,
@@ -171,6 +173,7 @@ impl Record {
             base_height: None,
             drain_t: 0,
             payments: Vec::new(),
+            sales: Sales::default(),
             phones: HashMap::new(),
             breaches_t: HashMap::new(),
             acks: HashMap::new(),
@@ -265,6 +268,7 @@ impl Record {
                     outcome: None,
                 });
             }
+            Sale(sale) => _ = self.sales.scripted.insert(sale.id, sale),
             Wake { phone, .. } => {
                 let changed = event.link(&self.world).filter(|&it| it != self.link_at(phone, t));
                 self.phone(phone).links_from_t.extend(changed.map(|link| (t, link)));
@@ -342,6 +346,12 @@ impl Record {
                 if self.phone(phone).balance.replace(Box::new(balance)).is_some() {
                     found.add(Kind::BadHistory, format_args!("phone {phone}"), "two balances");
                 }
+            }
+            Event::Sale(line) => {
+                if let history::SaleLine::NoteReceived { phone, amount, .. } = line {
+                    self.phone(phone).received += i128::from(amount);
+                }
+                self.sales.seen.push((at.t, line));
             }
             Event::Drain => unsorted.drain_t = Some(at.t),
             Event::Revealed { .. } | Event::Cause { .. } => {}

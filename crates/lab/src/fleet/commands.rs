@@ -7,7 +7,6 @@ use tallyfern_wallet::{Expiry, Input, Opening, Order};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{RelayId, codec};
 
@@ -29,6 +28,8 @@ impl Shard {
                 handset.held.push(pay);
             }
             Command::Name(phone) => self.handset(phone).named = true,
+            Command::Tender(sale, reply) => drop(reply.send(self.tender(sale))),
+            Command::Scan(sale, code) => self.scan(sale, &code),
             Command::Open(phone, coin) => self.open(phone, coin),
             Command::UseDirectory(directory) => self.common.directory = directory,
             Command::Prepare(needs, reply) => {
@@ -71,6 +72,7 @@ impl Shard {
                 self.tap(pay);
                 self.turn(phone, false);
             }
+            Event::Purse(purse) => self.keep_purse(purse),
             Event::Replay { .. } => drop(self.replay(phone)),
             Event::Close { .. } => self.close(phone),
             _ => {}
@@ -88,7 +90,7 @@ impl Shard {
         self.turn(phone, false);
     }
 
-    fn restart(&mut self, phone: Phone, disk: Disk) {
+    pub fn restart(&mut self, phone: Phone, disk: Disk) {
         let coverage = self.air.uncover(phone, false);
         self.handset(phone).wallet = None;
         if disk == Disk::Empty {
@@ -107,10 +109,10 @@ impl Shard {
 
     /// Follow it with a turn.
     pub fn tap(&mut self, Pay { id, from, to, amount, expiry, expires_at }: Pay) {
-        let Common { world, shape, directory, recorder, .. } = &self.common;
+        let Common { recorder, .. } = &self.common;
         let order = Order {
             id: id.cast_unsigned(),
-            invoice: Invoice::new(directory, world.relay_of(to), &shape.phone_seed(to)),
+            invoice: self.common.invoice(to),
             amount,
             memo: id.to_string(),
             expiry: match expires_at {
@@ -235,6 +237,9 @@ impl Shard {
                 .is_some_and(|it| it.close_report().is_some() && !it.is_closed());
             survey.payments += (handset.undecided.len() + handset.held.len()) as u64;
             survey.unsaved += handset.unsaved() as u64;
+            survey
+                .deadlines
+                .extend(handset.notes_expiries().map(|expiry| Deadline { expiry, payer_closed }));
             for Undecided { to, expiry, .. } in handset.undecided.values() {
                 survey.deadlines.extend(expiry.map(|expiry| Deadline { expiry, payer_closed }));
                 survey.payees.extend(

@@ -5,11 +5,16 @@ use std::convert::Infallible;
 use std::mem::{Discriminant, discriminant};
 
 use tallyfern_wallet::phone::Status;
-use tallyfern_wallet::{Direction, Event, Mark, OutgoingStage, Payment, Setup, Turn, Wallet};
+use tallyfern_wallet::{
+    AcceptError, Accepted, Direction, Event, Mark, OutgoingStage, Payment, Setup, Span, Turn,
+    Wallet,
+};
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::Recorder;
+use super::market::{EndedNotes, loss_in};
 use super::purse::Purse;
 use super::replays::Replays;
 use crate::history::{self, Balance, Line};
@@ -36,6 +41,9 @@ pub(super) struct Handset {
     received: HashSet<PaymentHash>,
     pub undecided: BTreeMap<PaymentId, Undecided>,
     purse: Purse,
+    ended_notes: EndedNotes,
+    /// Of the notes that it has locked, by their numbers.
+    notes_expiries: BTreeMap<u64, Height>,
     pub opened: bool,
     pub named: bool,
     /// A commitment of its channel has confirmed, and the wallet has not seen the close through.
@@ -101,7 +109,8 @@ impl Handset {
             && self.payments.len() == self.undecided.len()
             && self.unsaved() == 0;
         let is_idle = |wallet: &mut Box<Wallet>| {
-            wallet.is_settled() || only_waits && wallet.close_report().is_none()
+            (wallet.is_settled() || only_waits && wallet.close_report().is_none())
+                && wallet.accepted().is_empty()
         };
         if self.wallet.take_if(is_idle).is_some() && self.undecided.is_empty() {
             // An emptied map keeps its root.
@@ -118,12 +127,43 @@ impl Handset {
     }
 
     /// Takes the running wallet's turn, and stores it.
-    pub fn turn(&mut self, now_ms: u64) -> Turn {
+    pub fn turn(&mut self, now_ms: u64, phone: Phone, recorder: &Recorder) -> Turn {
         let wallet = self.wallet.as_mut().expect("the caller has started it");
         let Ok(mut turn) =
             wallet.poll(now_ms, |hash| Ok::<_, Infallible>(self.received.contains(hash)));
+        for (line, gain) in
+            turn.payments.iter().filter_map(|it| self.ended_notes.line_of(phone, it))
+        {
+            self.purse.gained += gain;
+            recorder.record(history::Event::Sale(line));
+        }
+        let is_note =
+            |it: &&Payment| matches!(&it.direction, Direction::Outgoing(it) if it.is_note());
+        for note in turn.payments.iter().filter(is_note) {
+            turn.events.retain(|event| event.order_id() != note.order_id());
+        }
+        let losses = turn.events.iter().filter_map(loss_in);
+        losses.for_each(|line| recorder.record(history::Event::Sale(line)));
         self.store(&mut turn);
         turn
+    }
+
+    /// With any time left. The wallet must be running.
+    pub fn accept(&mut self, now_ms: u64, code: &SealedTender) -> Result<Accepted, AcceptError> {
+        let (wallet, least) =
+            (self.wallet.as_mut().expect("the caller has started it"), Span::from_seconds(1));
+        wallet.accept_notes(
+            now_ms,
+            code,
+            Some(least),
+            |hash| Ok(self.received.contains(hash)),
+            |_| Ok(Vec::new()),
+        )
+    }
+
+    pub fn notes_expiries(&self) -> impl Iterator<Item = Height> {
+        let accepted = self.wallet.iter().flat_map(|it| it.accepted()).map(|it| it.face.expiry);
+        self.notes_expiries.values().copied().chain(accepted)
     }
 
     fn store(&mut self, turn: &mut Turn) {
@@ -137,6 +177,13 @@ impl Handset {
                 if sent.stage == OutgoingStage::Elsewhere && undecided.saved {
                     turn.events.push(Event::Elsewhere { id: Some(sent.id), hash: sent.face.hash });
                 }
+            }
+            if let Direction::Outgoing(sent) = &payment.direction
+                && sent.is_note()
+            {
+                self.notes_expiries.remove(&payment.number);
+                self.notes_expiries
+                    .extend(payment.is_open().then_some((payment.number, sent.face.expiry)));
             }
             if payment.is_open() {
                 self.payments.insert(payment.number, payment.encode().into());
@@ -302,7 +349,10 @@ impl Handset {
         self.published
             || !self.held.is_empty()
             || !self.undecided.is_empty()
-            || self.wallet.as_ref().is_some_and(|wallet| !wallet.is_settled())
+            || self
+                .wallet
+                .as_ref()
+                .is_some_and(|wallet| !wallet.is_settled() || !wallet.accepted().is_empty())
     }
 
     /// What keeps it unfinished, for a person who looks into a stuck run.

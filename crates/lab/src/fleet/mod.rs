@@ -11,6 +11,7 @@ mod crew;
 mod gateway;
 mod handset;
 mod link;
+mod market;
 mod member;
 pub mod packets;
 mod purse;
@@ -33,6 +34,7 @@ use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::{Height, RelayId, StateNumber};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -48,7 +50,7 @@ use self::shard::{Common, Shard};
 pub use self::survey::{Deadline, Pulse, Survey, Tally};
 use crate::cluster::Shape;
 use crate::history::{Line, Publisher};
-use crate::script::{Event, Links, Pay, Phone, World};
+use crate::script::{Event, Links, Pay, Phone, Sale, World};
 use crate::thief::Loot;
 
 const MAX_QUEUED_ORDERS: usize = 16 * 1024;
@@ -78,6 +80,8 @@ enum Command {
     /// A payment that is held at the start. Its payer taps it at its next visit.
     Hold(Pay),
     Name(Phone),
+    Tender(Sale, oneshot::Sender<Option<SealedTender>>),
+    Scan(Sale, SealedTender),
     Open(Phone, Coin),
     UseDirectory(Arc<Directory>),
     Prepare(Arc<Needs>, oneshot::Sender<Vec<(OutPoint, Phone)>>),
@@ -165,11 +169,28 @@ impl Fleet {
 
     /// Plays a phone's event at `due`. Calls must come in order of time.
     pub async fn play(&self, due: Instant, event: Event) -> anyhow::Result<()> {
+        if let Event::Sale(sale) = event {
+            return self.sell(due, sale).await;
+        }
         if let Event::Pay(pay) = &event {
             self.tell(pay.to, due, Command::Name(pay.to)).await?;
         }
         let phone = event.phone().context("the event is not a phone's")?;
         self.tell(phone, due, Command::Script(event)).await
+    }
+
+    async fn sell(
+        &self,
+        due: Instant,
+        sale @ Sale { id, from, to, .. }: Sale,
+    ) -> anyhow::Result<()> {
+        let are_here = [from, to].iter().all(|&phone| self.share.place_of(phone).is_some());
+        anyhow::ensure!(are_here, "sale {id} needs both its phones in one process of the fleet");
+        let (reply, code) = oneshot::channel();
+        self.tell(to, due, Command::Name(to)).await?;
+        self.tell(from, due, Command::Tender(sale, reply)).await?;
+        let Some(code) = code.await.context(STOPPED)? else { return Ok(()) };
+        self.tell(to, due, Command::Scan(sale, code)).await
     }
 
     pub async fn hold(&self, pay: Pay) -> anyhow::Result<()> {

@@ -111,6 +111,7 @@ impl Shard {
             for pay in std::mem::take(&mut self.handset(phone).held) {
                 self.tap(pay);
             }
+            self.end_purses(phone);
             self.wake(phone, Coverage::default());
         }
     }

@@ -238,9 +238,9 @@ impl Shard {
     pub fn turn(&mut self, phone: Phone, cut: bool) {
         let now_ms = self.now_ms();
         self.wallet(phone);
-        let turn = self.handset(phone).turn(now_ms);
-        turn.events.into_iter().for_each(|event| self.note(phone, event));
         let row = self.common.share.row_of(phone) as usize;
+        let turn = self.handsets[row].turn(now_ms, phone, &self.common.recorder);
+        turn.events.into_iter().for_each(|event| self.note(phone, event));
         self.handsets[row].reject_lost_outbox(&self.common.recorder);
         if !self.air.covers(phone) {
             return self.handset(phone).rest();

@@ -46,6 +46,8 @@ pub enum Event {
         disk: Disk,
     },
     Pay(Pay),
+    Purse(Purse),
+    Sale(Sale),
     Replay {
         phone: Phone,
     },
@@ -111,6 +113,26 @@ pub struct Pay {
     pub expires_at: Option<RunHeight>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Purse {
+    pub phone: Phone,
+    pub amount: Amount,
+    pub blocks: Option<u32>,
+    /// The payee that its notes are bound to.
+    pub to: Option<Phone>,
+}
+
+/// The buyer shows notes, and the trader scans them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Sale {
+    pub id: PaymentId,
+    pub from: Phone,
+    pub to: Phone,
+    pub amount: Amount,
+    /// The buyer's wallet does not store that they are spent.
+    pub forget: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Disk {
@@ -155,6 +177,8 @@ impl Event {
             | Self::Restart { phone, .. }
             | Self::Pay(Pay { from: phone, .. })
             | Self::Replay { phone }
+            | Self::Purse(Purse { phone, .. })
+            | Self::Sale(Sale { from: phone, .. })
             | Self::Cheat { phone }
             | Self::Close { phone } => Some(phone),
             _ => None,
@@ -163,7 +187,10 @@ impl Event {
 
     /// Every phone that the event names.
     pub fn phones(&self) -> impl Iterator<Item = Phone> + use<> {
-        let payee = if let Self::Pay(pay) = self { Some(pay.to) } else { None };
+        let payee = match *self {
+            Self::Pay(Pay { to, .. }) | Self::Sale(Sale { to, .. }) => Some(to),
+            _ => None,
+        };
         self.phone().into_iter().chain(payee)
     }
 
@@ -191,6 +218,19 @@ impl Event {
                 amount: keys.required("amount")?,
                 expiry: keys.optional("expiry")?,
                 expires_at: keys.optional::<i32>("expires_at")?.map(RunHeight::from),
+            }),
+            "purse" => Self::Purse(Purse {
+                phone: keys.required("phone")?,
+                amount: keys.required("amount")?,
+                blocks: keys.optional("blocks")?,
+                to: keys.optional("to")?,
+            }),
+            "sale" => Self::Sale(Sale {
+                id: keys.required("id")?,
+                from: keys.required("from")?,
+                to: keys.required("to")?,
+                amount: keys.required("amount")?,
+                forget: keys.optional("forget")?.unwrap_or_default(),
             }),
             "replay" => Self::Replay { phone: keys.required("phone")? },
             "delay" => Self::Delay {
@@ -245,6 +285,7 @@ impl Event {
             Self::Pay(Pay { expiry: Some(_), expires_at: Some(_), .. }) => {
                 Err("give `expiry` or `expires_at`, not both".into())
             }
+            Self::Purse(Purse { to: Some(to), .. }) => world.check_phone(to),
             Self::Delay { from, to, ms } => {
                 within("ms", ms, 0..=MAX_DELAY_MS)?;
                 world.check_target(from).and(world.check_target(to))

@@ -7,7 +7,7 @@ mod node;
 mod reader;
 mod world;
 
-pub use event::{Disk, Event, Line, Pay};
+pub use event::{Disk, Event, Line, Pay, Purse, Sale};
 pub use json::{LineError, MAX_LINE_BYTES};
 pub use link::{Link, Links, Weather};
 pub use node::Target;

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use super::json::{self, LineError, Lines};
-use super::{Disk, Event, Line, Millis, Target, World};
+use super::{Disk, Event, Line, Millis, Pay, Sale, Target, World};
 
 const MAX_WARNINGS: usize = 20;
 
@@ -62,8 +62,8 @@ impl<R: BufRead> Reader<R> {
             events += 1;
             held_at_start += u64::from(t < 0);
             match event {
-                Event::Pay(pay) if !ids.insert(pay.id) => {
-                    return Err(self.error(format!("payment id {} is used twice", pay.id)));
+                Event::Pay(Pay { id, .. }) | Event::Sale(Sale { id, .. }) if !ids.insert(id) => {
+                    return Err(self.error(format!("payment id {id} is used twice")));
                 }
                 Event::Snapshot { node } => snapshots.extend(node.nodes(&self.world)),
                 Event::Start { node, disk: Disk::Old } => {

@@ -7,3 +7,4 @@ mod generated;
 mod payments;
 mod report;
 mod run;
+mod sales;

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wallet::{Direction, Event, Outgoing, Payment};
+use tallyfern_wallet::{Direction, Event, IncomingStage, Outgoing, OutgoingStage, Payment};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::Findings;
-use super::payments::Trails;
+use super::payments::{Trail, Trails};
 use crate::history::TenderedNote;
 use crate::{Party, World};
 
@@ -33,6 +33,16 @@ impl World {
             }
         };
         history.notes.iter().filter_map(winner).collect()
+    }
+
+    /// A restored wallet may show that under the note's own id.
+    pub(crate) fn shows_note_delivered(&self, phone: usize, hash: PaymentHash) -> bool {
+        self.stored_by(phone).any(|payment| match &payment.direction {
+            Direction::Outgoing(sent) if sent.is_note() && sent.face.hash == hash => {
+                matches!(sent.stage, OutgoingStage::Delivered { .. })
+            }
+            _ => false,
+        })
     }
 
     /// The notes that the phone has locked, and that stand for no order.
@@ -89,8 +99,11 @@ impl World {
                     matches!(it, Event::Received { hash: its, .. } | Event::Missed { hash: its, .. } if its == hash)
                 });
                 let trail = trails.get(&id);
+                // A phone that crashes as it stores a payment shows no event for it.
+                let is_stored =
+                    |it: &Trail| it.count(IncomingStage::Received) > 0 || self.may_lack_end(it);
                 check(
-                    has_end || is_lost || trail.is_none_or(|it| self.may_lack_end(it)),
+                    has_end || is_lost || trail.is_none_or(is_stored),
                     "was never heard of again",
                 );
                 check(

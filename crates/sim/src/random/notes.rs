@@ -1,19 +1,14 @@
 //! Buyers that keep purses and pay from them, some with a modified app.
 
-use std::ops::Range;
-
 use tallyfern_wallet::AcceptError;
 use tallyfern_wire::purse::{SealedTender, TenderError};
 
 use super::Run;
 use crate::Party;
 
-/// Only these seeds have notes.
-const MARKET_SEEDS: Range<u64> = 500_000_000_000..600_000_000_000;
-
 impl Run {
     pub(super) fn open_market(&mut self) {
-        if !MARKET_SEEDS.contains(&self.mix.shape.seed) {
+        if !self.mix.shape.has_market() {
             return;
         }
         (0..self.mix.shape.phones).for_each(|phone| self.keep_purse(phone));
@@ -56,6 +51,9 @@ impl Run {
         let to = if self.chance(0.9) { payee } else { self.any_phone() };
         let answer = self.world.accept_notes(to, code);
         let is_sound = match &answer {
+            Err(AcceptError::Notes(TenderError::UnknownRelay(relay))) => {
+                self.world.wallet(to).directory().relay(*relay).is_none()
+            }
             Err(AcceptError::Notes(cause)) => *cause == TenderError::NotMine && to != payee,
             _ => to == payee,
         };

@@ -90,6 +90,9 @@ impl Users {
         }
         for phone in world.honest_phones() {
             self.use_radio(world, phone);
+            if !is_busy {
+                world.end_purses(phone);
+            }
             if is_busy && self.is_time(self.payments_s) {
                 self.pay(world, phone);
             }
@@ -152,10 +155,26 @@ impl Users {
         }
     }
 
+    /// A buyer that lacks the notes gets them for the next time.
+    fn buy(&mut self, world: &mut World, (from, to): (usize, usize), amount: Amount) {
+        let Ok(code) = world.pay_from_purse(from, to, amount) else {
+            let (blocks, payee) =
+                (self.rng.random_range(30..=100), self.rng.random_bool(0.5).then_some(to));
+            return drop(world.keep_purse(from, 2 * amount, blocks, payee));
+        };
+        if world.honest_phones().contains(&to) {
+            world.with_wallet(to, |wallet| wallet.set_note_cap(Amount::MAX)).ok();
+            world.accept_notes(to, &code).ok();
+        }
+    }
+
     fn pay(&mut self, world: &mut World, from: usize) {
         let phones = world.env.shape.phones;
         let to = (from + self.rng.random_range(1..phones)) % phones;
         let amount = *AMOUNTS.choose(&mut self.rng).expect("there is a choice");
+        if world.env.shape.has_market() && self.rng.random_bool(0.8) {
+            return self.buy(world, (from, to), amount);
+        }
         let lifetime = match self.rng.random_range(0..3) {
             0 => LIFETIME_BLOCKS,
             _ => self.rng.random_range(life(4)..LIFETIME_BLOCKS),

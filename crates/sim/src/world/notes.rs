@@ -25,7 +25,7 @@ impl World {
         self.with_wallet(phone, |wallet| wallet.keep_purse(wish))
     }
 
-    pub(super) fn end_purses(&mut self, phone: usize) {
+    pub(crate) fn end_purses(&mut self, phone: usize) {
         for wish in self.wallet(phone).purse_wishes().to_vec() {
             // A wallet that is read-only fills none.
             self.with_wallet(phone, |it| it.keep_purse(PurseWish { amount: 0, ..wish })).ok();

@@ -1,7 +1,7 @@
 //! Sales with both phones offline.
 
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::{AcceptError, Event, PurseError};
+use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::purse::SealedTender;
@@ -230,6 +230,37 @@ fn a_trader_waits_for_the_buyers_relay_to_come_back() {
     world.start_relay(0);
     assert!(world.run_until(30_000, |world| gain(world, TRADER) == PRICE));
     world.finish();
+}
+
+/// With `--nocapture` it prints what a purse costs on such a link, and in a close.
+#[test]
+fn on_the_narrowest_link_letters_go_before_the_purse_and_a_sale_arrives_in_time() {
+    let shape = Shape { phone_rtt_ms: 3000, phone_kbit_s: Some(8), ..Shape::default() };
+    let mut world = World::new(shape);
+    world.with_wallet(TRADER, |wallet| wallet.set_note_cap(PURSE)).unwrap();
+    crate::hold(&mut world, NEIGHBOUR, BUYER, crate::LONG);
+    let wish = PurseWish { blocks: 1000, ..PurseWish::of(PURSE) };
+    world.with_wallet(BUYER, |wallet| wallet.keep_purse(wish)).unwrap();
+    let mut seconds = Vec::new();
+    let mut time = |world: &mut World, phone, limit_ms, is_done: fn(&World) -> bool| {
+        let woke_ms = world.now_ms();
+        world.wake(phone);
+        assert!(world.run_until(limit_ms, is_done));
+        seconds.push((world.now_ms() - woke_ms) / 1000);
+    };
+    time(&mut world, BUYER, 30_000, |world| gain(world, BUYER) > 0);
+    time(&mut world, BUYER, 120_000, |world| in_purse(world) == PURSE);
+    visit(&mut world, BUYER);
+    sell(&mut world, TRADER, PRICE);
+    time(&mut world, TRADER, 30_000, |world| gain(world, TRADER) == PRICE);
+    time(&mut world, BUYER, 60_000, |world| in_purse(world) == PURSE);
+    let before = world.wallet(BUYER).holdings().total();
+    world.close(BUYER).unwrap();
+    world.finish();
+    let lost = before - world.wallet(BUYER).holdings().total();
+    println!(
+        "a letter, the purse, a sale and the refill take {seconds:?} s; the close costs {lost}"
+    );
 }
 
 #[test]

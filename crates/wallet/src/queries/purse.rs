@@ -68,14 +68,24 @@ impl<'a> PurseQuery<'a> {
         amounts.into_iter().take_while(fits).collect()
     }
 
+    fn is_awaited(&self, hash: PaymentHash) -> bool {
+        self.accepted.get(&hash).is_some()
+            && self.incoming.get(&hash).is_none()
+            && self.link.session().is_none_or(|it| it.inbox.face(&hash).is_none())
+    }
+
+    /// Whether it is for notes that this wallet has accepted, and has yet to be shown.
+    pub fn is_for_takings(&self, ask: &Ask) -> bool {
+        let mut takings = self.till.takings.iter().map(|it| &it.assignment);
+        takings
+            .any(|it| *ask == Ask::Assign(it.id()) && it.hashes().any(|hash| self.is_awaited(hash)))
+    }
+
     /// Those that the relay must hear of: as their buyer once, and as their payee until the letters come.
     pub fn assignments(&self) -> impl Iterator<Item = &'a Assignment> {
-        let is_awaited = |hash: PaymentHash| {
-            self.accepted.get(&hash).is_some()
-                && self.incoming.get(&hash).is_none()
-                && self.link.session().is_none_or(|it| it.inbox.face(&hash).is_none())
+        let is_due = move |it: &&Taking| {
+            !it.is_answered || it.assignment.hashes().any(|hash| self.is_awaited(hash))
         };
-        let is_due = move |it: &&Taking| !it.is_answered || it.assignment.hashes().any(is_awaited);
         let taken = self.till.takings.iter().filter(is_due).map(|it| &it.assignment);
         let sold = self
             .purses
@@ -106,9 +116,13 @@ impl<'a> PurseQuery<'a> {
 
     /// Whether a sync has yet to lock, submit or collect notes.
     pub fn has_work(&self) -> bool {
-        let is_denied =
-            |ask| self.link.session().is_some_and(|it| it.inquiries.notes.is_denied(ask));
-        !self.asks().iter().all(is_denied)
+        let may_wait = |ask| {
+            let asks = self.link.session().map(|it| &it.inquiries.notes);
+            asks.is_some_and(|it| {
+                it.is_denied(ask) || (it.is_unanswered(ask) && !self.is_for_takings(ask))
+            })
+        };
+        !self.asks().iter().all(may_wait)
             || self.purses.wishes.iter().any(|wish| !self.missing(wish).is_empty())
     }
 

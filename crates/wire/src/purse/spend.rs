@@ -71,7 +71,7 @@ impl Assignment {
     }
 
     pub fn id(&self) -> SpendId {
-        SpendId(super::first_half(digest("spend id", &[&self.purse.0, &self.signature.0])))
+        SpendId(*self.signature.0.last_chunk().expect("a signature is longer"))
     }
 
     pub fn hashes(&self) -> impl Iterator<Item = PaymentHash> {

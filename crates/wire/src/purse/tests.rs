@@ -87,6 +87,14 @@ fn a_bound_note_is_funded_only_for_its_payee() {
 }
 
 #[test]
+fn notes_that_are_sealed_to_a_replaced_key_are_refused() {
+    let mut later = network();
+    later.relays[0].link_key = RIVAL.link_key().public();
+    let checked = tender(true, &[3], TRADER).check((&payee(TRADER), &TRADER.payment_key()), &later);
+    assert_eq!(checked, Err(TenderError::Unfunded));
+}
+
+#[test]
 fn only_two_fates_of_one_note_prove_a_double_spend() {
     let spend = |places, to| check(&tender(false, places, to), to).unwrap().assignment.spend();
     let own = spend(&[1, 2], TRADER);

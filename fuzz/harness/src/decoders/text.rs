@@ -13,6 +13,7 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, Name};
 use tallyfern_wire::payment::ticket::{PaymentTicket, TicketTerms};
 use tallyfern_wire::payment::{Note, PaymentSecret};
+use tallyfern_wire::purse::{NoteSecret, SealedTender, Tender, TenderedNote};
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::{Bill, Moment, Slip};
 use tallyfern_wire::secrets::{MAX_LINK_KEYS, ServerSecrets};
@@ -133,6 +134,20 @@ pub fn ticket(dice: &mut Dice) -> Option<()> {
     let ticket: PaymentTicket =
         reread(&if dice.one_in(2) { spoiled(code, dice) } else { code.into() })?;
     assert!(ticket.check(&Who::Phone(0).seed(), &DIRECTORY).is_err(), "a made-up ticket is taken");
+    Some(())
+}
+
+/// Likewise.
+pub fn notes(dice: &mut Dice) -> Option<()> {
+    let mut tender: Tender = codec::decode_padded(&spoiled(vec![0; 240], dice)).ok()?;
+    let note = |at| TenderedNote { place: at as u8, secret: NoteSecret([at as u8; 16]), amount: 1 };
+    tender.notes.extend((0..dice.below(4)).map(note));
+    let (payee, key) = (&KEYS.invoices[0].payee, &Who::Phone(0).seed().payment_key());
+    let code = tender.seal(payee)?.to_string();
+    let code: SealedTender =
+        reread(&if dice.one_in(2) { spoiled(code, dice) } else { code.into() })?;
+    let checked = code.open(key).ok()?.check((payee, key), &DIRECTORY);
+    assert!(checked.is_err(), "made-up notes are taken");
     Some(())
 }
 

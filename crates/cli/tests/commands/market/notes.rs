@@ -76,22 +76,25 @@ pub fn a_regular_pays_in_bound_notes(market: &Market) {
 pub fn a_buyer_spends_her_notes_twice(market: &Market) {
     market.ok("wallet purse -w alice --keep 5000 --wait 90");
     market.ok("wallet till -w carol --cap 6000");
+    let order = market.ok("wallet invoice -w bob --order N2 --amount 5000");
     let marks = market.path(MARKS).read_dir().unwrap().map(|it| it.unwrap().path());
     let files = marks.chain([market.wallet_file("alice")]);
     let image = Vec::from_iter(files.map(|path| (path.clone(), std::fs::read(path).unwrap())));
-    let codes = ["bob", "carol"].map(|trader| {
-        image.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
-        (trader, buy(market, &market.invoice(trader), "5000 --memo goat"))
-    });
+    let codes = [("bob", order), ("carol", market.ok("wallet invoice -w carol --amount 1000"))]
+        .map(|(trader, request)| {
+            image.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+            (trader, buy(market, request.trim(), "--memo goat"))
+        });
     let before = codes.map(|(trader, code)| {
         market.ok(&format!("wallet accept -w {trader} {code}"));
         market.holds(trader, "spendable")
     });
-    assert_eq!(collect(market, "carol")["spendable"], before[1] + 5000);
-    assert_eq!(collect(market, "bob")["spendable"], before[0]);
+    assert_eq!(collect(market, "carol")["spendable"], before[1] + 1000);
+    assert_eq!(collect(market, "bob")["spendable"], before[0] + 4000);
+    assert_eq!(market.json("wallet order -w bob N2")[0]["state"], "underpaid");
     let loss = market.json("wallet till -w bob").remove(0);
     assert!(
-        loss["kind"] == "spent_twice" && loss["amount"] == 5000 && loss["proof"].is_string(),
+        loss["kind"] == "spent_twice" && loss["amount"] == 1000 && loss["proof"].is_string(),
         "{loss}"
     );
     market.ok("wallet purse -w alice --keep 0 --wait 90");

@@ -7,6 +7,7 @@ mod line;
 mod loot;
 mod mempool;
 mod moves;
+mod notes;
 mod peer;
 mod phone;
 

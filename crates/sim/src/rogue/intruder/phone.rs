@@ -13,6 +13,7 @@ use tallyfern_wire::{ConnectionId, Height, RefundToken, RelayId, Tag, codec};
 use super::line::{Ambush, Line, Withheld};
 use super::loot::Loot;
 use super::moves::Move;
+use super::notes::as_note;
 use crate::{Dial, Env, Party};
 
 /// How long it waits for a funding before it asks for another.
@@ -32,6 +33,8 @@ pub(super) struct Handset {
     funded_at: Option<Height>,
     silent_until: Height,
     /// When it will show the preimages of the claim locks that stand.
+    /// What it may yet say of its notes.
+    of_notes: Vec<ToRelay>,
     reveal_at: Option<Height>,
     session: Option<Session>,
 }
@@ -60,6 +63,7 @@ impl Handset {
         let (count, generation, tags, funded_at, silent_until, reveal_at, session) =
             Default::default();
         Self {
+            of_notes: Vec::new(),
             number,
             seed: Secret([0; 32]),
             relay,
@@ -200,7 +204,19 @@ impl Handset {
         }
         if loot.dice.one_in(30) {
             let offer = loot.write(env, self.relay);
-            self.say(ToRelay::Offer(offer.into()));
+            if env.shape.has_market() {
+                let (offer, sequels) =
+                    as_note(offer, &self.seed.identity_key(), RelayId(self.relay), &mut loot.dice);
+                self.of_notes.extend(sequels);
+                self.say(offer);
+            } else {
+                self.say(ToRelay::Offer(offer.into()));
+            }
+        }
+        if !self.of_notes.is_empty() && loot.dice.one_in(4) {
+            let at = loot.dice.between(1..=self.of_notes.len() as u32) as usize - 1;
+            let message = self.of_notes.swap_remove(at);
+            self.say(message);
         }
         if loot.dice.plays_rarely(env, Move::Splice) {
             self.say(ToRelay::WantSplice);

@@ -162,6 +162,7 @@ impl Judge {
                 Event::Refunded { .. } => "payments refunded",
                 Event::Received { .. } => "payments received",
                 Event::Lapsed { .. } => "claims that lapsed",
+                Event::Accepted { .. } | Event::Funded { .. } => "sales in notes",
                 Event::Opened => "channels opened",
                 Event::Spliced { .. } => "splices",
                 Event::Restored { .. } => "restores",
@@ -220,6 +221,10 @@ fn judge_words(world: &World, payouts: &[Payout], phone: usize, findings: &mut F
             format!("phone-{phone} has shown {:?} as lapsed, and its payer has paid", payout.hash)
         });
     }
+    let is_misled = world.events(phone).any(|it| matches!(it, Event::SpentTwice { .. }));
+    unless(findings, !is_misled, "false outcome", || {
+        format!("phone-{phone} blames an honest buyer")
+    });
     let lines = world.env.phone_stores[phone].payments.values().filter_map(Payment::received_hash);
     let lines: Vec<_> = lines.collect();
     unless(findings, BTreeSet::from_iter(&lines).len() == lines.len(), "false outcome", || {
@@ -251,7 +256,9 @@ fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
             hash,
             amount: order.amount,
             cost: order.amount + sent.fee,
-            is_paid: is_delivered(world, from, id) || blocks.shows_preimage(from, hash),
+            is_paid: is_delivered(world, from, id)
+                || world.shows_note_delivered(from, hash)
+                || blocks.shows_preimage(from, hash),
             is_undone: world.events(from).any(undoes),
         })
     };

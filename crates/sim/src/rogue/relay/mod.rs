@@ -7,6 +7,7 @@ mod collusion;
 mod line;
 mod moves;
 mod news;
+mod notes;
 mod older;
 mod openings;
 mod post;

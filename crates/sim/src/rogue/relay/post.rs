@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::Txid;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::{Lock, Repayment, Side};
-use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::crypto::{DhKey, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::Offer;
+use tallyfern_wire::purse::{Assignment, NoteOffer, Spend};
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId};
 
 use crate::{Env, Party};
@@ -18,6 +19,9 @@ pub(super) struct Post {
     /// An offer that is made again with another expiry is here twice.
     offers: Vec<(PhoneId, Offer)>,
     letters: Vec<(PhoneId, Letter)>,
+    pub notes: BTreeMap<PaymentHash, NoteOffer>,
+    /// The last of each purse.
+    pub spends: BTreeMap<VerifyKey, Spend>,
     pub preimages: BTreeMap<PaymentHash, Preimage>,
     pub tokens: BTreeMap<PaymentHash, RefundToken>,
     /// The letters that a fair relay would show.
@@ -48,6 +52,17 @@ impl Post {
         if !self.offers_of(from).any(|it| it.face == offer.face) {
             self.letters.extend(offer.notice.open(key, offer.face));
             self.offers.push((from, offer));
+        }
+    }
+
+    pub fn address_notes(&mut self, assignment: &Assignment, key: &DhKey) {
+        for (hash, address) in &assignment.notes {
+            let letter = self
+                .notes
+                .get(hash)
+                .zip(address.as_ref())
+                .and_then(|(note, to)| to.notice.open(key, note.face));
+            self.letters.extend(letter.filter(|it| !self.letters.contains(it)));
         }
     }
 

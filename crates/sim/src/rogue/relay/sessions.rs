@@ -199,6 +199,12 @@ impl Host {
             (ToRelay::WantSplice, _) => session.wants_splice = true,
             (ToRelay::Switch(tag), _) => self.on_switch(connection, tag),
             (ToRelay::Offer(offer), _) => self.on_offer(env, connection, *offer),
+            (ToRelay::OfferNote(note), _) => {
+                let offer = self.offer_of(*note);
+                self.on_offer(env, connection, offer)
+            }
+            (ToRelay::AskBacking(hashes), _) => self.back(env, connection, &hashes),
+            (ToRelay::Assign(assignment), _) => self.assign(env, connection, &assignment),
             (ToRelay::Release(release), _) => drop(session.released.insert(release.hash)),
             (ToRelay::Ask(question), _) => self.ask_towers(env, connection, question),
             (ToRelay::Upload(upload), _) => self.upload(env, connection, *upload),

@@ -14,6 +14,7 @@ use crate::records::purse::LostNotes;
 
 /// Unanswered at once. A usual assignment takes a second on the narrowest link.
 const MAX_OPEN_ASKS: usize = 8;
+const UNANSWERED: &str = "the relay that holds some accepted notes does not answer";
 const UNSENT: &str =
     "some accepted notes have not come. They are asked for until their time is over";
 
@@ -35,6 +36,11 @@ impl PurseHandler<'_> {
             let at_ms = asks.due_at_ms(&ask).max(asks.has_fewer_open_at_ms(MAX_OPEN_ASKS));
             if !self.effects.is_due(self.context, at_ms) {
                 break;
+            }
+            if self.link.talk().inquiries.notes.is_unanswered(&ask)
+                && self.notes().is_for_takings(&ask)
+            {
+                self.effects.emit(Event::Delayed(UNANSWERED.into()));
             }
             let message = self.message_for(&ask).expect("it has just been found wanted");
             if let Ask::Assign(id) = ask {

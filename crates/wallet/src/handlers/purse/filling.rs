@@ -5,7 +5,6 @@ use tallyfern_wire::crypto::{DhKey, SignKey};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, PaymentSecret};
-use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::purse::{MAX_PURSES, NoteSecret, PurseName, SPEND_KEPT_BLOCKS};
 
 use crate::borrows::PurseHandler;
@@ -147,13 +146,17 @@ impl PurseHandler<'_> {
         let all = self.outgoing.iter().chain(self.outgoing.finished());
         let unspent = Vec::from_iter(all.filter(|it| it.is_unspent_note()));
         self.effects.retain_events(|it| !unspent.iter().any(|note| it.order_id() == Some(note.id)));
+        let is_kept = |note: &Outgoing| {
+            let purse = note.purse().and_then(|id| self.purses.get(id));
+            purse.is_some_and(|it| !it.is_retired)
+        };
         let refusal = unspent.iter().find_map(|note| match note.stage {
-            OutgoingStage::Rejected(reason) if reason != Rejection::ChannelClosed => Some(reason),
+            OutgoingStage::Rejected(reason) if is_kept(note) => Some(reason),
             _ => None,
         });
         if let Some((reason, session)) = refusal.zip(self.link.session_mut()) {
             session.inquiries.notes.pause_refills(self.context.now_ms());
-            self.effects.emit(Event::Trouble(format!("the purse lacks some notes: {reason}")));
+            self.effects.emit(Event::Delayed(format!("the purse lacks some notes: {reason}")));
         }
     }
 }

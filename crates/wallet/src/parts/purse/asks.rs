@@ -8,6 +8,7 @@ use tallyfern_wire::purse::SpendId;
 use crate::backoff::Backoff;
 
 const REPEATS: Backoff = Backoff::between(2000, 64_000);
+const TRIES: u32 = 3;
 /// After a note was rejected, as for a relay that is short of funds.
 const REFILL_PAUSE_MS: u64 = 600_000;
 
@@ -70,6 +71,11 @@ impl NoteAsks {
     /// It is still repeated, and no sync waits for it. Tells whether that is new.
     pub fn deny(&mut self, ask: &Ask) -> bool {
         self.made.get_mut(ask).is_some_and(|it| !std::mem::replace(&mut it.is_denied, true))
+    }
+
+    /// As when a relay is down.
+    pub fn is_unanswered(&self, ask: &Ask) -> bool {
+        self.made.get(ask).is_some_and(|it| it.times >= it.answers + TRIES)
     }
 
     pub fn is_denied(&self, ask: &Ask) -> bool {
