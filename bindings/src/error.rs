@@ -1,6 +1,6 @@
 //! Failures, sorted by what an app can do about them.
 
-use tallyfern_wallet::phone::{AddressError, CodeError, Error, Problem, WordsError};
+use tallyfern_wallet::phone::{AddressError, BackupError, CodeError, Error, Problem, WordsError};
 use tallyfern_wallet::{AcceptError, FundsError, HandoverError, PayError, PurseError};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::RequestError;
@@ -104,6 +104,8 @@ impl From<Error> for WalletError {
             Error::Purse(PurseError::NotOffered) => Self::NotReady,
             Error::Purse(PurseError::Made(_)) => Self::IdTaken,
             Error::Purse(_) => Self::BadInput,
+            Error::Backup(BackupError::Restoring) => Self::NotReady,
+            Error::Backup(_) => Self::BadInput,
             Error::Chain(_) => Self::Chain,
             Error::Pay(_)
             | Error::Funds(_)

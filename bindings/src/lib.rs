@@ -17,6 +17,7 @@ mod records;
 mod sales;
 mod schedule;
 mod stall;
+mod statement;
 mod upkeep;
 mod wallet;
 

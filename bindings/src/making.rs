@@ -71,22 +71,25 @@ impl Wallet {
 
     /// Makes a wallet from a lost one's words. Its syncs have the relay close the old channel, and
     /// open another with the money.
-    #[uniffi::constructor]
+    /// `history` is what `backup` gave.
+    #[uniffi::constructor(default(history = None))]
     fn restore(
         path: String,
         key: Vec<u8>,
         keystore: Arc<dyn Keystore>,
         network: Network,
         words: String,
+        history: Option<Vec<u8>>,
     ) -> Result<Self, WalletError> {
         let (path, key) = (Path::new(&path), read_key(key)?);
-        let phone = Phone::restore(
-            path,
-            &key,
-            adapt(keystore.clone()),
-            network.verified()?,
-            &words.parse()?,
-        )?;
+        let (marks, directory, words) =
+            (adapt(keystore.clone()), network.verified()?, &words.parse()?);
+        let phone = match history {
+            Some(backup) => {
+                Phone::restore_with_history(path, &key, marks, directory, words, &backup)
+            }
+            None => Phone::restore(path, &key, marks, directory, words),
+        }?;
         Self::new(phone, Store::open(path, &key)?, adapt(keystore))
     }
 

@@ -1,10 +1,11 @@
 """An app's calls for a sale with little coverage."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
-from conftest import kinds, sync_until
-from tallyfern import PaymentStatus, Wallet, WalletError
+from conftest import KEY, MARKS, kinds, sync_until
+from tallyfern import Network, PaymentStatus, Wallet, WalletError
 
 
 def has_ticket(wallet: Wallet, payment: int) -> bool:
@@ -35,3 +36,14 @@ def test_a_ticket_counts_once_and_only_an_unsaved_payment_is_cancelled(
         trader.accept(code)
     sync_until(trader, lambda: trader.balance().spendable == 2500)
     assert trader.accepted() == []
+
+
+def test_a_statement_adds_up_and_a_backup_restores_its_lines(
+    make: Callable[..., Wallet], network: Network, tmp_path: Path
+) -> None:
+    old = make("old", 100_000)
+    statement = old.statement("2020-01-01", zone="+03:00")
+    assert (statement.total.opening, statement.total.closing) == (0, old.balance().spendable)
+    assert ",deposited,100000," in old.statement_csv(statement)
+    new = Wallet.restore(str(tmp_path / "new"), KEY, MARKS, network, old.words(), old.backup())
+    assert new.history()[-1] == old.history()[-1]

@@ -1,7 +1,7 @@
 //! `heir`, `hand-over` and `inherit`: moving a wallet to a new phone with no close.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
@@ -12,7 +12,9 @@ use tempfile::NamedTempFile;
 use super::custody::Custody;
 use super::keys::keystore;
 use super::line::Line;
-use super::making::{existing, exists_already, make_folder_of, read_directory, read_words};
+use super::making::{
+    existing, exists_already, make_folder_of, read_directory, read_file, read_words,
+};
 use super::online::{Needs, Online};
 use super::options::{Common, Network, Picture};
 use super::{Printer, offline};
@@ -64,7 +66,7 @@ pub async fn hand_over(mut online: Online<'_>, heir: Heir, file: &Path) -> anyho
     Ok(())
 }
 
-fn write_whole(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn write_whole(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = NamedTempFile::new_in(folder)?;
     draft.write_all(bytes)?;
     draft.persist(file)?.sync_all()?;
@@ -76,10 +78,7 @@ pub fn inherit(common: &Common, file: &Path, printer: &Printer) -> anyhow::Resul
     let mut phone = existing(common)?.with_context(|| {
         format!("there is no wallet {wallet}: name the one that `tallyfern wallet heir` made")
     })?;
-    let mut estate = Vec::new();
-    let read = File::open(file).and_then(|it| it.take(MAX_ESTATE_BYTES).read_to_end(&mut estate));
-    read.with_context(|| format!("cannot read {}", file.display()))?;
-    phone.inherit(&estate)?;
+    phone.inherit(&read_file(file, MAX_ESTATE_BYTES)?)?;
     printer.count_as(phone.directory());
     printer.line(&Line::Custody(Custody::Inherited));
     printer.line(&Line::balance(phone.wallet()));

@@ -1,11 +1,11 @@
 //! `new`, `restore` and `rekey`: the commands that make a wallet's file, or give it a key.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
-use tallyfern_wallet::phone::{FIRST_ROOM, Phone, Status, Store, Words};
+use tallyfern_wallet::phone::{FIRST_ROOM, MAX_BACKUP_BYTES, Phone, Status, Store, Words};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::{Directory, RelayStatus};
@@ -129,8 +129,34 @@ pub fn rekey(common: &Common, printer: &Printer) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn begin_restore(
+    common: &Common,
+    history: Option<&Path>,
+    network: &Network,
+    words: &Words,
+) -> anyhow::Result<Phone> {
+    let (path, directory) = (&common.wallet_path(), read_directory(common, network)?);
+    let backup = history.map(|file| read_file(file, MAX_BACKUP_BYTES)).transpose()?;
+    make_folder_of(path)?;
+    let (key, keystore) = (&common.keys.for_encrypting()?, keystore()?);
+    Ok(match backup {
+        Some(backup) => {
+            Phone::restore_with_history(path, key, keystore, directory, words, &backup)?
+        }
+        None => Phone::restore(path, key, keystore, directory, words)?,
+    })
+}
+
+/// A longer one is cut short.
+pub fn read_file(file: &Path, most_bytes: u64) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = std::fs::File::open(file).and_then(|it| it.take(most_bytes).read_to_end(&mut bytes));
+    read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
+}
+
 pub async fn restore(
     common: &Common,
+    history: Option<&Path>,
     network: &Network,
     budget: &Budget,
     printer: &Printer,
@@ -142,13 +168,14 @@ pub async fn restore(
         Some(phone) => {
             // With the same words this is a repeat, perhaps of a restore that had just finished.
             ensure!(phone.store().words() == &words, exists_already(path));
+            ensure!(
+                history.is_none() || phone.store().began_with_backup()?,
+                "this wallet's file exists, and keeps its own history. Leave --history out, or name a \
+                 new file with --wallet"
+            );
             phone
         }
-        None => {
-            let directory = read_directory(common, network)?;
-            make_folder_of(path)?;
-            Phone::restore(path, &common.keys.for_encrypting()?, keystore()?, directory, &words)?
-        }
+        None => begin_restore(common, history, network, &words)?,
     };
     // Before the takeover, which the next sync would carry out.
     let later = if is_repeat { named_directory(&phone, network)? } else { None };

@@ -22,6 +22,7 @@ mod purse;
 mod refund;
 mod serving;
 mod stall;
+mod statement;
 mod upkeep;
 
 use std::io::{self, Read};
@@ -103,8 +104,8 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
     match command {
         Command::New(options) => making::new(common, options, printer).await,
         Command::Words => offline::words(&store()?, printer),
-        Command::Restore { network, budget } => {
-            making::restore(common, network, budget, printer).await
+        Command::Restore { history, network, budget } => {
+            making::restore(common, history.as_deref(), network, budget, printer).await
         }
         Command::Heir { network, picture } => handover::heir(common, network, picture, printer),
         Command::HandOver { code, estate, budget } => {
@@ -133,6 +134,8 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }
         Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
+        Command::Statement(options) => statement::print(&store()?, options, printer),
+        Command::Backup { file } => statement::back_up(&store()?, file, printer),
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
         Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
         Command::Serve(options) => serving::serve(common, options, printer).await.map_err(explain),

@@ -16,7 +16,7 @@ use tallyfern_wire::sale::OrderName;
 
 use super::keys::Keys;
 use super::upkeep::wake_token;
-use super::{batch, names, office, orders, refund, serving, stall};
+use super::{batch, names, office, orders, refund, serving, stall, statement};
 use crate::arguments::{amount, relay};
 use crate::up::DEFAULT_DATA_DIR;
 
@@ -84,6 +84,9 @@ pub enum Command {
   tallyfern wallet restore --wallet alice < words.txt
   tallyfern wallet words | tallyfern wallet restore    # a read-only file, with its history")]
     Restore {
+        /// What `backup` wrote. Without it, only the last 90 days of the history are sure to come back.
+        #[arg(long, value_name = "FILE")]
+        history: Option<PathBuf>,
         #[command(flatten)]
         network: Network,
         #[command(flatten)]
@@ -208,6 +211,14 @@ pub enum Command {
         /// Only those with a lower `number` than this, which --json shows.
         #[arg(long, value_name = "NUMBER")]
         before: Option<u64>,
+    },
+    /// Show the opening and closing balance, each line and each day's totals.
+    Statement(statement::Options),
+    /// Write the whole history to a sealed file, for `restore --history`. It can move no money.
+    #[command(after_help = "Example:\n  tallyfern wallet backup my.history")]
+    Backup {
+        /// Its name ends in .history.
+        file: PathBuf,
     },
     /// List what has happened and is not yet acknowledged, so that a script misses nothing.
     #[command(after_help = "Examples:

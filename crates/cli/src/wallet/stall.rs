@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
-use tallyfern_wallet::phone::{Cancellation, Error, Qr, Store};
+use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::{Amount, PaymentHash};
@@ -57,6 +57,10 @@ pub struct Accept {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum StallLine {
+    Statement(Box<Statement>),
+    Backup {
+        file: String,
+    },
     Cancelled {
         id: Id,
     },
@@ -92,6 +96,12 @@ impl StallLine {
     pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sale = |amount: &Amount, memo| with_memo(shown(*amount, currency), memo);
         match self {
+            Self::Statement(it) => f.write_str(&super::statement::in_words(it, currency)),
+            Self::Backup { file } => write!(
+                f,
+                "Wrote {}. Only the wallet's words open it: give it to `restore --history`.",
+                crate::terminal::harmless(file)
+            ),
             Self::Cancelled { id } => write!(f, "Payment {id} cancelled. No money moved."),
             Self::Cancelling { id } => {
                 write!(f, "Cancelling payment {id} takes its relay's word...")

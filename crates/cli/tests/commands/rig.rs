@@ -223,7 +223,7 @@ impl Shell {
         let (transfers, balance) = (self.history(wallet, "transfer"), self.balance(wallet));
         let change = |row: &Value| row["change"].as_i64().unwrap();
         let sum: i64 = self.payments(wallet).iter().chain(&transfers).map(change).sum();
-        let parts = ["spendable", "pending", "closing", "on_chain"].map(|it| &balance[it]);
+        let parts = ["spendable", "purse", "pending", "closing", "on_chain"].map(|it| &balance[it]);
         assert_eq!(Some(sum), parts.iter().map(|it| it.as_i64()).sum(), "{balance} {transfers:?}");
         transfers.iter().map(|row| (row["status"].as_str().unwrap().into(), change(row))).collect()
     }

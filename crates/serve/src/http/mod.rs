@@ -8,6 +8,7 @@ mod paying;
 mod reading;
 mod selling;
 mod stall;
+mod statement;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,8 +45,14 @@ use crate::{Caller, Refusal, tokens};
 struct Document;
 
 fn routes() -> (Router<Desk>, openapi::OpenApi) {
-    let parts =
-        [reading::routes(), selling::routes(), paying::routes(), stall::routes(), chain::routes()];
+    let parts = [
+        reading::routes(),
+        selling::routes(),
+        paying::routes(),
+        stall::routes(),
+        statement::routes(),
+        chain::routes(),
+    ];
     let start = OpenApiRouter::with_openapi(Document::openapi());
     let (router, mut document) =
         parts.into_iter().fold(start, OpenApiRouter::merge).split_for_parts();

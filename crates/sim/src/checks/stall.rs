@@ -1,6 +1,6 @@
 //! What was cancelled is never paid. What was accepted counts once, and is held up to its cutoff (R29).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tallyfern_wallet::{Event, IncomingStage, OutgoingStage};
 use tallyfern_wire::phone::Rejection;
@@ -11,7 +11,7 @@ use crate::{Party, World};
 
 impl World {
     pub(super) fn check_stalls(&self, trails: &Trails, findings: &mut Findings) {
-        let (history, mut counted) = (&self.env.history, BTreeSet::new());
+        let (history, mut counted) = (&self.env.history, BTreeMap::new());
         for event in &history.events {
             match &event.what {
                 // Not even a relay that lies can have it paid.
@@ -19,13 +19,13 @@ impl World {
                     let is_paid = trails.get(id).is_some_and(|it| !it.got.is_empty());
                     findings.unless(!is_paid, "cancelled", || format!("{id} reached its payee"));
                 }
-                Event::Received { hash, .. } => _ = counted.insert(*hash),
+                Event::Received { hash, .. } => _ = counted.insert(*hash, event.handset),
                 Event::Accepted { hash, amount, memo, .. } => {
                     let Some(trail) = memo.parse().ok().and_then(|id| trails.get(&id)) else {
                         continue;
                     };
                     // Neither of two handsets knows what the other has taken.
-                    let is_new = counted.insert(*hash) || history.twins.contains(&trail.order.to);
+                    let is_new = counted.insert(*hash, event.handset) != Some(event.handset);
                     let has_end = history.events.iter().any(|it| {
                         matches!(&it.what, Event::Received { hash: its, .. } | Event::Missed { hash: its, .. } if its == hash)
                     });

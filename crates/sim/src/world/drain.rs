@@ -68,6 +68,23 @@ impl World {
         } // The last revocations may still be on their way.
         self.run_for(2 * self.env.shape.phone_rtt_ms);
         self.mine_until_settled();
+        self.wake_traders_afresh(&phones);
+    }
+
+    /// Only a new height tells an idle phone that an accepted payment's time is over.
+    fn wake_traders_afresh(&mut self, phones: &[usize]) {
+        let traders =
+            Vec::from_iter(phones.iter().filter(|&&it| !self.wallet(it).accepted().is_empty()));
+        for &&trader in &traders {
+            self.sleep(trader);
+            self.wake(trader);
+        }
+        if !traders.is_empty() {
+            self.run_for(4 * self.env.shape.phone_rtt_ms);
+            self.run_in_slices(RECOVERY_MS, |it| {
+                traders.iter().all(|&&at| it.wallet(at).is_synced())
+            });
+        }
     }
 
     fn lift_faults(&mut self) {

@@ -9,6 +9,11 @@ pub(crate) struct NumbersRecord {
 }
 
 impl Numbers {
+    /// For a new wallet whose history has so many lines already.
+    pub fn start_at(&mut self, number: u64) {
+        self.edit().next_number = number;
+    }
+
     pub fn take(&mut self) -> u64 {
         self.edit().next_number += 1;
         self.next_number - 1

@@ -209,6 +209,11 @@ impl Books {
         Some(given.number)
     }
 
+    /// For a restored wallet that starts with this one's lines, but for those `left_out`.
+    pub(super) fn without(&self, left_out: impl Iterator<Item = Transfer>) -> Self {
+        Self { sum: self.sum - left_out.map(|it| it.change()).sum::<i64>(), ..Self::default() }
+    }
+
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
         self.open.get(&Topic::Close(line))
     }

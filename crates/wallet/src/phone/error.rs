@@ -8,7 +8,7 @@ use tallyfern_chain::ChainError;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
-use super::{KeyKind, NoTicket, PaymentStatus};
+use super::{BackupError, KeyKind, NoTicket, PaymentStatus};
 use crate::{
     AcceptError, CloseError, FundsError, HandoverError, OpenError, PayError, PurseError, ReadOnly,
 };
@@ -55,6 +55,8 @@ pub enum Error {
     UnknownPayment(u64),
     #[error("the payment is {}, so it cannot be cancelled. Only its payee can give it back", .0.name())]
     TooLateToCancel(PaymentStatus),
+    #[error(transparent)]
+    Backup(#[from] BackupError),
     #[error(transparent)]
     NoTicket(#[from] NoTicket),
     #[error(transparent)]

@@ -18,6 +18,7 @@ mod retelling;
 mod sales;
 mod stall;
 mod standstill;
+mod statement;
 mod store;
 mod summary;
 #[cfg(test)]
@@ -53,6 +54,8 @@ pub use sales::{
     SaleError, payee_name,
 };
 pub use stall::{Cancellation, NoTicket};
+pub use statement::{Period, PeriodError, Statement, StatementLine, Subtotal};
+pub use store::{BackupError, MAX_BACKUP_BYTES};
 pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
 pub use summary::{DECLINED, PaymentStatus, PaymentSummary};
 
@@ -65,7 +68,7 @@ use self::keystore::LockedMark;
 use self::leaving::Errands;
 use self::radio::Radio;
 use self::standstill::Standstill;
-use self::store::{Booked, Extras};
+use self::store::{Booked, Extras, HistoryBackup};
 use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, WakeToken, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
@@ -108,7 +111,7 @@ impl Phone {
         relay: RelayId,
     ) -> Result<Self, Error> {
         directory.relay(relay).ok_or(Error::UnknownRelay(relay))?;
-        Self::make(path, key, keystore, directory, &Words::random(), |setup| {
+        Self::make(path, key, keystore, directory, &Words::random(), None, |setup| {
             Wallet::new(setup, relay)
         })
     }
@@ -122,7 +125,22 @@ impl Phone {
         directory: Directory,
         words: &Words,
     ) -> Result<Self, Error> {
-        Self::make(path, key, keystore, directory, words, Wallet::recover)
+        Self::make(path, key, keystore, directory, words, None, Wallet::recover)
+    }
+
+    /// As [`Self::restore`], with the history that [`Store::backup`] has sealed. The diary adds what came later.
+    pub fn restore_with_history(
+        path: &Path,
+        key: &Key,
+        keystore: Arc<dyn Keystore>,
+        directory: Directory,
+        words: &Words,
+        backup: &[u8],
+    ) -> Result<Self, Error> {
+        let backup = HistoryBackup::open(backup, words, &directory)?;
+        Self::make(path, key, keystore, directory, words, Some(backup.papers()), |it| {
+            backup.recover(it)
+        })
     }
 
     /// Makes a wallet that waits for the old phone to hand over: see [`Self::heir`].
@@ -133,7 +151,7 @@ impl Phone {
         directory: Directory,
         words: &Words,
     ) -> Result<Self, Error> {
-        Self::make(path, key, keystore, directory, words, Wallet::await_handover)
+        Self::make(path, key, keystore, directory, words, None, Wallet::await_handover)
     }
 
     fn make(
@@ -142,13 +160,14 @@ impl Phone {
         keystore: Arc<dyn Keystore>,
         directory: Directory,
         words: &Words,
+        history: Option<&Papers>,
         start: impl FnOnce(Setup) -> Wallet,
     ) -> Result<Self, Error> {
         let (directory, seed, entropy) = (Arc::new(directory), words.seed(), Secret::random());
         let account =
             start(Setup { directory: directory.clone(), seed, entropy }).take_turn(0).account;
         let account = account.expect("a new account is unsaved");
-        Self::with_store(Store::create(path, key, &directory, words, &account)?, keystore)
+        Self::with_store(Store::create(path, key, &directory, words, &account, history)?, keystore)
     }
 
     /// Whether the wallet has never had a channel, and has no coin or history.

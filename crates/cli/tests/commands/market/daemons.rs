@@ -34,4 +34,7 @@ fn daemons_give_and_accept_tickets_and_cancel_only_what_is_unsaved() {
     shell.ok(&format!("wallet accept -w bob {second}"));
     assert_eq!(till.list("/v1/accepted", "accepted").len(), 2);
     assert_eq!(till.get("/v1/balance")["accepted"], "750");
+
+    let statement = till.get("/v1/statement?from=2020-01-01&to=2999-01-01&zone=UTC");
+    assert_eq!(statement["total"]["closing"], till.get("/v1/balance")["total"]);
 }

@@ -5,6 +5,7 @@ mod names;
 mod notes;
 mod orders;
 mod rig;
+mod statements;
 mod tickets;
 
 use self::rig::Market;
@@ -24,4 +25,8 @@ fn a_market_day() {
     notes::a_buyer_spends_her_notes_twice(&market);
     tickets::the_trader_loses_his_phone(&market);
     orders::the_new_phone_knows_the_sale(&market, &sale);
+
+    statements::the_days_statements_add_up(&market);
+    statements::a_backup_takes_the_history_to_a_new_phone(&market);
+    statements::a_backup_alone_has_the_history(market);
 }

@@ -16,6 +16,8 @@ pub(crate) mod states;
 pub(crate) mod transfers;
 pub(crate) mod writer;
 
+use std::collections::BTreeSet;
+
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
@@ -203,6 +205,11 @@ impl StoredDiary {
         diary.reading = Some(Box::new(Reading::new((diary.writer.volume(), next_number))));
         diary.names_all = false;
         diary.transfers.forget_closes();
+    }
+
+    /// The history has the lines before that volume and number already, but for those `left_out`.
+    pub fn read_beside_backup(&mut self, end: (u64, u64), left_out: BTreeSet<u64>) {
+        self.edit().reading = Some(Box::new(Reading::new(end).lacking(left_out)));
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {

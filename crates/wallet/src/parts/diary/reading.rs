@@ -38,6 +38,8 @@ pub(crate) struct Reading {
     groups: BTreeMap<GroupId, PageId>,
     /// A file that is restored has had all that lies before this place.
     known_before: Place,
+    /// It lacks the lines of that volume with these numbers.
+    lacked: BTreeSet<u64>,
     /// What the wallet has taken in. `None` until it has taken in anything.
     recalled: Option<BTreeSet<Place>>,
     /// That includes all the pages of the groups that are likely to have any.
@@ -97,6 +99,15 @@ pub(crate) struct RecalledLine<'a> {
 impl Reading {
     pub fn new(known_before: Place) -> Self {
         Self { known_before, ..Self::default() }
+    }
+
+    pub fn lacking(self, lacked: BTreeSet<u64>) -> Self {
+        Self { lacked, ..self }
+    }
+
+    fn is_known(&self, place @ (volume, number): Place) -> bool {
+        place < self.known_before
+            && !(volume == self.known_before.0 && self.lacked.contains(&number))
     }
 
     pub fn for_close() -> Self {
@@ -279,7 +290,7 @@ impl Reading {
             latest.extend(identity.map(|it| (it, place)));
             lines.insert(
                 place,
-                RecalledLine { place, began_s, line, is_known: place < self.known_before },
+                RecalledLine { place, began_s, line, is_known: self.is_known(place) },
             );
         }
         let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));

@@ -1,18 +1,20 @@
 //! All that a file holds besides its wallet's state, on its way to the heir's file.
 
-use rusqlite::{Connection, Row};
+use std::collections::BTreeSet;
+
+use rusqlite::Row;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::upgrade;
 
-use super::sealing::Cipher;
-use super::{EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part};
+use super::tally::Writing;
+use super::{EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
 use crate::phone::{Address, Books, Error, Problem};
 use crate::{Event, Heir, IdSet};
 
 const PAPERS_VERSION: u8 = 2;
-const INHERITED_VERSION: u8 = 1;
+pub(super) const INHERITED_VERSION: u8 = 1;
 
 type PaymentRow = (i64, Option<i64>, bool, i64, Vec<u8>);
 
@@ -30,6 +32,8 @@ pub struct Papers {
     past_ids: IdSet,
     #[serde(with = "upgrade::added")]
     bills: Vec<(i64, Vec<u8>, Vec<u8>)>,
+    #[serde(with = "upgrade::added")]
+    revisions: Vec<(i64, u64, i64, Vec<u8>)>,
 }
 
 impl Papers {
@@ -51,7 +55,16 @@ impl Papers {
         Self { books: books.encode(), ..self }
     }
 
-    pub(super) fn put(&self, heir: Heir, to: &Connection, cipher: &Cipher) -> Result<(), Problem> {
+    /// For a backup, which has `books` of its own and no lines with these numbers.
+    pub(super) fn history_only(mut self, books: &Books, left_out: &BTreeSet<u64>) -> Self {
+        self.payments.retain(|row| !left_out.contains(&row.0.cast_unsigned()));
+        self.transfers.retain(|row| !left_out.contains(&row.0));
+        self.revisions.retain(|row| !left_out.contains(&row.1));
+        Self { books: books.encode(), events: Vec::new(), exit: None, ..self }
+    }
+
+    pub(super) fn put(&self, store: &Store, writing: &mut Writing) -> Result<(), Problem> {
+        let (to, cipher) = (writing.connection(), writing.cipher());
         let insert = |table, places| {
             to.prepare_cached(&format!("INSERT OR REPLACE INTO {table} VALUES ({places})"))
         };
@@ -73,6 +86,9 @@ impl Papers {
         for (number, topic, created_ms, body) in &self.events {
             insert("events", "?, ?, ?, ?")?.execute((number, topic, created_ms, body))?;
         }
+        for (place, number, revised_ms, body) in &self.revisions {
+            insert("revisions", "?, ?, ?, ?")?.execute((place, number, revised_ms, body))?;
+        }
         put_part(to, cipher, "books", &self.books)?;
         put_part(to, cipher, "exit", &codec::encode_versioned(EXIT_VERSION, &self.exit))?;
         put_part(
@@ -81,7 +97,9 @@ impl Papers {
             "past ids",
             &codec::encode_versioned(PAST_IDS_VERSION, &self.past_ids),
         )?;
-        put_part(to, cipher, "inherited", &codec::encode_versioned(INHERITED_VERSION, &heir))
+        received::note_all(to, &store.seed)?;
+        store.index_all(to)?;
+        writing.recount()
     }
 }
 
@@ -100,6 +118,7 @@ impl Store {
                 books,
                 exit,
                 past_ids,
+                revisions: self.rows("revisions")?,
                 bills: self.rows("bills")?,
             };
             papers.events.retain(|row| Some(row.0) != farewell);

@@ -120,6 +120,7 @@ pub(super) enum Place<'a> {
     Nowhere,
     Transfer(u64),
     Bill([u8; 12]),
+    Revision(u64),
 }
 
 pub(super) struct Cipher(Secret);

@@ -82,7 +82,7 @@ impl Store {
         if format(&self.connection)? != Format::Untallied {
             return Ok(());
         }
-        for schema in [SPARE_INDEXES, topics::SCHEMA, bills::SCHEMA] {
+        for schema in [SPARE_INDEXES, topics::SCHEMA, bills::SCHEMA, super::revisions::SCHEMA] {
             self.connection.execute_batch(schema)?;
         }
         self.index_all(&self.connection)?;

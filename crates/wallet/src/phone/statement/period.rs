@@ -1,0 +1,82 @@
+//! Whole days in a user's time zone.
+
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::TimeZone;
+use tallyfern_wire::text::numeral;
+
+#[derive(Clone, Debug)]
+pub struct Period {
+    first: Date,
+    last: Date,
+    zone: TimeZone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PeriodError {
+    #[error("a date looks like 2027-01-31: the year, the month and the day")]
+    Date,
+    #[error("the first day is after the last")]
+    Backwards,
+    #[error("this device knows no such time zone; give one like Africa/Nairobi, or like +03:00")]
+    Zone,
+}
+
+impl Period {
+    /// The defaults are the last day, today and the device's zone.
+    pub fn new(
+        first: Option<&str>,
+        last: Option<&str>,
+        zone: Option<&str>,
+    ) -> Result<Self, PeriodError> {
+        let zone =
+            zone.map_or_else(|| Some(TimeZone::system()), read_zone).ok_or(PeriodError::Zone)?;
+        let date = |text: Option<&str>, default| {
+            let read =
+                |it| Date::strptime("%Y-%m-%d", numeral(it)).ok().filter(|it| it.year() >= 1970);
+            text.map_or(Some(default), read).ok_or(PeriodError::Date)
+        };
+        let last = date(last, zone.to_datetime(Timestamp::now()).date())?;
+        let first = date(first, last)?;
+        if first <= last { Ok(Self { first, last, zone }) } else { Err(PeriodError::Backwards) }
+    }
+
+    pub(super) fn days(&self) -> [Date; 2] {
+        [self.first, self.last]
+    }
+
+    pub(super) fn start_ms(&self) -> u64 {
+        let start = self.first.to_zoned_datetime(self.zone.clone());
+        start.map_or(u64::MAX, |it| it.timestamp().as_millisecond().max(0).cast_unsigned())
+    }
+
+    pub(super) fn day_of(&self, unix_ms: u64) -> Date {
+        self.zone.to_datetime(moment(unix_ms)).date()
+    }
+
+    /// As in RFC 3339, with the zone's offset.
+    pub(super) fn time_of(&self, unix_ms: u64) -> String {
+        moment(unix_ms).to_zoned_datetime(self.zone.clone()).strftime("%FT%T%:z").to_string()
+    }
+
+    pub(super) fn zone_name(&self) -> String {
+        let offset =
+            || Timestamp::now().to_zoned_datetime(self.zone.clone()).strftime("%:z").to_string();
+        self.zone.iana_name().map_or_else(offset, str::to_owned)
+    }
+}
+
+fn moment(unix_ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(unix_ms.cast_signed()).unwrap_or(Timestamp::MAX)
+}
+
+/// POSIX's forms are left out, as `UTC+3` is three hours behind there.
+fn read_zone(text: &str) -> Option<TimeZone> {
+    match text.trim() {
+        offset if offset.starts_with(['+', '-']) => {
+            DateTimeParser::new().parse_time_zone(offset).ok()
+        }
+        name => TimeZone::get(name).ok(),
+    }
+}

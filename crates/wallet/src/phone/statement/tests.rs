@@ -1,0 +1,74 @@
+use super::*;
+use crate::phone::store::Booked;
+use crate::phone::tests::{Rig, turn};
+use crate::{Direction, IncomingStage};
+
+/// 2027-01-15 at 20:00 UTC, which is 23:00 in Nairobi.
+const EVENING_MS: u64 = 1_800_043_200_000;
+const HOUR_MS: u64 = 3_600_000;
+
+/// A payment whose amount is its number.
+fn store(rig: &mut Rig, hours: i64, number: u8, stage: IncomingStage, memo: &str) {
+    let finished = Vec::from_iter((stage != IncomingStage::Pending).then_some(number));
+    let mut turn = turn(number..number + 1, &finished);
+    let Direction::Incoming(got) = &mut turn.payments[0].direction else { unreachable!() };
+    (got.stage, got.memo) = (stage, memo.into());
+    let now_ms = EVENING_MS.saturating_add_signed(hours * HOUR_MS.cast_signed());
+    rig.phone.store.write(&turn, &Booked::default(), now_ms).unwrap();
+}
+
+fn statement(rig: &Rig, first: u8, last: u8, zone: &str) -> Statement {
+    let [first, last] = [first, last].map(|day| format!("2027-01-{day}"));
+    rig.phone.store.statement(&Period::new(Some(&first), Some(&last), Some(zone)).unwrap()).unwrap()
+}
+
+fn figures(it: &Subtotal) -> [i64; 4] {
+    [it.opening, it.money_in, it.money_out, it.closing]
+}
+
+#[test]
+fn a_day_that_is_over_keeps_its_figures_when_one_of_its_lines_changes() {
+    let mut rig = Rig::new();
+    store(&mut rig, 0, 50, IncomingStage::Pending, "");
+    store(&mut rig, 0, 70, IncomingStage::Pending, "");
+    let printed = statement(&rig, 15, 15, "+03:00").to_csv(None);
+    store(&mut rig, 2, 50, IncomingStage::Lapsed, "");
+    assert_eq!(statement(&rig, 15, 15, "+03:00").to_csv(None), printed);
+
+    let both = statement(&rig, 14, 17, "+03:00");
+    assert_eq!(Vec::from_iter(both.days.iter().map(figures)), [[0, 120, 0, 120], [120, 0, 50, 70]]);
+    assert_eq!(figures(&both.total), [0, 120, 50, 70]);
+    let second = statement(&rig, 16, 16, "+03:00");
+    assert!(matches!(&second.lines[..], [it] if it.is_revision && it.status == "lapsed"));
+    assert_eq!(figures(&statement(&rig, 15, 15, "UTC").total), [0, 70, 0, 70]);
+    assert_eq!(figures(&statement(&rig, 20, 21, "UTC").total), [70, 0, 0, 70]);
+
+    store(&mut rig, -100, 70, IncomingStage::Lapsed, "");
+    assert_eq!(figures(&statement(&rig, 10, 14, "UTC").total), [0; 4], "the clock went back");
+}
+
+#[test]
+fn a_memo_stays_text_in_a_spreadsheet_and_amounts_name_their_unit() {
+    let mut rig = Rig::new();
+    for (number, memo) in (5..).zip(["=1+1", "007", "a;=cmd()", "\"\n@x,-1"]) {
+        store(&mut rig, 0, number, IncomingStage::Pending, memo);
+    }
+    let sheet = statement(&rig, 15, 15, "UTC").to_csv(Some(&"KES:2".parse().unwrap()));
+    let mut reader = csv::Reader::from_reader(sheet.as_bytes());
+    assert_eq!(&reader.headers().unwrap()[3], "amount (KES)");
+    let rows = Vec::from_iter(reader.records().map(Result::unwrap).filter(|it| &it[1] == "line"));
+    assert_eq!((rows.len(), &rows[0][3], sheet.lines().count()), (4, "0.05", 8));
+    assert!(rows.iter().all(|row| row[row.len() - 1].starts_with('"')) && !sheet.contains(";="));
+}
+
+#[test]
+fn a_date_or_a_zone_that_leaves_a_doubt_is_refused() {
+    for date in ["01/02/2027", "27-01-02", "2027-02-30", "2027-01-02T10:00", ""] {
+        assert_eq!(Period::new(None, Some(date), None).unwrap_err(), PeriodError::Date);
+    }
+    for zone in ["UTC+3", "EAT-3", "Mars/Olympus", "3", ""] {
+        assert_eq!(Period::new(None, None, Some(zone)).unwrap_err(), PeriodError::Zone, "{zone}");
+    }
+    let backwards = Period::new(Some("2027-01-02"), Some("2027-01-01"), None);
+    assert_eq!(backwards.unwrap_err(), PeriodError::Backwards);
+}
