@@ -80,7 +80,11 @@ fn wallets_in_the_namespace() {
     fs::write(format!("{files}/hosts"), "").unwrap();
     shell.ok(&format!("wallet pay -w alice {} 500 --wait 90", shell.invoice("bob")));
     shell.ok("wallet sync -w alice --wait 90");
-    shell.fails("wallet new -w carol --wait 2", 1, "no name server has answered for \"a.test:");
+    shell.fails(
+        "wallet new -w carol --relay 0 --wait 2",
+        1,
+        "no name server has answered for \"a.test:",
+    );
 }
 
 #[test]
