@@ -34,8 +34,8 @@ impl Delivery {
         connection: &Connection,
         stream: &mut BytesMut,
     ) -> Result<(), CloseCause> {
-        while let Some(frame) = self.next_frame(connection, stream)? {
-            connection.switchboard.report(frame).await;
+        while let Some(bytes) = self.next_frame(connection, stream)? {
+            connection.switchboard.report(Event::Frame { connection: connection.id, bytes }).await;
             self.pace(0).await;
         }
         Ok(())
@@ -45,13 +45,13 @@ impl Delivery {
         &mut self,
         connection: &Connection,
         stream: &mut BytesMut,
-    ) -> Result<Option<Event>, CloseCause> {
+    ) -> Result<Option<Vec<u8>>, CloseCause> {
         let Some(bytes) = take_frame(stream, connection.outbox.limits.max_frame_bytes)? else {
             return Ok(None);
         };
         self.spend(FRAME_COST_BYTES, Instant::now());
         self.had_frames = true;
-        Ok(Some(Event::Frame { connection: connection.id, bytes }))
+        Ok(Some(bytes))
     }
 
     /// One byte left over must not keep the room of all that came before it.

@@ -17,7 +17,9 @@ use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
-use crate::{ConnectionId, Dial, Event, Ferry, Limits, LinkId, ListenError, Traffic, Way, dial};
+use crate::{
+    ConnectionId, Dial, Event, Ferry, Limits, LinkId, ListenError, Reflex, Traffic, Way, dial,
+};
 
 const MAX_QUEUED_EVENTS: usize = 1024;
 /// Abandoned sockets still hold a file descriptor and a port.
@@ -36,6 +38,7 @@ struct Shared {
     post: Post,
     ferry: OnceLock<Ferry>,
     tunnels: OnceLock<Ferry>,
+    reflex: OnceLock<Reflex>,
     meter: Arc<Meter>,
     epoch: Instant,
     table: Mutex<Table>,
@@ -74,6 +77,7 @@ impl Switchboard {
             post: Post::default(),
             ferry: OnceLock::new(),
             tunnels: OnceLock::new(),
+            reflex: OnceLock::new(),
             meter: Arc::default(),
             epoch: Instant::now(),
             table: Mutex::default(),
@@ -125,6 +129,11 @@ impl Switchboard {
     /// For the switchboard that listens at this server's address in [`Group::others`](crate::Group).
     pub fn pass_tunnels_to(&self, ferry: Ferry) {
         self.0.tunnels.set(ferry).ok();
+    }
+
+    /// For the callers that came [by datagram](Self::dial_by_datagram).
+    pub fn use_reflex(&self, reflex: Reflex) {
+        self.0.reflex.set(reflex).ok();
     }
 
     /// The kept links that are up, and not direct.
@@ -367,6 +376,10 @@ impl Switchboard {
 
     pub(crate) fn ferry_for_tunnels(&self) -> Option<&Ferry> {
         self.0.tunnels.get()
+    }
+
+    pub(crate) fn reflex(&self) -> Option<&Reflex> {
+        self.0.reflex.get()
     }
 
     pub(crate) fn is_backed_up(&self) -> bool {

@@ -3,6 +3,7 @@
 mod cpu;
 mod detours;
 mod hangs;
+mod pongs;
 mod pusher;
 mod refill;
 mod vitals;
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 
 use self::cpu::CpuMeter;
 use self::detours::Detours;
+pub use self::pongs::idle_pongs;
 use self::pusher::Pusher;
 use self::vitals::Leading;
 use crate::admin::{Desk, Question, keep_counting};
@@ -74,6 +76,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
     switchboard.set_accepting(false);
     let ferry = detours::start_ferry(&config, &settings)?;
     switchboard.use_ferry(ferry.clone());
+    switchboard.use_reflex(idle_pongs());
     let (link_key, directory) = (settings.link_keys.current().clone(), settings.directory.clone());
     let limits_for = move |key: &_| {
         Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))

@@ -101,7 +101,7 @@ mod timing;
 mod upgrade;
 
 pub use config::{Config, Settings};
-pub use driver::run;
+pub use driver::{idle_pongs, run};
 pub use gate::{Cleared, Gate, Proposal};
 pub use invariants::Broken;
 pub use io::{Input, Node, Outbid, Output, Turn, timed_out};

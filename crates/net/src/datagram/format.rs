@@ -100,6 +100,9 @@ pub enum Kind {
     Copy,
     /// Sealed in, so that nobody can open a pipe with a datagram that they have overheard.
     Piped,
+    /// A pong that is the first to acknowledge its ping. If it is lost the ping comes again, so it
+    /// needs no answer.
+    Reply,
 }
 
 impl Notice {

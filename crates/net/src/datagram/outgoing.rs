@@ -8,7 +8,7 @@ use bytes::{Buf, BytesMut};
 use super::incoming::MAX_STRETCHES;
 use super::round_trip::{COPY_AFTER, RoundTrip, SLOW_BYTE, Tries};
 use super::width::Width;
-use super::{MAX_WINDOW_BYTES, Packet, WINDOW_BYTES};
+use super::{Kind, MAX_WINDOW_BYTES, Packet, WINDOW_BYTES};
 use crate::CloseCause;
 
 /// With more than this under way or waiting, copies might only lengthen a narrow link's queue.
@@ -38,6 +38,8 @@ pub struct Outgoing {
     /// All before it has gone into a pipe or a flight.
     sent: u64,
     acknowledged: u64,
+    /// All that is kept has gone as a [`Kind::Reply`], and counts as unsent once anything else happens.
+    has_replied: bool,
     /// In order of offset.
     flights: Vec<Flight>,
     /// Acknowledgements that keep coming show a queue, not a loss.
@@ -97,7 +99,7 @@ impl Flight {
 pub struct Piece {
     pub offset: u64,
     pub data: Vec<u8>,
-    pub is_copy: bool,
+    pub kind: Kind,
 }
 
 fn slow_time(range: &Range<u64>) -> Duration {
@@ -107,6 +109,16 @@ fn slow_time(range: &Range<u64>) -> Duration {
 impl Outgoing {
     pub fn push(&mut self, bytes: BytesMut) {
         self.kept.unsplit(bytes);
+        self.doubt_reply();
+    }
+
+    pub fn take_reply(&mut self) -> Option<Piece> {
+        self.has_replied = self.sent == self.start && self.kept.len() == PING_BYTES;
+        self.has_replied.then(|| self.piece(self.start..self.end(), Kind::Reply))
+    }
+
+    pub fn doubt_reply(&mut self) {
+        self.has_replied = false;
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -204,19 +216,20 @@ impl Outgoing {
     /// Up to `room` bytes from `offset` on, if they are kept and within the first window.
     pub fn peek_opening(&self, offset: u64, room: usize) -> Option<Piece> {
         let end = self.end().min(offset + room as u64).min(WINDOW_BYTES as u64);
-        (self.start <= offset && offset < end).then(|| self.piece(offset..end, false))
+        (self.start <= offset && offset < end).then(|| self.piece(offset..end, Kind::Plain))
     }
 
     /// The oldest bytes, whether or not they are in a flight: a pipe must leave no gap behind it.
     pub fn take_for_pipe(&mut self, room: usize) -> Option<Piece> {
         let range = self.start..self.end().min(self.start + room as u64);
-        let piece = (!range.is_empty()).then(|| self.piece(range.clone(), false))?;
+        let piece = (!range.is_empty()).then(|| self.piece(range.clone(), Kind::Plain))?;
         self.forget_up_to(range.end);
         Some(piece)
     }
 
     pub fn can_start_flight(&self, width: &Width) -> bool {
-        self.sent < self.reach()
+        !self.has_replied
+            && self.sent < self.reach()
             && self.flights.len() < width.window_bytes() / BYTES_A_FLIGHT
             && self.flying_bytes() < width.window_bytes() as u64
     }
@@ -252,7 +265,7 @@ impl Outgoing {
             losses: 0,
             delivered_bytes: self.delivered_bytes,
         });
-        Some(self.piece(range, false))
+        Some(self.piece(range, Kind::Plain))
     }
 
     /// Copies use only what the link would leave idle within a round trip.
@@ -327,7 +340,7 @@ impl Outgoing {
         let range = self.cut(index, room(retried.bytes(), retried.is_stalled()));
         self.flights[index] = Flight { range: range.clone(), ..retried };
         self.count_original(now, &range);
-        Some(self.piece(range, false))
+        Some(self.piece(range, Kind::Plain))
     }
 
     pub fn take_copy(
@@ -342,7 +355,7 @@ impl Outgoing {
         let range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
         self.copied_at = self.copied_at.max(now) + slow_time(&range);
-        Some(self.piece(range, true))
+        Some(self.piece(range, Kind::Copy))
     }
 
     /// Leaves what does not fit in `room` to a flight of its own, which is due at once.
@@ -358,9 +371,9 @@ impl Outgoing {
         range
     }
 
-    fn piece(&self, range: Range<u64>, is_copy: bool) -> Piece {
+    fn piece(&self, range: Range<u64>, kind: Kind) -> Piece {
         let place = |offset: u64| (offset - self.start) as usize;
         let data = self.kept[place(range.start)..place(range.end)].to_vec();
-        Piece { offset: range.start, data, is_copy }
+        Piece { offset: range.start, data, kind }
     }
 }

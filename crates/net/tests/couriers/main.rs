@@ -118,12 +118,28 @@ fn large_flights_get_no_copy_on_a_link_that_has_long_lost_nothing_and_two_after_
 }
 
 #[test]
-fn a_ping_and_its_answer_cost_three_packets() {
+fn a_ping_and_its_answer_cost_two_packets() {
     let mut network = greeted(FAIR);
     network.say(PHONE, 5);
     network.say(SERVER, 5);
     network.run_until(Network::is_quiet);
-    assert_eq!(network.sent.len(), 3);
+    assert_eq!(network.sent.len(), 2);
+}
+
+#[test]
+fn every_ping_is_answered_whichever_packets_are_lost() {
+    for seed in 0..40 {
+        let mut network = Network::new(Weather { has_tcp: seed % 2 == 0, ..FAIR }, seed);
+        network.say(SERVER, 100);
+        network.weather = Weather { loss: 0.3, doubled: 0.2, jitter: ms(400), ..network.weather };
+        for turn in 0..30 {
+            network.say(PHONE, [5, 5, 3000][turn % 3]);
+            network.run_for(ms([0, 20, 100, 0][turn % 4]));
+            network.say(SERVER, 5);
+        }
+        network.close(SERVER);
+        network.run_until(|it| it.ends[PHONE].courier.peer_has_closed());
+    }
 }
 
 #[test]

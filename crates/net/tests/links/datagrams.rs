@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use tallyfern_net::datagram::{Datagram, MAX_FIRST_HELLO_BYTES, Notice, Outlook};
-use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits};
+use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits, Reflex};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::{Instant, timeout};
@@ -328,5 +328,19 @@ async fn a_full_event_queue_loses_no_frame() {
     tokio::time::sleep(3 * A_WHILE).await;
     for number in 0..3000 {
         assert_eq!(pair.client.frame(pair.outbound).await, frame(number));
+    }
+}
+
+#[tokio::test]
+async fn only_an_idle_callers_ping_is_answered_without_the_owner() {
+    for idle_after in [Duration::ZERO, Duration::from_secs(600)] {
+        let (mut pair, _middlebox) = pair_behind(PHONES, Tcp::Hangs, |_, _| true).await;
+        pair.server.board.use_reflex(Reflex { ping: vec![7], pong: vec![8], idle_after });
+        pair.client.board.send(pair.outbound, vec![7]);
+        match idle_after.is_zero() {
+            true => assert_eq!(pair.client.frame(pair.outbound).await, [8]),
+            false => assert_eq!(pair.server.frame(pair.inbound).await, [7]),
+        }
+        exchange(&mut pair, &[2, 100]).await;
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use tallyfern_chain::{ChainEvent, Cursor};
-use tallyfern_net::{Event as LinkEvent, LinkId};
+use tallyfern_net::{ConnectionId, Event as LinkEvent, LastTalk, LinkId};
 use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Vitals, Write};
@@ -68,6 +69,8 @@ struct Term {
     turn_at_ms: Option<u64>,
     /// What the next turn begins with.
     inputs: Vec<relay::Input>,
+    /// Of phones.
+    talks: BTreeMap<ConnectionId, LastTalk>,
 }
 
 pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
@@ -153,6 +156,7 @@ impl ReplicaNode {
             since_ms: env.now_ms(),
             relay,
             links: None,
+            talks: BTreeMap::new(),
             gate: Gate::default(),
             turn_at_ms: None,
             inputs: Vec::new(),
@@ -262,15 +266,26 @@ impl ReplicaNode {
     }
 
     fn on_link_event(&mut self, env: &mut Env, event: LinkEvent) {
-        let Some(links) = self.term.as_ref().and_then(|term| term.links.as_ref()) else { return };
+        let Some(Term { links: Some(links), talks, .. }) = &mut self.term else { return };
         let input = match event {
             LinkEvent::Accepted { connection, peer, hello } => {
+                if env.directory.relay_with_key(&peer).is_none() {
+                    talks.insert(connection, LastTalk::default());
+                }
                 relay::Input::Accepted { connection, peer, hello }
             }
             LinkEvent::Dialled { link, connection } => {
                 relay::Input::Dialled { connection, node: links[&link] }
             }
-            LinkEvent::Frame { connection, bytes } => relay::Input::Frame { connection, bytes },
+            LinkEvent::Frame { connection, bytes } => {
+                let now = Duration::from_millis(env.now_ms());
+                if let Some(last) = talks.get_mut(&connection)
+                    && let Some(pong) = relay::idle_pongs().answer(&bytes, last, now)
+                {
+                    return env.send(connection, pong.into());
+                }
+                relay::Input::Frame { connection, bytes }
+            }
             LinkEvent::Closed { connection, .. } => relay::Input::Closed { connection },
         };
         self.tell_relay(env, input);
