@@ -72,7 +72,7 @@ pub fn a_regular_pays_in_bound_notes(market: &Market) {
     assert_eq!(market.payments("carol").pop().unwrap()["memo"], "milk");
 }
 
-/// She puts an image of her whole phone back between two sales.
+/// She puts an image of her whole phone back between two sales. Her bound notes cover neither.
 pub fn a_buyer_spends_her_notes_twice(market: &Market) {
     market.ok("wallet purse -w alice --keep 5000 --wait 90");
     market.ok("wallet till -w carol --cap 6000");
@@ -80,7 +80,7 @@ pub fn a_buyer_spends_her_notes_twice(market: &Market) {
     let marks = market.path(MARKS).read_dir().unwrap().map(|it| it.unwrap().path());
     let files = marks.chain([market.wallet_file("alice")]);
     let image = Vec::from_iter(files.map(|path| (path.clone(), std::fs::read(path).unwrap())));
-    let codes = [("bob", order), ("carol", market.ok("wallet invoice -w carol --amount 1000"))]
+    let codes = [("bob", order), ("carol", market.ok("wallet invoice -w carol --amount 1500"))]
         .map(|(trader, request)| {
             image.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
             (trader, buy(market, request.trim(), "--memo goat"))
@@ -89,12 +89,12 @@ pub fn a_buyer_spends_her_notes_twice(market: &Market) {
         market.ok(&format!("wallet accept -w {trader} {code}"));
         market.holds(trader, "spendable")
     });
-    assert_eq!(collect(market, "carol")["spendable"], before[1] + 1000);
-    assert_eq!(collect(market, "bob")["spendable"], before[0] + 4000);
+    assert_eq!(collect(market, "carol")["spendable"], before[1] + 1500);
+    assert_eq!(collect(market, "bob")["spendable"], before[0] + 3500);
     assert_eq!(market.json("wallet order -w bob N2")[0]["state"], "underpaid");
     let loss = market.json("wallet till -w bob").remove(0);
     assert!(
-        loss["kind"] == "spent_twice" && loss["amount"] == 1000 && loss["proof"].is_string(),
+        loss["kind"] == "spent_twice" && loss["amount"] == 1500 && loss["proof"].is_string(),
         "{loss}"
     );
     market.ok("wallet purse -w alice --keep 0 --wait 90");
