@@ -83,6 +83,10 @@ pub enum ToPeer {
     Reserve(Vec<PaymentHash>, Height),
     /// A refusal gets no answer.
     Reserved(Vec<PaymentHash>, Height),
+    /// Wrapped, with the feature *tickets*. No other letter with this hash is to take this one's place.
+    Pin(PaymentHash),
+    /// Wrapped. A letter that does not have the place gets no answer.
+    Pinned(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

@@ -96,6 +96,8 @@ impl Relay {
             ToPeer::Reserved(hashes, until) => {
                 self.parts.backing().on_reserved(relay, &hashes, until)
             }
+            ToPeer::Pin(hash) => self.parts.mailing().on_pin(relay, hash),
+            ToPeer::Pinned(hash) => _ = self.parts.paying().give_promise(relay, hash),
             ToPeer::Keep(edition) => self.parts.rollback.keep_edition(relay, edition),
             ToPeer::WantLetters(from) => self.parts.abandoning().report_letters(relay, from),
             // `screen_peer_message` takes those that are of use.

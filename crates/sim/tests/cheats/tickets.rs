@@ -75,7 +75,6 @@ fn control_a_ticket_is_paid_beside_a_sleepers_letter_with_its_hash() {
 }
 
 #[test]
-#[should_panic(expected = "the trader is not paid")]
 fn a_buyer_cannot_keep_a_ticket_unpaid_by_a_letter_with_its_hash() {
     assert!(is_paid_beside_a_rival(true), "the trader is not paid");
 }

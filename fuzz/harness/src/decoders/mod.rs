@@ -74,6 +74,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     wrapped,
     text::secrets,
     text::ticket,
+    text::period,
     text::notes,
     text::name,
     text::named_order,

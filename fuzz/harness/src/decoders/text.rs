@@ -6,7 +6,7 @@ use std::str::FromStr;
 use bitcoin::bech32::{self, Bech32m, Hrp};
 use tallyfern_deploy::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
-use tallyfern_wallet::phone::{Address, Qr, Words};
+use tallyfern_wallet::phone::{Address, Period, Qr, Words};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
@@ -106,6 +106,12 @@ pub fn reference(dice: &mut Dice) -> Option<()> {
 pub fn address(dice: &mut Dice) -> Option<()> {
     let valid = Address::of(Who::Phone(0).seed().coin_key().public())?;
     reread::<Address>(&spoiled(valid.to_string(), dice)).map(drop)
+}
+
+pub fn period(dice: &mut Dice) -> Option<()> {
+    let (mut texts, at) = (["2027-01-01", "2027-01-31", "+03:00"].map(String::from), dice.below(3));
+    texts[at] = String::from_utf8_lossy(&spoiled(&*texts[at], dice)).into();
+    Period::new(Some(&texts[0]), Some(&texts[1]), Some(&texts[2])).ok().map(drop)
 }
 
 pub fn words(dice: &mut Dice) -> Option<()> {

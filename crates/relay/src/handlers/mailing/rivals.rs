@@ -1,11 +1,19 @@
 //! Which of several letters with one hash has the place in the mailboxes.
 
-use tallyfern_wire::{PhoneId, RelayId};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::{PaymentHash, PhoneId, RelayId};
 
 use crate::borrows::MailingHandler;
 use crate::parts::mail::{Mail, RivalName};
 
 impl MailingHandler<'_> {
+    /// Its payer knows the hash, and could send a rival from another relay.
+    pub fn on_pin(&mut self, origin: RelayId, hash: PaymentHash) {
+        if self.mail.pin(origin, &hash) {
+            self.peers.tell_wrapped(origin, ToPeer::Pinned(hash));
+        }
+    }
+
     /// Once a block.
     pub fn tend_rivals_from(&mut self, origin: RelayId) {
         for hash in self.mail.rivals().sent_by(origin) {
@@ -26,7 +34,7 @@ impl MailingHandler<'_> {
         }
         let is_awake = |mail: &Mail| self.sessions.connection_of(&mail.payee).is_some();
         let gives_way = |mail: &Mail| {
-            (mail.is_idle() && is_awake(rival) && !is_awake(mail))
+            (mail.is_idle() && !mail.is_pinned && is_awake(rival) && !is_awake(mail))
                 && self.mail.rivals().has_room_for(mail.origin)
         };
         if self.mail.get(&hash).is_none_or(gives_way)

@@ -123,7 +123,7 @@ impl PayingHandler<'_> {
             _ if self.peers.outbox(relay).has(payment.notice_errand(), payment.face) => {}
             PaymentStatus::Held if taken => {
                 self.payments.on_notice_taken(&hash);
-                self.give_promise(hash);
+                self.pin_if_wanted(hash);
             }
             // R30: its payer may have caused the refusal, and its payee will have it sent again.
             PaymentStatus::Held if payment.is_note() => self.payments.on_notice_taken(&hash),

@@ -2,8 +2,9 @@
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::features::Features;
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Promise, Promised, ToPhone};
-use tallyfern_wire::{ConnectionId, PaymentHash};
+use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
 
 use crate::borrows::PayingHandler;
 use crate::parts::payments::{Address, Payment};
@@ -24,14 +25,22 @@ impl PayingHandler<'_> {
             session.count_unpaid_effort()?;
         }
         self.payments.want_promise(hash);
-        self.give_promise(hash);
+        self.pin_if_wanted(hash);
         Ok(())
     }
 
     /// Not before the payee's relay has taken the notice, as a payer can make it refuse one.
-    pub(super) fn give_promise(&mut self, hash: PaymentHash) -> Option<()> {
-        let payment = self.payments.take_due_promise(&hash)?;
-        let Payment { payer, face, release_hash, payee_relay, .. } = *payment;
+    pub(super) fn pin_if_wanted(&mut self, hash: PaymentHash) {
+        if let Some(payment) = self.payments.take_due_promise(&hash) {
+            self.peers.tell_wrapped(payment.payee_relay, ToPeer::Pin(hash));
+        }
+    }
+
+    /// `payee_relay` has pinned the letter.
+    pub fn give_promise(&mut self, payee_relay: RelayId, hash: PaymentHash) -> Option<()> {
+        let payment = self.payments.to(payee_relay, &hash);
+        let payment = payment.filter(|it| it.can_be_promised() && !it.is_note())?;
+        let Payment { payer, face, release_hash, .. } = *payment;
         let session = self.sessions.touch_phone(&payer).filter(|_| !self.rollback.is_old())?;
 
         let height = self.payments.promise(&hash, self.chain.height());

@@ -106,6 +106,16 @@ impl Mailboxes {
         self.table.insert(mail.letter.face.hash, mail);
     }
 
+    /// Tells whether `origin`'s letter has the place.
+    pub fn pin(&mut self, origin: RelayId, hash: &PaymentHash) -> bool {
+        let mail = self.get(hash).filter(|it| it.origin == origin && !it.payee_done);
+        let Some(was_pinned) = mail.map(|it| it.is_pinned) else { return false };
+        if !was_pinned {
+            self.edit(hash).is_pinned = true;
+        }
+        true
+    }
+
     pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
         let mail = self.edit(hash);
         mail.upstream = Some(upstream);

@@ -36,6 +36,9 @@ pub(crate) struct Mail {
     /// Its payee has another payment for its order, and its payer's relay has yet to say that it knows.
     #[serde(with = "upgrade::added")]
     pub owes_decline: bool,
+    /// Its payee may have accepted a ticket for it, so it gives way to no rival (R29).
+    #[serde(with = "upgrade::added")]
+    pub is_pinned: bool,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -63,6 +66,7 @@ impl Mail {
             payee_done,
             uncleared: 0,
             owes_decline: false,
+            is_pinned: false,
         }
     }
 
