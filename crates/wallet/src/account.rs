@@ -20,7 +20,7 @@ use crate::parts::numbers::NumbersRecord;
 use crate::parts::ownership::OwnershipRecord;
 use crate::parts::payee::accepted::AcceptedRecord;
 use crate::parts::payer::early::LastHeight;
-use crate::parts::profile::Profile;
+use crate::parts::profile::DatedProfile;
 use crate::parts::purse::PursesRecord;
 use crate::parts::purse::till::TillRecord;
 use crate::parts::recovery::backup_starts::BackupStarts;
@@ -97,7 +97,7 @@ layout! {
     #[serde(with = "upgrade::added")]
     last_closed: Option<Line> = channels.last_closed,
     #[serde(with = "upgrade::added")]
-    profile: Profile = profile,
+    profile: DatedProfile = profile,
     #[serde(with = "upgrade::added")]
     accepted: AcceptedRecord = accepted,
     #[serde(with = "upgrade::added")]
@@ -147,7 +147,7 @@ impl Account {
             accepted: AcceptedRecord::default(),
             purses: PursesRecord::default(),
             till: TillRecord::default(),
-            profile: Profile::default(),
+            profile: DatedProfile::default(),
         }
     }
 }

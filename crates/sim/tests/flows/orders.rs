@@ -62,6 +62,24 @@ fn of_two_payments_in_one_batch_one_is_declined_wherever_the_wake_is_cut() {
 }
 
 #[test]
+#[should_panic(expected = "paid twice")]
+fn an_order_is_paid_once_though_a_close_has_a_lock_for_it() {
+    for frames in 1..10 {
+        let mut world = world();
+        buy(&mut world, FAR, AMOUNT);
+        world.cut_after(TRADER, frames);
+        visit(&mut world, TRADER);
+        let id = buy(&mut world, NEAR, AMOUNT);
+        let ticket = world.ticket(NEAR, id).unwrap();
+        accept(&mut world, &ticket);
+        crate::common::publish_hosted(&mut world, TRADER);
+        world.run_to_height(world.height() + 3);
+        world.drain();
+        assert_eq!(shown!(world, TRADER, Received), 1, "paid twice");
+    }
+}
+
+#[test]
 fn parts_add_up_and_a_token_sum_blocks_nothing() {
     let mut world = world();
     for part in [1, AMOUNT / 2, AMOUNT / 2] {

@@ -1,7 +1,7 @@
 //! Cancelling a payment, and selling on a ticket.
 
 use tallyfern_sim::{Shape, World};
-use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
+use tallyfern_wallet::{AcceptError, Event, Expiry, Profile, Span};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::payment::ticket::PaymentTicket;
@@ -185,6 +185,33 @@ fn a_trader_who_comes_too_late_is_told() {
     visit(&mut world, TRADER);
     assert_eq!((shown!(world, TRADER, Missed), world.wallet(TRADER).holdings().accepted), (1, 0));
     assert!(matches!(accept(&mut world, &ticket), Err(AcceptError::TooLate { .. })));
+    world.finish();
+}
+
+#[test]
+#[should_panic(expected = "she is not told")]
+fn a_restored_trader_is_told_of_a_missed_ticket() {
+    let mut world = World::new(Shape::default());
+    let ticket = buy(&mut world, Expiry::After(80));
+    accept(&mut world, &ticket).unwrap();
+    pass_blocks(&mut world, 65);
+    world.restore_from_seed(TRADER);
+    world.finish();
+    assert_eq!(shown!(world, TRADER, Missed), 1, "she is not told");
+}
+
+#[test]
+fn the_choice_to_pay_anonymously_outlasts_each_restore() {
+    let mut world = World::new(Shape::default());
+    for pays_anonymously in [true, false, true] {
+        let profile = Profile { card: None, pays_anonymously };
+        world.with_wallet(BUYER, |it| it.set_profile(profile.clone())).unwrap();
+        visit(&mut world, BUYER);
+        world.restore_from_seed(BUYER);
+        world.wake(BUYER);
+        pass_blocks(&mut world, 15);
+        assert_eq!(world.wallet(BUYER).profile(), &profile);
+    }
     world.finish();
 }
 

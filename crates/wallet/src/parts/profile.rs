@@ -36,10 +36,25 @@ impl Profile {
     }
 }
 
-pub(crate) type StoredProfile = Stored<Profile>;
+/// Of two, the one that was set later holds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DatedProfile {
+    /// 0 if it has never been set.
+    pub set_ms: u64,
+    pub profile: Profile,
+}
+
+pub(crate) type StoredProfile = Stored<DatedProfile>;
 
 impl StoredProfile {
-    pub fn set(&mut self, profile: Profile) {
-        *self.edit() = profile;
+    pub fn set(&mut self, profile: Profile, now_ms: u64) {
+        *self.edit() = DatedProfile { set_ms: now_ms.max(self.set_ms + 1), profile };
+    }
+
+    /// From the diary or a backup.
+    pub fn recall(&mut self, other: &DatedProfile) {
+        if other.set_ms > self.set_ms {
+            *self.edit() = other.clone();
+        }
     }
 }

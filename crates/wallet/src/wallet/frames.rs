@@ -12,6 +12,7 @@ impl Wallet {
     pub(super) fn on_diary_frame(&mut self, link: LinkId, bytes: &[u8]) {
         self.parts.writing().on_courier_frame(link, bytes);
         self.parts.reading().on_reader_frame(link, bytes);
+        self.parts.diary.reading.iter().for_each(|it| self.parts.profile.recall(it.profile()));
         self.parts.reading().on_later_pages(link, bytes);
     }
 

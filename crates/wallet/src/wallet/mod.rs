@@ -165,6 +165,9 @@ impl Wallet {
 
         // 8. Ask the chain about all of the above, and tell the diary.
         self.parts.watching().watch_chain();
+        if self.parts.backups().keeps_diary() {
+            self.parts.diary.tell_profile(&self.parts.profile);
+        }
         let is_unsaved = self.parts.is_unsaved();
         self.parts.writing().write_diary(is_unsaved);
 

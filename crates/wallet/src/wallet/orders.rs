@@ -113,14 +113,17 @@ impl Wallet {
         refund_of: Option<Reference>,
     ) -> (Order, Purchase) {
         let (now, invoice) = (Moment::of_ms(self.parts.context.now_ms()), &order.invoice);
-        let details = self.parts.profile.details_for(invoice, refund_of, || self.invoice().payee);
+        let details = self.profile().details_for(invoice, refund_of, || self.invoice().payee);
         let payee_name = invoice.payee_name(&self.parts.directory, now);
         (order, Purchase { slip: Slip::new(now, details), payee_name, note: None })
     }
 
     /// It holds for the invoices and payments that are made from now on.
     pub fn set_profile(&mut self, profile: Profile) -> Result<(), ReadOnly> {
-        self.parts.ownership.check_writer().map(|()| self.parts.profile.set(profile))
+        self.parts
+            .ownership
+            .check_writer()
+            .map(|()| self.parts.profile.set(profile, self.parts.context.now_ms()))
     }
 
     pub(crate) fn keep_found_coins(&mut self, coins: Vec<Coin>) {

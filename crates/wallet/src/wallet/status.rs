@@ -274,14 +274,14 @@ impl Wallet {
         let past = last.filter(|relay| is_moving && self.parts.relays.past_relays.contains(relay));
         let (relay, seed) = (past.unwrap_or(self.parts.relays.relay), &self.parts.settings.seed);
         let bare = Invoice::new(&self.parts.directory, relay, seed);
-        match self.parts.profile.card.clone() {
+        match self.profile().card.clone() {
             Some(card) => bare.with_card(seed, card),
             None => bare,
         }
     }
 
     pub fn profile(&self) -> &Profile {
-        &self.parts.profile
+        &self.parts.profile.profile
     }
 
     /// A channel whose funding the phone has signed, until it becomes [`Self::channel`].

@@ -15,6 +15,7 @@ use crate::parts::channels::{Channels, ChannelsRecord};
 use crate::parts::diary::Diary;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
+use crate::parts::profile::DatedProfile;
 use crate::parts::recovery::Recovery;
 use crate::parts::relays::Relays;
 use crate::records::home::Line;
@@ -39,6 +40,7 @@ pub(crate) enum Subject {
     Standing(ChannelName),
     /// These add up, and replace nothing.
     Ids,
+    Profile,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +54,7 @@ pub(crate) enum Entry {
     Transfer(u64, Transfer, Option<Tag>),
     Standing(ChannelName, Standing),
     Ids(IdSet),
+    Profile(Box<DatedProfile>),
 }
 
 impl Entry {
@@ -64,6 +67,7 @@ impl Entry {
             Self::Transfer(_, transfer, _) => Subject::Transfer(transfer.number),
             Self::Standing(name, _) => Subject::Standing(name),
             Self::Ids(_) => Subject::Ids,
+            Self::Profile(_) => Subject::Profile,
         }
     }
 }

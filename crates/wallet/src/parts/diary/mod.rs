@@ -32,6 +32,7 @@ use crate::parts::diary::reading::{Reading, RecalledChannel};
 use crate::parts::diary::retelling::Retelling;
 use crate::parts::diary::transfers::RecalledTransfers;
 use crate::parts::diary::writer::{Haste, Print, Writer};
+use crate::parts::profile::DatedProfile;
 use crate::parts::stored::Stored;
 use crate::records::home::Home;
 use crate::records::payment::Payment;
@@ -151,6 +152,17 @@ impl StoredDiary {
                 writer.forget_channel(*name);
             }
             writer.tell(entry, print, haste);
+        }
+    }
+
+    /// Once in each chapter, and whenever it is set.
+    pub fn tell_profile(&mut self, profile: &DatedProfile) {
+        let print = || Some(Print::of(&profile.set_ms));
+        if profile.set_ms > 0
+            && self.writer.has_told_all()
+            && self.writer.print(Subject::Profile) != print()
+        {
+            self.edit().writer.tell(Entry::Profile(profile.clone().into()), print(), Haste::Soon);
         }
     }
 

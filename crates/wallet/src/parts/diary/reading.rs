@@ -16,6 +16,7 @@ use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
 };
 use crate::parts::diary::states::BriefState;
+use crate::parts::profile::DatedProfile;
 use crate::records::home::Line;
 use crate::records::ids::IdSet;
 use crate::records::incoming::IncomingStage;
@@ -32,6 +33,7 @@ pub(crate) struct Reading {
     /// The latest about each subject of each volume, with the number of its page.
     entries: BTreeMap<(u64, Subject), (u32, Entry)>,
     ids: IdSet,
+    profile: DatedProfile,
     /// Those that have shown all that they have.
     towers: BTreeSet<TowerId>,
     /// The last page that each group has given.
@@ -138,7 +140,11 @@ impl Reading {
         *last = page.id.max(*last);
         for entry in entries {
             let key = (volume, entry.subject());
-            if let Entry::Ids(ids) = &entry {
+            if let Entry::Profile(told) = entry {
+                if told.set_ms > self.profile.set_ms {
+                    self.profile = *told;
+                }
+            } else if let Entry::Ids(ids) = &entry {
                 self.ids = IdSet::union([&self.ids, ids]);
             } else if self.entries.get(&key).is_none_or(|(known, _)| *known < number) {
                 self.entries.insert(key, (number, entry));
@@ -184,6 +190,10 @@ impl Reading {
 
     pub fn groups(&self) -> &BTreeMap<GroupId, PageId> {
         &self.groups
+    }
+
+    pub fn profile(&self) -> &DatedProfile {
+        &self.profile
     }
 
     pub fn take_ids(&mut self) -> IdSet {

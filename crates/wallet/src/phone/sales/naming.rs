@@ -24,6 +24,7 @@ impl Phone {
             let now = Moment::of_ms(Clock::now().unix_ms());
             certificate.check(self.directory(), (&own_key, name), now).map_err(SaleError::from)?;
         }
+        self.wallet.parts.context.set_time(Clock::now().unix_ms());
         self.wallet.set_profile(profile)?;
         self.store_queued()
     }

@@ -9,8 +9,9 @@ use tallyfern_wire::directory::Directory;
 
 use super::sealing::{Cipher, Place};
 use super::{Papers, Store, at};
+use crate::parts::profile::DatedProfile;
 use crate::phone::{Error, Problem, TransferStatus, Words};
-use crate::{Profile, Setup, Wallet};
+use crate::{Setup, Wallet};
 
 /// Some millions of lines.
 pub const MAX_BACKUP_BYTES: u64 = 1 << 30;
@@ -41,7 +42,7 @@ struct Outline {
     end: (u64, u64),
     /// The lines that could still change. They are left out, and come from the diary.
     unfinished: BTreeSet<u64>,
-    profile: Profile,
+    profile: DatedProfile,
 }
 
 /// For [`crate::phone::Phone::restore_with_history`].
@@ -77,7 +78,7 @@ impl Store {
             network: wallet.directory().authority,
             end,
             unfinished,
-            profile: wallet.profile().clone(),
+            profile: wallet.parts.profile.clone(),
         };
         let plain = [codec::encode_versioned(BACKUP_VERSION, &outline), papers.encode()].concat();
         let backup = [MAGIC, &self.cipher.seal(PLACE, &plain)].concat();
@@ -108,7 +109,7 @@ impl HistoryBackup {
     pub(in crate::phone) fn recover(&self, setup: Setup) -> Wallet {
         let (mut wallet, Outline { end, unfinished, profile, .. }) =
             (Wallet::recover(setup), &self.outline);
-        wallet.parts.profile.set(profile.clone());
+        wallet.parts.profile.recall(profile);
         wallet.parts.numbers.start_at(end.1);
         wallet.parts.diary.read_beside_backup(*end, unfinished.clone());
         wallet
