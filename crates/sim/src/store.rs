@@ -224,6 +224,11 @@ impl RelayStore {
         survivors.is_some()
     }
 
+    /// A test has taken the table away, so the next leader is not expected to have it.
+    pub(crate) fn forget(&mut self, table: Prefix) {
+        self.records.retain(|key, _| key[0] != table as u8);
+    }
+
     fn note_channel(&mut self, key: &[u8], value: &[u8]) {
         self.first_channels.entry(key.to_vec()).or_insert_with(|| value.to_vec());
         let channel = StoredChannel::decode(value).channel;

@@ -150,7 +150,11 @@ impl World {
 
     /// Leaves a stopped replica's records as releases before 0.7.0 stored them, with no indexes.
     pub fn drop_indexes(&mut self, replica: Party) {
-        Prefix::INDEXES.iter().for_each(|&index| self.drop_table(replica, index));
+        let relay = replica.relay().expect("only a relay has indexes");
+        for &index in Prefix::INDEXES {
+            self.drop_table(replica, index);
+            self.env.relay_stores[usize::from(relay)].forget(index);
+        }
     }
 
     /// Changes every value on a stopped replica's disk, as if another release had written it.
