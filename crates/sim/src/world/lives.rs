@@ -7,6 +7,7 @@ use tallyfern_tower::Store;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::diary::DiaryKey;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, codec};
 
@@ -51,8 +52,9 @@ impl World {
 
     /// No tower has a page of the wallet's any more, as if its phone had last run before 0.7.0.
     pub fn erase_diary(&mut self, phone: usize) {
-        let key = self.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]).identity_key();
-        let erasure = [([&b"J"[..], &key.public().0].concat(), None)].into();
+        let root = self.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]);
+        let name = DiaryKey::new(root.derive("key", &[])).name();
+        let erasure = [([&b"J"[..], &name.0].concat(), None)].into();
         self.env.tower_stores.values().for_each(|it| it.write(&erasure).expect("it is in memory"));
     }
 

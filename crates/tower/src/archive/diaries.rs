@@ -18,8 +18,6 @@ const PAGE_OVERHEAD_BYTES: u64 = 96;
 const MAX_RUNS: usize = 256;
 /// With each new page. Those that may go are not served meanwhile.
 const MAX_DELETED_PAGES: usize = 4096;
-/// A wake's pages come within seconds, and so does each mate's listing of them.
-pub(super) const CACHED_DIARIES: usize = 4096;
 
 /// What is known of a page's writer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,9 +49,6 @@ fn bytes_of(page: &DiaryPage) -> u64 {
 
 impl<S: Store> Archive<S> {
     pub fn diary(&self, key: &DiaryName) -> Result<Option<Diary>> {
-        if let Some(diary) = self.diaries.get(key) {
-            return Ok(Some(diary.clone()));
-        }
         Ok(self.staged.get(&keys::diary(key))?.map(|row| codec::decode(&row)).transpose()?)
     }
 
@@ -153,7 +148,6 @@ impl<S: Store> Archive<S> {
         let used = &mut self.totals.diary_bytes;
         old.inspect(|old| *used.entry(old.ticket.relay).or_default() -= old.bytes);
         *used.entry(new.ticket.relay).or_default() += new.bytes;
-        self.diaries.insert(*key, new);
         self.grown_diaries.push(*key);
         Ok(Filed::Stored)
     }

@@ -20,7 +20,6 @@ pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
 pub use diaries::Contents;
 pub(crate) use diaries::Origin;
-use diaries::{CACHED_DIARIES, Diary};
 use growth::Growth;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
@@ -120,7 +119,6 @@ pub(crate) struct Archive<S> {
     quotas: Quotas,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
-    diaries: Cache<DiaryName, Diary>,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk, and the seal.
     pub keys_mark: u64,
@@ -161,7 +159,6 @@ impl<S: Store> Archive<S> {
             quotas,
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
-            diaries: Cache::new(CACHED_DIARIES),
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),
