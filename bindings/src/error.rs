@@ -85,6 +85,7 @@ impl From<Error> for WalletError {
             | Error::Funds(FundsError::NoChannel | FundsError::Busy)
             | Error::Open(_)
             | Error::IdsUnread
+            | Error::IdsLost
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,
             Error::Pay(PayError::UpdateNeeded(_)) => Self::UpdateNeeded,

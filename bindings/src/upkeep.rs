@@ -34,6 +34,12 @@ impl Wallet {
         self.phone.order(|phone| phone.set_wake_token(token))
     }
 
+    /// For a restored wallet that takes no order, as its towers have lost some of its history. Ask the
+    /// user first: an order that the history lacks is paid again if it is repeated.
+    fn allow_orders(&self) -> Result<(), WalletError> {
+        self.phone.order(|phone| phone.allow_orders())
+    }
+
     /// Takes the text of a `directory.toml`, for a wallet that knows no server that still runs.
     /// One that is no later than the wallet's own changes nothing.
     fn take_directory(&self, directory: String) -> Result<(), WalletError> {

@@ -130,6 +130,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::WakeToken { token } => {
             upkeep::set_wake_token(open_phone(common).map_err(explain)?, token, printer)
         }
+        Command::AllowOrders => upkeep::allow_orders(open_phone(common).map_err(explain)?, printer),
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }

@@ -196,6 +196,12 @@ pub enum Command {
         #[arg(value_parser = wake_token)]
         token: WakeToken,
     },
+    /// Take orders again, after a restore has found that some of the history is lost.
+    #[command(after_help = "An order that the history lacks is then paid again if you repeat it.
+
+Example:
+  tallyfern wallet allow-orders")]
+    AllowOrders,
     /// Show the balance as of the last sync.
     #[command(after_help = "Example:
   tallyfern wallet balance --json")]

@@ -17,6 +17,7 @@ use super::making::fitting_directory;
 pub enum Upkeep {
     Directory { serial: u32, is_new: bool },
     WakeToken,
+    OrdersAllowed,
     UpdateSoon { from: Height, message: String },
     UpdateNeeded { message: String },
 }
@@ -41,6 +42,7 @@ impl fmt::Display for Upkeep {
                 write!(f, "The wallet keeps its directory {serial}, as that one is no later.")
             }
             Self::WakeToken => f.write_str("The token is saved. A sync takes it to the relay."),
+            Self::OrdersAllowed => f.write_str("Lost history stops no order of this wallet now."),
             Self::UpdateSoon { message, .. } | Self::UpdateNeeded { message } => {
                 write!(f, "Note: {message}.")
             }
@@ -67,6 +69,12 @@ pub fn set_wake_token(
 ) -> anyhow::Result<()> {
     phone.set_wake_token(token.clone())?;
     printer.line(&Line::Upkeep(Upkeep::WakeToken));
+    Ok(())
+}
+
+pub fn allow_orders(mut phone: Phone, printer: &Printer) -> anyhow::Result<()> {
+    phone.allow_orders()?;
+    printer.line(&Line::Upkeep(Upkeep::OrdersAllowed));
     Ok(())
 }
 

@@ -251,3 +251,28 @@ fn a_restore_reads_its_diary_though_its_directory_has_the_towers_old_keys() {
     assert_eq!(shell.transfers("found")[0], ("deposited".into(), 1_000_000));
     shell.ok(&format!("wallet pay -w found {bob} 7 --wait 90"));
 }
+
+#[tokio::test]
+async fn a_restore_whose_towers_have_lost_its_history_pays_no_old_id_until_it_is_allowed() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let pay =
+        |wallet: &str, id: u64| format!("wallet pay -w {wallet} {bob} 500 --id {id} --wait 90");
+    shell.ok(&pay("alice", 7));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    assert!(up.stop(rustix::process::Signal::TERM).success());
+    for tower in 0..3 {
+        std::fs::remove_dir_all(shell.path(&format!("tallyfern-data/data/tower-{tower}"))).unwrap();
+    }
+    let _up = shell.up("");
+
+    let words = shell.ok("wallet words -w alice");
+    let said = shell.feed("wallet restore -w found --wait 90", &words).unwrap();
+    assert!(said.contains("cannot tell which orders it has paid"), "{said}");
+    shell.fails(&pay("found", 7), 1, "wallet allow-orders");
+    shell.ok("wallet allow-orders -w found");
+    shell.ok(&pay("found", 8));
+    shell.sync_until("bob", |it| it["spendable"] == 1_001_000);
+}

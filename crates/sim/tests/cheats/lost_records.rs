@@ -62,3 +62,24 @@ fn restarts_a_refill_and_a_lying_tower_cost_no_splice() {
     pay(&mut world);
     assert_eq!(warnings_and_receipts(&world), (0, 3));
 }
+
+/// Tells whether the restored payer refuses orders that it does not know.
+fn restore_payer(world: &mut World) -> bool {
+    world.restore_from_seed(PAYER);
+    world.wake(PAYER);
+    world.run_for(30_000);
+    world.sleep(PAYER);
+    world.wallet(PAYER).has_lost_ids()
+}
+
+#[test]
+fn a_restore_notices_that_its_towers_have_lost_its_latest_ids_and_so_does_the_next() {
+    for (disk, has_lost) in [(Disk::Old, true), (Disk::Empty, true), (Disk::Kept, false)] {
+        let mut world = paid_twice();
+        visit(&mut world, PAYER);
+        TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+        TOWERS.into_iter().for_each(|tower| world.start(tower, disk));
+        world.run_for(5000);
+        assert_eq!([restore_payer(&mut world), restore_payer(&mut world)], [has_lost; 2]);
+    }
+}

@@ -77,6 +77,19 @@ impl RecoveringHandler<'_> {
         }
     }
 
+    /// For a channel in a relay's backup. A file that has signed that state has its ids too.
+    pub fn compare_with_diary(&mut self, home: &Home) {
+        let next = self.channels.next.iter().map(|next| &next.home);
+        let has_signed = self.channels.homes().chain(next).any(|own| {
+            own.ticket.tag == home.ticket.tag
+                && !own.is_restored()
+                && own.channel.newest_state().number >= home.channel.state().number
+        });
+        if !has_signed && !self.unburied.has_own_spare(home.ticket.tag) {
+            self.effects.emit_all(self.diary.compare_with_backup(home));
+        }
+    }
+
     pub fn advance_recovery(&mut self) {
         let Some(&Restore { has_generation, known_at }) = self.recovery.restore.as_ref() else {
             return;

@@ -38,6 +38,12 @@ pub enum Error {
          from the towers that would know. Sync, and then give the order again"
     )]
     IdsUnread,
+    #[error(
+        "nothing was paid: the lost phone may have made this order, and the towers lack its latest \
+         history. Check with your payees which orders were paid, and then allow orders again \
+         (`tallyfern wallet allow-orders`)"
+    )]
+    IdsLost,
     #[error("this wallet has had no channel with the number {0}")]
     UnknownChannel(u32),
     #[error(

@@ -89,10 +89,11 @@ fn check_ids(
     ids: impl IntoIterator<Item = OrderId>,
 ) -> Result<(), Error> {
     let is_past = store.past_ids()?.finder();
-    let is_in_doubt = wallet.read_only().is_none() && wallet.may_lack_ids();
+    let may_pay = wallet.read_only().is_none();
     ids.into_iter().try_for_each(|id| match is_past(id) {
         true => Err(Error::IdPast(id.number())),
-        false if is_in_doubt => Err(Error::IdsUnread),
+        false if may_pay && wallet.may_lack_ids() => Err(Error::IdsUnread),
+        false if may_pay && wallet.has_lost_ids() => Err(Error::IdsLost),
         false => Ok(()),
     })
 }
@@ -146,6 +147,13 @@ impl Phone {
 
     pub(super) fn check_ids(&self, ids: impl IntoIterator<Item = OrderId>) -> Result<(), Error> {
         check_ids(&self.store, &self.wallet, ids)
+    }
+
+    /// Ends [`Error::IdsLost`]. An order that only the lost phone knew is paid again if it is repeated.
+    pub fn allow_orders(&mut self) -> Result<(), Error> {
+        self.wallet.check_writer()?;
+        self.wallet.parts.diary.accept_gap();
+        self.finish_turn()
     }
 
     /// One that no payment or withdrawal has.

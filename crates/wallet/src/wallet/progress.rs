@@ -50,6 +50,12 @@ impl Wallet {
         self.parts.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids())
     }
 
+    /// Whether a restore has found that the towers lack some of the lost phone's history. The wallet
+    /// then takes no order that it does not know, until `Phone::allow_orders`.
+    pub fn has_lost_ids(&self) -> bool {
+        self.parts.diary.has_gap()
+    }
+
     /// Whether it would be worth staying online for a moment, so that towers get the latest page.
     pub fn is_writing_diary(&self) -> bool {
         self.parts.backups().has_pages_to_store()

@@ -58,6 +58,11 @@ impl RecallingHandler<'_> {
         if reading.is_for_close() {
             return;
         }
+        if is_whole || !reading.may_lack_ids() {
+            let own =
+                Some(self.diary.writer.volume()).filter(|_| !self.recovery.awaits_generation());
+            self.effects.emit_all(self.diary.look_for_gap(&reading, own));
+        }
         self.diary.resume(&reading, &channels);
         let lines = self.recall_channels(&channels);
         let history = reading.lines();

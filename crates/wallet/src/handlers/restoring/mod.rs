@@ -44,6 +44,7 @@ impl RestoringHandler<'_> {
         }
         self.take_history(relay, index, &backup);
         for (home, backup) in homes.into_iter().zip(&backup.channels) {
+            self.recovering().compare_with_diary(&home);
             self.restore_channel(home, backup);
         }
         self.chain.outdate();

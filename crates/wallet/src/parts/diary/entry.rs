@@ -83,6 +83,8 @@ pub(crate) struct Head {
     /// False while its writer, restored with no diary, has yet to hear from a relay.
     pub names_all: bool,
     pub last_closed: Option<Line>,
+    /// A restore has found the diary cut short, and still takes no order.
+    pub has_gap: bool,
 }
 
 impl Head {
@@ -104,6 +106,7 @@ impl Head {
             moves,
             names_all,
             last_closed,
+            has_gap: diary.has_gap(),
         }
     }
 }

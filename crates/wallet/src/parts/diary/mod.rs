@@ -7,6 +7,7 @@
 pub(crate) mod calls;
 pub(crate) mod courier;
 pub(crate) mod entry;
+pub(crate) mod gaps;
 pub(crate) mod keys;
 pub(crate) mod overtaking;
 pub(crate) mod reader;
@@ -26,7 +27,9 @@ use tallyfern_wire::{GroupId, Height, Tag, TowerId};
 
 use crate::context::Context;
 use crate::effects::Effects;
+use crate::io::Event;
 use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
+use crate::parts::diary::gaps::{BackedUp, Gaps};
 use crate::parts::diary::keys::DiaryKeys;
 use crate::parts::diary::reading::{Reading, RecalledChannel};
 use crate::parts::diary::retelling::Retelling;
@@ -49,6 +52,7 @@ pub(crate) struct Diary {
     /// The last restore has read a diary that names every channel which these words have had.
     names_all: bool,
     pub transfers: RecalledTransfers,
+    gaps: Gaps,
 }
 
 impl Diary {
@@ -62,6 +66,11 @@ impl Diary {
     /// If so, a silent relay can have no channel that the wallet does not know.
     pub fn names_all(&self) -> bool {
         self.names_all
+    }
+
+    /// Whether a restore has found the diary cut short, and its user has yet to take that risk.
+    pub fn has_gap(&self) -> bool {
+        self.gaps.stops_orders()
     }
 
     /// Whether the history that was read has this channel's close already.
@@ -216,12 +225,28 @@ impl StoredDiary {
         let diary = self.edit();
         diary.reading = Some(Box::new(Reading::new((diary.writer.volume(), next_number))));
         diary.names_all = false;
+        diary.gaps.begin_again();
         diary.transfers.forget_closes();
     }
 
     /// The history has the lines before that volume and number already, but for those `left_out`.
     pub fn read_beside_backup(&mut self, end: (u64, u64), left_out: BTreeSet<u64>) {
         self.edit().reading = Some(Box::new(Reading::new(end).lacking(left_out)));
+    }
+
+    /// Pages of `own_volume` only repeat what this restore has learnt.
+    pub fn look_for_gap(&mut self, reading: &Reading, own_volume: Option<u64>) -> Option<Event> {
+        let before = own_volume.unwrap_or(u64::MAX);
+        self.edit().gaps.on_diary(reading.last_states(before), reading.tells_of_gap(before))
+    }
+
+    pub fn compare_with_backup(&mut self, home: &Home) -> Option<Event> {
+        let (state, was_told) = (home.channel.state().number, home.channel.exit().is_some());
+        self.edit().gaps.on_backup(home.ticket.tag, BackedUp { state, was_told })
+    }
+
+    pub fn accept_gap(&mut self) {
+        self.edit().gaps.accept();
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {

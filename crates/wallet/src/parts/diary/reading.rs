@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::LiveState;
+use tallyfern_wire::backup::MAX_BACKUP_CHANNELS;
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::diary::{DiaryPage, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, PaymentHash, Tag, TowerId};
+use tallyfern_wire::{GroupId, PaymentHash, StateNumber, Tag, TowerId};
 
 use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
@@ -22,6 +23,9 @@ use crate::records::ids::IdSet;
 use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::OutgoingStage;
 use crate::records::transfer::{Transfer, TransferStatus};
+
+/// As many as the backups of two relays can have.
+const KNOWN_CHANNELS: usize = 2 * MAX_BACKUP_CHANNELS;
 
 /// A volume, and the number that its writer gave a payment or a transfer.
 pub(super) type Place = (u64, u64);
@@ -238,6 +242,30 @@ impl Reading {
     fn standing(&self, volume: u64, name: ChannelName) -> Option<&Standing> {
         let entry = self.get(volume, Subject::Standing(name))?;
         if let Entry::Standing(_, standing) = entry { Some(standing) } else { None }
+    }
+
+    /// Whether the last writer before this volume knew that the diary lacks some of its past.
+    pub fn tells_of_gap(&self, before: u64) -> bool {
+        let earlier = self.kept().filter(|it| it.0 < before);
+        let heads =
+            earlier.filter_map(|it| if let Entry::Head(head) = it.1 { Some(head) } else { None });
+        heads.last().is_some_and(|head| head.has_gap)
+    }
+
+    /// How far the volumes before this one have followed each channel that a relay may still have.
+    pub fn last_states(&self, before: u64) -> BTreeMap<Tag, StateNumber> {
+        let mut states = BTreeMap::<_, StateNumber>::new();
+        for (volume, entry) in self.kept().filter(|it| it.0 < before) {
+            let Entry::Channel(name, channel) = entry else { continue };
+            let last = states.entry((name.1, channel.ticket.tag)).or_default();
+            *last = match self.standing(volume, *name) {
+                Some(Standing { stage: ChannelStage::Over, .. }) => StateNumber::MAX,
+                Some(it) => it.states.iter().map(|it| it.rank().0).fold(*last, Ord::max),
+                None => *last,
+            };
+        }
+        let latest = states.into_iter().rev().take(KNOWN_CHANNELS);
+        latest.map(|((_, tag), last)| (tag, last)).collect()
     }
 
     /// By index. The latest volume says how each stands, and the latest state is from any.

@@ -335,6 +335,7 @@ mod tests {
             moves: 0,
             names_all: true,
             last_closed: None,
+            has_gap: false,
         };
         writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
         writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
