@@ -24,6 +24,12 @@ A model of the code's bytes: 3,000 purses of 5,000 for 4 sales, at prices from 5
 | **The rule above, one signed tree** | 34 | 3, 5 | **469, 571** | **18, 20** |
 | The same, with prices in tens | 24 | 2, 4 | 402, 469 | 17, 18 |
 
+As built, 24 such sales on a live cluster gave codes of versions 15 to 19, with a median of 18. `zbarimg` read all 24 from made-up 640 by 480 frames,
+tilted, blurred and noisy, in which the picture was 300 pixels wide. No real camera was tried.
+
+Each note stays a payment of its own in both histories, with its own fee. One line for a sale would need a status for one that is partly paid, in the
+history, the diary and every event. Instead each note names its sale, and orders and refunds add the notes up.
+
 ## Secrets
 
 | secret | buyer | trader | relays |
@@ -42,7 +48,7 @@ make the same bytes, and the code need not carry them. The buyer's relay sees it
    unspent note's hash, amount, release hash and binding. Nodes have 16 bytes. The relay picks their salt, so a buyer needs a second preimage and not a collision.
 3. The code (a *tender*): the backing, the spent notes' secrets and amounts, the tree's other nodes, the sale's words, and the purse's signature on a *spend*: each hash with its address's digest.
 4. `Assign(spend, addresses)`, from either phone to its own relay, which passes it on and stores nothing. The phone repeats it. The buyer's relay
-   stores the spend until the cutoff, and sends the notices. From there on each note is an ordinary payment. The answer has any rival spends.
+   stores the spend, and sends the notices. From there on each note is an ordinary payment. The answer has any rival spends.
 
 ## Rules
 
@@ -64,6 +70,18 @@ make the same bytes, and the code need not carry them. The buyer's relay sees it
 | Funds | Unspent notes count against what the relay can carry, as payments to other relays do |
 
 Bounds: 64 notes in a purse, and 8 purses in a wallet. A relay keeps up to 8,192 spent notes for a phone. Unspent notes make no payer *crowded*.
+
+## What a review of the design found
+
+| attack or gap | answer |
+| --- | --- |
+| The buyer gets a bound note refunded early, by a breach or by having its notice refused | A backed note is promised, as a ticket is, and a refused notice leaves it held |
+| The buyer locks a note with a field that makes the payee's relay refuse it | Every such field is in the leaf, or is made by the trader |
+| The buyer fills his relay's room after the sale | The room is taken when the note is locked |
+| The loser of a double spend syncs after the cutoff | Spends are kept for three days past the expiry |
+| A restored trader accepts the same notes again | She refuses a backing from before her restore |
+| A sale loses some of its notes | Its order is `underpaid` |
+| A refill delays the buyer's own letters | Letters go first. At 8 kbit/s and a round trip of 3 s, a letter took 18 s, and then a whole purse 25 s. A trader collected a sale in 24 s |
 
 ## What is not promised
 

@@ -38,6 +38,8 @@ pub struct SaleDetails {
     order: Option<String>,
     /// The reference of the payment that it gives back.
     refund_of: Option<String>,
+    /// For a note: the reference of its sale.
+    part_of: Option<String>,
 }
 
 impl From<phone::SaleDetails> for SaleDetails {
@@ -48,6 +50,7 @@ impl From<phone::SaleDetails> for SaleDetails {
             wallet: it.wallet,
             order: it.order.map(|order| order.to_string()),
             refund_of: it.refund_of.map(|sale| sale.to_string()),
+            part_of: it.part_of.map(|sale| sale.to_string()),
         }
     }
 }

@@ -14,9 +14,10 @@ def test_notes_pay_under_the_traders_cap_though_the_buyer_never_syncs_again(
     request = trader.request(2550, "rice").uri
     with pytest.raises(WalletError.TooLittleMoney):
         buyer.pay_from_purse(1, request)
+    before = buyer.balance().spendable
     buyer.keep_purse(5000, step=10)
     sync_until(buyer, lambda: [sum(purse.notes) for purse in buyer.purses()] == [5000])
-    assert buyer.balance().spendable + buyer.balance().purse == 100_000
+    assert buyer.balance().spendable + buyer.balance().purse == before
 
     notes = buyer.pay_from_purse(1, request)
     assert buyer.pay_from_purse(1, request) == notes
@@ -27,3 +28,4 @@ def test_notes_pay_under_the_traders_cap_though_the_buyer_never_syncs_again(
     assert (accepted.amount, accepted.memo, accepted.is_confirmed) == (2550, "rice", False)
     assert (trader.balance().unconfirmed, kinds(trader)[-1]) == (2550, "FUNDED")
     sync_until(trader, lambda: trader.balance().spendable == 2550)
+    assert {it.sale.part_of for it in trader.history()} == {accepted.reference}

@@ -237,6 +237,8 @@ pub(crate) struct Payment {
     order: Option<Key>,
     /// The reference of the payment that it gives back.
     refund_of: Option<String>,
+    /// For a note: the reference of its sale.
+    part_of: Option<String>,
 }
 
 /// Unless the network's operator has certified a name, anybody can take it.
@@ -286,6 +288,7 @@ impl Payment {
             party: it.sale.wallet,
             order: it.sale.order.as_ref().map(Key::from),
             refund_of: it.sale.refund_of.map(|sale| sale.to_string()),
+            part_of: it.sale.part_of.map(|sale| sale.to_string()),
         })
     }
 }

@@ -70,6 +70,7 @@ struct Sale {
     party_name: Option<KnownName>,
     order: Option<OrderName>,
     refund_of: Option<String>,
+    part_of: Option<String>,
     #[serde(skip)]
     in_words: String,
 }
@@ -81,6 +82,7 @@ impl Sale {
             sale.party().map(|it| format!("  {} {it}", if is_in { "from" } else { "to" })),
             sale.order.as_ref().map(|it| format!("  order {it}")),
             sale.refund_of.map(|it| format!("  refund of {it}")),
+            sale.part_of.map(|it| format!("  note of sale {it}")),
             (created_ms - sale.sold_ms >= SAME_TIME_MS).then(|| format!("  sold {sold}")),
         ];
         let (in_words, refund_of) =
@@ -91,6 +93,7 @@ impl Sale {
             party_name: sale.name,
             order: sale.order,
             refund_of,
+            part_of: sale.part_of.map(|it| it.to_string()),
             in_words,
         }
     }

@@ -128,12 +128,13 @@ impl PurseLine {
                 notes.len(),
                 kind(payee)
             ),
-            Self::Notes { id, amount, fee, code, qr, .. } => {
+            Self::Notes { id, amount, fee, parts, code, qr, .. } => {
                 let (amount, fee) = (money(amount), money(fee));
-                writeln!(
-                    f,
-                    "Payment {id} takes {amount} and a fee of {fee} from the purse. Show this to the payee:"
-                )?;
+                write!(f, "Payment {id} takes {amount} and a fee of {fee} from the purse.")?;
+                if parts.len() > 1 {
+                    write!(f, " Each of its {} notes has a line in the history.", parts.len())?;
+                }
+                writeln!(f, " Show this to the payee:")?;
                 qr.iter().try_for_each(|qr| writeln!(f, "{qr}"))?;
                 f.write_str(code)
             }

@@ -203,6 +203,23 @@ fn a_third_relay_takes_nothing_with_a_notes_secrets() {
     assert_eq!(buyer.trader_collects(), WORTH);
 }
 
+/// Going silent is all that either relay need do for the buyer.
+#[test]
+fn known_limit_a_bound_note_is_missed_if_either_relay_withholds_it() {
+    for relay in [0, 1] {
+        let Buyer { mut world, .. } = Buyer::buy(true);
+        world.kill_relay(relay);
+        world.wake(PAYEE);
+        pass_blocks(&mut world, 160);
+        world.sleep(PAYEE);
+        world.start_relay(relay);
+        pass_blocks(&mut world, 10);
+        visit(&mut world, PAYEE);
+        assert!(shows(&world, PAYEE, |it| matches!(it, Event::Missed { amount: WORTH, .. })));
+        assert_eq!(world.wallet(PAYEE).balance().spendable, START);
+    }
+}
+
 #[test]
 fn an_open_note_that_is_handed_back_after_its_sale_leaves_a_proof() {
     let mut buyer = Buyer::buy(false);

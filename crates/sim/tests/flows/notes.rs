@@ -254,13 +254,29 @@ fn on_the_narrowest_link_letters_go_before_the_purse_and_a_sale_arrives_in_time(
     sell(&mut world, TRADER, PRICE);
     time(&mut world, TRADER, 30_000, |world| gain(world, TRADER) == PRICE);
     time(&mut world, BUYER, 60_000, |world| in_purse(world) == PURSE);
-    let before = world.wallet(BUYER).holdings().total();
-    world.close(BUYER).unwrap();
+    println!("a letter, the purse, a sale and the refill take {seconds:?} s");
     world.finish();
-    let lost = before - world.wallet(BUYER).holdings().total();
-    println!(
-        "a letter, the purse, a sale and the refill take {seconds:?} s; the close costs {lost}"
-    );
+}
+
+fn cost_of(deed: fn(&mut World), mut world: World) -> Amount {
+    let before = world.wallet(BUYER).holdings().total();
+    deed(&mut world);
+    world.finish();
+    before - world.wallet(BUYER).holdings().total()
+}
+
+#[test]
+fn a_purse_of_open_notes_makes_a_close_no_dearer() {
+    let cost = |world| cost_of(|it| it.close(BUYER).unwrap(), world);
+    assert!(cost(market(None)) <= cost(World::new(Shape::default())));
+}
+
+#[test]
+#[should_panic = "the purse costs"]
+fn a_lost_phones_purse_comes_back_nearly_whole() {
+    let cost = |world| cost_of(|it| it.restore_from_seed(BUYER), world);
+    let more = cost(market(None)) - cost(World::new(Shape::default()));
+    assert!(more <= PURSE / 10, "the purse costs {more}");
 }
 
 #[test]

@@ -97,7 +97,8 @@ impl Tender {
         Face { hash: note.secret.hash(), amount: note.amount, expiry: self.purse.expiry }
     }
 
-    fn words_of_notes(&self) -> SaleWords {
+    /// The largest note names the sale.
+    pub fn words_of_notes(&self) -> SaleWords {
         let SaleWords { memo, slip } = self.words.clone();
         let part_of = self.notes.last().map(|it| it.secret.hash().reference());
         let details = Details { part_of, ..slip.details().clone() };

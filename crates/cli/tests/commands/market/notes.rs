@@ -48,6 +48,11 @@ pub fn a_sale_with_both_phones_offline(market: &Market) {
 
     let order = || market.json("wallet order -w bob N1").remove(0);
     assert_eq!(order()["state"], "paid");
+    let sale = market.payments("bob").pop().unwrap()["part_of"].clone();
+    for wallet in ["alice", "bob"] {
+        let notes = market.payments(wallet).into_iter().filter(|it| it["part_of"] == sale);
+        assert_eq!(notes.map(|it| it["amount"].as_u64().unwrap()).sum::<u64>(), 2551);
+    }
     let [first, second] =
         [0, 1].map(|at| order()["payments"][at]["reference"].as_str().unwrap().to_owned());
     market.ok(&format!("wallet refund -w bob {first} 2000 --wait 90"));

@@ -49,6 +49,7 @@ impl PurseHandler<'_> {
         let (tender, assignment) = signed.or(Err(PayError::Keys))?;
         let code = tender.seal(&payee).ok_or(PayError::Keys)?;
 
+        let purchase = Purchase { slip: tender.words_of_notes().slip, ..purchase };
         let mut ids = Vec::new();
         for (hash, _) in assignment.notes.iter().rev() {
             let id = if ids.is_empty() { order.id } else { self.draw_id() };

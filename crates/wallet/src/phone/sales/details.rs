@@ -19,6 +19,8 @@ pub struct SaleDetails {
     pub wallet: Option<String>,
     pub order: Option<OrderName>,
     pub refund_of: Option<Reference>,
+    /// For a note: the reference of its sale, which is that of the sale's largest note.
+    pub part_of: Option<Reference>,
 }
 
 impl SaleDetails {
@@ -41,6 +43,7 @@ impl SaleDetails {
             wallet: mark.map(|it| it.to_string()),
             order: bill.map(|it| it.order().clone()),
             refund_of: slip.details().refund_of,
+            part_of: slip.details().part_of,
         }
     }
 
