@@ -1,7 +1,9 @@
 //! Whether a link loses packets, and so how many copies a flight is worth.
 
-/// At a loss of 2%, only one run in fifty is this long.
-const CLEAN_RUN: u16 = 200;
+/// About the packets of a wake's claim. So few tell nothing of a link.
+const TELLING_RUN: u16 = 16;
+/// At a loss of 3.5%, one run in a hundred is this long.
+const CLEAN_RUN: u16 = 128;
 /// With so many of the last 32 lost, something is likely overloaded, and copies would add to that.
 const CONGESTED: u32 = 9;
 /// A flight this small is cheap, and holds up as much as a large one.
@@ -28,11 +30,12 @@ impl Losses {
     }
 
     pub fn copies_of(&self, bytes: usize) -> u8 {
-        let is_small = bytes <= SMALL_BYTES;
-        match self.run >= CLEAN_RUN {
+        match self.run {
             _ if self.latest.count_ones() >= CONGESTED => 0,
-            true => u8::from(is_small),
-            false => 1 + u8::from(is_small || self.has_lost),
+            CLEAN_RUN.. => 0,
+            _ if self.has_lost => 2,
+            ..TELLING_RUN if bytes <= SMALL_BYTES => 2,
+            _ => 1,
         }
     }
 }

@@ -23,6 +23,8 @@ const HEADER_BYTES: u32 = 80;
 /// backlog's queues make a near link seem far, and idle.
 const QUIET_BYTES: u32 = 3000;
 const QUIET_BYTE: Duration = Duration::from_millis(5);
+/// More than a server's beat.
+const TOGETHER: Duration = Duration::from_millis(20);
 const STAMP_ERROR: Duration = Duration::from_millis(2);
 const LONGEST_BUSY: Duration = Duration::from_secs(30);
 /// Datagrams are in doubt once something has been sent again this often for want of any answer,
@@ -352,8 +354,18 @@ impl Outgoing {
         let due = |(index, flight)| Some((self.copy_due(flight, round_trip)?, index));
         let first = self.flights.iter().enumerate().filter_map(due).min();
         let (_, index) = first.filter(|&(due, _)| due <= now)?;
-        let range = self.cut(index, room);
+        let mut range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
+        // Small flights that left about together share their copies.
+        let soon = self.flights[index].tries.began() + TOGETHER;
+        for next in &mut self.flights[index + 1..] {
+            let fits = next.range.start == range.end && next.range.end <= range.start + room as u64;
+            if !fits || !next.tries.has_copy_left() || next.tries.began() > soon {
+                break;
+            }
+            next.tries.note_copy(now);
+            range.end = next.range.end;
+        }
         self.copied_at = self.copied_at.max(now) + slow_time(&range);
         Some(self.piece(range, Kind::Copy))
     }
