@@ -229,6 +229,8 @@ pub struct HistoryLine {
     address: Option<String>,
     #[uniffi(default = None)]
     rejection: Option<Rejection>,
+    #[uniffi(default = None)]
+    sale: Option<SaleDetails>,
 }
 
 impl HistoryLine {
@@ -254,6 +256,7 @@ impl From<phone::HistoryLine> for HistoryLine {
                     memo: payment.memo,
                     reason: payment.reason,
                     rejection: payment.rejection,
+                    sale: payment.sale,
                     ..common
                 }
             }

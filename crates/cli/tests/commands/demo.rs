@@ -30,7 +30,8 @@ fn the_dashboard_of_a_demo_that_stays_shows_its_payments_and_its_penalty() {
     let mut demo = shell.start("demo --stay");
     let link = demo.dashboard_link();
     demo.read_until("until Ctrl-C");
-    wait_for_page(&link, &[">2 of 2<", ">3 of 3<", ">1 of 1<", ">penalized<", ">2 in "]);
+    // Two payments and six notes are delivered.
+    wait_for_page(&link, &[">2 of 2<", ">3 of 3<", ">1 of 1<", ">penalized<", ">8 in "]);
     let nodes = demo.children();
     assert!(demo.stop(Signal::INT).success());
     assert_all_end(&nodes);
