@@ -179,6 +179,11 @@ impl FundingHandler<'_> {
         let frozen =
             self.channels.get(&old).filter(|record| matches!(record.phase, Phase::Splicing));
         let Some(Party::Phone { id, .. }) = frozen.map(|record| record.party) else { return };
+        // The session follows the attempt that has won.
+        let has_won = |tag| self.channels.funding(&tag).is_some_and(Unconfirmed::is_in_a_block);
+        if self.channels.splices_of(id, old, self.chain).any(has_won) {
+            return;
+        }
         if self.channels.splices_of(id, old, self.chain).next().is_none()
             && !self.channels.has_closed_splice(id, old)
         {

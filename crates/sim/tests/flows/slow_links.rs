@@ -754,8 +754,13 @@ fn an_urgent_payment_that_fits_goes_before_the_top_up_that_another_needs() {
 
 /// The relay's signatures on the top-up are lost, so the phone asks for another splice.
 #[test]
-fn a_top_up_that_is_cut_short_is_made_good_by_one_splice() {
-    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+fn a_top_up_that_is_cut_short_is_made_good_by_one_splice_on_one_connection() {
+    // The seed decides which of the two attempts the relay looks at first.
+    (0..6).for_each(cut_a_top_up_short);
+}
+
+fn cut_a_top_up_short(seed: u64) {
+    let mut world = World::new(Shape { seed, phones: 2, phone_room: 0, ..Shape::default() });
     hold(&mut world, PAYER, PAYEE, LONG);
     world.wake(PAYEE);
     let funds = |it: &ToPhone| matches!(it, ToPhone::Open(it) if matches!(**it, Open::Fund { .. }));
@@ -763,8 +768,9 @@ fn a_top_up_that_is_cut_short_is_made_good_by_one_splice() {
         frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(funds)
     });
     world.vanish(PAYEE);
+    let dials = count_dials(&mut world);
     wait_ms(&mut world, 1);
-    assert_eq!(shown!(world, PAYEE, Spliced), 1);
+    assert_eq!((shown!(world, PAYEE, Spliced), dials.get()), (1, 1));
     world.finish();
 }
 

@@ -17,11 +17,12 @@ const FREE_BYTES: usize = 500;
 pub(crate) struct Overdrafts(BTreeMap<PhoneId, usize>);
 
 impl Overdrafts {
-    /// The bytes to vouch for. They allow for the datagrams' headers, and for one copy.
+    /// The bytes to vouch for. They allow for the datagrams' headers, and for no copies, which would
+    /// jam a link that turns out narrow.
     pub fn draw(&mut self, phone: PhoneId, greeting_bytes: usize) -> Option<usize> {
         (greeting_bytes > FREE_BYTES).then_some(())?;
         let owed = self.0.entry(phone).or_default();
-        let drawn = (greeting_bytes * 5 / 2).min(WINDOW_BYTES - *owed);
+        let drawn = (greeting_bytes * 9 / 8 - FREE_BYTES).min(WINDOW_BYTES - *owed);
         *owed += drawn;
         (drawn > 0).then_some(drawn)
     }
