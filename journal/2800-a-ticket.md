@@ -47,3 +47,10 @@ its addressee online until the cutoff. The true letter gave way while the trader
 Letting every first letter keep its place would undo the defence against an old relay that squats on a hash. Taking turns fails once a lock rests on the false letter. A reservation, as for bound notes,
 would outlive its letter by up to 30 days. So the payer's relay has the letter *pinned* before it signs, and a pinned letter gives way to none. A lying relay can pin a false letter too, but it could already block
 a moved payee's hash with a hold, which is a known issue. That issue also covers a trader who changes relays between accepting and collecting. Keying mail and trunk locks by origin and hash would end both, and was not tried.
+
+## What the simulator found
+
+One run in three cancels payments and shows tickets again and again. Of the first 1,500 seeds, 17 failed the new check. In the two that were traced, the check was at fault, and all 17 pass since it was corrected. An idle phone had not asked
+for the height after the drain's quick blocks, so the drain now wakes it once more. And an old handset with no coverage accepted what its restored twin had received, which no wallet can know, so the check now counts by handset.
+
+Seed 339 failed promise 1 at ab9d720a. Its payer signed a delivered hold away, was lost in that update, and had its channel breached by the relay. That fits the known issue of a restore together with a breach, and the payee was paid. It was not scripted.

@@ -24,3 +24,17 @@ semicolons would still start a cell inside a memo, so an apostrophe follows each
 Merging a backup into a wallet that is already restored would number the oldest lines last, and needs a rule for which transfers are the same. A restore of a file that has a history already existed, so the backup
 starts such a file: the rows, in the transaction that makes it, and the place in the diary at which they end. Lines that could still change are left out and named, so that the diary supplies them.
 It has no account, and so nothing that could sign. The cost is that the backup must be at hand when the restore begins.
+
+## Speed
+
+Two wallets with 100,000 real payments each (45 and 75 MB, in memory), with the development build on eight cores of a busy machine. Each command is a whole process.
+
+| command | median ms | slowest ms | runs |
+| --- | --- | --- | --- |
+| `ticket --qr`; `ticket --png` | 26; 32 | 27; 34 | 10 |
+| `accept`; `accepted`; `cancel` | 24; 22; 22 | 25; 23; 23 | 10 |
+| `statement` of a day with no lines on or after it | 22 | 23 | 10 |
+| `statement --csv` of all 100,000 lines | 1,120 | 1,239 | 3 |
+| `backup`, which writes 17 MB | 956 | 975 | 3 |
+
+A statement of a day long past reads all the lines since, so it takes up to as long as the whole one.
