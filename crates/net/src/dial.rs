@@ -1,5 +1,7 @@
 //! Outbound connections, and links that redial.
 
+mod persistence;
+
 use std::future::pending;
 use std::io::ErrorKind;
 use std::iter::zip;
@@ -9,8 +11,10 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyfern_wire::crypto::{DhKey, DhPublic};
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub use self::persistence::Persistence;
 use crate::connection::{Connection, Session};
 use crate::detour::{Trials, Way};
 use crate::framing::{Opening, put_payload, put_record};
@@ -22,11 +26,6 @@ use crate::standby::{stand_by, token_for};
 use crate::timers::patiently;
 use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard, names};
 
-/// While a hung leader keeps a dial waiting, a follower that turned it away may be elected.
-const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
-/// An election is over by then. After it the pauses double: the leader is more likely busy than
-/// hung, and thousands of waiting dials would swamp its followers.
-const ASK_OFTEN_FOR: Duration = Duration::from_millis(1250);
 /// A dial that has waited this much longer than an answer should take asks the followers to carry it.
 pub const DETOUR_AFTER: Duration = Duration::from_secs(1);
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(100);
@@ -205,8 +204,8 @@ pub async fn shake_hands(
     let open = |message: &[u8]| {
         put_payload(&mut stream, message, |sealed, out| handshake.read_message(sealed, out))
     };
-    let question =
-        Question { opening, answer: Opening::Message2, route: Route::Wired, through, detour_after };
+    let (answer, persistence) = (Opening::Message2, Persistence::Wired);
+    let question = Question { opening, answer, persistence, through, detour_after };
     let (place, socket, ()) = ask_all(dial, &question, switchboard, open).await?;
     let way = Way { through, is_carried: socket.reader.is_carried() };
     Ok(Answered { place, way, session: Session::new(socket, handshake, stream, Vec::new()) })
@@ -216,7 +215,7 @@ pub async fn shake_hands(
 pub struct Question {
     pub opening: Vec<u8>,
     pub answer: Opening,
-    pub route: Route,
+    pub persistence: Persistence,
     /// See [`Way::through`].
     pub through: Option<usize>,
     /// From then on, or once all have refused, it asks followers to carry it to their leader.
@@ -232,13 +231,20 @@ pub async fn ask_all<T>(
 ) -> Result<(usize, Socket, T), CloseCause> {
     let began = Instant::now();
     let detour_after = question.detour_after.filter(|_| dial.addresses.len() > 1);
+    let (persistence, has_failure) = (question.persistence, &watch::Sender::new(false));
     let attempt = |index: usize, turn: Turn| async move {
-        if turn == Turn::Again {
-            sleep(ASK_AGAIN_PAUSE.max(began.elapsed().saturating_sub(ASK_OFTEN_FOR))).await;
+        match (turn, persistence.head_start(index)) {
+            (Turn::First, Duration::ZERO) | (Turn::Last, _) => {}
+            (Turn::First, wait) => {
+                drop(timeout(wait, has_failure.subscribe().wait_for(|&it| it)).await);
+            }
+            (Turn::Again { failures }, _) => {
+                sleep(persistence.pause(failures, began.elapsed())).await;
+            }
         }
         let wants_detour =
             turn == Turn::Last || detour_after.is_some_and(|it| began.elapsed() >= it);
-        (index, ask(dial, index, question, wants_detour, switchboard).await)
+        (index, turn, ask(dial, index, question, wants_detour, switchboard).await)
     };
     let mut attempts: FuturesUnordered<_> =
         (0..dial.addresses.len()).map(|index| attempt(index, Turn::First)).collect();
@@ -246,13 +252,14 @@ pub async fn ask_all<T>(
     let mut has_last_turn = detour_after.is_some_and(|it| !it.is_zero());
     let race = async {
         while failures.contains(&None) {
-            let (index, answer) = attempts.next().await?;
+            let (index, turn, answer) = attempts.next().await?;
             match answer.and_then(|(socket, message)| Ok((index, socket, open(&message)?))) {
                 Ok(authentic) => return Some(authentic),
                 Err(cause) => {
                     if is_outage(&cause) {
-                        attempts.push(attempt(index, Turn::Again));
+                        attempts.push(attempt(index, turn.next()));
                     }
+                    has_failure.send_replace(true);
                     failures[index] = Some(cause);
                 }
             }
@@ -268,15 +275,27 @@ pub async fn ask_all<T>(
         None
     };
     let winner = patiently(dial.limits.handshake_timeout, race).await.flatten();
+    if winner.is_none() && failures.contains(&Some(CloseCause::NotAccepting)) {
+        sleep_until(began + persistence.wait_for_election()).await;
+    }
     winner.ok_or_else(|| most_telling(&dial.addresses, failures))
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Turn {
     First,
-    Again,
+    Again {
+        failures: u32,
+    },
     /// All have refused, but a follower may know a leader that the dialler cannot reach.
     Last,
+}
+
+impl Turn {
+    fn next(self) -> Self {
+        let earlier = if let Self::Again { failures } = self { failures } else { 0 };
+        Self::Again { failures: earlier + 1 }
+    }
 }
 
 async fn ask(
@@ -293,7 +312,13 @@ async fn ask(
                 let tunnel = Box::pin(ferry.connect_through(other, dial.peer_key, place));
                 Socket::new(tunnel.await?, meter)?
             }
-            None => connect(&dial.addresses[place], question.route, meter).await?,
+            None => {
+                let (address, persistence) = (&dial.addresses[place], question.persistence);
+                let connecting = connect(address, persistence.route(place), meter);
+                let connected = timeout(persistence.connect_limit(place), connecting).await;
+                let Ok(socket) = connected else { return pending().await };
+                socket?
+            }
         };
         let mut opening = if wants_detour { Opening::Detour.start() } else { Vec::new() };
         opening.extend(&question.opening);

@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::iter::once;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -18,7 +20,9 @@ use super::{
     Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Outlook, Sealed, first_hello_bytes,
 };
 use crate::connection::Connection;
-use crate::dial::{DETOUR_AFTER, Question, ask_all, called_off, connect, with_tokens_left};
+use crate::dial::{
+    DETOUR_AFTER, Persistence, Question, ask_all, called_off, connect, with_tokens_left,
+};
 use crate::framing::{Opening, put_datagram};
 use crate::names::{self, Route};
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
@@ -32,6 +36,8 @@ const TCP_AFTER: Duration = COPY_AFTER.saturating_add(Duration::from_millis(10))
 const NO_NETWORK_PATIENCE: Duration = Duration::from_secs(2);
 /// A dial rests this long, once, when a server has `Heard` it. Anyone on the path can say so.
 const HEARD_PAUSE: Duration = Duration::from_secs(3);
+/// A sparing dial repeats its hello once, after a time that it draws from this range.
+const SPARING_PAUSE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(10);
 
 /// How many datagrams carry the first hello, and their least size. The answer may be only three
 /// times as large.
@@ -104,6 +110,7 @@ async fn shake_hands<'a>(
     let mut rests_until = None;
     let answer = loop {
         let rest = rests_until.filter(|&until| until > Instant::now());
+        let is_sparing = outlook.is_sparing || rests_until.is_some();
         let answer = tokio::select! {
             biased;
             answer = call.answer_by_datagram(&mut inbox, rests_until.is_none()) => {
@@ -114,8 +121,8 @@ async fn shake_hands<'a>(
                 Ok(answer)
             }
             () = sleep_until(rest.unwrap_or(call.began)), if rest.is_some() => continue,
-            answer = call.answer_by_pipe(), if rest.is_none() => answer,
-            never = call.keep_sending(), if rest.is_none() => match never {},
+            answer = call.answer_by_pipe(is_sparing), if rest.is_none() => answer,
+            never = call.keep_sending(is_sparing), if rest.is_none() => match never {},
         };
         match answer {
             Err(CloseCause::NoNetwork) if call.began.elapsed() < NO_NETWORK_PATIENCE => {}
@@ -167,7 +174,16 @@ impl<'a> Call<'a> {
     }
 
     fn route(&self) -> Route {
-        Route::Radio { overdue_after: self.round_trip.patience(0, self.upload_bytes()) }
+        Route::Radio { overdue_after: self.overdue() }
+    }
+
+    fn overdue(&self) -> Duration {
+        self.round_trip.patience(0, self.upload_bytes())
+    }
+
+    /// A random byte of this dial's: the message begins with its ephemeral key.
+    fn lot(&self) -> u8 {
+        self.message[0]
     }
 
     fn upload_bytes(&self) -> usize {
@@ -184,15 +200,26 @@ impl<'a> Call<'a> {
         }
     }
 
-    async fn keep_sending(&self) -> Infallible {
-        join_all((0..self.dial.addresses.len()).map(|place| self.keep_sending_to(place))).await;
+    async fn keep_sending(&self, is_sparing: bool) -> Infallible {
+        let places = 0..self.dial.addresses.len();
+        if is_sparing {
+            let Range { start, end } = SPARING_PAUSE;
+            let pause = start + (end - start) * self.lot().into() / 256;
+            join_all(places.map(|place| self.keep_sending_to(place, once(pause)))).await;
+        } else {
+            let pauses = |place| self.round_trip.hello_pauses(self.upload_bytes(), place == 0);
+            join_all(places.map(|place| self.keep_sending_to(place, pauses(place)))).await;
+        }
         pending().await
     }
 
     /// Each try turns to the name's next address, and so to the other family.
-    async fn keep_sending_to(&self, place: usize) -> Option<Infallible> {
-        let (round_trip, mut turn) = (self.round_trip, 0);
-        let mut pauses = round_trip.hello_pauses(self.upload_bytes(), place == 0);
+    async fn keep_sending_to(
+        &self,
+        place: usize,
+        mut pauses: impl Iterator<Item = Duration>,
+    ) -> Option<Infallible> {
+        let mut turn = 0;
         loop {
             let servers = names::resolve(&self.dial.addresses[place]).await.ok()?;
             for _ in 0..servers.len() {
@@ -245,18 +272,21 @@ impl<'a> Call<'a> {
         }
     }
 
-    async fn answer_by_pipe(&self) -> Result<Answer, CloseCause> {
-        sleep(TCP_AFTER.max(self.round_trip.smoothed() / 4)).await;
+    async fn answer_by_pipe(&self, is_sparing: bool) -> Result<Answer, CloseCause> {
+        let overdue = self.overdue();
+        let persistence = if is_sparing {
+            sleep(DETOUR_AFTER + overdue).await;
+            let patient_place = usize::from(self.lot()) % self.dial.addresses.len().max(1);
+            Persistence::Sparing { overdue, patient_place }
+        } else {
+            sleep(TCP_AFTER.max(self.round_trip.smoothed() / 4)).await;
+            Persistence::Eager { overdue }
+        };
         let mut opening = Opening::Pipe.start();
         put_datagram(&mut opening, &Datagram::Hello(self.hello(0, 0)).to_bytes());
-        let detour_after = Some(DETOUR_AFTER + self.round_trip.patience(0, self.upload_bytes()));
-        let question = Question {
-            opening,
-            answer: Opening::Pipe,
-            route: self.route(),
-            through: None,
-            detour_after,
-        };
+        let detour_after = Some(DETOUR_AFTER + overdue);
+        let question =
+            Question { opening, answer: Opening::Pipe, persistence, through: None, detour_after };
         let open = |record: &[u8]| match Datagram::read(record) {
             Some(Datagram::Sealed(sealed)) if self.is_authentic(&sealed) => Ok(record.to_vec()),
             _ => Err(CloseCause::Corrupt),

@@ -51,6 +51,8 @@ pub struct Outlook {
     pub long_answer: bool,
     /// The link is narrow, and other connections send as much over it at the same time.
     pub is_shared: bool,
+    /// Servers have left this phone unanswered, and may be swamped. The dial sends as little as it can.
+    pub is_sparing: bool,
 }
 
 /// What each address is sent at once, with the padding.

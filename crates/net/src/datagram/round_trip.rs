@@ -17,7 +17,7 @@ const SLOW: Duration = Duration::from_millis(900);
 const LEAST_GUESS: Duration = Duration::from_millis(300);
 const LONGEST: Duration = Duration::from_secs(8);
 /// A radio that comes up late is noticed this soon.
-const LONGEST_HELLO_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_HELLO_PAUSE: Duration = Duration::from_secs(5);
 /// What a byte may take on a slow link: 8 kbit/s.
 pub const SLOW_BYTE: Duration = Duration::from_millis(1);
 /// A relay and three towers.

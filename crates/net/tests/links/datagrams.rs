@@ -235,8 +235,13 @@ async fn a_dial_that_is_heard_rests_but_only_once() {
         udp.send_to(&Notice::Heard.datagram(id), from).await.unwrap();
         began.elapsed()
     };
-    // An unheard dial repeats its hello every 2 s at least.
-    let rest = async { while hear().await < Duration::from_millis(2500) {} };
+    let rest = async {
+        // An unheard dial sends six hellos before its first pause of that length.
+        let mut hellos = 1..6;
+        while hear().await < Duration::from_millis(2500) {
+            hellos.next().expect("the dial does not rest");
+        }
+    };
     timeout(Duration::from_secs(30), rest).await.expect("the dial never rests");
     // It may have begun one before it was heard.
     drop(timeout(Duration::ZERO, tcp.accept()).await);

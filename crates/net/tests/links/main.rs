@@ -16,3 +16,4 @@ mod replaced_keys;
 mod rig;
 mod seats;
 mod takeovers;
+mod unanswered;
