@@ -29,6 +29,14 @@ pub(crate) const SOONEST_RETURN_MS: u16 = 1000;
 pub(crate) const STEADY_MS: u64 = 5000;
 /// The pause before another dial doubles within these bounds.
 pub(crate) const DIAL_BACKOFF: Backoff = Backoff::between(100, 5000);
+/// For a phone that had nothing to do. Its hellos are then no further apart than its pings were.
+pub(crate) const IDLE_DIAL_BACKOFF: Backoff = Backoff::between(100, 8000);
+/// A failover is over by then. A relay that is silent for longer is more likely swamped.
+pub(crate) const EAGER_MS: u64 = 4000;
+/// A claim with less time left cannot wait out the pauses of a few sparing dials.
+pub(crate) const NEAR_DEADLINE_MS: u64 = 120_000;
+/// A connection that has carried only pings for this long has nothing under way.
+pub(crate) const QUIET_MS: u64 = 4000;
 /// For a wallet that has never reached its relay.
 pub(crate) const GUESS_MS: u64 = 500;
 /// The longest that promise 3 covers. A longer one was more likely an outage than the link.
@@ -61,6 +69,8 @@ pub(crate) const SLOW_DIAL_MS: u64 = 6000;
 pub(crate) const GLANCE_MS: (u64, u64) = (200, 800);
 /// What such a wake stores as its wait, if nothing else has. After any wait the next wake asks at once.
 pub(crate) const SILENT_WAKE_MS: u64 = 1;
+/// What an idle phone adds to its relay's silence before it troubles other servers.
+pub(crate) const IDLE_SILENCE_MS: u64 = 60_000;
 /// The pause after a round's last call doubles within these bounds.
 pub(crate) const LOOKUP_BACKOFF: Backoff = Backoff::between(10_000, 80_000);
 /// The pause between visits in one coverage doubles within these bounds.
@@ -81,7 +91,9 @@ pub(crate) const VERDICT_WAIT_MS: u64 = 30_000;
 
 /// Before it publishes a state, a wake waits this long for its relay to tell of a later one.
 pub(crate) const RELAYS_WORD_MS: u64 = 3000;
-/// Between questions to the chain meanwhile.
+/// While neither the relay nor the chain answers, the pause between questions doubles within these bounds.
+pub(crate) const CHAIN_BACKOFF: Backoff = Backoff::between(8000, 64_000);
+/// Between questions to the chain while the relay's word is awaited.
 pub(crate) const WORD_PAUSE_MS: u64 = 100;
 /// Promise 3. Letters that are still there after it may never be claimed.
 pub(crate) const LETTERS_FIRST_MS: u64 = 30_000;
@@ -107,8 +119,8 @@ pub(crate) const OWED_PATIENCE_MS: u64 = 4000;
 /// Honest towers' heights differ by no more than the blocks of this long, and one on its way.
 pub(crate) const TOWER_SKEW_MS: u64 = 5000;
 /// Between tries to reach the towers, once several have failed.
-pub(crate) const ROUTE_PAUSE_MS: u64 = 2000;
-/// Full pauses would use up the blocks after which the wallet closes over a claim.
+pub(crate) const ROUTE_BACKOFF: Backoff = Backoff::between(2000, 8000);
+/// The least of them. Near its deadline, full pauses would use up the blocks that a claim has left.
 pub(crate) const CLAIM_PAUSE_MS: u64 = 250;
 /// The most that an envelope's size adds to the wait for the relay (R19). An honest relay shows no
 /// more letters than the link carries in this time, and their record is smaller.

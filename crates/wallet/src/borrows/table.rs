@@ -300,7 +300,7 @@ handler! {
         offered_early, outgoing, patience, recovery, relays, silences, towers, visits, waits;
     reads channels, diary, funds, incoming, link_history, ownership, purses, unburied, unopened,
         wake_token;
-    calls backups, consulting, conversation, offering, standing, visiting;
+    calls backups, claims, consulting, conversation, offering, payments, standing, visiting;
 }
 
 handler! {

@@ -4,7 +4,8 @@ use tallyfern_wire::phone::Hello;
 
 use crate::borrows::DiallingHandler;
 use crate::io::Output;
-use crate::timing::PASSING_MS;
+use crate::parts::link::effort::Stake;
+use crate::timing::{NEAR_DEADLINE_MS, PASSING_MS};
 
 /// An earlier relay is passed over after this many failures.
 const GIVE_UP_AFTER: u32 = 1;
@@ -33,6 +34,10 @@ impl DiallingHandler<'_> {
                 self.visiting().end_visit();
             }
         }
+        if self.link.session().is_none() {
+            let stake = self.stake();
+            self.link.set_stake(stake);
+        }
         if self.link.may_be_gone() {
             self.visiting().make_put_off_visits();
         }
@@ -47,6 +52,25 @@ impl DiallingHandler<'_> {
             self.dial();
         }
         self.keep_link();
+    }
+
+    fn stake(&self) -> Stake {
+        let is_uploading = self.towers.routing.owed_since_ms().is_some();
+        let has_work = self.channels.has_channel_work()
+            || self.payments().has_paying_work()
+            || self.funds.wish.is_some()
+            || self.channels.next.is_some()
+            || self.channels.usable_home().is_none();
+        if self.channels.is_closing()
+            || self.claims().time_left_ms() < NEAR_DEADLINE_MS
+            || (is_uploading && !self.towers.routing.is_lost())
+        {
+            Stake::Deadline
+        } else if has_work {
+            Stake::Waiting
+        } else {
+            Stake::Nothing
+        }
     }
 
     fn dial(&mut self) {

@@ -11,7 +11,7 @@ use tallyfern_wire::{Height, codec, frame};
 use crate::borrows::LocatingHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::relays::directory_lookup::Source;
-use crate::timing::{GLANCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS};
+use crate::timing::{GLANCE_MS, IDLE_SILENCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS};
 
 /// A claim with more left ends in time on any link.
 const NEAR_BLOCKS: Height = 30;
@@ -36,7 +36,8 @@ impl LocatingHandler<'_> {
             self.patience.set_waited_ms(0);
         }
         let was_cut = self.link.was_cut();
-        let at_ms = since_ms + SILENCE_MS + if was_cut { 0 } else { SLOW_DIAL_MS };
+        let idle_ms = if self.link.effort().is_idle() { IDLE_SILENCE_MS } else { 0 };
+        let at_ms = since_ms + SILENCE_MS + idle_ms + if was_cut { 0 } else { SLOW_DIAL_MS };
         let is_early = self.directory_lookup.follows_silence() && !self.needs_link_for_claim();
         if is_early || (is_dialled && self.effects.is_due(self.context, at_ms)) {
             self.doubt_ended_relay();
@@ -126,6 +127,9 @@ impl LocatingHandler<'_> {
         else {
             return;
         };
+        if let Some(link) = self.directory_lookup.take_hasty_call() {
+            self.effects.output(Output::Close { link });
+        }
         let directory = self.directory.clone();
         let (link, own_key) = (self.effects.new_link(), DhKey::new(self.effects.draw()).into());
         match source {
@@ -143,7 +147,7 @@ impl LocatingHandler<'_> {
             self.context.now_ms() + SILENCE_MS + 2 * self.link_history.round_trip_ms();
         self.directory_lookup.on_dial(link, source, next_call_ms);
         self.directory_lookup.put_next_round_off(self.context);
-        self.effects.is_due(self.context, next_call_ms);
+        self.effects.is_due(self.context, self.directory_lookup.next_call_ms());
     }
 
     pub fn on_source_frame(&mut self, link: LinkId, bytes: &[u8]) {

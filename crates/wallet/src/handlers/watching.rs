@@ -49,7 +49,9 @@ impl WatchingHandler<'_> {
         let has_work = self.has_chain_work()
             || self.choosing().doubts_relay()
             || self.offering().doubts_height();
-        let not_before_ms = self.chain.next_question_ms(now_ms, haste_ms, may_wait);
+        let is_spared = !has_work && self.link.effort().is_sparing(now_ms);
+        let spared_ms = if is_spared { self.chain.spared_until_ms() } else { 0 };
+        let not_before_ms = self.chain.next_question_ms(now_ms, haste_ms, may_wait).max(spared_ms);
         if self.chain.is_asking() {
             return;
         } else if !(has_work || self.chain.is_suspicious()) {

@@ -56,7 +56,8 @@ impl Wallet {
         let round_trip = Duration::from_millis(self.parts.link_history.round_trip_ms());
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.is_narrow() && self.parts.towers.has_tower_links());
-        Outlook { round_trip, is_shared, ..Outlook::default() }
+        let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
+        Outlook { round_trip, is_shared, is_sparing, ..Outlook::default() }
     }
 
     /// It never changes.

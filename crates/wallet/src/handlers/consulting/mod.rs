@@ -58,13 +58,14 @@ impl ConsultingHandler<'_> {
         self.read_chain_if_unheard();
         self.recheck_silences();
         let is_urgent = is_upload || self.payments().offer_awaits_height();
+        let time_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
         towers.routing.set_owing(is_upload, now_ms);
         if towers.requests.awaits(errand) {
             return;
         }
         let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
-        let due_ms = towers.routing.not_before_ms(errand.claim.is_some()).max(wanted_ms);
+        let due_ms = towers.routing.not_before_ms(time_left_ms).max(wanted_ms);
         let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.claims().relays_share_ms(errand).min(self.owed_patience_ms());
         let is_overdue =

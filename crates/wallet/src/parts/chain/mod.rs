@@ -18,6 +18,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash};
 use crate::io::ChainAnswer;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::waivers::Waivers;
+use crate::timing::{CHAIN_BACKOFF, EAGER_MS};
 
 /// How often a phone that stays awake looks again at what is not yet buried (R22).
 const RECHECK_BLOCKS: u64 = 10;
@@ -54,6 +55,8 @@ pub(crate) struct ChainWatch {
     /// `None` until a query of this coverage has been answered, or has failed.
     recheck_at_ms: Option<u64>,
     not_before_ms: u64,
+    /// When the last question timed out, and the pause that a sparing phone makes after it.
+    silence: Option<(u64, u64)>,
     /// On a slow link: when a question would find the funding final, and the round trip.
     final_at_ms: Option<(u64, u64)>,
     /// What the closes watch and offer.
@@ -135,6 +138,9 @@ impl ChainWatch {
         let answer = answer.filter(|it| {
             (it.outputs.len(), it.coins.len()) == (asked.len(), page.len() + void.len())
         });
+        let pause_ms = CHAIN_BACKOFF.next_ms(self.silence.map_or(0, |(_, pause_ms)| pause_ms));
+        self.silence =
+            (answer.is_none() && now_ms >= at_ms + EAGER_MS).then_some((now_ms, pause_ms));
         let ChainAnswer { tip, fee_rate, outputs, coins } = answer?;
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
@@ -156,6 +162,10 @@ impl ChainWatch {
         if !self.up_to_date {
             self.not_before_ms = again_ms;
         }
+    }
+
+    pub fn spared_until_ms(&self) -> u64 {
+        self.silence.map_or(0, |(at_ms, pause_ms)| at_ms + pause_ms)
     }
 
     pub fn is_asking(&self) -> bool {

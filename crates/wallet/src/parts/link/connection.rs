@@ -14,7 +14,7 @@ use crate::parts::link::session::Session;
 use crate::parts::link::width::Width;
 use crate::timing::{
     BUSY_MEMORY_MS, BUSY_PONG_MS, DIAL_REST_MS, IDLE_PING_MS, NARROW_DIAL_MS, NARROW_PING_MS,
-    SERVICE_MS, SLOW_FRAME_MS,
+    QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
 };
 
 /// The least that a link carries which is not slow to answer: 16 kbit/s.
@@ -89,6 +89,10 @@ impl Connection {
 
     pub fn dial_took_ms(&self) -> u64 {
         self.dial_took_ms
+    }
+
+    pub fn is_quiet(&self, now_ms: u64) -> bool {
+        self.session.is_idle() && now_ms >= self.active_ms + QUIET_MS
     }
 
     pub fn dead_at_ms(&self) -> Option<u64> {

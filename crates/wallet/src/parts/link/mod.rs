@@ -4,6 +4,7 @@ pub(crate) mod announcement;
 pub(crate) mod attempts;
 pub(crate) mod connection;
 pub(crate) mod drafts;
+pub(crate) mod effort;
 pub(crate) mod history;
 pub(crate) mod inquiries;
 pub(crate) mod notice;

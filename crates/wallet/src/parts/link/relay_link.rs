@@ -16,11 +16,12 @@ use crate::context::Context;
 use crate::invariants::{Broken, holds};
 use crate::io::LinkId;
 use crate::parts::link::connection::Connection;
+use crate::parts::link::effort::{Effort, Stake};
 use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::records::home::Home;
-use crate::timing::{DIAL_BACKOFF, GUESS_MS, SERVICE_MS, STEADY_MS};
+use crate::timing::{GUESS_MS, SERVICE_MS, STEADY_MS};
 
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
@@ -44,6 +45,7 @@ pub(crate) struct RelayLink {
     is_narrow: bool,
     /// The relay's last word was that the phone must wait for its greeting.
     is_in_line: bool,
+    effort: Effort,
 }
 
 enum State {
@@ -75,6 +77,25 @@ impl RelayLink {
 
     pub fn on_welcome(&mut self) {
         self.failures = 0;
+        self.effort.on_answer();
+    }
+
+    pub fn effort(&self) -> &Effort {
+        &self.effort
+    }
+
+    /// An idle phone's pause ends as soon as it has something to do.
+    pub fn set_stake(&mut self, stake: Stake) {
+        if self.effort.is_idle() && stake != Stake::Nothing && self.id().is_none() {
+            self.state = State::default();
+        }
+        self.effort.set_stake(stake);
+    }
+
+    fn note_quiet_end(&mut self, now_ms: u64, fell_silent: bool) {
+        if self.connection().is_some_and(|it| it.is_quiet(now_ms)) {
+            self.effort.on_quiet_link_lost(fell_silent);
+        }
     }
 
     pub fn session_mut(&mut self) -> Option<&mut Session> {
@@ -152,6 +173,7 @@ impl RelayLink {
             *counted_ms = now_ms;
             return None;
         }
+        self.note_quiet_end(now_ms, true);
         self.state = State::default();
         Some(link)
     }
@@ -159,6 +181,7 @@ impl RelayLink {
     pub fn on_dial(&mut self, link: LinkId, now_ms: u64) {
         assert!(self.id().is_none(), "a relay has one session for each phone");
         self.began_ms.get_or_insert(now_ms);
+        self.effort.on_dial(now_ms);
         self.state = State::Dialling { link, since_ms: now_ms, counted_ms: now_ms };
     }
 
@@ -182,6 +205,7 @@ impl RelayLink {
             _ => return false,
         };
         self.is_in_line = true;
+        self.effort.on_answer();
         true
     }
 
@@ -201,7 +225,12 @@ impl RelayLink {
     }
 
     pub fn on_loss(&mut self, now_ms: u64, jitter: u8) {
-        let delay_ms = DIAL_BACKOFF.doubled_ms(self.failures.saturating_sub(QUICK_RETRIES));
+        self.note_quiet_end(now_ms, false);
+        let took_ms = match self.state {
+            State::Dialling { since_ms, .. } => now_ms.saturating_sub(since_ms),
+            _ => 0,
+        };
+        let delay_ms = self.effort.pause_ms(self.failures.saturating_sub(QUICK_RETRIES), took_ms);
         let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
         (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
         self.is_in_line = false;
@@ -214,7 +243,7 @@ impl RelayLink {
 
     pub fn start_afresh(&mut self) {
         (self.state, self.failures, self.began_ms) = (State::default(), 0, None);
-        self.is_in_line = false;
+        (self.is_in_line, self.effort) = Default::default();
     }
 
     pub fn check(&self, wake_at_ms: Option<u64>, usual: RoundTrip) -> Result<(), Broken> {

@@ -10,6 +10,11 @@ use crate::effects::Effects;
 use crate::io::{LinkId, Output};
 use crate::timing::LOOKUP_BACKOFF;
 
+/// If so many sources are silent too, the network is more likely at fault, and the calls slow down.
+const QUICK_CALLS: u32 = 8;
+/// So many of those are left open, in case the link is slow. Each other one ends when the next begins.
+const PATIENT_CALLS: usize = 2;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
     Tower(TowerId),
@@ -43,6 +48,8 @@ struct Round {
     untried: VecDeque<Source>,
     calls: BTreeMap<LinkId, Source>,
     next_call_ms: u64,
+    /// The calls that have been neither answered nor refused.
+    unanswered: u32,
     has_towers_word: bool,
     /// The towers are silent, so the relay's answer does not end it.
     is_for_towers: bool,
@@ -69,7 +76,10 @@ impl DirectoryLookup {
     pub fn on_source_closed(&mut self, link: LinkId) {
         let round = &mut self.round;
         round.calls.remove(&link);
-        round.next_call_ms = 0;
+        // Any other call has outlasted its patience, so it was not refused.
+        if round.unanswered < QUICK_CALLS && round.calls.keys().all(|&it| it < link) {
+            (round.next_call_ms, round.unanswered) = (0, round.unanswered.saturating_sub(1));
+        }
     }
 
     pub fn end_round(&mut self, effects: &mut Effects) {
@@ -101,11 +111,20 @@ impl DirectoryLookup {
         }
     }
 
+    /// The call to hang up before another is made.
+    pub fn take_hasty_call(&mut self) -> Option<LinkId> {
+        let calls = &mut self.round.calls;
+        (calls.len() > PATIENT_CALLS).then(|| calls.pop_last())?.map(|(link, _)| link)
+    }
+
     pub fn on_dial(&mut self, link: LinkId, source: Source, next_call_ms: u64) {
         let round = &mut self.round;
         round.untried.pop_front();
         round.calls.insert(link, source);
-        round.next_call_ms = next_call_ms;
+        round.unanswered += 1;
+        let doublings = round.unanswered.checked_sub(QUICK_CALLS);
+        let pause_ms = doublings.map_or(0, |it| LOOKUP_BACKOFF.doubled_ms(it));
+        round.next_call_ms = next_call_ms + pause_ms;
     }
 
     /// One source speaks for all of its kind. Gives the calls that are needless now.
@@ -113,6 +132,7 @@ impl DirectoryLookup {
         let round = &mut self.round;
         round.untried.retain(|it| it.is_tower() != is_tower);
         (round.has_towers_word, round.next_call_ms) = (round.has_towers_word || is_tower, 0);
+        round.unanswered = 0;
         let needless = round.calls.extract_if(.., |_, it| it.is_tower() == is_tower);
         needless.map(|it| it.0).collect()
     }

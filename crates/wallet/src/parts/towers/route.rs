@@ -3,10 +3,12 @@
 use tallyfern_wire::GroupId;
 
 use crate::invariants::{Broken, holds};
-use crate::timing::{CLAIM_PAUSE_MS, ROUTE_PAUSE_MS};
+use crate::timing::{CLAIM_PAUSE_MS, ROUTE_BACKOFF};
 
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
+/// Pauses leave a claim time for at least this many more tries.
+const TRIES_LEFT: u64 = 256;
 const ROUTES_PER_PAIR: u32 = 4;
 /// What goes directly may have to dial first.
 pub(crate) const DIRECT_ROUND_TRIPS: u64 = 4;
@@ -63,7 +65,8 @@ pub(crate) struct Routing {
     /// send the phone to the towers of its choice (R14).
     furthest: Option<usize>,
     failures: u32,
-    not_before_ms: u64,
+    /// Set once the quick tries are used up.
+    failed_ms: Option<u64>,
     owed_since_ms: Option<u64>,
 }
 
@@ -81,12 +84,10 @@ impl Routing {
         self.failures >= ROUTES_PER_PAIR
     }
 
-    pub fn not_before_ms(&self, has_claim: bool) -> u64 {
-        self.not_before_ms.saturating_sub(if has_claim {
-            ROUTE_PAUSE_MS - CLAIM_PAUSE_MS
-        } else {
-            0
-        })
+    pub fn not_before_ms(&self, claims_time_left_ms: Option<u64>) -> u64 {
+        let longest_ms = claims_time_left_ms.map_or(u64::MAX, |ms| ms / TRIES_LEFT);
+        let pause_ms = ROUTE_BACKOFF.doubled_ms(self.failures.saturating_sub(QUICK_FAILURES));
+        self.failed_ms.map_or(0, |ms| ms + pause_ms.min(longest_ms).max(CLAIM_PAUSE_MS))
     }
 
     /// The same way to the second group of the pair.
@@ -129,14 +130,14 @@ impl Routing {
         if self.is_steered_by(is_upload) {
             self.failures += 1;
             if self.failures >= QUICK_FAILURES {
-                self.not_before_ms = now_ms + ROUTE_PAUSE_MS;
+                self.failed_ms = Some(now_ms);
             }
         }
     }
 
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
         if self.is_steered_by(is_upload) {
-            (self.failures, self.not_before_ms) = (0, 0);
+            (self.failures, self.failed_ms) = (0, None);
             if self.allows(route) {
                 self.route = route;
             }
@@ -163,7 +164,7 @@ impl Routing {
     pub fn check(&self) -> Result<(), Broken> {
         holds(self.allows(self.route), "a full group sends a phone no further than the next")?;
         let is_quick = self.failures < QUICK_FAILURES;
-        holds(!is_quick || self.not_before_ms == 0, "a phone pauses only after many failures")
+        holds(!is_quick || self.failed_ms.is_none(), "a phone pauses only after many failures")
     }
 
     fn allows(&self, route: Route) -> bool {

@@ -36,6 +36,16 @@ impl ClaimsQuery<'_> {
         (u64::from(blocks) * self.directory.block_ms / 2).max(1)
     }
 
+    /// Until the first deadline of a claim, by the phone's clock. It only sets the pace of tries.
+    pub fn time_left_ms(&self) -> u64 {
+        let home = self.channels.home.as_ref().filter(|it| !it.channel.state().claims.is_empty());
+        let Some(home) = home else { return u64::MAX };
+        let reckoning = self.towers.height.reckoned(self.context.now_ms(), self.directory.block_ms);
+        let high = reckoning.map_or(Height::MAX, |it| it.heights.high);
+        let blocks = deadline(home, self.directory.margins).saturating_sub(high);
+        u64::from(blocks) * self.directory.block_ms
+    }
+
     pub fn claimed_preimages(&self) -> Vec<Preimage> {
         let locks = self.channels.home().channel.state().claims.iter();
         locks.filter_map(|lock| self.preimages_of(self.channels.home(), lock)).flatten().collect()
