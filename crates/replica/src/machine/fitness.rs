@@ -94,7 +94,8 @@ impl Fitness {
         let is_slower = own_ms >= SLOW_MS && own_ms / WAIT_RATIO > their_ms;
         let lacks_chain = |it: Vitals| it.chain_ms >= Vitals::NO_ANSWER_MS;
         let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
-        let has_more_cores = theirs.millicores >= own.millicores / 3 * 4 + LEAST_GAIN_MILLICORES;
+        let has_more_cores = theirs.millicores
+            >= own.millicores.saturating_mul(2).saturating_add(LEAST_GAIN_MILLICORES);
         let has_as_many_cores = theirs.millicores >= own.millicores / 8 * 7;
         // A move makes every phone dial again, which is worse than any wait that is kept up with.
         let falls_behind = own.is_starved && !own.has_time;

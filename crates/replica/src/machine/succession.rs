@@ -16,6 +16,11 @@ const SPREAD_TICKS: u64 = 50;
 const MAX_HASTE: u32 = 8;
 /// A machine that has come back may go again.
 const ORDER_TICKS: u64 = 1200;
+/// Its leaders return within this much more, so that their phones do not all dial together.
+const ORDER_SPREAD_TICKS: u64 = 1200;
+/// While a replica is missing, the machines that are left have its work too, and all are busy. A
+/// leader then bears a lack of CPU or a slow chain this many times as long.
+const SHARED_TROUBLE_PATIENCE: u64 = 8;
 /// After a replica has handed over for a trouble of its own.
 const REST_TICKS: u64 = 600;
 /// An heir has what had been committed up to twice this long ago.
@@ -151,6 +156,9 @@ impl Machine {
         let heirs_millicores =
             best.and_then(|(_, it)| self.fitness_of(it)).map_or(0, |it| it.vitals.millicores);
         let haste = (heirs_millicores / self.fitness.vitals.millicores.max(1)).clamp(1, MAX_HASTE);
+        let is_whole = self.others().all(|peer| self.fitness_of(peer).is_some());
+        let patience = if is_whole { 1 } else { SHARED_TROUBLE_PATIENCE };
+        let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
         let is_for_order = best.map(|(cause, _)| cause == Cause::Order);
         for (ticks, counts) in [(&mut *trouble_ticks, false), (&mut *order_ticks, true)] {
@@ -158,10 +166,9 @@ impl Machine {
         }
         let Some((cause, heir)) = best else { return };
         let is_due = match cause {
-            Cause::Order => *order_ticks >= ORDER_TICKS,
-            Cause::BusyMachine => {
-                *trouble_ticks * u64::from(haste) >= PATIENCE_TICKS + self.run % SPREAD_TICKS
-            }
+            Cause::Order => *order_ticks >= ORDER_TICKS + self.run % ORDER_SPREAD_TICKS,
+            Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
+            Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::Damage => true,
             _ => *trouble_ticks >= PATIENCE_TICKS,
         };
