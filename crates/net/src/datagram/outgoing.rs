@@ -13,6 +13,8 @@ use crate::CloseCause;
 
 /// With more than this under way or waiting, copies might only lengthen a narrow link's queue.
 const MAX_COPIED_BYTES: usize = 4800;
+/// Two datagrams. A longer greeting is not sent again whole before any of it has arrived.
+const MAX_UNTRIED_BYTES: usize = 2200;
 /// Nobody waits for a frame this small, and an idle phone sends little else. It gets no copy.
 const PING_BYTES: usize = 5;
 /// A window holds one flight for this many of its bytes. Later frames wait, and leave together.
@@ -314,8 +316,9 @@ impl Outgoing {
         if flight.is_overtaken {
             return Some(tries.latest() + round_trip.at_most());
         }
-        // On a slow link the others are most likely queued behind the first.
-        (index == 0 || flight.losses > 0 || !round_trip.is_slow()).then(|| {
+        // On a slow link the others are most likely queued behind the first. A new link may be one.
+        let is_untried = self.delivered_bytes == 0 && self.kept.len() > MAX_UNTRIED_BYTES;
+        (index == 0 || flight.losses > 0 || !(round_trip.is_slow() || is_untried)).then(|| {
             tries.began().max(self.progress_at) + round_trip.patience(tries.round(), flight.bytes())
         })
     }

@@ -293,6 +293,15 @@ fn what_is_vouched_for_goes_once_and_to_one_address() {
     }
 }
 
+#[test]
+fn a_long_greeting_is_not_sent_twice_over_a_link_that_turns_out_narrow() {
+    let mut network = Network::new(Weather { per_byte: ms(1), round_trip: ms(200), ..FAIR }, 0);
+    network.run_for(ms(50));
+    network.vouched_hello_from(address(3), WINDOW_BYTES);
+    network.say(SERVER, 7000);
+    assert!(network.data_bytes(|_| true) < 9000, "{}", network.data_bytes(|_| true));
+}
+
 /// A till's 500 letters, and its two answers.
 fn backlog(weather: Weather, seed: u64) -> Network {
     let mut network = Network::new(weather, seed);

@@ -142,6 +142,13 @@ impl Network {
         self.send_due(SERVER);
     }
 
+    pub fn vouched_hello_from(&mut self, new_address: SocketAddr, vouched_bytes: usize) {
+        self.ends[SERVER].courier.vouch(vouched_bytes);
+        self.credit.insert(new_address, vouched_bytes);
+        self.phone_address = new_address;
+        self.hello_from(new_address, HELLO_BYTES);
+    }
+
     pub fn write(&mut self, end: usize, bytes: usize) {
         let mut data = vec![0; bytes];
         self.random.fill(&mut data[..]);
