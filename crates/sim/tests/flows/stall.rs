@@ -177,6 +177,14 @@ fn a_ticket_holds_for_a_trader_who_moves_before_or_after_it() {
 }
 
 #[test]
+fn a_trader_who_is_leaving_accepts_nothing() {
+    let mut world = World::new(Shape::default());
+    let (ticket, to) = (buy(&mut world, LONG), world.wallet(TRADER).address().key());
+    world.with_wallet(TRADER, |it| it.leave(to)).unwrap();
+    assert_eq!(accept(&mut world, &ticket), Err(AcceptError::NotReady));
+}
+
+#[test]
 fn a_trader_who_comes_too_late_is_told() {
     let mut world = World::new(Shape::default());
     let ticket = buy(&mut world, Expiry::After(80));

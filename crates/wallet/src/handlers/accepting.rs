@@ -12,6 +12,7 @@ use crate::borrows::AcceptingHandler;
 use crate::parts::payee::contests::Takings;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::coins::Wish;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::life::Span;
 use crate::records::repeats::{is_paid, kept_key, paid_key};
@@ -59,7 +60,12 @@ impl AcceptingHandler<'_> {
         let lacks_history = self.recovery.restore.is_some()
             || self.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids());
         let keeps_channel = self.channels.usable_home().is_some() || self.funds.stays;
-        if keeps_channel && !lacks_history { Ok(()) } else { Err(AcceptError::NotReady) }
+        let is_leaving = matches!(self.funds.wish, Some(Wish::Leave { .. }));
+        if keeps_channel && !is_leaving && !lacks_history {
+            Ok(())
+        } else {
+            Err(AcceptError::NotReady)
+        }
     }
 
     /// Gives one sale's payments and the height, if all may be accepted. A relay had signed for them at `signed_at`.

@@ -69,7 +69,7 @@ pub enum AcceptError {
     #[error("this payment waits at {0}, where this wallet cannot collect it")]
     OutOfReach(RelayId),
     #[error(
-        "this wallet could not collect the payment: it has no channel, or its restore is unfinished"
+        "this wallet could not collect the payment: it has no channel or is leaving, or its restore is unfinished"
     )]
     NotReady,
     #[error("{MAX_ACCEPTED} accepted payments wait already; sync to collect them")]
