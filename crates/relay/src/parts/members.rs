@@ -120,7 +120,8 @@ impl Members {
     }
 
     pub fn has(&self, phone: &PhoneId) -> bool {
-        self.table.get(phone).is_some()
+        // Only members' hellos are kept, and most callers go on to read the hello.
+        self.hellos.get(phone).is_some() || self.table.get(phone).is_some()
     }
 
     pub fn has_any(&self) -> bool {

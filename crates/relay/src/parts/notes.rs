@@ -61,7 +61,7 @@ impl Taken {
 impl Notes {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         Ok(Self {
-            table: PagedTable::open(state, Prefix::Notes)?,
+            table: PagedTable::open(state, Prefix::Notes)?.often_unused()?,
             by_expiry: PagedTable::open(state, Prefix::NotesByExpiry)?,
             least_expiry: 0,
             counts: PagedTable::open(state, Prefix::NoteCounts)?,

@@ -34,6 +34,8 @@ pub(super) struct Cache<K, V> {
     unstored: BTreeMap<K, u64>,
     /// Holds every value that is not resident.
     state: StateView,
+    /// The table has had no value in this term.
+    is_unused: bool,
     uses: Cell<u64>,
     /// At each of the latest calls of `page_out`.
     earlier_uses: VecDeque<u64>,
@@ -48,7 +50,7 @@ struct Resident<V> {
     was_read_back: bool,
 }
 
-impl<K: Copy + Ord + Hash, V> Cache<K, V> {
+impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
     pub fn open(state: &StateView, prefix: Prefix, read: Reader<K, V>) -> Result<Self, LoadError> {
         Ok(Self {
             prefix,
@@ -57,11 +59,18 @@ impl<K: Copy + Ord + Hash, V> Cache<K, V> {
             changed: BTreeSet::new(),
             unstored: BTreeMap::new(),
             state: state.clone(),
+            is_unused: false,
             uses: Cell::new(0),
             earlier_uses: VecDeque::new(),
             calls: prefix as usize,
             mark: read_mark(state)?,
         })
+    }
+
+    /// For a table that many relays never use. Even a read in vain asks each of the store's filters.
+    pub fn often_unused(self) -> Result<Self, LoadError> {
+        let is_unused = self.state.scan(&[self.prefix as u8]).next().transpose()?.is_none();
+        Ok(Self { is_unused, ..self })
     }
 
     pub fn prefix(&self) -> Prefix {
@@ -76,7 +85,7 @@ impl<K: Copy + Ord + Hash, V> Cache<K, V> {
         let resident = match self.residents.get(key) {
             Some(resident) => resident,
             None => {
-                let value = (self.read)(&self.state, self.prefix, key)?;
+                let value = self.read(key)?;
                 self.residents.insert(*key, self.resident(value, true))
             }
         };
@@ -92,7 +101,7 @@ impl<K: Copy + Ord + Hash, V> Cache<K, V> {
     pub fn peek<T>(&self, key: &K, look: impl FnOnce(&V) -> T) -> T {
         match self.residents.get(key) {
             Some(resident) => look(&resident.value),
-            None => look(&still_readable((self.read)(&self.state, self.prefix, key))),
+            None => look(&still_readable(self.read(key))),
         }
     }
 
@@ -164,7 +173,12 @@ impl<K: Copy + Ord + Hash, V> Cache<K, V> {
         self.mark = mark;
     }
 
+    fn read(&self, key: &K) -> Result<V, LoadError> {
+        if self.is_unused { Ok(V::default()) } else { (self.read)(&self.state, self.prefix, key) }
+    }
+
     fn note_change(&mut self, key: K) {
+        self.is_unused = false;
         self.changed.insert(key);
         self.unstored.insert(key, self.mark + 1);
     }

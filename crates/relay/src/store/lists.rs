@@ -25,6 +25,12 @@ struct List<T> {
     changed_pages: BTreeSet<usize>,
 }
 
+impl<T> Default for List<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), places: BTreeMap::new(), changed_pages: BTreeSet::new() }
+    }
+}
+
 impl<K, T> Lists<K, T>
 where
     K: Copy + Ord + Hash + Serialize + DeserializeOwned,
@@ -32,6 +38,11 @@ where
 {
     pub fn open(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
         Cache::open(state, prefix, Self::read).map(Self)
+    }
+
+    /// See [`Cache::often_unused`].
+    pub fn often_unused(self) -> Result<Self, LoadError> {
+        self.0.often_unused().map(Self)
     }
 
     fn read(state: &StateView, prefix: Prefix, key: &K) -> Result<List<T>, LoadError> {

@@ -34,6 +34,11 @@ where
         Ok(Self { records: Cache::open(state, prefix, read_one)?, active: None })
     }
 
+    /// See [`Cache::often_unused`].
+    pub fn often_unused(self) -> Result<Self, LoadError> {
+        Ok(Self { records: self.records.often_unused()?, ..self })
+    }
+
     /// Has the table keep a roster of its active records under `prefix`.
     pub fn with_roster(self, prefix: Prefix, is_resting: IsResting<V>) -> Result<Self, LoadError> {
         Ok(Self { active: Some((Roster::load(self.records.state(), prefix)?, is_resting)), ..self })
@@ -249,7 +254,7 @@ mod tests {
     fn records_leave_memory_only_once_stored_and_come_back_as_they_were() {
         let open = |state: &StateView| {
             let table = PagedTable::<u8, u64>::open(state, Prefix::Mail).unwrap();
-            table.with_roster(Prefix::ActiveMail, |it| it % 2 == 0).unwrap()
+            table.often_unused().unwrap().with_roster(Prefix::ActiveMail, |it| it % 2 == 0).unwrap()
         };
         let (mut rig, mut model) = (Rig::default(), BTreeMap::new());
         let mut table = open(&rig.state());

@@ -12,7 +12,7 @@ stored!(OwnerlessReceipts: 0);
 
 impl OwnerlessReceipts {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        PagedTable::open(state, Prefix::Receipts).map(Self)
+        PagedTable::open(state, Prefix::Receipts)?.often_unused().map(Self)
     }
 
     pub fn of(&self, hash: &PaymentHash) -> impl Iterator<Item = Receipt> {

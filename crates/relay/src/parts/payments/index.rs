@@ -59,7 +59,7 @@ impl PaymentIndex {
     pub fn open(state: &StateView) -> Result<Self, LoadError> {
         Ok(Self {
             by_payer: Lists::open(state, Prefix::PaymentsByPayer)?,
-            unspent_notes: Lists::open(state, Prefix::UnspentNotesByPayer)?,
+            unspent_notes: Lists::open(state, Prefix::UnspentNotesByPayer)?.often_unused()?,
             expiries: Expiries::open(state)?,
             sums: Sums::load(state, Prefix::PaymentSums)?,
         })
