@@ -17,6 +17,8 @@ pub(crate) const IDLE_PING_MS: (u64, u64) = (500, 20_000);
 pub(crate) const SLOW_FRAME_MS: u64 = 3000;
 /// There the dial's further hellos, by both ways and to all replicas, are still queued when it is answered.
 pub(crate) const DIAL_REST_MS: u64 = 5000;
+/// There the longest first answer to a hello takes this long.
+pub(crate) const FIRST_ANSWER_MS: u64 = 15_000;
 /// On a narrow link, a ping and its pong with their headers take a quarter of a second.
 pub(crate) const NARROW_PING_MS: u64 = 2500;
 /// A relay that was busy so lately may still be. It covers the longest pause between pings.

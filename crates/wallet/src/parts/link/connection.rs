@@ -13,8 +13,8 @@ use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::parts::link::width::Width;
 use crate::timing::{
-    BUSY_MEMORY_MS, BUSY_PONG_MS, DIAL_REST_MS, IDLE_PING_MS, NARROW_DIAL_MS, NARROW_PING_MS,
-    QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
+    BUSY_MEMORY_MS, BUSY_PONG_MS, DIAL_REST_MS, FIRST_ANSWER_MS, IDLE_PING_MS, NARROW_DIAL_MS,
+    NARROW_PING_MS, QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
 };
 
 /// The least that a link carries which is not slow to answer: 16 kbit/s.
@@ -141,6 +141,11 @@ impl Connection {
         };
         if bytes != codec::encode(&ToPhone::Pong) {
             self.active_ms = now_ms;
+        }
+        // What a dial has sent twice comes down behind the whole of its first answer.
+        if self.quickest_pong_ms.is_none() && now_ms < self.shared_ms {
+            let latest_ms = self.dialled_ms + self.dial_took_ms + DIAL_REST_MS + FIRST_ANSWER_MS;
+            self.shared_ms = self.shared_ms.max(latest_ms.min(self.shared_ms + bytes.len() as u64));
         }
         let idle_ms = now_ms.saturating_sub(self.active_ms);
         match announced {
