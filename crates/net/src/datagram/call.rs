@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use snow::HandshakeState;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::carrier::Carrier;
@@ -153,6 +154,8 @@ struct Call<'a> {
     message: Vec<u8>,
     /// Each server that was sent the hello, and the place of its name. A hello's mark counts in here.
     targets: Mutex<Vec<(usize, SocketAddr)>>,
+    /// A follower has said that datagrams pass, and that TCP would only add to a crowd.
+    has_receipt: watch::Sender<bool>,
 }
 
 impl<'a> Call<'a> {
@@ -166,7 +169,18 @@ impl<'a> Call<'a> {
         handshake.write_message(&dial.hello, &mut message).map_err(|_| CloseCause::WrongKey)?;
         let (round_trip, began) = (RoundTrip::expected(outlook), Instant::now());
         let (handshake, targets) = (Mutex::new(handshake), Mutex::default());
-        Ok(Self { switchboard, dial, outlook, round_trip, began, handshake, message, targets })
+        let has_receipt = watch::Sender::new(false);
+        Ok(Self {
+            switchboard,
+            dial,
+            outlook,
+            round_trip,
+            began,
+            handshake,
+            message,
+            targets,
+            has_receipt,
+        })
     }
 
     fn targets(&self) -> MutexGuard<'_, Vec<(usize, SocketAddr)>> {
@@ -260,6 +274,7 @@ impl<'a> Call<'a> {
                     }
                 }
                 Datagram::Notice(Notice::Heard, _) if may_rest => return None,
+                Datagram::Notice(Notice::Receipt, _) => drop(self.has_receipt.send_replace(true)),
                 // It was a follower when the hello came.
                 Datagram::Notice(Notice::TakenOver, _) => {
                     let target = self.targets().iter().copied().find(|&(_, it)| it == from);
@@ -273,6 +288,16 @@ impl<'a> Call<'a> {
     }
 
     async fn answer_by_pipe(&self, is_sparing: bool) -> Result<Answer, CloseCause> {
+        let mut has_receipt = self.has_receipt.subscribe();
+        tokio::select! {
+            biased;
+            _ = has_receipt.wait_for(|&it| it) => {}
+            answer = self.ask_by_tcp(is_sparing) => return answer,
+        }
+        pending().await
+    }
+
+    async fn ask_by_tcp(&self, is_sparing: bool) -> Result<Answer, CloseCause> {
         let overdue = self.overdue();
         let persistence = if is_sparing {
             sleep(DETOUR_AFTER + overdue).await;

@@ -31,6 +31,8 @@ const MAX_UNPROVEN: usize = 8192;
 const MAX_READS_AT_ONCE: usize = 128;
 /// Lets a follower's datagrams gather, so that one wake-up reads many.
 const FOLLOWERS_READ_PAUSE: Duration = Duration::from_millis(20);
+/// A receipt calls a dial's TCP off. An older dial has begun most of that.
+const RECEIPTED_MS: u16 = 1500;
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Port {
@@ -129,6 +131,12 @@ impl Port {
         match stray.datagram() {
             Datagram::Hello(hello) if !self.switchboard().may_accept_soon() => {
                 tokens.keep(hello.id(), from, Sign::Hello, stray.at);
+                if tokens.are_a_crowd()
+                    && hello.stamp < RECEIPTED_MS
+                    && self.switchboard().ferry().is_some_and(|ferry| !ferry.may_help())
+                {
+                    answer(Notice::Receipt, hello.id());
+                }
             }
             Datagram::Hello(hello) => {
                 let unproven = self.unproven.clone().try_acquire_owned().ok();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{self, IpAddr};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -69,6 +69,7 @@ struct Shared {
     unknown_tunnels: Arc<Semaphore>,
     carried: Arc<Semaphore>,
     carried_in: AtomicU64,
+    is_congested: AtomicBool,
     _running: oneshot::Sender<()>,
 }
 
@@ -85,6 +86,7 @@ impl Ferry {
             unknown_tunnels: Arc::new(Semaphore::new(MAX_UNKNOWN)),
             carried: Arc::new(Semaphore::new(MAX_CARRIED)),
             carried_in: AtomicU64::new(0),
+            is_congested: AtomicBool::new(false),
             _running,
         }));
         thread::Builder::new().name("ferry".into()).spawn(move || runtime.block_on(ended))?;
@@ -94,6 +96,16 @@ impl Ferry {
     /// Callers that are being carried to an earlier leader are cut off, and so dial again.
     pub fn set_leader(&self, leader: Option<Leader>) {
         self.0.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader);
+    }
+
+    /// Whether this server's own packets have lately been late or lost.
+    pub fn set_congested(&self, is_congested: bool) {
+        self.0.is_congested.store(is_congested, Relaxed);
+    }
+
+    /// Whether a caller that the leader does not answer could fare better by TCP, or through here.
+    pub(crate) fn may_help(&self) -> bool {
+        self.0.leader.borrow().is_some() && !self.0.is_congested.load(Relaxed)
     }
 
     /// How many callers the others have brought to this server since it started.

@@ -24,6 +24,9 @@ const SITE_BITS: u32 = 48;
 /// No sender has more than this many of its tokens announced before the others have had a turn.
 const TURN_TOKENS: usize = 1024;
 
+/// So many phones could swamp a network, if all of them dialled by TCP.
+const CROWD: usize = 256;
+
 /// A connection says that it is busy every 2 s at most, and an election has passed since.
 const BUSY_FOR: Duration = Duration::from_secs(3);
 
@@ -84,6 +87,10 @@ impl Tokens {
         let is_receipted = sign == Sign::Enlist && known.is_none();
         self.all.insert((sender, id), Token { phone, until, busy_at, is_receipted });
         true
+    }
+
+    pub fn are_a_crowd(&self) -> bool {
+        self.all.len() >= CROWD
     }
 
     fn take_place(&mut self, sender: IpAddr) -> bool {

@@ -22,6 +22,13 @@ const BLOCKS_OVERDUE: Duration = Duration::from_secs(5);
 /// A leader that has not said how it fares for this long has no time.
 const SILENT_FOR: Duration = Duration::from_secs(1);
 
+/// A read that takes this much longer than usual has queued, or TCP has had to repeat a packet.
+const LATE: Duration = Duration::from_millis(200);
+/// The network counts as congested for this long after such a read.
+const CONGESTED_FOR: Duration = Duration::from_secs(5);
+/// What each read may add to the usual time, so that a chain that has moved away becomes usual.
+const USUAL_DRIFT: Duration = Duration::from_millis(2);
+
 /// What only the leader's logic knows.
 #[derive(Clone, Copy)]
 pub(super) struct Leading {
@@ -33,6 +40,8 @@ pub(super) struct Leading {
 #[derive(Default)]
 struct ChainTimes {
     last: Duration,
+    /// About the shortest of late.
+    usual: Option<Duration>,
     awaited_since: Option<Instant>,
 }
 
@@ -47,8 +56,13 @@ pub(super) async fn keep_reporting(
     if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
+    let mut congested_until = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
+        if chain.borrow().is_late() {
+            congested_until = Instant::now() + CONGESTED_FOR;
+        }
+        ferry.set_congested(Instant::now() < congested_until);
         let (Cpu { millicores, is_starved }, leading) = (cpu.read(), *leading.borrow());
         let lacks_blocks =
             leading.and_then(|it| Some(it.at - it.lacks_blocks_since?)) >= Some(BLOCKS_OVERDUE);
@@ -70,9 +84,16 @@ fn on_own_thread(work: impl Future<Output = ()> + Send + 'static) -> io::Result<
 }
 
 impl ChainTimes {
+    fn latest(&self) -> Duration {
+        self.last.max(self.awaited_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+
     fn ms(&self) -> u32 {
-        let waited = self.awaited_since.map_or(Duration::ZERO, |since| since.elapsed());
-        self.last.max(waited).as_millis().try_into().unwrap_or(u32::MAX)
+        self.latest().as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn is_late(&self) -> bool {
+        self.usual.is_some_and(|usual| self.latest() >= usual + LATE)
     }
 }
 
@@ -97,7 +118,8 @@ async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
         };
         drop(reads);
         kept = Some(chain);
-        times.send_replace(ChainTimes { last, awaited_since: None });
+        let usual = Some(times.borrow().usual.map_or(last, |it| last.min(it + USUAL_DRIFT)));
+        times.send_replace(ChainTimes { last, usual, awaited_since: None });
         sleep(READ_EVERY).await;
     }
 }
