@@ -73,6 +73,7 @@ class User:
         )
         self.rng, self.numbers = self.rig.rng(name), itertools.count(1)
         self.binary = self.rig.binary
+        self.env: dict[str, str] = {}
         self.files: list[str] = []
         self.repeatable: list[Line] = []
         self.file = self.next_file()
@@ -106,9 +107,9 @@ class User:
             "start": self.rig.now(),
             "height": self.cluster.height,
         }
-        env = {}
+        env = dict(self.env)
         if kill_at:
-            env["LD_PRELOAD"] = str(self.rig.build_shim(KILLER))
+            env["LD_PRELOAD"] = f"{self.rig.build_shim(KILLER)} {env.get('LD_PRELOAD', '')}"
             env[f"KILL_AT_{kill_at[0]}"] = str(kill_at[1])
         child = self.rig.spawn(
             "wallet",
