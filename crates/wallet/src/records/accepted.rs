@@ -59,7 +59,10 @@ pub enum AcceptError {
          it. If it is still held, a sync collects it"
     )]
     BeforeRestore,
-    #[error("too little time is left to collect this payment: {left}, and it takes {least}")]
+    #[error(
+        "by this phone's clock, too little time is left to collect this payment: {left}, and it \
+         takes {least}. If the clock was set forward since the last sync, sync"
+    )]
     TooLate { left: Span, least: Span },
     #[error(
         "this phone's clock has gone back or stood still since its last sync, so it cannot tell how \
