@@ -16,7 +16,16 @@ LENGTH_S = 90
 DISK_FULL = "28 always write"
 SYNCS_HANG, SYNCS_FAIL = "0 always sync", "5 always sync"
 TRADE_S = 8  # Ample for one of a relay's traders to pay.
+FIRST_STARTS = 14
 SPLICE_WAIT = 30  # Blocks for which a relay leads before it splices an older channel.
+
+
+def kill_old_release(cluster: Cluster) -> None:
+    send(list(cluster.nodes.values()), signal.SIGKILL)
+    cluster.rig.binary = cluster.rig.new_binary
+    time.sleep(1)
+    for strike in cluster.commands.copy():
+        strike("kill")
 
 
 def upgrade(cluster: Cluster) -> None:
@@ -27,11 +36,7 @@ def upgrade(cluster: Cluster) -> None:
     rig, nodes = cluster.rig, list(cluster.nodes.values())
     time.sleep(LENGTH_S / 2)
     with cluster.fault("upgrade", nodes, is_outage=True):
-        send(nodes, signal.SIGKILL)
-        rig.binary = rig.new_binary
-        time.sleep(1)
-        for strike in cluster.commands.copy():
-            strike("kill")
+        kill_old_release(cluster)
         for node in nodes:
             node.start()
     rng = rig.rng("splices")
@@ -51,11 +56,7 @@ def upgrade_by_deploy(cluster: Cluster) -> None:
     rig = cluster.rig
     time.sleep(LENGTH_S / 3)
     with cluster.fault("upgrade", list(cluster.nodes.values()), is_outage=True):
-        send(list(cluster.nodes.values()), signal.SIGKILL)
-        rig.binary = rig.new_binary
-        time.sleep(1)
-        for strike in cluster.commands.copy():
-            strike("kill")
+        kill_old_release(cluster)
         rig.must("deploy", "replicate-chain")
         cluster.apply()
         cluster.adopt()
@@ -65,6 +66,30 @@ def upgrade_by_deploy(cluster: Cluster) -> None:
         shutil.rmtree(first.data)
         time.sleep(LENGTH_S / 2)
         first.start()
+
+
+def upgrade_in_power_cuts(cluster: Cluster) -> None:
+    """The power fails in each of the new release's first starts, ever later, as it builds indexes.
+
+    Each service's leader then gets a backup that the old release wrote.
+    """
+    rng, nodes = cluster.rig.rng("first starts"), list(cluster.nodes.values())
+    time.sleep(LENGTH_S / 3)
+    for node in nodes:
+        node.back_up()
+    time.sleep(TRADE_S)
+    with cluster.fault("upgrade", nodes, is_outage=True):
+        kill_old_release(cluster)
+        for cut in range(FIRST_STARTS):
+            restart_after_power_cut(nodes, rng)
+            time.sleep(rng.uniform(0.02, 0.04) * 1.5**cut)
+    for service in ("relay-0", "relay-1", "tower"):
+        mates = cluster.service(service)
+        node = next((node for node in mates if node.leads()), mates[0])
+        node.env = {}  # The shim's record is of the disk that is taken away.
+        with cluster.fault("old", [node], is_outage=False):
+            cluster.strike("old", [node], node, rng)
+        time.sleep(TRADE_S)
 
 
 def lose_mempools(cluster: Cluster) -> None:
@@ -147,6 +172,14 @@ def spoil_syncs(cluster: Cluster) -> None:
             fault["detail"] = how + ", with a restart" * restarts
 
 
+def restart_after_power_cut(nodes: list[Node], rng: random.Random) -> None:
+    send(nodes, signal.SIGKILL)
+    for node in nodes:
+        node.lose_unsynced(rng.randrange(2**32))
+    for node in nodes:
+        node.start()
+
+
 def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
     """Of one node, or of all of a service at once."""
     nodes = cluster.service(service)
@@ -154,11 +187,7 @@ def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
         time.sleep(30)
     victims = nodes if rng.random() < 0.3 else [leader_or_any(nodes, rng)]
     with cluster.fault("power cut", victims, is_outage=victims == nodes):
-        send(victims, signal.SIGKILL)
-        for node in victims:
-            node.lose_unsynced(rng.randrange(2**32))
-        for node in victims:
-            node.start()
+        restart_after_power_cut(victims, rng)
 
 
 def wait_until(cluster: Cluster, is_so: Callable[[], bool]) -> None:
@@ -235,6 +264,7 @@ def cut_powers(cluster: Cluster) -> None:
 ORDEALS = {
     "upgrade": upgrade,
     "upgrade-by-deploy": upgrade_by_deploy,
+    "upgrade-power-cuts": upgrade_in_power_cuts,
     "lost-mempools": lose_mempools,
     "deep-reorgs": reorg_deeply,
     "full-disks": fill_disks,
@@ -243,4 +273,4 @@ ORDEALS = {
     "pairs": restart_in_pairs,
     "lost-site": lose_sites,
 }
-NEED_SHIM = ("full-disks", "bad-fsyncs", "power-cuts")
+NEED_SHIM = ("full-disks", "bad-fsyncs", "power-cuts", "upgrade-power-cuts")

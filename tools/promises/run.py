@@ -56,7 +56,8 @@ WAVES = [
         "failovers",
     ],
 ]
-NEED_OLD = ("upgrade", "upgrade-by-deploy", "old-channels", "old-chain", "conversion")
+UPGRADES = ("upgrade", "upgrade-by-deploy", "upgrade-power-cuts")
+NEED_OLD = (*UPGRADES, "old-channels", "old-chain", "conversion")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
 EXTRA_PARTS = ["outage", "conversion", *fleet.REPROS]
 PARTS = DEFAULT_PARTS + EXTRA_PARTS
