@@ -27,6 +27,7 @@ import cut_short
 import first_start
 import fleet
 import lost_phone
+import market
 import probes
 import replaced
 import selftest
@@ -35,6 +36,7 @@ import wallets
 from cluster import Rig
 from judge_chain import ChainJudge
 from judge_fleet import FleetJudge
+from judge_market import MarketJudge
 from judge_wallets import WalletsJudge
 from ordeals import ORDEALS
 from verdict import Verdict
@@ -42,7 +44,7 @@ from verdict import Verdict
 CHAINS = ["chain-replicas", "old-chain"]
 WAVES = [
     ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone", *CHAINS],
-    ["wallets", "operator", "rotation", "business", "slow", "breach"],
+    ["wallets", "operator", "rotation", "business", "market", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
@@ -69,6 +71,7 @@ PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= dict.fromkeys(["first-start", "conversion"], first_start.play)
 PLAYERS |= {"cut-short": cut_short.play, "replaced": replaced.play}
 PLAYERS |= {"business": business.play, "lost-phone": lost_phone.play}
+PLAYERS |= {"market": market.play}
 
 
 def judge(part: str, record: dict[str, Any]) -> Verdict:
@@ -78,6 +81,8 @@ def judge(part: str, record: dict[str, Any]) -> Verdict:
             verdict.check(*observation)
     elif part == "business":
         business.judge(record, verdict)
+    elif part == "market":
+        MarketJudge(record, verdict).judge()
     elif "tips" in record:
         ChainJudge(record, verdict).judge()
     else:

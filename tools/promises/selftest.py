@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import market_lies
 from scripts import MARGIN
 from verdict import Verdict
 
@@ -567,6 +568,7 @@ LIES: list[Lie] = [
     ),
     ("business", "P38", "an event was not posted", lambda r: r["events"][-1].update(kind="lie")),
 ]
+LIES += [("market", *lie) for lie in market_lies.LIES]
 
 
 def plant_all(

@@ -42,6 +42,12 @@ PROMISES = {
     "P36": "keys are replaced while payments go on, also if that is cut short",
     "P37": "the daemon pays each key once, within its token's limit",
     "P38": "the daemon's events and webhooks miss nothing",
+    "P39": "what is cancelled, or has waited too long, is never paid",
+    "P40": "a ticket counts once, and what is accepted arrives",
+    "P41": "an order is paid at most once, and its state is true",
+    "P42": "refunds never exceed the sale",
+    "P43": "statements add up, and past days stay",
+    "P44": "notes count once, within the cap, and arrive",
 }
 
 
