@@ -71,7 +71,7 @@ make the same bytes, and the code need not carry them. The buyer's relay sees it
 
 Bounds: 64 notes in a purse, and 8 purses in a wallet. A relay keeps up to 8,192 spent notes for a phone. Unspent notes make no payer *crowded*.
 
-## What a review of the design found
+## What review and testing found
 
 | attack or gap | answer |
 | --- | --- |
@@ -81,7 +81,11 @@ Bounds: 64 notes in a purse, and 8 purses in a wallet. A relay keeps up to 8,192
 | The loser of a double spend syncs after the cutoff | Spends are kept for three days past the expiry |
 | A restored trader accepts the same notes again | She refuses a backing from before her restore |
 | A sale loses some of its notes | Its order is `underpaid` |
+| Bound notes paid an order twice, as their letters name no order | Only the trader submits those, once she has accepted them |
+| Open notes had an honest payment for their order declined, and were then spent twice | That payment waits |
 | A refill delays the buyer's own letters | Letters go first. At 8 kbit/s and a round trip of 3 s, a letter took 18 s, and then a whole purse 25 s. A trader collected a sale in 24 s |
+
+In 1,000 random runs with faults, 4,675 sales in open notes and 1,612 in bound ones broke no rule on notes. Three of the runs failed a check on an ordinary payment or a ticket.
 
 ## What is not promised
 

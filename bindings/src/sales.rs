@@ -64,6 +64,8 @@ pub enum OrderState {
     Declined,
     /// For its payee: a ticket for it has been accepted.
     Accepted,
+    /// For its payee: open notes for it have been accepted, and may yet be lost.
+    Funded,
     Underpaid,
     Paid,
     Overpaid,

@@ -74,6 +74,6 @@ impl Wallet {
 
     /// Those that have yet to arrive, the most urgent first.
     fn accepted(&self) -> Result<Vec<AcceptedPayment>, WalletError> {
-        Ok(self.reader().wallet()?.accepted().into_iter().map(Into::into).collect())
+        Ok(self.reader().wallet()?.accepted_sales().iter().map(Into::into).collect())
     }
 }

@@ -32,6 +32,7 @@ pub struct NewOrder {
 pub enum OrderState {
     Unpaid,
     Accepted,
+    Funded,
     Underpaid,
     Paid,
     Overpaid,
@@ -47,6 +48,7 @@ impl From<phone::OrderState> for OrderState {
             // The last two are only a payer's.
             Its::Unpaid | Its::Sent | Its::Declined => Self::Unpaid,
             Its::Accepted => Self::Accepted,
+            Its::Funded => Self::Funded,
             Its::Underpaid => Self::Underpaid,
             Its::Paid => Self::Paid,
             Its::Overpaid => Self::Overpaid,

@@ -8,6 +8,7 @@ use serde::Serialize;
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::line::{Id, Line, with_memo};
@@ -183,14 +184,21 @@ impl Ticket {
 impl Accept {
     pub fn run(&self, Online { mut phone, printer, .. }: Online, code: &str) -> anyhow::Result<()> {
         let answer = phone.accept(code, self.collect_within);
+        let refusal = match answer {
+            Err(Error::Accept(
+                AcceptError::AcceptedBefore { .. } | AcceptError::Collected | AcceptError::Notes(_),
+            )) => "not accepted",
+            _ if !SealedTender::is_in(code) => "not accepted",
+            _ => "not accepted, so the buyer must `cancel` it before his next sync sends it",
+        };
         if let Err(Error::Accept(AcceptError::OverCap { amount, unconfirmed, cap })) = answer {
             let [amount, unconfirmed, cap] = [amount, unconfirmed, cap].map(|it| printer.money(it));
             anyhow::bail!(
-                "not accepted: these open notes are worth {amount}, and {unconfirmed} is unconfirmed \
+                "{refusal}: these open notes are worth {amount}, and {unconfirmed} is unconfirmed \
                  already. That is over this wallet's cap of {cap}, which `till --cap` sets"
             );
         }
-        answer.context("not accepted")?;
+        answer.context(refusal)?;
         phone.take_events().for_each(|event| printer.event(event));
         Ok(())
     }
@@ -198,11 +206,11 @@ impl Accept {
 
 pub fn list_accepted(store: &Store, printer: &Printer) -> anyhow::Result<()> {
     let wallet = store.wallet()?;
-    let all = wallet.accepted();
+    let all = wallet.accepted_sales();
     if all.is_empty() && !printer.is_json() {
         printer.text("No accepted payment waits.");
     }
-    for Accepted { face, memo, collect_by_ms, is_confirmed, .. } in all {
+    for Accepted { face, memo, collect_by_ms, is_confirmed, .. } in &all {
         let (hash, amount, memo) = (face.hash, face.amount, memo.clone());
         printer.line(&match is_confirmed {
             true => Line::Stall(StallLine::accepted(hash, amount, memo, *collect_by_ms)),

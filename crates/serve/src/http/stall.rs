@@ -156,7 +156,8 @@ async fn list_accepted(
     Extension(token): Extension<Token>,
 ) -> Result<Json<AllAccepted>, Refusal> {
     token.needs_any(&[Read, Receive])?;
-    let list = desk
-        .with_phone(|_, phone| Ok(phone.wallet().accepted().into_iter().map(Into::into).collect()));
+    let list = desk.with_phone(|_, phone| {
+        Ok(phone.wallet().accepted_sales().iter().map(Into::into).collect())
+    });
     Ok(Json(AllAccepted { accepted: list.await? }))
 }

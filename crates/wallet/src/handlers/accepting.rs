@@ -32,8 +32,9 @@ impl AcceptingHandler<'_> {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
+        let signed = (promise.height(), AcceptError::BeforeRestore);
         let (mut sale, height) =
-            self.judge(vec![(face, note)], promise.height(), least, is_stored, towards)?;
+            self.judge(vec![(face, note)], signed, least, is_stored, towards)?;
         self.effects.emit(self.accepted.add(sale[0].clone(), height));
         Ok(sale.remove(0))
     }
@@ -72,7 +73,7 @@ impl AcceptingHandler<'_> {
     pub(super) fn judge<E: From<AcceptError>>(
         &mut self,
         sale: Vec<(Face, Note)>,
-        signed_at: Height,
+        (signed_at, if_before_restore): (Height, AcceptError),
         least: Option<Span>,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
@@ -87,7 +88,7 @@ impl AcceptingHandler<'_> {
         self.check_orders(&sale, signed_at, towards)?;
         // What the lost phone accepted with no coverage, it could tell nobody.
         if self.recovery.generation > 0 && Some(signed_at) <= self.recovery.restored_at() {
-            return Err(AcceptError::BeforeRestore.into());
+            return Err(if_before_restore.into());
         }
         if !self.accepted.has_room_for(sale.len()) {
             return Err(AcceptError::TooMany.into());
@@ -112,9 +113,7 @@ impl AcceptingHandler<'_> {
                 return Err(AcceptError::MayBeDeclined.into());
             }
             let order = bill.order();
-            if Takings::of(order, towards(order)?, self.accepted.iter()).fills(bill.amount()) {
-                return Err(AcceptError::OrderPaid.into());
-            }
+            Takings::of(order, towards(order)?, self.accepted.iter()).check_room(bill.amount())?;
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! A payment that the wallet has taken on its proof, and has yet to collect.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
@@ -48,6 +50,8 @@ pub enum AcceptError {
     Collected,
     #[error("its order has another payment already, so this one goes back to its payer")]
     OrderPaid,
+    #[error("its order has open notes already. This payment counts only if those are lost")]
+    OrderFunded,
     #[error("it pays only a part of its order")]
     PartOfOrder,
     #[error(
@@ -59,6 +63,11 @@ pub enum AcceptError {
          it. If it is still held, a sync collects it"
     )]
     BeforeRestore,
+    #[error(
+        "this purse was filled before the wallet was restored, so the lost phone may have accepted \
+         these notes. The buyer can pay anew after a sync"
+    )]
+    PurseBeforeRestore,
     #[error(
         "by this phone's clock, too little time is left to collect this payment: {left}, and it \
          takes {least}. If the clock was set forward since the last sync, sync"
@@ -80,6 +89,26 @@ pub enum AcceptError {
 }
 
 impl Accepted {
+    /// Makes one of the notes of each sale, as it was shown when it was accepted.
+    pub(crate) fn by_sale(payments: Vec<&Self>) -> Vec<Self> {
+        let (mut sales, mut places) = (Vec::<Self>::new(), BTreeMap::new());
+        for it in payments {
+            let own = it.face.hash.reference();
+            let name = it.slip.details().part_of.unwrap_or(own);
+            // Anybody can call a payment a part of another's sale, but not have it accepted with that.
+            let at =
+                *places.entry((name.0, it.accepted_ms, it.is_confirmed)).or_insert(sales.len());
+            match sales.get_mut(at) {
+                Some(Self { face, .. }) => {
+                    face.amount += it.face.amount;
+                    face.hash = if own == name { it.face.hash } else { face.hash };
+                }
+                None => sales.push(it.clone()),
+            }
+        }
+        sales
+    }
+
     pub fn is_for(&self, order: &OrderName) -> bool {
         self.slip.bill().is_some_and(|bill| bill.order() == order)
     }

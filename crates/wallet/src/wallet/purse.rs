@@ -13,6 +13,11 @@ use crate::records::purse::{LostNotes, PaidInNotes, PurseError, PurseSummary, Pu
 use crate::wallet::Wallet;
 
 impl Wallet {
+    /// As [`Self::accepted`], with one entry for all of a sale's notes.
+    pub fn accepted_sales(&self) -> Vec<Accepted> {
+        Accepted::by_sale(self.accepted())
+    }
+
     /// It takes the place of any other wish for that payee. The notes are locked under coverage.
     pub fn keep_purse(&mut self, wish: PurseWish) -> Result<(), PurseError> {
         self.parts.purse().keep_purse(wish)

@@ -40,17 +40,20 @@ pub fn a_sale_with_both_phones_offline(market: &Market) {
     let accept = format!("wallet accept -w bob {code}");
     market.fails(&format!("wallet accept -w carol {code}"), 1, "for another payee");
     market.fails(&accept, 1, "cap of 0.00 KES");
+    market.fails(&accept, 1, "the buyer must `cancel`");
     market.ok("wallet till -w bob --cap 6000");
     assert!(market.ok(&accept).starts_with("Funded, not confirmed: 25.51 KES \"eggs\""));
     assert_eq!(["spendable", "unconfirmed"].map(|it| market.holds("bob", it)), [before, 2551]);
     market.fails(&accept, 1, "counts only once");
+    let order = || market.json("wallet order -w bob N1").remove(0);
+    let listed = market.json("wallet accepted -w bob").remove(0);
+    assert_eq!((&order()["state"], &listed["amount"]), (&"funded".into(), &2551.into()));
     assert_eq!(collect(market, "bob")["spendable"], before + 2551);
 
-    let order = || market.json("wallet order -w bob N1").remove(0);
     assert_eq!(order()["state"], "paid");
-    let sale = market.payments("bob").pop().unwrap()["part_of"].clone();
     for wallet in ["alice", "bob"] {
-        let notes = market.payments(wallet).into_iter().filter(|it| it["part_of"] == sale);
+        let notes =
+            market.payments(wallet).into_iter().filter(|it| it["part_of"] == listed["reference"]);
         assert_eq!(notes.map(|it| it["amount"].as_u64().unwrap()).sum::<u64>(), 2551);
     }
     let [first, second] =
@@ -75,6 +78,15 @@ pub fn a_regular_pays_in_bound_notes(market: &Market) {
     );
     assert_eq!(collect(market, "carol")["spendable"], before + 350);
     assert_eq!(market.payments("carol").pop().unwrap()["memo"], "milk");
+
+    // Only its code names an order, so nothing is paid until she has scanned that.
+    let request = market.scan("wallet invoice -w carol --order N3 --amount 200");
+    let code = buy(market, &request, "");
+    market.ok("wallet sync -w alice --wait 90");
+    assert_eq!(collect(market, "carol")["spendable"], before + 350);
+    market.ok(&format!("wallet accept -w carol {code}"));
+    assert_eq!(collect(market, "carol")["spendable"], before + 550);
+    assert_eq!(market.json("wallet order -w carol N3")[0]["state"], "paid");
 }
 
 /// She puts an image of her whole phone back between two sales. Her bound notes cover neither.

@@ -23,8 +23,8 @@ impl AcceptingHandler<'_> {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         let (tender, Funded { payments, assignment }) = self.check_tender(code)?;
-        let (mut notes, height) =
-            self.judge(payments, tender.backing.height(), least, is_stored, towards)?;
+        let signed = (tender.backing.height(), AcceptError::PurseBeforeRestore);
+        let (mut notes, height) = self.judge(payments, signed, least, is_stored, towards)?;
         // Only the relay that a bound note names has reserved its hash.
         let is_confirmed = tender.is_bound && tender.payee_relay == self.relays.relay;
         let amounts = Vec::from_iter(notes.iter().map(|it| it.face.amount));

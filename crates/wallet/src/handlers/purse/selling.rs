@@ -66,11 +66,13 @@ impl PurseHandler<'_> {
             ids.push(id);
         }
         let paid = PaidInNotes { code, fee, ids, is_bound };
+        // A bound note's letter cannot name the order, so its payee could neither count nor decline it.
+        let needs_scan = is_bound && order.invoice.bill().is_some();
         self.purses.add_sale(Sale {
             id: order.id,
             paid: paid.clone(),
             assignment,
-            stage: Submission::Due,
+            stage: if needs_scan { Submission::Withheld } else { Submission::Due },
         });
         Ok(paid)
     }

@@ -6,7 +6,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, PaymentHash};
 
-use crate::records::accepted::Accepted;
+use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::incoming::{Incoming, IncomingStage};
 
 /// What an order has had already.
@@ -16,6 +16,8 @@ pub(crate) struct Takings {
     pending: Amount,
     /// The payments that the payee has accepted on their proof.
     accepted: Vec<PaymentHash>,
+    /// Those are open notes, which may be lost.
+    is_unconfirmed: bool,
     /// A letter of one of these is a repeat, or has been undone by a reorg. It is no second payment.
     collected: Vec<PaymentHash>,
 }
@@ -35,18 +37,25 @@ impl Takings {
         };
         let collected =
             latest.values().filter(|got| got.is_received()).map(|got| got.face.hash).collect();
-        let accepted = accepted.filter(|it| it.is_for(order)).map(|it| it.face.hash).collect();
+        let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(order)));
         Self {
             received: sum(IncomingStage::Received),
             pending: sum(IncomingStage::Pending),
-            accepted,
+            accepted: accepted.iter().map(|it| it.face.hash).collect(),
+            is_unconfirmed: accepted.iter().any(|it| !it.is_confirmed),
             collected,
         }
     }
 
-    /// Whether an order for `asked` may have no further payment accepted.
-    pub fn fills(&self, asked: Amount) -> bool {
-        !self.accepted.is_empty() || self.received.saturating_add(self.pending) >= asked
+    /// Whether an order for `asked` may have a further payment accepted.
+    pub fn check_room(&self, asked: Amount) -> Result<(), AcceptError> {
+        if self.is_unconfirmed {
+            Err(AcceptError::OrderFunded)
+        } else if !self.accepted.is_empty() || self.received.saturating_add(self.pending) >= asked {
+            Err(AcceptError::OrderPaid)
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -104,6 +113,7 @@ impl Contests {
         let rule = |bid: Bid| match takings.accepted.first() {
             _ if takings.collected.contains(&bid.face.hash) => (bid, Ruling::Take),
             Some(_) if takings.accepted.contains(&bid.face.hash) => (bid, Ruling::Take),
+            Some(_) if takings.is_unconfirmed => (bid, Ruling::Wait),
             Some(_) => (bid, Ruling::Decline),
             None if takings.received >= bid.asked => (bid, Ruling::Decline),
             None if !fits(bid, under_way) => (bid, Ruling::Wait),
@@ -154,6 +164,7 @@ mod tests {
             received,
             pending,
             accepted: Vec::new(),
+            is_unconfirmed: false,
             collected: Vec::new(),
         };
         assert_eq!(rulings(had(0, 0), &whole), [Take, Wait]);
@@ -162,8 +173,13 @@ mod tests {
         assert_eq!(rulings(had(100, 0), &whole), [Decline, Decline]);
         let repeated = Takings { collected: vec![PaymentHash([0; 32])], ..had(100, 0) };
         assert_eq!(rulings(repeated, &whole), [Take, Decline]);
-        let accepted = Takings { accepted: vec![PaymentHash([1; 32])], ..had(0, 0) };
-        assert_eq!(rulings(accepted, &whole), [Decline, Take]);
+        let accepted = |is_unconfirmed| Takings {
+            accepted: vec![PaymentHash([1; 32])],
+            is_unconfirmed,
+            ..had(0, 0)
+        };
+        assert_eq!(rulings(accepted(false), &whole), [Decline, Take]);
+        assert_eq!(rulings(accepted(true), &whole), [Wait, Take]);
         assert_eq!(rulings(had(0, 0), &[(50, Headway::Shown); 3]), [Take, Take, Wait]);
         assert_eq!(rulings(had(0, 0), &[(50, Headway::Shown), whole[0]]), [Wait, Take]);
         assert_eq!(

@@ -145,8 +145,8 @@ impl Store {
         {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
-        let is_accepted = accepted.iter().any(|it| it.is_confirmed && it.is_for(kept.bill.order()));
-        let report = OrderReport::new(kept.bill, lines, is_accepted, Clock::now().unix_ms());
+        let accepted = accepted.iter().find(|it| it.is_for(kept.bill.order()));
+        let report = OrderReport::new(kept.bill, lines, accepted, Clock::now().unix_ms());
         Ok(Sale {
             number,
             created_ms: kept.created_ms,
@@ -175,7 +175,7 @@ impl Store {
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
-        Ok(OrderReport::new(bill.clone(), lines, false, Clock::now().unix_ms()))
+        Ok(OrderReport::new(bill.clone(), lines, None, Clock::now().unix_ms()))
     }
 
     /// For [`crate::Wallet::sort_order_payments`].

@@ -4,6 +4,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::sale::{Bill, Moment};
 
 use crate::phone::{Entry, PaymentStatus, PaymentSummary};
+use crate::records::accepted::Accepted;
 use crate::records::outgoing::Outgoing;
 
 /// A payee hands the goods over for `Paid` and `Overpaid`.
@@ -16,7 +17,9 @@ pub enum OrderState {
     Declined,
     /// For its payee: a ticket for it has been accepted.
     Accepted,
-    /// Only a modified wallet pays a part.
+    /// For its payee: open notes for it have been accepted, and may yet be lost.
+    Funded,
+    /// A modified wallet has paid a part, or has spent some of its notes twice.
     Underpaid,
     Paid,
     Overpaid,
@@ -47,7 +50,12 @@ pub struct OrderReport {
 }
 
 impl OrderReport {
-    pub(super) fn new(bill: Bill, lines: Vec<Entry>, is_accepted: bool, now_ms: u64) -> Self {
+    pub(super) fn new(
+        bill: Bill,
+        lines: Vec<Entry>,
+        accepted: Option<&Accepted>,
+        now_ms: u64,
+    ) -> Self {
         use PaymentStatus::{Delivered, Pending, Queued, Received, Saved};
 
         let is_declined =
@@ -77,7 +85,8 @@ impl OrderReport {
             Some(_) if is_late => OrderState::Late,
             Some(excess) if excess > refunded => OrderState::Overpaid,
             Some(_) => OrderState::Paid,
-            None if is_accepted => OrderState::Accepted,
+            None if accepted.is_some_and(|it| it.is_confirmed) => OrderState::Accepted,
+            None if accepted.is_some() => OrderState::Funded,
             None if is_sent => OrderState::Sent,
             None if is_declined => OrderState::Declined,
             None if pending == 0 && bill.has_expired(Moment::of_ms(now_ms)) => OrderState::Expired,
@@ -111,7 +120,7 @@ mod tests {
                 (amount, stage, Slip::new(Moment::of_ms(1000), details));
             Entry { created_ms: 1000 * second, payment }
         };
-        OrderReport::new(bill.clone(), payments.iter().map(line).collect(), false, 1000 * now).state
+        OrderReport::new(bill.clone(), payments.iter().map(line).collect(), None, 1000 * now).state
     }
 
     #[test]
