@@ -119,7 +119,8 @@ pub fn show(store: &Store, options: &Options, printer: &Printer) -> anyhow::Resu
     let Ok(name) = text.parse::<OrderName>() else {
         let request: Invoice = text.parse().context("that is no order's name, and no request")?;
         let report = store.purchase(&request)?.context("that request is for no single order")?;
-        printer.line(&line(report, false));
+        let own = store.sale(report.bill.order())?.filter(|it| it.report.bill == report.bill);
+        printer.line(&own.map_or_else(|| line(report, false), |sale| line(sale.report, true)));
         return Ok(());
     };
     let found = match store.sale(&name)? {

@@ -84,6 +84,9 @@ pub async fn see_through(
     if sent.as_ref().is_some_and(|it| it.is_being_called_off()) {
         bail!("the payment is being called off; sync to learn whether that came in time");
     }
+    if sent.as_ref().is_some_and(|it| it.is_declined()) {
+        bail!("the payment has come back, as its payee has another payment for that order");
+    }
     match sent.map(|sent| sent.stage) {
         Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
         Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),

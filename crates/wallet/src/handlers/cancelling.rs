@@ -1,6 +1,7 @@
 //! Calling off a payment that is not saved, as its user or the outbox's time limit asks.
 
 use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::sale::{Bill, Moment};
 
 use crate::borrows::CancellingHandler;
 use crate::records::custody::ReadOnly;
@@ -18,7 +19,11 @@ impl CancellingHandler<'_> {
     pub fn expire_outbox(&mut self) {
         let now_ms = self.context.now_ms();
         if self.ownership.check_writer().is_ok() {
-            let is_due = |it: &Outgoing| it.is_queued() && it.handling.is_due(now_ms);
+            let has_expired = |bill: &Bill| bill.has_expired(Moment::of_ms(now_ms));
+            let is_due = |it: &Outgoing| {
+                it.is_queued()
+                    && it.handling.is_due(now_ms, it.purchase.slip.bill().is_some_and(has_expired))
+            };
             self.outgoing.handle(is_due, |it| it.pass_time(now_ms));
             self.end_called_off();
         }

@@ -2,6 +2,7 @@
 
 use tallyfern_channel::LiveState;
 use tallyfern_wire::channel::Lock;
+use tallyfern_wire::sale::Moment;
 use tallyfern_wire::{PaymentHash, Tag};
 
 use crate::borrows::NotingHandler;
@@ -24,7 +25,13 @@ struct News<'a> {
 }
 
 impl News<'_> {
-    fn add_payment(&mut self, number: u64, progress: Progress, begun: impl FnOnce() -> Begun) {
+    fn add_payment(
+        &mut self,
+        number: u64,
+        progress: Progress,
+        ordered: Option<Moment>,
+        begun: impl FnOnce() -> Begun,
+    ) {
         // The history that a restore has just read is in the diary already.
         if !progress.is_open && self.wallet.effects.is_recalled(number) {
             return;
@@ -45,14 +52,14 @@ impl News<'_> {
             Some(_) => Haste::None,
         };
         let begun = known.is_none().then(begun);
-        self.payments.push(PaymentNews { number, begun, progress, print, haste });
+        self.payments.push(PaymentNews { number, begun, ordered, progress, print, haste });
     }
 
     fn add_sent(&mut self, number: u64, sent: &Outgoing, is_open: bool) {
         // A restore needs nothing more of one that is delivered.
         let is_open = is_open && sent.delivery().is_none();
         let progress = Progress { line: sent.line, is_open, step: Step::of_sent(sent) };
-        self.add_payment(number, progress, || Begun::of_sent(sent));
+        self.add_payment(number, progress, sent.purchase.slip.sold(), || Begun::of_sent(sent));
     }
 
     /// `is_all` if those that have not changed in this turn count too.
@@ -70,7 +77,7 @@ impl News<'_> {
         }
         for (number, got, is_open) in incoming.changes(is_all) {
             let progress = Progress { line: got.line, is_open, step: Step::of_claimed(got) };
-            self.add_payment(number, progress, || Begun::of_claimed(got));
+            self.add_payment(number, progress, None, || Begun::of_claimed(got));
         }
     }
 

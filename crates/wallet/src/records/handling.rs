@@ -32,17 +32,19 @@ impl Handling {
         self.send_within = send_within.or(self.send_within);
     }
 
-    /// Whether [`Self::pass_time`] would change it.
-    pub fn is_due(&self, now_ms: u64) -> bool {
+    /// Whether its wait has yet to begin, or has lasted too long.
+    pub fn is_due(&self, now_ms: u64, has_order_expired: bool) -> bool {
         // A clock that has gone far back says nothing of how long the payment has waited.
         let waited = self.queued_ms.map(|it| Duration::from_millis(it.abs_diff(now_ms)));
-        self.called_off.is_none() && waited.is_none_or(|it| it > self.send_within.unwrap_or(DAY))
+        self.called_off.is_none()
+            && waited.is_none_or(|it| has_order_expired || it > self.send_within.unwrap_or(DAY))
     }
 
+    /// Only for one that is due.
     pub fn pass_time(&mut self, now_ms: u64) {
-        self.queued_ms.get_or_insert(now_ms);
-        if self.is_due(now_ms) {
-            self.call_off(Rejection::Unsent);
+        match self.queued_ms {
+            None => self.queued_ms = Some(now_ms),
+            Some(_) => self.call_off(Rejection::Unsent),
         }
     }
 

@@ -1,6 +1,7 @@
 //! A market day, played through the command line. Each code passes as a picture, through a decoder.
 
 mod daemons;
+mod days;
 mod names;
 mod notes;
 mod orders;

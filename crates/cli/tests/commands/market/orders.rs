@@ -60,6 +60,8 @@ pub fn two_buyers_pay_one_order(market: &Market) -> Sale {
     await_decline(market);
     let [sold, bought] =
         ["bob", "alice"].map(|it| await_state(market, it, "paid")["payments"][0].take());
+    assert_eq!(order(market, "bob", &request), order(market, "bob", "A17"));
+    market.fails(&pay("carol", "--id 17"), 1, "has come back, as its payee has another payment");
     assert_eq!(sold["party_name"], json!({"name": "Alice", "is_certified": false}));
     assert_eq!(bought["party_name"]["name"], "Corner Tea Stall");
     assert_eq!((&sold["sold"], &sold["reference"]), (&bought["sold"], &bought["reference"]));

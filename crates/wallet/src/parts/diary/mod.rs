@@ -23,6 +23,7 @@ use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::sale::Moment;
 use tallyfern_wire::{GroupId, Height, Tag, TowerId};
 
 use crate::context::Context;
@@ -106,6 +107,8 @@ impl Diary {
 pub(crate) struct PaymentNews {
     pub number: u64,
     pub begun: Option<Begun>,
+    /// Of a sent payment, which may have waited in the outbox for days.
+    pub ordered: Option<Moment>,
     pub progress: Progress,
     pub print: Print,
     pub haste: Haste,
@@ -149,9 +152,9 @@ impl StoredDiary {
         now_s: u64,
     ) {
         let writer = &mut self.edit().writer;
-        for PaymentNews { number, begun, progress, print, haste } in payments {
+        for PaymentNews { number, begun, ordered, progress, print, haste } in payments {
             if let Some(begun) = begun {
-                let began_s = writer.begin(number, now_s);
+                let began_s = writer.begin(number, ordered.map_or(now_s, |it| it.unix_ms() / 1000));
                 writer.tell(Entry::Payment(number, began_s, begun), None, haste);
             }
             writer.tell(Entry::Progress(number, progress), Some(print), haste);

@@ -47,6 +47,27 @@ fn a_day_that_is_over_keeps_its_figures_when_one_of_its_lines_changes() {
     assert_eq!(figures(&statement(&rig, 10, 14, "UTC").total), [0; 4], "the clock went back");
 }
 
+fn sell_with_a_clock_that_is_back(hours: i64) {
+    let mut rig = Rig::new();
+    store(&mut rig, 0, 50, IncomingStage::Pending, "");
+    store(&mut rig, 24, 60, IncomingStage::Pending, "");
+    let printed = statement(&rig, 15, 15, "UTC").to_csv(None);
+    store(&mut rig, 25 - hours, 70, IncomingStage::Pending, "");
+    assert_eq!(statement(&rig, 15, 15, "UTC").to_csv(None), printed, "a past day has changed");
+    assert_eq!(figures(&statement(&rig, 16, 16, "UTC").total), [50, 130, 0, 180]);
+}
+
+#[test]
+fn a_clock_that_a_flat_battery_has_reset_changes_no_past_day() {
+    [57, 27, 4].into_iter().for_each(|years| sell_with_a_clock_that_is_back(years * 365 * 24));
+}
+
+#[test]
+#[should_panic(expected = "a past day has changed")]
+fn a_clock_that_is_a_day_behind_changes_no_past_day() {
+    sell_with_a_clock_that_is_back(24);
+}
+
 #[test]
 fn a_memo_stays_text_in_a_spreadsheet_and_amounts_name_their_unit() {
     let mut rig = Rig::new();

@@ -23,6 +23,12 @@ pub const SCHEMA: &str = "
     CREATE INDEX payments_by_time ON payments (created_ms);";
 const REVISION_VERSION: u8 = 1;
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
+/// The start of 2025. A clock that shows less has been reset, as by a flat battery.
+const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
+const LAST_LINES_TIME: &str = "SELECT max(
+    coalesce((SELECT created_ms FROM payments ORDER BY number DESC LIMIT 1), 0),
+    coalesce((SELECT created_ms FROM transfers ORDER BY number DESC LIMIT 1), 0),
+    coalesce((SELECT revised_ms FROM revisions ORDER BY place DESC LIMIT 1), 0))";
 
 /// How a line stood at one time. The default is for a time when the history did not show it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +78,14 @@ impl Career {
         let since_ms = self.worths.pop().map_or(created_ms, |it| it.0);
         self.worths.push((since_ms, worth));
     }
+}
+
+/// Gives the date for what happened at a clock's reading. Under a clock that was reset, that is the
+/// date of the last line, as an earlier one would change the balance of every day since.
+pub(super) fn dating(writing: &Writing) -> Result<impl Fn(u64) -> u64 + use<>, Problem> {
+    let last_ms: u64 =
+        writing.connection().prepare_cached(LAST_LINES_TIME)?.query_row([], |row| row.get(0))?;
+    Ok(move |at_ms: u64| if at_ms < EARLIEST_TRUE_MS { at_ms.max(last_ms) } else { at_ms })
 }
 
 /// Call it before the row is written.
