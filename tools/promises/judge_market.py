@@ -187,6 +187,16 @@ class MarketJudge:
         risky = [cell for row in rows for cell in row[-3:] if not is_text(cell)]
         self.check("P43", not risky, "a cell is not text", f"{what}: {risky}")
 
+    def lasting(self, statement: Line, today: str) -> list[tuple[str, int, int]]:
+        """The day, amount and fee of each earlier line whose money has not come back."""
+        history = self.record["histories"][statement["user"]]
+        kept = {it.get("reference") for it in history if it.get("change")}
+        return sorted(
+            (line["time"][:10], line["amount"], line["fee"])
+            for line in statement["lines"]
+            if line["time"][:10] < today and line["reference"] in kept
+        )
+
     def judge_past_days(self, earlier: Line, later: Line) -> None:
         zone = zoneinfo.ZoneInfo(earlier["zone"])
         today = datetime.datetime.fromtimestamp(earlier["clock"], zone).date().isoformat()
@@ -195,6 +205,7 @@ class MarketJudge:
         )
         changed = [pair for pair in itertools.zip_longest(old, new) if pair[0] != pair[1]]
         is_restored = self.moved(later["user"], RESTORES, earlier["t"], later["t"])
-        excuse = "the diary has only what a line came to" * is_restored
+        is_excused = is_restored and self.lasting(earlier, today) == self.lasting(later, today)
+        excuse = "the diary has only what a line came to" * is_excused
         what = f"{later['user']} at {later['t']} s: {changed[:1]}"
         self.check("P43", not changed, "a past day has changed", what, excuse)

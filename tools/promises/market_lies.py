@@ -56,7 +56,7 @@ def pay_an_order_again(r: Record) -> None:
 
 
 def misstate_an_order(r: Record) -> None:
-    next(iter(r["books"]["steady"]))["paid"] += 1
+    taken(r, "ticket")["order"] = "B1"
 
 
 def refund_too_much(r: Record) -> None:

@@ -107,6 +107,8 @@ pub struct History {
     pub deposits: BTreeMap<usize, Amount>,
     /// What was in the stores of phones that were lost or replaced, oldest first.
     pub lost_payments: BTreeMap<usize, Vec<Payment>>,
+    /// When that last happened to each phone, or to its second handset.
+    pub store_lost_ms: BTreeMap<usize, u64>,
     /// The phones that run a copy of their wallet that may be old.
     pub old_copies: BTreeSet<usize>,
     /// The phones whose words are in use on a second handset.
@@ -119,6 +121,8 @@ pub struct History {
     pub doubts: BTreeSet<PaymentHash>,
     /// The first that was sent for each payment.
     pub releases: BTreeMap<PaymentHash, Noted<Release>>,
+    /// When each payment's payee first said that its order was paid.
+    pub declines: BTreeMap<PaymentHash, Noted<()>>,
     /// The handset from which each payment's preimage first left for a relay, and when.
     pub reveals: BTreeMap<PaymentHash, (Party, u64)>,
     /// Those that have left for each handset.

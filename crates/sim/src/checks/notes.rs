@@ -100,8 +100,9 @@ impl World {
                 });
                 let trail = trails.get(&id);
                 // A phone that crashes as it stores a payment shows no event for it.
-                let is_stored =
-                    |it: &Trail| it.count(IncomingStage::Received) > 0 || self.may_lack_end(it);
+                let is_stored = |it: &Trail| {
+                    it.count(IncomingStage::Received) > 0 || self.may_lack_end(it, event.at_ms)
+                };
                 check(
                     has_end || is_lost || trail.is_none_or(is_stored),
                     "was never heard of again",

@@ -32,25 +32,30 @@ impl World {
     pub(super) fn outbid(&self, trails: &Trails) -> BTreeSet<u64> {
         let is_claimed = |it: &Trail| is_received(it) || it.count(IncomingStage::Pending) > 0;
         let is_accepted = |(id, it): (u64, &Trail)| {
-            self.wallet(it.order.to).accepted().iter().any(|it| it.memo == id.to_string())
+            let accepted = self.wallet(it.order.to).accepted();
+            accepted.iter().any(|it| it.is_confirmed && it.memo == id.to_string())
         };
-        let is_outbid =
-            |&id: &u64| rivals_fill(id, trails, is_claimed) || rivals(id, trails).any(is_accepted);
+        let is_outbid = |&id: &u64| {
+            (rivals_fill(id, trails, is_claimed) || rivals(id, trails).any(is_accepted))
+                && !is_accepted((id, &trails[&id]))
+        };
         trails.keys().copied().filter(is_outbid).collect()
     }
 
-    /// Whether it was refunded before its cutoff, and its order was by then received in full or had a ticket.
+    /// Whether its payee declined it when its order was received in full or had a ticket, and its payer
+    /// was refunded before the cutoff and told why.
     pub(super) fn was_rightly_declined(&self, id: u64, trails: &Trails) -> bool {
         let Some(sent) = trails[&id].sent else { return false };
         let OutgoingStage::Refunded { decided } = sent.stage else { return false };
-        let earlier = || self.env.history.events.iter().filter(move |it| it.height <= decided + 1);
+        let Some(decline) = self.env.history.declines.get(&sent.face.hash) else { return false };
+        let earlier = || self.env.history.events.iter().filter(|it| it.at_ms <= decline.at_ms);
         let came_first = |it: &Trail| {
             let stage = it.sent.map(|sent| sent.stage);
             let is_its = |event: &Event| matches!(event, Event::Received { hash, .. } if *hash == it.got[0].face.hash);
             // A payer may learn of its delivery only from a close, and a crash may swallow the payee's event.
             is_received(it)
                 && (earlier().any(|event| is_its(&event.what))
-                    || !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided))
+                    || !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided.max(decline.height)))
         };
         let was_accepted = |(rival, _): (u64, &Trail)| {
             earlier().any(
@@ -58,15 +63,8 @@ impl World {
             )
         };
         decided <= self.cutoff(sent.face.expiry)
+            && sent.is_declined()
             && (rivals_fill(id, trails, came_first) || rivals(id, trails).any(was_accepted))
-    }
-
-    /// A restore forgets what was accepted, so its payee may take another payment for that order instead.
-    pub(super) fn has_forgotten_ticket(&self, memo: &str, trails: &Trails) -> bool {
-        memo.parse().is_ok_and(|id| {
-            self.has_lost_a_store(Party::Phone(trails[&id].order.to))
-                && self.was_rightly_declined(id, trails)
-        })
     }
 
     pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {

@@ -173,6 +173,10 @@ impl Env {
                 let noted = self.noted(me, release);
                 self.history.releases.entry(release.hash).or_insert(noted);
             }
+            ToRelay::DeclinePaid(hash) => {
+                let noted = self.noted(me, ());
+                self.history.declines.entry(hash).or_insert(noted);
+            }
             ToRelay::RefundToken(hash, _) => {
                 self.wiretap.rarities.push("refund tokens");
                 let is_refunded =

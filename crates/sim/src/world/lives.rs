@@ -202,6 +202,7 @@ impl World {
             .entry(phone % self.env.shape.phones)
             .or_default()
             .extend(payments);
+        self.env.history.store_lost_ms.insert(phone % self.env.shape.phones, self.now_ms());
         self.restart_phone(phone);
         lost
     }

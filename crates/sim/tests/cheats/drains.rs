@@ -443,7 +443,9 @@ fn a_user_that_closes_unused_channels_still_gets_another() {
 #[test]
 fn honest_runs_with_lapsed_top_ups_close_no_channel() {
     for seed in [92_000_238, 92_001_222, 92_002_800] {
-        assert_eq!(tallyfern_sim::random::run(seed, false).findings, [], "seed {seed}");
+        for run in [tallyfern_sim::random::run_plain, tallyfern_sim::random::run] {
+            assert_eq!(run(seed, false).findings, [], "seed {seed}");
+        }
     }
 }
 
