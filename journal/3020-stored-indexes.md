@@ -48,3 +48,23 @@ By count, too, a payment writes about ten more rows that are not rewritten soon,
 To lose no flight, the old leader would have to close each session with its next answer for one round trip before it hands over. That was not built.
 
 **What still grows.** A new leader reads each channel that is funding, closing or replaced, the transactions of the last 100 blocks, the coins, and the unused top-ups. It adds those top-ups up at each block.
+
+## Two large relays: the waits are missed
+
+`scenario large-relays --scale 0.94 --tower-history 0`, once, on 32 idle cores: 376,000 channels and 940,000 held payments each. The set-up took 649 s, and the run had to
+end after 15 minutes. So it was stopped 200 s into the script, **and has no audit.** Waits are from the phones' histories, for payments received in the first 160 s.
+
+| | Measured | Target |
+| --- | --- | --- |
+| From elected to serving | 78 ms | |
+| The largest replica, with 60,000 phones awake at its relay; a follower | 743 MB; 160 MB, and 241 after a restart | 1,000 MB |
+| Before the storm: median; p99 | 1.4 s; 1.4 to 1.7 s | |
+| The longest wait at the relay that kept its leader | **33 s** | |
+| The same at the one that lost it | **60 s** | 3 s |
+
+The storm's first minute offers each relay 630 wakes and 1,180 payments a second. The median wait grew by about 4 s in every 10 at both relays, before the kill too, so a leader carried about 850.
+Waits were near normal again 40 s after that minute. So the limit is now one leader's rate, and not the takeover.
+
+That run was not profiled. In a smaller one on a busy machine, before the reads above were saved, the leader's main thread spent about a quarter of its time on curves, a quarter on
+reads and the cache, and an eighth in the allocator. Not tried: reading a caller's records on another thread while it waits in line; not reading a payer's undecided payments
+at its greeting; and keeping what a ping needs in the session, as a phone that pings every 20 s outlasts the 10 s that its records stay.
