@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::iter::once;
+use std::iter::{empty, once};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
@@ -123,7 +123,7 @@ async fn shake_hands<'a>(
             }
             () = sleep_until(rest.unwrap_or(call.began)), if rest.is_some() => continue,
             answer = call.answer_by_pipe(is_sparing), if rest.is_none() => answer,
-            never = call.keep_sending(is_sparing), if rest.is_none() => match never {},
+            never = call.keep_sending(rests_until.is_some()), if rest.is_none() => match never {},
         };
         match answer {
             Err(CloseCause::NoNetwork) if call.began.elapsed() < NO_NETWORK_PATIENCE => {}
@@ -214,17 +214,34 @@ impl<'a> Call<'a> {
         }
     }
 
-    async fn keep_sending(&self, is_sparing: bool) -> Infallible {
-        let places = 0..self.dial.addresses.len();
-        if is_sparing {
-            let Range { start, end } = SPARING_PAUSE;
-            let pause = start + (end - start) * self.lot().into() / 256;
-            join_all(places.map(|place| self.keep_sending_to(place, once(pause)))).await;
+    async fn keep_sending(&self, has_rested: bool) -> Infallible {
+        let Range { start, end } = SPARING_PAUSE;
+        let pause = start + (end - start) * self.lot().into() / 256;
+        if has_rested {
+            self.send_to_all(|_| once(pause)).await;
+        } else if self.outlook.is_sparing {
+            self.until_receipt(self.send_to_all(|_| once(pause))).await;
         } else {
             let pauses = |place| self.round_trip.hello_pauses(self.upload_bytes(), place == 0);
-            join_all(places.map(|place| self.keep_sending_to(place, pauses(place)))).await;
+            self.until_receipt(self.send_to_all(pauses)).await;
+            sleep(pause).await;
+            self.send_to_all(|_| empty()).await;
         }
         pending().await
+    }
+
+    async fn send_to_all<P: Iterator<Item = Duration>>(&self, pauses: impl Fn(usize) -> P) {
+        let places = 0..self.dial.addresses.len();
+        join_all(places.map(|place| self.keep_sending_to(place, pauses(place)))).await;
+    }
+
+    async fn until_receipt<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut has_receipt = self.has_receipt.subscribe();
+        tokio::select! {
+            biased;
+            _ = has_receipt.wait_for(|&it| it) => None,
+            done = work => Some(done),
+        }
     }
 
     /// Each try turns to the name's next address, and so to the other family.
@@ -263,6 +280,7 @@ impl<'a> Call<'a> {
 
     /// If it `may_rest`, it gives `None` once a server has the hello and needs time.
     async fn answer_by_datagram(&self, inbox: &mut Inbox, may_rest: bool) -> Option<Answer> {
+        let mut elected = None;
         loop {
             let arrival = inbox.next().await;
             let Source::Address(from) = arrival.source else { continue };
@@ -276,7 +294,9 @@ impl<'a> Call<'a> {
                 Datagram::Notice(Notice::Heard, _) if may_rest => return None,
                 Datagram::Notice(Notice::Receipt, _) => drop(self.has_receipt.send_replace(true)),
                 // It was a follower when the hello came.
-                Datagram::Notice(Notice::TakenOver, _) => {
+                Datagram::Notice(Notice::TakenOver, _) if elected != Some(from) => {
+                    // The news comes three times.
+                    elected = self.outlook.is_sparing.then_some(from);
                     let target = self.targets().iter().copied().find(|&(_, it)| it == from);
                     if let Some((place, server)) = target {
                         self.send_hello(place, server, true).await;
@@ -288,13 +308,11 @@ impl<'a> Call<'a> {
     }
 
     async fn answer_by_pipe(&self, is_sparing: bool) -> Result<Answer, CloseCause> {
-        let mut has_receipt = self.has_receipt.subscribe();
-        tokio::select! {
-            biased;
-            _ = has_receipt.wait_for(|&it| it) => {}
-            answer = self.ask_by_tcp(is_sparing) => return answer,
-        }
-        pending().await
+        let Some(answer) = self.until_receipt(self.ask_by_tcp(is_sparing)).await else {
+            sleep_until(self.began + self.dial.limits.handshake_timeout).await;
+            return Err(CloseCause::HandshakeTimeout);
+        };
+        answer
     }
 
     async fn ask_by_tcp(&self, is_sparing: bool) -> Result<Answer, CloseCause> {

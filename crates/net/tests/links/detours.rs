@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use tallyfern_net::datagram::Outlook;
+use tallyfern_net::datagram::{Notice, Outlook};
 use tallyfern_net::{CloseCause, Event, Ferry, Group, Leader, Limits, Way};
 use tallyfern_wire::crypto::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::sleep;
 
 use crate::middlebox::{Middlebox, Tcp, free_address};
@@ -123,6 +123,27 @@ async fn a_follower_carries_a_phone_that_cannot_reach_the_leader_until_the_leade
         assert_eq!(leader.ferry.carried_in(), 1);
         follower.ferry.set_leader(Some(Leader { index: 1, has_time: false }));
         phone.closed(connection).await;
+    }
+}
+
+#[tokio::test]
+async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off() {
+    let limits = Limits { handshake_timeout: Duration::from_secs(4), ..Limits::phones() };
+    let [_leader, follower] = group(limits, GROUP_KEY, "").await;
+    let crowd = UdpSocket::bind(free_address()).await.unwrap();
+    for token in 0..256_u64 {
+        let enlisting = Notice::Enlist.datagram(token.to_le_bytes());
+        crowd.send_to(&enlisting, &follower.node.address).await.unwrap();
+        eventually(crowd.recv(&mut [0; 100])).await.unwrap();
+    }
+    for (is_congested, tcp_connections) in [(false, 1), (true, 0)] {
+        follower.ferry.set_congested(is_congested);
+        let path = Middlebox::start(&follower.node.address, Tcp::Hangs, |_, _| true).await;
+        let (mut phone, outlook) =
+            (Node::client(), Outlook { is_sparing: true, ..Outlook::default() });
+        let connection = phone.board.dial_by_datagram(dial_to(&[&path.address], limits), outlook);
+        assert_eq!(phone.closed(connection).await, CloseCause::HandshakeTimeout);
+        assert_eq!(path.seen().tcp_connections, tcp_connections);
     }
 }
 
