@@ -17,9 +17,7 @@ use super::carrier::Carrier;
 use super::round_trip::{COPY_AFTER, RoundTrip};
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
-use super::{
-    Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Outlook, Sealed, first_hello_bytes,
-};
+use super::{Courier, Datagram, Hello, Notice, Outlook, Sealed, first_hello_bytes};
 use crate::connection::Connection;
 use crate::dial::{
     DETOUR_AFTER, Persistence, Question, ask_all, called_off, connect, with_tokens_left,
@@ -40,13 +38,13 @@ const HEARD_PAUSE: Duration = Duration::from_secs(3);
 /// A sparing dial repeats its hello once, after a time that it draws from this range.
 const SPARING_PAUSE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(10);
 
-/// How many datagrams carry the first hello, and their least size. The answer may be only three
-/// times as large.
-pub(super) fn padding(outlook: Outlook) -> (usize, usize) {
-    match (RoundTrip::expected(outlook).is_slow(), outlook.long_answer) {
-        (true, _) => (1, 450),
-        (false, false) => (1, 800),
-        (false, true) => (4, MAX_DATAGRAM_BYTES),
+/// The least size of the first hello to the address at `place`. An answer and its copies may be only
+/// three times as large, beside what the server vouches for. The first address usually leads.
+pub(super) fn padded_bytes(outlook: Outlook, place: usize) -> usize {
+    match place {
+        0 if RoundTrip::expected(outlook).is_slow() => 450,
+        0 => 800,
+        _ => 300,
     }
 }
 
@@ -273,9 +271,9 @@ impl<'a> Call<'a> {
             targets.len() - 1
         });
         let (Ok(socket), Ok(mark)) = (socket, u8::try_from(mark)) else { return false };
-        let (datagrams, least_bytes) = if is_padded { padding(self.outlook) } else { (1, 0) };
+        let least_bytes = if is_padded { padded_bytes(self.outlook, place) } else { 0 };
         let hello = Datagram::Hello(self.hello(mark, least_bytes)).to_bytes();
-        (0..datagrams).all(|_| socket.send(&hello, server))
+        socket.send(&hello, server)
     }
 
     /// If it `may_rest`, it gives `None` once a server has the hello and needs time.

@@ -47,19 +47,16 @@ pub const MAX_WINDOW_BYTES: usize = 512_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outlook {
     pub round_trip: Duration,
-    /// Then the hello goes in several full datagrams, which let the server answer with a window.
-    pub long_answer: bool,
     /// The link is narrow, and other connections send as much over it at the same time.
     pub is_shared: bool,
     /// Servers have left this phone unanswered, and may be swamped. The dial sends as little as it can.
     pub is_sparing: bool,
 }
 
-/// What each address is sent at once, with the padding.
+/// What the first address is sent at once, with the padding.
 pub fn first_hello_bytes(hello_bytes: usize, outlook: Outlook) -> usize {
     let bytes = Hello::OVERHEAD_BYTES + MESSAGE_1_OVERHEAD_BYTES + hello_bytes;
-    let (datagrams, padded_bytes) = call::padding(outlook);
-    datagrams * bytes.max(padded_bytes)
+    bytes.max(call::padded_bytes(outlook, 0))
 }
 
 /// About how much of the answer to a hello comes in the first round trip.

@@ -103,16 +103,16 @@ async fn the_largest_first_hello_needs_no_tcp_and_a_larger_one_still_arrives() {
 }
 
 #[tokio::test]
-async fn a_phone_that_expects_a_long_answer_gets_it_without_a_proof() {
+async fn a_long_answer_that_is_vouched_for_needs_no_proof() {
     let (mut phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
-    let first_hellos = |seen: &Seen, is_phones: bool| !is_phones || seen.from_phone.len() <= 4;
-    let middlebox = Middlebox::start(&server.address, Tcp::Vanishes, first_hellos).await;
-    let outlook = Outlook { long_answer: true, ..Outlook::default() };
-    let outbound = phone.board.dial_by_datagram(dial_to(&[&middlebox.address], PHONES), outlook);
-    let greeting = pattern(11_000);
-    server.answer(&greeting).await;
-    assert_eq!(phone.frame(outbound).await, greeting);
-    assert!(middlebox.seen().from_server.concat().len() <= 3 * 4 * 1200);
+    let first_hello = |seen: &Seen, is_phones: bool| !is_phones || seen.from_phone.len() == 1;
+    let middlebox = Middlebox::start(&server.address, Tcp::Vanishes, first_hello).await;
+    let outbound = call(&phone, &[&middlebox.address]);
+    let Event::Accepted { connection, .. } = server.next().await else { panic!() };
+    server.board.vouch(connection, 11_000);
+    server.board.send(connection, pattern(11_000));
+    assert_eq!(phone.frame(outbound).await, pattern(11_000));
+    assert!(middlebox.seen().from_server.concat().len() <= 11_000 + 3 * 800);
 }
 
 #[tokio::test]
