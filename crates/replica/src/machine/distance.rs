@@ -10,6 +10,10 @@ const ROUND_TRIP_COUNTS_AS: u64 = 4;
 const MAX_STRETCH: u64 = 10;
 /// Longer than a stretched timeout. Followers hear each other only in elections.
 const REMEMBERED_TICKS: u64 = 200;
+/// Long round trips that end within this time of each other may have waited out the same stall.
+const SPELL_TICKS: u64 = 10;
+/// So many spells, each soon after the last, show a link that queues or loses packets.
+const CONGESTED_SPELLS: u32 = 3;
 
 /// Rides on every message.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +38,36 @@ pub(super) struct Distance {
     heard: Option<(u64, u64)>,
     /// The last two round trips. One alone may have waited out a stall.
     round_trips: [u64; 2],
+    delays: Delays,
+}
+
+/// A congested link is quick at times. A leader that fell at its next stall would send all its phones
+/// dialling, and so keep it congested.
+#[derive(Clone, Copy, Default)]
+struct Delays {
+    spells: u32,
+    /// When the last spell began.
+    at_tick: u64,
+    /// The longest round trip, which each later spell shortens a little.
+    longest: u64,
+}
+
+impl Delays {
+    fn note(&mut self, round_trip: u64, now: u64) {
+        if now - self.at_tick >= REMEMBERED_TICKS {
+            *self = Self::default();
+        }
+        if now - self.at_tick >= SPELL_TICKS {
+            let longest = self.longest.min(2 * MAX_STRETCH * ROUND_TRIP_COUNTS_AS) * 15 / 16;
+            *self = Self { spells: self.spells.saturating_add(1), at_tick: now, longest };
+        }
+        self.longest = self.longest.max(round_trip);
+    }
+
+    fn longest(&self, now: u64) -> Option<u64> {
+        let is_recent = now - self.at_tick < REMEMBERED_TICKS;
+        (is_recent && self.spells >= CONGESTED_SPELLS).then_some(self.longest)
+    }
 }
 
 impl Distance {
@@ -50,14 +84,23 @@ impl Distance {
         self.heard = Some((sent_tick, now));
         if let Some(echo) = echo {
             self.round_trips = [self.round_trips[1], now.saturating_sub(echo)];
+            if self.round_trips[1] > NEAR_TICKS {
+                self.delays.note(self.round_trips[1], now);
+            }
         }
+    }
+
+    /// The next link may lead to another run, but it crosses the same network.
+    pub fn on_link_failed(&mut self) {
+        *self = Self { delays: self.delays, ..Self::default() };
     }
 
     /// The election's clock counts one tick in this many.
     pub fn stretch(&self, now: u64) -> u64 {
         let is_recent = self.heard.is_some_and(|(_, arrived)| now - arrived < REMEMBERED_TICKS);
-        match self.round_trips[0].min(self.round_trips[1]) {
-            ticks if is_recent && ticks > NEAR_TICKS => {
+        let latest = is_recent.then(|| self.round_trips[0].min(self.round_trips[1]));
+        match latest.max(self.delays.longest(now)) {
+            Some(ticks) if ticks > NEAR_TICKS => {
                 ticks.div_ceil(ROUND_TRIP_COUNTS_AS).min(MAX_STRETCH)
             }
             _ => 1,

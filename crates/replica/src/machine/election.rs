@@ -5,7 +5,6 @@ use std::time::Duration;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use super::distance::Distance;
 use super::{Machine, raft_id};
 
 /// How often `Machine::tick` is called.
@@ -111,7 +110,7 @@ impl Machine {
     /// The link to `peer` has ended for any other cause.
     pub fn link_failed(&mut self, peer: usize) {
         self.abort_transfer(peer);
-        self.peers[peer].distance = Distance::default();
+        self.peers[peer].distance.on_link_failed();
         self.peers[peer].unlinked_tick = self.ticks;
         self.peers[peer].fitness = None;
         self.hear_of_health(peer, None);

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// A shorter wait is not worth a change of leader.
-const SLOW_MS: u32 = 300;
+pub(super) const SLOW_MS: u32 = 300;
 /// Waits that are alike can differ by less than this factor.
 const WAIT_RATIO: u32 = 3;
 /// An heir that is chosen for another cause may be this much slower.

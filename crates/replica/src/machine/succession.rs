@@ -3,7 +3,7 @@
 use raft::{ProgressState, StateRole};
 
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
-use super::fitness::{Cause, Fitness, Vitals};
+use super::fitness::{Cause, Fitness, SLOW_MS, Vitals};
 use super::{Machine, raft_id};
 
 /// For how long an owner may give no sign of life.
@@ -194,6 +194,11 @@ impl Machine {
             let heir = self.fitness_of(peer).filter(|_| takes_part)?;
             let third_ms = self.fitness_of(self.third(peer)).map_or(u32::MAX, |it| it.disk_ms);
             let cause = own.yields_to(&heir, peer < self.index, third_ms)?;
+            // In a congested network, who has last heard the chain is a matter of luck.
+            let is_luck = matches!(cause, Cause::NoChain | Cause::SlowChain)
+                && heir.vitals.chain_ms >= SLOW_MS
+                && self.peers[peer].distance.stretch(self.ticks) > 1;
+            (!is_luck).then_some(())?;
             // Commits wait while an heir catches up, which costs nothing if nobody is served.
             (cause == Cause::NoChain || progress.matched >= self.succession.committed[0])
                 .then_some(())?;

@@ -107,6 +107,7 @@ fn the_lead_moves_once_to_the_best_heir_and_only_for_a_large_gain() {
         ([NO_CHAIN; 3], None),
         ([far(900), far(400), far(400)], None),
         ([starved(900), starved(1100), starved(1300)], None),
+        ([starved(700), with(1500), with(1500)], None),
         ([with(1000), SOUND, SOUND], None),
         ([Vitals { has_time: true, ..starved(2400) }, SOUND, SOUND], None),
     ];
@@ -127,6 +128,32 @@ fn the_lead_moves_once_to_the_best_heir_and_only_for_a_large_gain() {
             (expected, term + u64::from(expected.is_some()))
         );
     }
+}
+
+#[test]
+fn while_a_replica_is_missing_only_a_lasting_lack_of_cpu_moves_the_lead() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    cluster.crash((leader + 2) % 3);
+    cluster.run_for(1000);
+    machine(&mut cluster, leader).report(starved(500));
+    machine(&mut cluster, (leader + 1) % 3).report(Vitals { millicores: 1400, ..SOUND });
+    assert!(!cluster.reaches(5500, |it| it.newest_term() > term));
+    assert!(cluster.reaches(12_000, |it| it.newest_term() > term));
+}
+
+#[test]
+fn a_leader_whose_messages_are_often_late_is_given_longer() {
+    let (mut cluster, _, _) = lightly_loaded(0);
+    let mut changes_in = |spells| {
+        let term = cluster.newest_term();
+        for delay_ms in [2000, 1].repeat(spells) {
+            cluster.conditions.max_delay_ms = delay_ms;
+            cluster.run_for(2500);
+        }
+        cluster.newest_term() - term
+    };
+    changes_in(3);
+    assert_eq!(changes_in(10), 0);
 }
 
 #[test]
