@@ -34,7 +34,7 @@ impl DiallingHandler<'_> {
                 self.visiting().end_visit();
             }
         }
-        if self.link.session().is_none() {
+        if self.link.session().is_none() || self.link.effort().is_sparing(self.context.now_ms()) {
             let stake = self.stake();
             self.link.set_stake(stake);
         }

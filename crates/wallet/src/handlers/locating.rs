@@ -36,7 +36,7 @@ impl LocatingHandler<'_> {
             self.patience.set_waited_ms(0);
         }
         let was_cut = self.link.was_cut();
-        let idle_ms = if self.link.effort().is_idle() { IDLE_SILENCE_MS } else { 0 };
+        let idle_ms = if self.link.effort().is_idle() { self.idle_silence_ms() } else { 0 };
         let at_ms = since_ms + SILENCE_MS + idle_ms + if was_cut { 0 } else { SLOW_DIAL_MS };
         let is_early = self.directory_lookup.follows_silence() && !self.needs_link_for_claim();
         if is_early || (is_dialled && self.effects.is_due(self.context, at_ms)) {
@@ -44,6 +44,13 @@ impl LocatingHandler<'_> {
             self.begin_round(false);
         }
         self.call_next_source();
+    }
+
+    /// It differs between phones, as all of a relay's lose it together.
+    fn idle_silence_ms(&self) -> u64 {
+        let lot = self.channels.usable_home().map_or(0, |home| home.ticket.tag.0[0]);
+        let (least_ms, most_ms) = IDLE_SILENCE_MS;
+        least_ms + (most_ms - least_ms) * u64::from(lot) / 256
     }
 
     /// The relay closes over a claim that is still open at its deadline, and the link may be narrow.

@@ -20,7 +20,7 @@ pub(crate) struct Effort {
     stake: Stake,
     /// The last connection had had nothing to do for a while when it ended.
     was_quiet: bool,
-    /// Set while the relay owes an answer.
+    /// Set while the relay owes an answer, and after a late one until the connection is steady.
     eager_until_ms: Option<u64>,
 }
 
@@ -33,8 +33,10 @@ impl Effort {
         self.eager_until_ms.get_or_insert(now_ms + EAGER_MS);
     }
 
-    pub fn on_answer(&mut self) {
-        (self.was_quiet, self.eager_until_ms) = (false, None);
+    /// A relay that has been long silent may go again, and all its phones would then dial together.
+    pub fn on_answer(&mut self, now_ms: u64, is_steady: bool) {
+        self.was_quiet = false;
+        self.eager_until_ms.take_if(|ms| is_steady || now_ms < *ms);
     }
 
     /// A new leader makes itself known, so a link that `fell_silent` more likely lost its packets.
@@ -78,6 +80,17 @@ mod tests {
         assert_eq!(spares(Stake::Nothing, false), [false, true]);
         assert_eq!(spares(Stake::Nothing, true), [true, true]);
         assert_eq!(spares(Stake::Deadline, true), [false, false]);
+    }
+
+    #[test]
+    fn a_late_answer_makes_dials_eager_again_only_once_its_connection_is_steady() {
+        for (at_ms, is_steady, spares) in
+            [(2000, false, false), (9000, false, true), (9000, true, false)]
+        {
+            let mut effort = after_a_quiet_link(Stake::Waiting, false);
+            effort.on_answer(at_ms, is_steady);
+            assert_eq!(effort.is_sparing(10_000), spares);
+        }
     }
 
     #[test]

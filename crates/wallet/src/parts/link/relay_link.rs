@@ -21,7 +21,7 @@ use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::records::home::Home;
-use crate::timing::{GUESS_MS, SERVICE_MS, STEADY_MS};
+use crate::timing::{EAGER_MS, GUESS_MS, SERVICE_MS, STEADY_MS};
 
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
@@ -77,7 +77,6 @@ impl RelayLink {
 
     pub fn on_welcome(&mut self) {
         self.failures = 0;
-        self.effort.on_answer();
     }
 
     pub fn effort(&self) -> &Effort {
@@ -205,7 +204,7 @@ impl RelayLink {
             _ => return false,
         };
         self.is_in_line = true;
-        self.effort.on_answer();
+        self.effort.on_answer(now_ms, false);
         true
     }
 
@@ -218,7 +217,9 @@ impl RelayLink {
         let connection = self.connection_mut().expect("frames come only on a dialled link");
         connection.on_frame(bytes, now_ms);
         let is_steady = now_ms >= connection.dialled_ms() + STEADY_MS;
+        let has_lasted = now_ms >= connection.dialled_ms() + connection.dial_took_ms() + EAGER_MS;
         self.is_narrow = connection.found_narrow().unwrap_or(self.is_narrow);
+        self.effort.on_answer(now_ms, has_lasted);
         if is_steady {
             self.silences = 0;
         }

@@ -8,7 +8,7 @@ use tallyfern_wire::{RelayId, TowerId};
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::LOOKUP_BACKOFF;
+use crate::timing::{LOOKUP_BACKOFF, TOWERS_WORD_MS};
 
 /// If so many sources are silent too, the network is more likely at fault, and the calls slow down.
 const QUICK_CALLS: u32 = 8;
@@ -133,6 +133,7 @@ impl DirectoryLookup {
         round.untried.retain(|it| it.is_tower() != is_tower);
         (round.has_towers_word, round.next_call_ms) = (round.has_towers_word || is_tower, 0);
         round.unanswered = 0;
+        self.next_round_ms += if is_tower { TOWERS_WORD_MS } else { 0 };
         let needless = round.calls.extract_if(.., |_, it| it.is_tower() == is_tower);
         needless.map(|it| it.0).collect()
     }

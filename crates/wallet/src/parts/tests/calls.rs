@@ -45,6 +45,19 @@ fn one_towers_word_ends_a_lookup_unless_the_wallet_lacks_a_channel() {
 }
 
 #[test]
+fn a_lookup_among_silent_servers_slows_down_and_keeps_three_calls_at_most() {
+    let (mut lookup, mut hung_up) = (DirectoryLookup::default(), 0);
+    let pauses_ms: [_; 12] = std::array::from_fn(|link| {
+        hung_up += lookup.take_hasty_call().into_iter().count();
+        lookup.on_dial(LinkId(link as u64), Source::Relay(RELAY), 0);
+        lookup.next_call_ms()
+    });
+    assert_eq!((&pauses_ms[6..], hung_up), (&[0, 10_000, 20_000, 40_000, 80_000, 80_000][..], 9));
+    lookup.on_source_closed(LinkId(11));
+    assert_eq!(lookup.next_call_ms(), 80_000);
+}
+
+#[test]
 fn a_tower_that_has_failed_is_asked_for_the_diary_last() {
     let (directory, mut reader) = (parts_at(RELAY).directory, Reader::default());
     let mut unread = Vec::from_iter(&directory.towers);
