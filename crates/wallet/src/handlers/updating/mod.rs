@@ -43,6 +43,7 @@ impl UpdatingHandler<'_> {
         // The welcome has the phone send all that the relay lacks.
         if let Some(reply) = progress.reply.filter(|_| self.link.talk().is_welcomed()) {
             self.vouching().say_step(reply);
+            self.link.talk().offers.on_step_answered();
             self.link.talk().presigning.give(Cue::Change);
         }
         if let Some(completed) = progress.completed {

@@ -21,6 +21,8 @@ pub(crate) struct Offers {
     has_more_outcomes: bool,
     /// The standing holds whose outcome it has told in this session.
     ended: BTreeSet<PaymentHash>,
+    /// The phone has answered an update that is not complete.
+    is_updating: bool,
     pace: Pace,
 }
 
@@ -44,7 +46,7 @@ impl Offers {
 
     /// How many may stand.
     pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
-        self.pace.most(dial_took_ms, has_letters)
+        self.pace.most(dial_took_ms, has_letters, self.is_updating)
     }
 
     /// Tells whether a ping is to time it.
@@ -69,7 +71,12 @@ impl Offers {
         self.standing.remove(hash)
     }
 
+    pub fn on_step_answered(&mut self) {
+        self.is_updating = true;
+    }
+
     pub fn on_update(&mut self, changes: &Changes) {
+        self.is_updating = false;
         changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
         for hash in changes.resolved() {
             self.lingering.remove(&hash);

@@ -29,14 +29,13 @@ struct Batch {
 }
 
 impl Pace {
-    pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
+    /// On the narrowest link, the record of an update that is under way would wait behind a full
+    /// batch until it was overdue, and its direct copies would then jam the link.
+    pub fn most(&self, dial_took_ms: u64, has_letters: bool, is_updating: bool) -> usize {
         let first = if has_letters { LEAST_OFFERS } else { FIRST_OFFERS };
         let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(first));
-        if has_letters && dial_took_ms >= NARROW_DIAL_MS && most < WIDE_OFFERS {
-            most / BESIDE_LETTERS
-        } else {
-            most
-        }
+        let gives_way = (has_letters && most < WIDE_OFFERS) || (is_updating && most < FIRST_OFFERS);
+        if gives_way && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
     }
 
     /// `offers` stand. Tells whether the batch is to be timed, by a ping behind it.
