@@ -31,3 +31,9 @@ That the moves began it, and that the tunnels dropped the servers' own packets, 
 Admission control did not help, as it works only where hellos arrive and are answered. It had been tested with starved CPUs and perfect links.
 
 Leaders also moved over 130 times in the set-up, and led from 0 to 6 relays on a machine when the storm began. Relays' links went down about 70 times in 10 s before any fault.
+
+## The second run
+
+**The question.** Since then, unanswered phones back off, leaders move less readily, a takeover loads nothing, and an idle phone sends fewer packets.
+One machine with a staged budget of packets shows that the network is harder to tip over, but not how far the full size is from tipping.
+Does the same run now come through, and with what p99 and audit? It needs the same machines.
