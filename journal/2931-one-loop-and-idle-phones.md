@@ -14,7 +14,10 @@ The example `idle_phones` has 100,000 connections, each of which pings every 20 
 | µs for a ping of three packets | 28; 33; 24 | 29; 24; 26 |
 
 **The loop saves memory, and no CPU that these runs can show.** I had expected a third. It also goes on acknowledging while the owner is behind, where a blocked task made its phone send again.
-The relay's own sessions are not in these figures.
+
+**100,000 phones at a real relay were not reached.** A script woke 1,670 a second at one relay, at a load average of over 120. The leader grew from 158 to 324 MB for the first 46,000,
+which points to about 520 MB for all. Then the fleet fell over 20 s behind and never recovered, in both runs, so neither has an audit. Half of its CPU was in the kernel's search for a
+free TCP port, `__inet_hash_connect`, as every late dial also tries TCP. A limit on a process's TCP dials would avoid that, but would spare the servers a load that real phones bring. More source addresses would not, and are untried.
 
 **Pings.** Each one looked its session over and waited for a commit. The transport now answers a phone that has said nothing else for 15 s, and the pong needs no
 acknowledgement. A phone that awaits an answer still pings the logic, and so notices a hang. The simulator uses the same rule, in case the logic relied on pings.
