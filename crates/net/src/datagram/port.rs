@@ -206,6 +206,14 @@ impl Port {
         let (admitted, message_2) =
             match self.listener.compute(move || shake_hands(&listener, &message, source)).await {
                 Ok(shaken) => shaken,
+                // A datagram can turn nobody out. A pipe that has come meanwhile can, so it tries too.
+                Err(Opening::Busy) if source == crate::Source::default() => {
+                    let piped = inbox.close().find(|it| matches!(it.source, Source::Pipe(_)));
+                    if let Some(arrival) = piped {
+                        self.take_caller(*arrival, place, None);
+                    }
+                    return;
+                }
                 Err(refusal) => return refuse(inbox, refusal).await,
             };
         let Admitted { handshake, peer, call, limits, seat, budget } = admitted;
