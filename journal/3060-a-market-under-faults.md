@@ -1,15 +1,16 @@
 # A market under faults
 
 The part `market` of `tools/promises` plays about 480 sales in 150 s, and plants 19 lies in its record. That and directed trials found what follows.
-No cancelled payment was paid, no code counted twice, and all that a trader had accepted arrived.
+No cancelled payment was paid, no code counted twice, and all that a trader had accepted arrived, unless it was in notes that only her lost phone would have submitted.
 
 | finding | outcome |
 | --- | --- |
-| Bound notes paid an order a second time, after `accept` had said that they would go back | The check shows it as P41 |
-| Open notes for an order had an honest payment declined | |
+| Bound notes paid an order a second time, after `accept` had said that they would go back | Only the trader now submits them. Two runs had no order paid twice, against 18 in the run before. The cost is that such a sale is lost with her phone |
+| Open notes for an order had an honest payment declined | It now waits |
 | A clock reset to 1970 put a payment before the deposit. Every past day changed, and the statement opened at -0.07 | Fixed |
 | A restore moved a payment from the day of its order to the day when it left the outbox | The diary takes the order's time |
 | A restore drops a refund of a later day from both days | Left, as the diary would need a time in each entry of progress |
+| A restore dates an unfinished close anew | Left, as the diary has no line for it |
 | The outbox paid an order that had expired in the meantime | It is called off |
 | A trader who looked up her own request read "Your purchase: unpaid" for a paid order | She gets her sale |
 | A declined payer was told to pay again. A corrected clock made each ticket look expired | Both messages name the cause |

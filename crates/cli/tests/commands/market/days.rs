@@ -48,6 +48,15 @@ fn a_payment_that_came_back_on_a_later_day_keeps_both_days_in_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "a past day has changed")]
+fn a_close_that_has_yet_to_pay_out_keeps_its_day_in_a_restore() {
+    let market = Market::open();
+    on_day(&market, 1, "close --wait 90");
+    on_day(&market, 1, "sync --wait 90");
+    assert_that_a_restore_keeps_the_days(&market);
+}
+
+#[test]
 fn the_outbox_sends_nothing_for_an_order_that_has_expired() {
     let market = Market::open();
     for (order, life) in [("A", "2h"), ("B", "2d")] {

@@ -116,3 +116,18 @@ pub fn a_buyer_spends_her_notes_twice(market: &Market) {
     );
     market.ok("wallet purse -w alice --keep 0 --wait 90");
 }
+
+#[test]
+#[should_panic(expected = "the sale is lost")]
+fn an_order_in_bound_notes_outlasts_the_traders_phone_if_its_buyer_syncs() {
+    let market = Market::open();
+    let (bob, before) = (market.invoice("bob"), market.holds("bob", "spendable"));
+    market.ok(&format!("wallet purse -w alice --keep 100 --step 100 --for {bob} --wait 90"));
+    let request = market.ok("wallet invoice -w bob --order A1 --amount 100");
+    let code = market.scan(&format!("wallet pay -w alice '{}' --from-purse", request.trim()));
+    market.ok(&format!("wallet accept -w bob {code}"));
+    market.ok("wallet sync -w alice --wait 90");
+    market.feed("wallet restore -w new --wait 90", &market.ok("wallet words -w bob")).unwrap();
+    market.ok("wallet sync -w new --wait 90");
+    assert_eq!(market.holds("new", "spendable"), before + 100, "the sale is lost");
+}
