@@ -20,6 +20,10 @@ tallyfern generate --phones 15000 --cycle-s 360 --relays 6 --towers 6 --rate 450
 
 Between the two commits lie the [deltas](2901-logging-what-is-new.md), work on the towers and the sockets, and the stored indexes, which add rows to each payment. So the relays' 5% is a net figure.
 
+**At 40 relays, b67afb24 took 4.46 ms, 39 kB to files and 49 kB to the device.** That was one clean run on such a machine, with
+`--phones 50000 --cycle-s 240 --relays 40 --towers 30 --rate 3000 --seconds 50 --rtt-ms 300`. Wake to paid was 1,372 ms at the median, and 1,511 at p99.
+Beside a build with the deltas alone, that commit's relays took 11% more in one small run. The tables' caches and the roster were 7% of its profile.
+
 ## Where a relay's time goes
 
 After the deltas, with the data in memory:
@@ -42,6 +46,7 @@ The other 10 were the zeros with which the logs first grow, which a longer run w
 | | result | |
 | --- | --- | --- |
 | Fat LTO and one codegen unit | −4%. The build took 615 s for 203 | The profile `servers` |
+| A profile-guided build, beside a release build: 10 relays, three seeds | 3.43; 3.55; 3.56 ms for 3.72; 3.85; 3.92, with the same waits. Not tried with fat LTO | `tools/build-for-servers.sh`. It needs a tool that Rust does not install by default |
 | Looking only at peers that have work | Those loops took 5% of the CPU of 40 lone replicas at 20 payments a second each. Not timed afterwards | Taken |
 | Beats of 21 ms for 14 | −11%, and 45 ms on each wake | Not taken, as the waits miss their targets too |
 | mimalloc; jemalloc; jemalloc with huge pages | Relays 15.7; 15.3; 14.9 s beside 15.2, once. Huge pages took 2.4 times the memory | No |
