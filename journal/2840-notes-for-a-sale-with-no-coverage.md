@@ -1,4 +1,4 @@
-# 2840: Notes, for a sale with both phones offline
+# Notes, for a sale with both phones offline
 
 With five minutes of coverage an hour, both phones are offline at 84% of sales. A hold names no payee, so a wallet can
 lock holds early (*notes*, kept in a *purse*) and give them a payee at the stall. No transaction, split or tower record changes.

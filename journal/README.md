@@ -33,6 +33,17 @@ The entries from 2000 on are of 0.7.0.
 | [2580](2580-the-wallet-in-parts.md) | The wallet is split as the relay is |
 | [2640](2640-causes-before-symptoms.md) | `status` and the dashboard show causes before symptoms |
 | [2661](2661-books-that-reconcile.md), [2662](2662-withdrawing-once.md) | A relay keeps replicated books, and the directory orders its withdrawals |
+| [2700](2700-a-library-that-an-app-can-ship.md) | Apps get async calls, typed causes and a log |
+| [2800](2800-a-ticket.md), [2801](2801-cancelling.md) | A relay's ticket promises a saved payment, and only an unsaved one can be cancelled |
+| [2802](2802-statements-and-the-backup.md) | Statements, and a sealed backup of the history |
+| [2820](2820-orders.md), [2821](2821-names.md), [2822](2822-refunds.md) | The payee sees that an order is paid once, and the operator certifies names |
+| [2840](2840-notes-for-a-sale-with-no-coverage.md) | Notes are spent whole, as a relay could steal change |
+| [2870](2870-flights-of-letters.md), [2930](2930-backlogs-at-the-links-rate.md) | Backlogs go at the rate that the link is measured to carry |
+| [2901](2901-logging-what-is-new.md), [2902](2902-what-is-left-of-a-payments-cost.md) | Replicas log only what is new, and where the rest of the CPU goes |
+| [2931](2931-one-loop-and-idle-phones.md) | One loop serves all phones, and answers the idle ones itself |
+| [2961](2961-a-large-tower.md), [2962](2962-renewing-channels.md) | A tower's tables grow with it, and renewals bound its size |
+| [3000](3000-the-first-full-size-run.md) | At full size a machine's packets give way before its cores |
+| [3020](3020-stored-indexes.md) | Indexes are stored, so a takeover reads only what is under way. Overturns part of [2480](2480-who-leads.md) |
 
 ## Open in 0.6.2
 
