@@ -52,11 +52,10 @@ impl Persistence {
     }
 
     /// A follower that refuses has kept the hello that came by datagram, and answers it if it is
-    /// elected. So such a dial lasts this long, which costs nothing, and is not soon made again.
+    /// elected. So a sparing dial lasts this long, which costs nothing, and is not soon made again.
     pub fn wait_for_election(self) -> Duration {
         match self {
-            Self::Wired => Duration::ZERO,
-            Self::Eager { .. } => ELECTION / 2,
+            Self::Wired | Self::Eager { .. } => Duration::ZERO,
             Self::Sparing { .. } => SPARING_PAUSE,
         }
     }
