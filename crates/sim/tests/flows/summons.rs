@@ -1,8 +1,10 @@
 //! R28: a restored wallet summons a relay that fails to close, and takes the exit if it never answers.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
-use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wire::chain::{OutputStatus, is_exit, is_summons, summons_blocks};
 use tallyfern_wire::{Amount, Height};
 
@@ -132,6 +134,35 @@ fn a_relay_that_is_cut_off_from_the_phone_hears_of_the_restore_from_the_chain() 
     assert_eq!((summonses(&world), closers(&world)), (1, vec![Party::Replica(0, 0)]));
     world.heal();
     world.finish();
+}
+
+/// The command line gives up 3 s after a relay's first refusal, unless some relay has answered.
+#[test]
+fn a_summoned_relay_that_refuses_slowly_does_not_keep_the_phone_from_its_new_one() {
+    let mut world = world(1);
+    hold(&mut world, 0, 1, LONG);
+    world.kill(Party::Replica(0, 0), Death::Crash);
+    summon(&mut world);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Moved) == 1));
+    world.run_for(10_000);
+    world.sleep(0);
+    let is_answered = Rc::new(Cell::new(false));
+    let seen = is_answered.clone();
+    world.tap(move |frame, _| {
+        seen.update(|it| it || (frame.from, frame.to) == (Party::Replica(1, 0), Party::Phone(0)));
+        Action::Pass
+    });
+    for round_trip_ms in [100, 600, 1000, 1800] {
+        world.run_for(5000);
+        world.env.shape.phone_rtt_ms = round_trip_ms;
+        is_answered.set(false);
+        world.wake(0);
+        // The refusal takes two round trips.
+        world.run_for(2 * round_trip_ms + 3000);
+        assert!(is_answered.get(), "at {round_trip_ms} ms");
+        world.sleep(0);
+    }
 }
 
 #[test]
