@@ -233,6 +233,7 @@ class Cluster:
         self.apply()
         self.faults: list[dict[str, Any]] = []
         self.commands: set[Callable[[str], None]] = set()  # Each harms one that runs.
+        self.blackout = threading.Lock()  # Held while no node may live long enough to serve.
         self.height = chain.tip(self.chain)
         rig.thread(self.watch_height)
 

@@ -44,23 +44,50 @@ class WalletsJudge:
                     ].add(line["id"])
                 elif line["kind"] == "received":
                     self.got[line["hash"]].append(line | {"user": name})
+        self.superseded = {
+            call["file"]
+            for order in record["orders"]
+            if order["forbidden"] == "superseded"
+            for call in self.calls[order["memo"]]
+        }
         self.stuck: set[str] = set()
         self.closes = {name: self.count_closes(name) for name in self.users}
 
     def told(self, name: str) -> Iterator[Line]:
         """All that any of a user's files printed or stored, in one form."""
         yield from (
-            line | {"tag": call["tag"], "is_old": call.get("is_old")}
+            line | {"tag": call["tag"], "is_old": call.get("is_old"), "file": call["file"]}
             for call in self.calls[name]
             for line in call["lines"]
             if call["args"][0] != "withdraw" or line["kind"] != "repeated"
         )
-        yield from itertools.chain(*self.users[name]["events"].values())
-        for line in itertools.chain(*self.users[name]["history"].values()):
-            yield {key: value for key, value in line.items() if key != "t"} | {
-                "kind": line["status"],
-                "source": line["kind"],
-            }
+        for file, events in self.users[name]["events"].items():
+            yield from (event | {"file": file} for event in events)
+        for file, history in self.users[name]["history"].items():
+            for line in history:
+                yield {key: value for key, value in line.items() if key != "t"} | {
+                    "kind": line["status"],
+                    "source": line["kind"],
+                    "file": file,
+                }
+
+    def without_lost_outbox(self, lines: list[Line]) -> list[Line]:
+        """An order that a lost phone had only queued may be given again to the restored one.
+
+        That is another payment, with the same id. The first must have been rejected unsaved.
+        """
+        moved = [line for line in lines if line["kind"] in ("saved", "delivered", "refunded")]
+        hashes, files = ({line.get(key) for line in moved} for key in ("hash", "file"))
+        lost = {
+            line["file"]
+            for line in lines
+            if moved
+            and (line["kind"], line.get("source")) == ("rejected", "payment")
+            and line["hash"] not in hashes
+            and line["hash"] not in self.got
+            and line["file"] in self.superseded - files
+        }
+        return [line for line in lines if line["file"] not in lost]
 
     def count_closes(self, name: str) -> int:
         """Closes on chain that were not friendly: asked for, by a restore, or by the relay."""
@@ -106,7 +133,7 @@ class WalletsJudge:
     def check_order(self, order: Line) -> None:
         v, live = self.verdict, []
         for number in self.ids[order["memo"]]:
-            lines = self.sent[order["payer"], number]
+            lines = self.without_lost_outbox(self.sent[order["payer"], number])
             kinds, hashes = (
                 {line["kind"] for line in lines},
                 {line["hash"] for line in lines if line.get("hash")},

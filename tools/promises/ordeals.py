@@ -78,7 +78,7 @@ def upgrade_in_power_cuts(cluster: Cluster) -> None:
     for node in nodes:
         node.back_up()
     time.sleep(TRADE_S)
-    with cluster.fault("upgrade", nodes, is_outage=True):
+    with cluster.fault("upgrade", nodes, is_outage=True), cluster.blackout:
         kill_old_release(cluster)
         for cut in range(FIRST_STARTS):
             restart_after_power_cut(nodes, rng)

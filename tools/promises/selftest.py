@@ -268,6 +268,22 @@ def forget_saves(r: Record) -> None:
         call["lines"] = [line for line in call["lines"] if line["kind"] != "saved"]
 
 
+def reject_on_lost_phone(record: Record) -> None:
+    """The very payment that a later phone has had delivered."""
+    memos = {order["memo"] for order in record["orders"] if order["forbidden"] == "superseded"}
+    lost = {call["file"] for call in record["calls"] if call["tag"] in memos}
+    history, line = next(
+        (history, line)
+        for user in record["users"]
+        for file, history in user["history"].items()
+        for line in user["history"][user["file"]]
+        if file in lost
+        and line["status"] == "delivered"
+        and all(known.get("id") != line["id"] for known in history)
+    )
+    history.append(line | {"status": "rejected"})
+
+
 def lose_history(r: Record) -> None:
     pick(r["moves"], kind="restore", code=0)["before"].append("lost")
     r["faults"] = []
@@ -510,6 +526,7 @@ LIES: list[Lie] = [
             {"kind": "trouble", "message": "the withdrawal is cancelled, as the chain lacks coins"}
         ),
     ),
+    ("wallets", "P1", "two outcomes", reject_on_lost_phone),
     ("wallets", "P20", "a restore lost history", lose_history),
     ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, reorg_t=100_000)),

@@ -93,6 +93,9 @@ class User:
         is_kept: bool = True,
         kill_at: tuple[str, int] | None = None,
     ) -> Line:
+        if args[0] in ("hand-over", "restore"):  # Each has only so many tries.
+            with self.cluster.blackout:
+                pass
         if is_kept and self.binary != self.rig.binary:
             self.upgrade()
         call: Line = {
