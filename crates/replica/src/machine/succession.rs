@@ -54,6 +54,8 @@ struct HandOver {
     cause: Cause,
     /// Raft has told it to stand. It is silent then, until it has stored its own vote.
     has_caught_up: bool,
+    /// The commit index when `until_tick` was set.
+    committed: u64,
     until_tick: u64,
 }
 
@@ -212,7 +214,8 @@ impl Machine {
         self.others().filter_map(weigh).min().map(|(cause, _, peer)| (cause, peer))
     }
 
-    /// Proposals wait until `heir` leads. It has 5 s to catch up, and 5 s to stand.
+    /// Proposals wait until `heir` leads. It has 5 s after the last commit to catch up, and 5 s to
+    /// stand. While earlier entries still commit, proposals would wait behind those anyway.
     fn hand_over(&mut self, heir: usize, cause: Cause) {
         let term = self.node.raft.term;
         if cause == Cause::Order {
@@ -223,8 +226,9 @@ impl Machine {
         let (heir, until_tick) = (raft_id(heir), self.ticks + MAX_WRITE_TICKS);
         self.node.transfer_leader(heir);
         self.fitness.leaves_for = Some(cause);
+        let committed = self.node.raft.raft_log.committed;
         self.succession.under_way =
-            Some(HandOver { term, heir, cause, has_caught_up: false, until_tick });
+            Some(HandOver { term, heir, cause, has_caught_up: false, committed, until_tick });
     }
 
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
@@ -234,8 +238,10 @@ impl Machine {
         let now = self.ticks;
         *under_way = under_way.take().and_then(|mut it| {
             let progress = raft.prs().get(it.heir)?;
-            if !it.has_caught_up && progress.matched == raft.raft_log.last_index() {
-                (it.has_caught_up, it.until_tick) = (true, now + MAX_WRITE_TICKS);
+            let has_all = progress.matched == raft.raft_log.last_index();
+            if !it.has_caught_up && (has_all || it.committed < raft.raft_log.committed) {
+                (it.has_caught_up, it.committed) = (has_all, raft.raft_log.committed);
+                it.until_tick = now + MAX_WRITE_TICKS;
             }
             let is_on = raft.term == it.term && raft.lead_transferee == Some(it.heir);
             let is_linked = progress.state == ProgressState::Replicate;

@@ -243,6 +243,21 @@ fn a_follower_with_a_slow_disk_is_passed_over() {
 }
 
 #[test]
+fn a_hand_over_outlasts_a_full_window_that_only_its_heir_can_commit() {
+    for seed in 0..6 {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        cluster.conditions.load = 20.0 * LIGHT_LOAD;
+        cluster.conditions.has_deltas = seed % 2 == 1;
+        cluster.slowness_ms = [0, 60_000, 2000];
+        cluster.slowness_ms.rotate_right(leader);
+        cluster.run_for(5000);
+        report(&mut cluster, leader, [NO_CHAIN, SOUND, SOUND]);
+        assert!(cluster.reaches(30_000, |it| it.newest_term() > term), "{seed}: it stays");
+        assert_eq!((cluster.leader(), cluster.newest_term()), (Some((leader + 2) % 3), term + 1));
+    }
+}
+
+#[test]
 fn no_election_waits_for_the_old_leaders_slow_disk() {
     let cases = [[4800, 1000, 1000], [3000, 1000, 1000], [4500, 1500, 1500]];
     for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {
