@@ -90,7 +90,7 @@ impl Distance {
         }
     }
 
-    /// The next link may lead to another run, but it crosses the same network.
+    /// The next link crosses the same network.
     pub fn on_link_failed(&mut self) {
         *self = Self { delays: self.delays, ..Self::default() };
     }
