@@ -151,7 +151,7 @@ async fn list_orders(
 /// `number` counts that payment's refunds from 1 to 32, and each is made once. Together they never
 /// exceed the payment. It needs `spend`.
 #[utoipa::path(put, path = "/v1/history/{reference}/refunds/{number}", tag = "selling",
-    params(("reference" = String, Path, example = "3f9a-07c2-55e1-b0d4"), ("number" = u8, Path, example = 1)),
+    params(("reference" = String, Path, example = "3f9a-07c2-55e1-b0d4"), ("number" = u8, Path, maximum = 255, example = 1)),
     request_body = NewRefund,
     responses(
         (status = 201, description = "It is new.", body = Payment),
