@@ -145,8 +145,8 @@ impl Liar {
             match self.lie {
                 TowerLie::PlantJunk => {
                     // The junk deletes a claim record that the honest logic may be calling taken.
-                    if let (Party::Phone(_), Some(_), ToTower::Upload { request, .. }) =
-                        (asker, parcel.run.claim.record(), &mut instead[0])
+                    if let (Some(_), ToTower::Upload { request, .. }) =
+                        (parcel.run.claim.record(), &mut instead[0])
                     {
                         heard.session |= UNCHECKED;
                         *request = heard;

@@ -1,8 +1,8 @@
 //! R14: neither a tower nor a relay can put anything in the place of a phone's records.
 
 use tallyfern_channel::Channel;
-use tallyfern_sim::cheats::{TowerLie, say};
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_sim::cheats::{TowerLie, edit, say};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::Side;
@@ -199,4 +199,33 @@ fn a_phone_that_restarts_goes_on_with_its_run_so_towers_keep_one_stamp() {
     assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 3);
     let is_earlier_stamp = |key: &Vec<u8>| key.starts_with(b"P\x80");
     assert!(!world.tower_store(0).contents().keys().any(is_earlier_stamp));
+}
+
+/// Its honest logic calls the record taken in the turn in which its own junk deletes it.
+#[test]
+fn a_tower_that_plants_junk_is_not_held_to_a_claim_record_that_is_relayed_after_a_close() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    for tower in TOWERS {
+        let (mut late, due) = (Vec::new(), world.height() + 2);
+        world.tap(move |frame, env| {
+            if (frame.from, frame.to) == (RELAY, tower) {
+                edit(frame, |all: &mut Vec<ToTower>| match env.height() < due {
+                    true => {
+                        late.extend(all.extract_if(.., |it| matches!(it, ToTower::Upload { .. })))
+                    }
+                    false => all.append(&mut late),
+                });
+            }
+            Action::Pass
+        });
+    }
+    world.corrupt(TOWERS[0], TowerLie::PlantJunk);
+    world.partition(&[&[PHONE], &TOWERS]);
+    world.wake(PAYEE);
+    wait(&mut world, |it| shows(it, PAYEE, |it| matches!(it, Event::Pending { .. })));
+    world.close(PAYEE).unwrap();
+    world.run_to_height(world.height() + 4);
+    world.finish();
+    assert!(shows(&world, PAYEE, |it| matches!(it, Event::Received { .. })));
 }
