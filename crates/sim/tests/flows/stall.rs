@@ -1,6 +1,6 @@
 //! Cancelling a payment, and selling on a ticket.
 
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, Profile, Span};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
@@ -177,6 +177,21 @@ fn a_ticket_holds_for_a_trader_who_moves_before_or_after_it() {
 }
 
 #[test]
+#[should_panic(expected = "was accepted, and refunded before its cutoff")]
+fn a_ticket_too_large_for_a_trunk_holds_for_a_trader_who_moves() {
+    const NEIGHBOUR: usize = 3;
+    let mut world = World::new(Shape { trunk_balance: 2_000_000, ..Shape::default() });
+    let id = world.pay(NEIGHBOUR, TRADER, 200_000, LONG).unwrap();
+    world.want_ticket(NEIGHBOUR, id);
+    visit(&mut world, NEIGHBOUR);
+    let ticket = world.ticket(NEIGHBOUR, id).unwrap();
+    accept(&mut world, &ticket).unwrap();
+    world.set_status(1, RelayStatus::Retired);
+    pass_blocks(&mut world, 10);
+    world.finish();
+}
+
+#[test]
 fn a_trader_who_is_leaving_accepts_nothing() {
     let mut world = World::new(Shape::default());
     let (ticket, to) = (buy(&mut world, LONG), world.wallet(TRADER).address().key());
@@ -194,6 +209,20 @@ fn a_trader_who_comes_too_late_is_told() {
     assert_eq!((shown!(world, TRADER, Missed), world.wallet(TRADER).holdings().accepted), (1, 0));
     assert!(matches!(accept(&mut world, &ticket), Err(AcceptError::TooLate { .. })));
     world.finish();
+}
+
+#[test]
+#[should_panic(expected = "she is not told")]
+fn a_trader_is_told_of_a_missed_ticket_though_her_phone_crashes_as_it_stores_that() {
+    for edge in 1..8 {
+        let mut world = World::new(Shape::default());
+        let ticket = buy(&mut world, Expiry::After(80));
+        accept(&mut world, &ticket).unwrap();
+        pass_blocks(&mut world, 65);
+        world.crash_at_write(Party::Phone(TRADER), edge);
+        (0..2).for_each(|_| visit(&mut world, TRADER));
+        assert_eq!(shown!(world, TRADER, Missed), 1, "she is not told after a crash at {edge}");
+    }
 }
 
 #[test]
