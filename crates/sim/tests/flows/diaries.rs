@@ -570,3 +570,20 @@ fn a_restored_wallet_can_send_a_batch_of_the_largest_size() {
     assert!(world.run_until(120_000, |world| world.wallet(OWNER).outbox().next().is_none()));
     assert_eq!(shown!(world, OWNER, Rejected), 0, "a row of the batch is rejected");
 }
+
+#[test]
+fn a_delivery_that_is_in_no_page_is_restored_though_its_hold_was_signed_away() {
+    let mut world = world();
+    hold(&mut world, OWNER, OTHER, LONG);
+    visit(&mut world, OTHER);
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
+    let held = world.hosted_channel(OWNER).state().number;
+    world.wake(OWNER);
+    assert!(world.run_until(60_000, |it| it.hosted_channel(OWNER).state().number > held));
+    world.sleep(OWNER);
+    world.remove_taps();
+    restore(&mut world);
+    world.finish();
+    let lines = history(&world);
+    assert!(lines[0].1.starts_with("Delivered"), "{lines:?}");
+}

@@ -114,6 +114,7 @@ impl PayingHandler<'_> {
     pub fn on_hold_taken(&mut self, preimage: &Preimage) {
         self.show_delivered(preimage, self.heights().height().map_or(0, |height| height.high));
         self.outgoing.finish(&preimage.hash());
+        self.acknowledging().acknowledge(&ToRelay::OutcomeStored(preimage.hash()));
     }
 
     pub fn on_hold_returned(&mut self, hash: &PaymentHash, last_state: StateNumber) {

@@ -79,7 +79,7 @@ impl PayingHandler<'_> {
     }
 
     pub fn on_hold_gone(&mut self, hash: PaymentHash) {
-        self.payments.sign_hold_away(&hash);
+        self.payments.end_hold(&hash);
         self.tidy_payment(hash);
     }
 
@@ -106,7 +106,7 @@ impl PayingHandler<'_> {
             if matches!(fate, Settled::Succeeded(_)) && self.settings.own_status() == Retired {
                 self.payments.on_outcome_shown(payer, &hash);
             }
-            self.payments.end_hold_on_chain(&hash);
+            self.payments.end_hold(&hash);
             self.tidy_payment(hash);
         }
     }

@@ -165,16 +165,7 @@ impl Payments {
         is_proposed.then_some(held)
     }
 
-    /// The payer showed a delivery as it signed the hold away. A refund it shows only once towers
-    /// have made that safe (R5), and then it says so.
-    pub fn sign_hold_away(&mut self, hash: &PaymentHash) {
-        self.change(hash, |it| {
-            it.has_hold = false;
-            it.payer_done |= it.preimage().is_some();
-        });
-    }
-
-    pub fn end_hold_on_chain(&mut self, hash: &PaymentHash) {
+    pub fn end_hold(&mut self, hash: &PaymentHash) {
         self.change(hash, |it| it.has_hold = false);
     }
 
