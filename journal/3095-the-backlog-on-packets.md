@@ -57,7 +57,7 @@ After its first run, each commit also played the script once with `--links frame
 | Wake to paid p50; p99; longest, ms | 1,682; 2,305; 2,390 | 1,368; 1,766; 1,834 |
 | Pay to saved p50; p99; longest, ms | 626; 1,640; 1,664 | 625; 1,366; 1,974 |
 | CPU for a payment: relays; towers; both, ms | 2.70; 0.49; 3.19 | 2.84; 0.66; 3.50 |
-| Phones' traffic with the drain, MB | 281; 334 |
+| Phones' traffic with the drain, MB | 281 | 334 |
 
 On this script the changed model does not flatter the new commit: frames give a p99 of 1,766 ms, and packets 1,716 to 1,758. The gain is smaller than 2870's at both ends:
 
