@@ -202,6 +202,8 @@ async fn of_a_waiting_withdrawal_and_its_replacement_only_one_is_paid() {
 async fn a_withdrawal_whose_coin_has_long_been_undone_is_not_replaced() {
     let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
     let control = control_chain(&shell);
+    // No flood keeps the faucet's coin out, so that must be spent before the order names a coin.
+    shell.ok(&withdraw(50));
     shell.ok(&withdraw(100));
     control.set_block_txs(10).await.unwrap();
     control.flood(20, 10_000, 500.0).await.unwrap();
@@ -211,5 +213,8 @@ async fn a_withdrawal_whose_coin_has_long_been_undone_is_not_replaced() {
     shell.fails(&format!("{} --replace", withdraw(200)), 1, "100 cannot be replaced");
     control.end_floods().await.unwrap();
     shell.ok(&withdraw(100));
-    assert_eq!(at_bank(&shell).await, [100]);
+    shell.ok(&withdraw(50));
+    let mut paid = at_bank(&shell).await;
+    paid.sort_unstable();
+    assert_eq!(paid, [50, 100]);
 }
