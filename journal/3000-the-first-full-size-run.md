@@ -37,3 +37,25 @@ Leaders also moved over 130 times in the set-up, and led from 0 to 6 relays on a
 **The question.** Since then, unanswered phones back off, leaders move less readily, a takeover loads nothing, and an idle phone sends fewer packets.
 One machine with a staged budget of packets shows that the network is harder to tip over, but not how far the full size is from tipping.
 Does the same run now come through, and with what p99 and audit? It needs the same machines.
+
+**It came through, and missed its p99.** Commit 5f6e4b81, with the same script, sites and fault. The set-up took 803 s. Servers lost from 0 to 39% of their time to other tenants.
+The waits below were computed from the fleets' records as the drain began, so they precede the audit. They leave out payments that were not received in scripted time.
+
+| waits that began at | payments | p50, ms | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| Any time | 2,499,730 | 1,852 | **4,370** | 6,566 |
+| 0 to 40 s, before the storm | 119,220 | 1,787 | 2,521 | 3,142 |
+| 40 to 66 s | 230,364 | 2,426 | 5,011 | 6,767 |
+| 66 to 80 s, as the site was lost | 123,630 | 2,803 | 5,987 | 8,277 |
+| 80 to 120 s | 251,330 | 2,449 | 5,518 | 7,454 |
+| 120 to 190 s, on two sites | 253,746 | 1,829 | 2,867 | 3,126 |
+| 190 to 330 s, as the site returned | 490,852 | 1,846 | 2,934 | 4,437 |
+| Later | 1,030,588 | 1,797 | 3,364 | 5,515 |
+
+498 waits came out over 30 s. None of their payers had yet heard that the payment was saved, so they were counted from the payee's wake, which is too early.
+
+The storm's peak makes the tail, and the lost site adds little to it. At 9,000 payments a second the relays took 32 cores and the towers 14, or 5.1 ms a payment.
+Later they took 18 and 6 for 3,300, or 7.4 ms. The largest replica took 243 MB. Phones were up to 1.7 s late, so some of the tail may be the fleets'.
+Even the calm p99 is over the target: a wake waits for ten commits in turn, each of which crosses to another site. Leaders handed over 23 times in the run.
+
+One run does not show that the collapse is gone: [a staged shortage of packets](3040-unanswered-phones-sent-more-than-served-ones.md) still does not drain.

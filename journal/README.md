@@ -44,6 +44,9 @@ The entries from 2000 on are of 0.7.0.
 | [2961](2961-a-large-tower.md), [2962](2962-renewing-channels.md) | A tower's tables grow with it, and renewals bound its size |
 | [3000](3000-the-first-full-size-run.md) | At full size a machine's packets give way before its cores |
 | [3020](3020-stored-indexes.md) | Indexes are stored, so a takeover reads only what is under way. Overturns part of [2480](2480-who-leads.md) |
+| [3040](3040-unanswered-phones-sent-more-than-served-ones.md) | Unanswered phones back off, and leaders ride out congestion |
+| [3080](3080-a-relay-forgot-a-delivery-too-soon.md) | A relay keeps a delivery until the payer's diary has it |
+| [3095](3095-the-backlog-on-packets.md) | A backlog's wait, measured on packets. Corrects [2870](2870-flights-of-letters.md) |
 
 ## Open in 0.6.2
 
