@@ -1,4 +1,9 @@
 //! Noise over UDP and TCP, framing and limits. See `docs/links.md`.
+//!
+//! A node listens, dials and sends through one [`Switchboard`], and reads its [`Event`]s. It must
+//! answer `Accepted` with a frame, even an empty one, as that frame completes the handshake.
+//! `Closed` comes once for each connection that the node did not end itself. Events that were
+//! already queued still arrive after the node's own `close`.
 
 mod budget;
 mod connecting;

@@ -1,4 +1,11 @@
 //! A key-value state replicated by Raft. See `docs/replication.md`.
+//!
+//! The owner of a [`Replica`] reads its events. On `Leading` it scans the state and proposes
+//! batches, without waiting between them. On `Committed` it sends what waited for the proposals up
+//! to that number. On `Deposed` it forgets all that is not committed. The events end only if
+//! storage fails: after [`Error::Damaged`], call `condemn_store` and start again.
+//!
+//! [`Machine`] is the whole logic, with no clock, socket or write of its own.
 
 mod applying;
 mod batch;

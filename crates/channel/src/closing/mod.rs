@@ -1,6 +1,13 @@
 //! Takes a channel from the decision to close, or the spend of its funding, to its last coin.
 //!
 //! [`Closing::resolve`] keeps nothing between calls, so restarts and reorgs need no handling.
+//! Its caller:
+//!
+//! 1. Looks up any output that is new in `watch`, and resolves again if one is spent.
+//! 2. Broadcasts `packages`. A rejection matters only for buying a pin out.
+//! 3. Acts on a lock's `Fate` once its height is final.
+//! 4. Repeats when a watched output is spent, when a preimage, a secret or a decision on a hold
+//!    arrives, or at `wake_at`, until `done`.
 
 mod breach;
 mod claims;
