@@ -1,4 +1,7 @@
-//! A live web page of a whole network. `docs/dashboard.md` is the manual.
+//! A live web page of a whole network. `docs/monitoring.md` is the manual.
+//!
+//! `cargo test -p tallyfern-dashboard -- --include-ignored` drives the page through failures, and
+//! leaves screenshots in `target/tmp`. It needs `chromium` and `chromedriver`.
 //!
 //! It asks the nodes' admin interfaces, with their tokens, and shows the answers only to whoever
 //! has its link. The tokens never reach the browser.
