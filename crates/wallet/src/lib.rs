@@ -43,6 +43,10 @@
 //! }
 //! ```
 //!
+//! For `has_stored`, index each payment by its `repeat_key`. A full driver makes two more calls
+//! before each `poll`. [`Wallet::decline_ended_orders`] keeps a backup from reopening a payment
+//! that the store has finished. Without [`Wallet::sort_order_payments`], no order is collected.
+//!
 //! # Inside
 //!
 //! Each module uses only those below it.
