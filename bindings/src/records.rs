@@ -290,11 +290,11 @@ pub enum EventKind {
     Delivered {
         id: u64,
     },
-    /// The amount and the fee are back.
     /// Follows `Refunded`, if the payee had another payment for the order.
     Declined {
         id: u64,
     },
+    /// The amount and the fee are back.
     Refunded {
         id: u64,
     },
