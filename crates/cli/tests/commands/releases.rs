@@ -2,7 +2,7 @@
 //! tell their story.
 
 use std::fs;
-use std::net::SocketAddrV4;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
 
@@ -13,7 +13,7 @@ use bitcoin::{Amount, OutPoint, TapSighashType, Transaction, TxIn, TxOut};
 use serde_json::Value;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::{Loot, Theft};
-use tallyfern_net::Reservations;
+use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::{coin_script, is_commitment};
 use tallyfern_wire::channel::{ChannelKind, Side};
@@ -79,8 +79,7 @@ impl Network {
         let plan = shell.path("tallyfern-data/cluster.toml");
         let text = fs::read_to_string(&plan).unwrap();
         let old: Vec<_> = text.split('"').filter(|it| it.starts_with("127.")).collect();
-        let (mut ports, host) =
-            (Reservations::default(), *old[0].parse::<SocketAddrV4>().unwrap().ip());
+        let (mut ports, host) = (Reservations::default(), own_host_as_long_as(old[0]));
         let reserved = std::iter::repeat_with(|| ports.any_on(host).unwrap().to_string());
         let fresh = reserved.filter(|it| !old.contains(&&**it));
         let moves: Vec<_> = old.iter().copied().zip(fresh).collect();
@@ -133,6 +132,13 @@ impl Network {
         let (dir, program) = (self.shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
         Cluster::open(&dir, program.as_ref()).unwrap().shape().relay_seed(RelayId(1))
     }
+}
+
+/// Nothing holds an added node's ports until it starts, so no other test may take ports on its host.
+fn own_host_as_long_as(old: &str) -> Ipv4Addr {
+    let own = own_loopback();
+    let [_, a, b, c] = own.octets().map(|it| 1 + it % 9);
+    if old.starts_with("127.0.0.1:") { Ipv4Addr::new(127, a, b, c) } else { own }
 }
 
 /// The ports that the system hands out all have five digits, so no length changes.
