@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::{Amount, Height, RelayId};
 
-use crate::{Network, Role};
+use crate::{Endpoint, Network, Patience, Role};
 
 /// Signed, and wide enough for any sum of amounts.
 pub type Money = i128;
@@ -151,24 +151,45 @@ impl Books {
 }
 
 impl Network {
-    /// From the relay's leader, or else from the replica that has read most blocks.
-    pub async fn books(&self, relay: RelayId) -> Result<Books> {
+    /// 0 if the chain does not answer.
+    pub async fn height(&self) -> Height {
+        let answers = join_all(self.chain.iter().map(|(_, endpoint)| endpoint.status())).await;
+        answers.iter().flatten().map(|it| it.height()).max().unwrap_or(0)
+    }
+
+    /// From the relay's leader, or else from the replica that has read most blocks. While a majority
+    /// answers, it waits for books that include the block at `height`: a store lags its leader.
+    pub async fn books(&self, relay: RelayId, height: Height) -> Result<Books> {
         let replicas = self.relays.iter().find(|it| it.0 == relay);
         let replicas = &replicas.with_context(|| format!("no {relay} is running"))?.1;
-        let ranked = replicas.iter().map(|(_, endpoint)| async move {
-            let Role::Relay(status) = endpoint.status().await.ok()?.role else { return None };
-            Some(((status.leader.is_some(), status.height), endpoint))
-        });
-        let best = join_all(ranked).await.into_iter().flatten().max_by_key(|it| it.0);
-        let (_, endpoint) = best.with_context(|| format!("no replica of {relay} answers"))?;
-        let surveyed = tokio::time::timeout(SURVEY_TIMEOUT, async {
-            loop {
-                if let Some(books) = endpoint.books().await? {
-                    return anyhow::Ok(books);
-                }
+        let patience = Patience::start();
+        loop {
+            let asked = replicas.iter().map(|(_, endpoint)| async move {
+                let Role::Relay(status) = endpoint.status().await.ok()?.role else { return None };
+                Some((status, endpoint))
+            });
+            let answers = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+            let best = answers.iter().max_by_key(|(it, _)| (it.leader.is_some(), it.height));
+            let (status, endpoint) =
+                best.with_context(|| format!("no replica of {relay} answers"))?;
+            let has_halted = status.leader.as_ref().is_some_and(|it| it.old_disks.is_some());
+            let can_advance = 2 * answers.len() > replicas.len() && !has_halted;
+            let books = survey(endpoint).await;
+            let is_current = books.as_ref().is_ok_and(|it| it.height >= height);
+            if is_current || !can_advance || !patience.lasts().await {
+                return books.with_context(|| format!("cannot get the books of {relay}"));
             }
-        });
-        let books = surveyed.await.context("they take too long").flatten();
-        books.with_context(|| format!("cannot get the books of {relay}"))
+        }
     }
+}
+
+async fn survey(replica: &Endpoint) -> Result<Books> {
+    let surveyed = tokio::time::timeout(SURVEY_TIMEOUT, async {
+        loop {
+            if let Some(books) = replica.books().await? {
+                return Ok(books);
+            }
+        }
+    });
+    surveyed.await.context("they take too long").flatten()
 }

@@ -20,6 +20,7 @@ mod regrouping;
 mod rolling;
 mod search;
 mod server;
+mod settling;
 mod status;
 
 pub use books::{Books, DAY_SECONDS, Day, Flows, Holdings, Money};
@@ -37,6 +38,7 @@ pub use quorum::Membership;
 pub use regrouping::Regrouping;
 pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
+pub use settling::Patience;
 pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
     Role, Status, Tally, TowerStatus, Waiting,

@@ -70,6 +70,19 @@ impl<'a> Quorum<'a> {
         self.0[self.leader()?].membership()?.replicas_in_step
     }
 
+    fn answering(self) -> usize {
+        self.0.iter().filter_map(Report::membership).count()
+    }
+
+    pub fn can_elect(self) -> bool {
+        2 * self.answering() > self.0.len()
+    }
+
+    /// A majority answers, and they are not all in step behind a leader yet.
+    pub fn is_forming(self) -> bool {
+        self.can_elect() && self.in_step().unwrap_or(0) < self.answering()
+    }
+
     /// How many more replicas it can lose and still serve. Below 0 it does not serve.
     pub fn slack(self) -> i64 {
         let ready = self.0.iter().filter_map(Report::membership).filter(|it| it.is_ready);

@@ -95,8 +95,7 @@ impl Overview {
     pub fn why_needed(&self, node: &str) -> Vec<String> {
         // Only its leader knows which towers a relay reaches.
         let may_elect = |relay: &&RelayView| {
-            let answering = relay.replicas.iter().filter_map(Report::replica).count();
-            relay.should_serve() && relay.leader.is_none() && 2 * answering > relay.replicas.len()
+            relay.should_serve() && relay.leader.is_none() && Quorum(&relay.replicas).can_elect()
         };
         let is_sound_tower =
             self.report(node).and_then(Report::tower).is_some_and(|it| it.acknowledges());

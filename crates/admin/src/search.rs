@@ -6,7 +6,10 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tallyfern_wire::{Amount, Height, Reference, RelayId};
 
-use crate::{Ended, Ending, Incoming, Network, Outgoing, RelayView, Sighting, Trace};
+use crate::quorum::Quorum;
+use crate::{
+    Ended, Ending, Incoming, Network, Outgoing, Overview, Patience, RelayView, Sighting, Trace,
+};
 
 /// All that the relays know of one payment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -32,7 +35,29 @@ pub struct Findings {
 }
 
 impl Network {
+    /// A relay that may have it, and is between leaders, is waited for.
     pub async fn find_payment(&self, reference: Reference) -> Findings {
+        let patience = Patience::start();
+        loop {
+            let mut findings = self.ask_replicas(reference).await;
+            let is_decided = findings.outgoing.is_some() || findings.ended.is_some();
+            if findings.payer_relay.is_some() && (is_decided || findings.leaderless.is_empty()) {
+                return findings;
+            }
+            let overview = self.overview().await;
+            self.note_unasked(&overview, &mut findings);
+            let will_answer = |it: &RelayView| {
+                findings.leaderless.contains(&it.id)
+                    && !findings.halted.contains(&it.id)
+                    && Quorum(&it.replicas).can_elect()
+            };
+            if !overview.relays.iter().any(will_answer) || !patience.lasts().await {
+                return findings;
+            }
+        }
+    }
+
+    async fn ask_replicas(&self, reference: Reference) -> Findings {
         let asked = self.relays.iter().map(|(_, replicas)| {
             join_all(replicas.iter().map(|(_, endpoint)| endpoint.trace(reference)))
         });
@@ -48,15 +73,10 @@ impl Network {
                 }
             }
         }
-        let is_decided = findings.outgoing.is_some() || findings.ended.is_some();
-        if findings.payer_relay.is_none() || !(is_decided || findings.leaderless.is_empty()) {
-            self.note_unasked(&mut findings).await;
-        }
         findings
     }
 
-    async fn note_unasked(&self, findings: &mut Findings) {
-        let overview = self.overview().await;
+    fn note_unasked(&self, overview: &Overview, findings: &mut Findings) {
         let is_halted =
             |it: &&RelayView| it.leader_status().is_some_and(|it| it.old_disks.is_some());
         findings.halted = overview.relays.iter().filter(is_halted).map(|it| it.id).collect();

@@ -1,7 +1,7 @@
 //! Adding and retiring groups of towers: the changes to a plan, for a cluster and a deployment alike.
 
 use anyhow::{anyhow, ensure};
-use tallyfern_admin::{Network, Regrouping, Report};
+use tallyfern_admin::{Network, Overview, Regrouping, Report};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::{GroupId, TowerId};
@@ -34,7 +34,16 @@ impl GroupStep {
             (Self::Remove { .. }, GroupStatus::Retired { .. }) => return Ok(None),
             _ => {}
         }
-        let overview = network.overview().await;
+        let to = network.judge(|it| self.status_after(group, directory, it)).await?;
+        Ok(Some(GroupChange { group, to }))
+    }
+
+    fn status_after(
+        self,
+        group: GroupId,
+        directory: &Directory,
+        overview: &Overview,
+    ) -> anyhow::Result<GroupStatus> {
         // Its phones would know none of the groups that are left.
         let is_old =
             |it: &&Report| it.replica().is_some_and(|it| it.directory_serial != directory.serial);
@@ -49,7 +58,7 @@ impl GroupStep {
                 .map(|()| GroupStatus::Retiring),
             Self::Remove { is_forced } => towers.check_removal(group, is_forced),
         });
-        Ok(Some(GroupChange { group, to: to.map_err(|cause| anyhow!(cause))? }))
+        to.map_err(|cause| anyhow!(cause))
     }
 }
 

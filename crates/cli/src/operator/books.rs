@@ -109,8 +109,9 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         relays.extend(network.relays.iter().map(|it| it.0));
     }
     let (mut statements, mut problems, mut code) = (Vec::new(), Vec::new(), 0);
+    let height = block_on(async { Ok(network.height().await) })?;
     for relay in relays {
-        match block_on(network.books(relay)) {
+        match block_on(network.books(relay, height)) {
             Ok(books) => {
                 statements.push(Statement::new(relay, &books, from, to));
                 if !books.reconcile() {

@@ -1,7 +1,7 @@
 //! What is left on a relay that is winding down, and whether it may take its next step.
 
 use anyhow::bail;
-use tallyfern_admin::{LeaderStatus, Network, Remains};
+use tallyfern_admin::{LeaderStatus, Network, Overview, Remains};
 use tallyfern_deploy::Stage;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::RelayStatus;
@@ -10,7 +10,8 @@ use super::block_on;
 use crate::terminal::count;
 
 pub fn remains(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<Remains>> {
-    Ok(leader(network, relay, stage)?.and_then(|it| known_remains(&it, stage.listed_as())))
+    let overview = block_on(async { Ok(alone(network, relay).overview().await) })?;
+    Ok(leader(&overview, stage).and_then(|it| known_remains(it, stage.listed_as())))
 }
 
 /// Disks that may be old say nothing of what is left. Only an abandoned relay counts what the
@@ -20,24 +21,33 @@ pub fn known_remains(leader: &LeaderStatus, listed_as: RelayStatus) -> Option<Re
     leader.remains.filter(|_| !is_in_doubt || listed_as == RelayStatus::Abandoned)
 }
 
-/// If it knows that it is at `stage`.
-fn leader(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<LeaderStatus>> {
+fn alone(network: &Network, relay: RelayId) -> Network {
     let relays = network.relays.iter().filter(|(id, _)| *id == relay).cloned().collect();
-    let alone = Network { relays, groups: Vec::new(), ..network.clone() };
-    let overview = block_on(async { Ok(alone.overview().await) })?;
+    Network { relays, groups: Vec::new(), ..network.clone() }
+}
+
+/// That of the only relay, if it knows that it is at `stage`.
+fn leader(overview: &Overview, stage: Stage) -> Option<&LeaderStatus> {
     let leader = overview.relays.first().and_then(|it| it.replicas[it.leader?].replica());
-    Ok(leader
-        .filter(|it| it.listed_as == stage.listed_as())
-        .and_then(|it| it.leader.as_deref().cloned()))
+    leader.filter(|it| it.listed_as == stage.listed_as())?.leader.as_deref()
 }
 
 pub fn check_step(network: &Network, relay: RelayId, from: Stage, to: Stage) -> anyhow::Result<()> {
     if to <= Stage::Draining {
         return Ok(());
     }
-    let leader = leader(network, relay, from)?;
-    let is_old = leader.as_ref().is_some_and(|it| it.old_disks.is_some());
-    let remains = leader.and_then(|it| known_remains(&it, from.listed_as()));
+    block_on(alone(network, relay).judge(|it| check_remains(it, relay, from, to)))
+}
+
+fn check_remains(
+    overview: &Overview,
+    relay: RelayId,
+    from: Stage,
+    to: Stage,
+) -> anyhow::Result<()> {
+    let leader = leader(overview, from);
+    let is_old = leader.is_some_and(|it| it.old_disks.is_some());
+    let remains = leader.and_then(|it| known_remains(it, from.listed_as()));
     let left = describe(remains);
     match to {
         Stage::Abandoned if !is_old => bail!(

@@ -218,3 +218,23 @@ async fn a_withdrawal_whose_coin_has_long_been_undone_is_not_replaced() {
     paid.sort_unstable();
     assert_eq!(paid, [50, 100]);
 }
+
+/// A replica's store hears of a block up to a second after its leader.
+#[tokio::test]
+async fn commands_wait_for_a_relay_that_is_behind_the_chain_or_between_leaders() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    let control = control_chain(&shell);
+    let before = total(&shell, "paid_in");
+    shell.ok("deploy fund relay-0 12345");
+    control.mine(100).await.unwrap();
+    assert_eq!(total(&shell, "paid_in"), before + 12_345);
+
+    control.mine(100).await.unwrap();
+    shell.ok("deploy stop relay-0.0");
+    shell.ok("deploy start relay-0.0");
+
+    let leader = eventually(|| status(&shell)["relays"][0]["leader"].as_u64().ok_or("none".into()));
+    kill(&shell, &format!("relay-0.{leader}"));
+    let unknown = shell.command("payment 3f9a-07c2-55e1-b0d4").output().unwrap();
+    assert_eq!(unknown.status.code(), Some(1), "{unknown:?}");
+}

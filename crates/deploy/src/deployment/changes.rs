@@ -1,7 +1,7 @@
 //! Changes to a deployment's files. [`super::Operation::apply`] takes them to the hosts.
 
 use anyhow::{Context, ensure};
-use tallyfern_admin::Report;
+use tallyfern_admin::{Overview, Report};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS};
 use tallyfern_wire::groups::GroupStatus;
@@ -48,7 +48,11 @@ impl Deployment {
 
     /// By default a relay's quota at the towers shrinks as relays are added.
     pub async fn check_room_for_relay(&self) -> anyhow::Result<()> {
-        let (overview, relays) = (self.network().overview().await, self.shape().relays);
+        self.network().judge(|overview| self.check_quotas(overview)).await
+    }
+
+    fn check_quotas(&self, overview: &Overview) -> anyhow::Result<()> {
+        let relays = self.shape().relays;
         let quotas = |tower, usual_disk_bytes| {
             let config = self.config_of(Node::Tower(tower))?;
             let config: tallyfern_tower::Config = toml::from_str(&config)?;

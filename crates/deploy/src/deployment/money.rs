@@ -1,8 +1,9 @@
 //! Changing a relay's fee, and ordering a withdrawal.
 
 use anyhow::{Context, bail, ensure};
+use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::DAY_SECONDS;
+use tallyfern_admin::{Books, DAY_SECONDS, Patience};
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
@@ -167,7 +168,7 @@ impl Deployment {
             self.shape().coin_key(Node::Replica(relay, 0)) != Some(to),
             "that is the address of {relay} itself"
         );
-        let books = self.network().books(relay).await?;
+        let (books, is_coin_unspent) = self.current_books(relay).await?;
         let amount = wish.amount.unwrap_or(books.withdrawable);
         let most =
             tallyfern_wire::currency::shown(books.withdrawable, self.shape().currency.as_ref());
@@ -180,7 +181,7 @@ impl Deployment {
         {
             // A coin that a reorg has undone can return at any time, and its order's transaction with it.
             // So a replacement never names another coin. Only a further withdrawal does.
-            let is_coin_gone = self.status_of_coin(order).await? == OutputStatus::Unknown
+            let is_coin_gone = self.status_of(order.coin).await? == OutputStatus::Unknown
                 && self.height().await?.saturating_sub(*ordered_at) > BURIED_BLOCKS;
             if !is_coin_gone {
                 ensure!(
@@ -197,14 +198,26 @@ impl Deployment {
         let Some(coin) = books.quiet_coin else {
             bail!("{relay} has only coins from closes; pay it any small amount first")
         };
-        let order = WithdrawalOrder { relay, amount, to, coin: coin.outpoint };
-        let is_unspent = matches!(self.status_of_coin(&order).await?, OutputStatus::Unspent { .. });
-        ensure!(is_unspent, "{relay} is behind the chain; try again");
-        Ok(order)
+        ensure!(is_coin_unspent, "{relay} stays behind the chain; `tallyfern status` says why");
+        Ok(WithdrawalOrder { relay, amount, to, coin: coin.outpoint })
     }
 
-    async fn status_of_coin(&self, order: &WithdrawalOrder) -> anyhow::Result<OutputStatus> {
-        let statuses = self.chain().outputs(&[order.coin]).await;
+    /// And whether the chain still has the coin that they name, which a newer block can have spent.
+    async fn current_books(&self, relay: RelayId) -> anyhow::Result<(Books, bool)> {
+        let patience = Patience::start();
+        loop {
+            let books = self.network().books(relay, self.height().await?).await?;
+            let Some(coin) = books.quiet_coin else { return Ok((books, false)) };
+            let is_unspent =
+                matches!(self.status_of(coin.outpoint).await?, OutputStatus::Unspent { .. });
+            if is_unspent || !patience.lasts().await {
+                return Ok((books, is_unspent));
+            }
+        }
+    }
+
+    async fn status_of(&self, coin: OutPoint) -> anyhow::Result<OutputStatus> {
+        let statuses = self.chain().outputs(&[coin]).await;
         statuses.ok().and_then(|mut it| it.pop()).context("the chain does not answer")
     }
 
@@ -214,7 +227,7 @@ impl Deployment {
         order: &WithdrawalOrder,
     ) -> anyhow::Result<Option<WithdrawalEnd>> {
         let tip = self.height().await?;
-        Ok(match self.status_of_coin(order).await? {
+        Ok(match self.status_of(order.coin).await? {
             OutputStatus::Spent(spend) if is_final(spend.height, tip) => {
                 let paid =
                     self.state.money.withdrawals.iter().rfind(|it| it.order.is_paid_by(&spend.tx));

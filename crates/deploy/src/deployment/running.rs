@@ -33,7 +33,12 @@ impl Deployment {
     /// Says why its relay or group cannot do without the node now.
     pub async fn check_spare(&self, node: Node) -> anyhow::Result<()> {
         let (network, name) = (self.network(), &node.to_string());
-        network.around(name).wait_until(Duration::ZERO, |it| it.why_needed(name)).await.map(drop)
+        let check = |overview: &Overview| {
+            let reasons = overview.why_needed(name);
+            anyhow::ensure!(reasons.is_empty(), "{}", reasons.join("; "));
+            Ok(())
+        };
+        network.around(name).judge(check).await
     }
 
     /// The nodes that a host still has, though the plan has moved or removed them.
