@@ -18,7 +18,7 @@ use tallyfern_admin::{LeaderStatus, Remains};
 use tallyfern_chain::{ChainClient, ChainEvent};
 use tallyfern_net::event_loop::{self, Beat};
 use tallyfern_net::{self as net, Dial, Ferry, Limits, LinkId, Switchboard};
-use tallyfern_replica::{self as replica, Replica};
+use tallyfern_replica::{self as replica, Batch, Replica, StateView};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::{DhKey, Secret};
@@ -32,6 +32,7 @@ pub use self::pongs::idle_pongs;
 use self::pusher::Pusher;
 use self::vitals::Leading;
 use crate::admin::{Desk, Question, keep_counting};
+use crate::store::Progress;
 use crate::timing::TIP_READ_MS;
 use crate::{Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings};
 
@@ -42,6 +43,8 @@ const BEAT: Duration = Duration::from_millis(14);
 const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
 /// How long a new leader keeps dials waiting while it loads, and reads the chain.
 const TAKEOVER_PATIENCE: Duration = Duration::from_millis(1500);
+/// Of each table of an earlier release. That makes a batch of 10 MB or so.
+const INDEXED_AT_ONCE: usize = 32_768;
 /// A changed record stays in memory for at least two of these.
 const PAGE_OUT_EVERY: Duration = Duration::from_millis(200);
 /// A turn takes this many at most, so that its answers are not held up by the next ones.
@@ -245,14 +248,11 @@ impl Driver {
         while let Some(event) = self.follow().await? {
             if let replica::Event::Leading { term, state } = event {
                 self.switchboard.hold_dials(TAKEOVER_PATIENCE);
-                // This thread tells the phones meanwhile.
-                let (settings, now_ms) = (self.settings.clone(), self.now_ms());
-                let load = spawn_blocking(move || Relay::load(settings, &state, now_ms));
-                let mut relay = hangs::pulsing(&self.replica, load).await??;
-                relay.take_over(self.replica.observer().standing().first_term, Secret::random());
-
                 // Freeing the relay takes a while, and its phones should be on their way by then.
-                let _ended = self.lead(term, relay).await;
+                let _ended = match self.load(term, state).await? {
+                    Some((relay, gate)) => Some(self.lead(term, relay, gate).await),
+                    None => None,
+                };
                 self.leading.send_replace(None);
                 self.switchboard.set_accepting(false);
                 self.switchboard.close_all();
@@ -261,6 +261,51 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Gives `None` if the term ends while an earlier release's records are being indexed.
+    async fn load(&mut self, term: u64, mut state: StateView) -> Result<Option<(Relay, Gate)>> {
+        let mut batches = 0;
+        let mut relay = loop {
+            let (settings, now_ms) = (self.settings.clone(), self.now_ms());
+            // This thread tells the phones meanwhile.
+            let load = move || Relay::load_or_index(settings, &state, INDEXED_AT_ONCE, now_ms);
+            let batch = match hangs::pulsing(&self.replica, spawn_blocking(load)).await?? {
+                Ok(relay) => break relay,
+                Err(batch) => batch,
+            };
+            batches += 1;
+            tracing::info!(batches, "indexing the records of an earlier release");
+            let Some(next) = self.store_indexes(term, batches, batch).await? else {
+                return Ok(None);
+            };
+            state = next;
+        };
+        relay.take_over(self.replica.observer().standing().first_term, Secret::random());
+        Ok(Some((relay, Gate::after(batches))))
+    }
+
+    /// Gives the state that holds the batch, unless the term ends first.
+    async fn store_indexes(
+        &mut self,
+        term: u64,
+        sequence: u64,
+        batch: Batch,
+    ) -> Result<Option<StateView>> {
+        let progress = Progress::of(&batch);
+        self.replica.propose(term, sequence, batch);
+        let event = hangs::pulsing(&self.replica, self.replica_events.recv()).await;
+        let Some(replica::Event::Committed { .. }) = event else { return Ok(None) };
+        // The store trails the commit, and the only event that can follow is the term's end.
+        loop {
+            let state = self.replica.applied();
+            if progress.is_in(&state)? {
+                return Ok(Some(state));
+            } else if tokio::time::timeout(BEAT, self.replica_events.recv()).await.is_ok() {
+                break;
+            }
+        }
+        Ok(None)
     }
 
     /// Waits for the replica's next event. While the relay makes no progress, it stands sentry.
@@ -310,7 +355,7 @@ impl Driver {
         }
     }
 
-    async fn lead(&mut self, number: u64, relay: Relay) -> Term {
+    async fn lead(&mut self, number: u64, relay: Relay, gate: Gate) -> Term {
         let mut blocks = self.chain.follow_promptly(Some(relay.cursor()));
         let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
         let remains = keep_counting(relay.own_status(), self.replica.observer());
@@ -318,7 +363,7 @@ impl Driver {
         let mut term = Term {
             relay,
             links: None,
-            gate: Gate::default(),
+            gate,
             paged_out: Instant::now(),
             is_catching_up: false,
             remains,

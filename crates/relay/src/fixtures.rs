@@ -18,11 +18,11 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{ConnectionId, GroupId, PhoneId, Preimage, RelayId, Tag, TowerId, codec};
 
 use crate::config::Settings;
-use crate::parts::Parts;
 use crate::parts::channels::{Party, Phase};
 use crate::parts::mail::Mail;
 use crate::parts::members::LastHello;
 use crate::parts::sessions::Session;
+use crate::parts::{Indexed, Parts};
 use crate::store::take_changes;
 
 pub const OWN: RelayId = RelayId(0);
@@ -92,7 +92,11 @@ pub fn settings() -> Settings {
 
 /// Of a relay that has no records.
 pub fn parts() -> Parts {
-    Parts::load(settings(), &StateView::of(&MemoryStore::default()), 0).unwrap().0
+    parts_of(&StateView::of(&MemoryStore::default()))
+}
+
+fn parts_of(state: &StateView) -> Parts {
+    Parts::load(settings(), state, Indexed::load(state, usize::MAX).unwrap(), 0).unwrap().0
 }
 
 /// What the next leader loads, if all of the changes to `parts()` are committed.
@@ -100,7 +104,7 @@ pub fn reloaded(mut parts: Parts) -> Parts {
     let batch = take_changes(&mut parts);
     let pairs = batch.iter().filter_map(|(key, value)| Some((Bytes::new(key), Bytes::new(value?))));
     let state = StateView::of_pairs(pairs.map(Ok::<_, tallyfern_replica::Error>)).unwrap();
-    Parts::load(settings(), &state, 0).unwrap().0
+    parts_of(&state)
 }
 
 pub fn coin(number: u8) -> OutPoint {

@@ -37,6 +37,11 @@ pub struct Proposal {
 }
 
 impl Gate {
+    /// For a term in which so many proposals have been committed already.
+    pub(crate) fn after(proposals: u64) -> Self {
+        Self { proposals, ..Self::default() }
+    }
+
     pub fn pass(&mut self, turn: Turn) -> Cleared {
         let Turn { at_ms, batch, after_commit, at_once, summons, pushes, read_tip, wake_at_ms } =
             turn;

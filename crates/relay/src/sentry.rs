@@ -11,7 +11,7 @@ use crate::relay::Relay;
 use crate::store::{LoadError, Prefix, Table};
 
 /// A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
-const TABLES: [Prefix; 11] = [
+const TABLES: [Prefix; 12] = [
     Prefix::BooksByDay,
     Prefix::Coins,
     Prefix::Cursor,
@@ -23,6 +23,7 @@ const TABLES: [Prefix; 11] = [
     Prefix::Mail,
     Prefix::ActiveMail,
     Prefix::MailSums,
+    Prefix::Unindexed,
 ];
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing. It

@@ -15,7 +15,7 @@ use tallyfern_wire::{PaymentHash, RelayId};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payments::{Address, Payments};
-use crate::store::{LoadError, PagedTable, Prefix, Table, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Table, stored};
 
 /// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
 pub(crate) const MAX_LOG_RECORDS: u64 = 1_000_000;
@@ -46,12 +46,11 @@ pub(crate) struct Forwardings {
 stored!(Forwardings: all, sums, log, read);
 
 impl Forwardings {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+    pub fn load(state: &StateView, indexer: &Indexer) -> Result<Self, LoadError> {
         let mut all = PagedTable::open(state, Prefix::Forwardings)?;
         let mut sums = PagedTable::open(state, Prefix::BucketSums)?;
-        if state.scan(&[Prefix::BucketSums as u8]).next().transpose()?.is_none() {
-            all.index_all(|_, record| count(&mut sums, record, None))?;
-        }
+        let has_no_index = state.scan(&[Prefix::BucketSums as u8]).next().transpose()?.is_none();
+        all.index_next(indexer, has_no_index, |_, record| count(&mut sums, record, None))?;
         Ok(Self {
             all,
             sums,

@@ -13,7 +13,7 @@ use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{PhoneId, Tag, upgrade};
 
 use crate::invariants::{Broken, holds};
-use crate::store::{LoadError, PagedTable, Prefix, Sums, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Sums, stored};
 
 /// The latest restore of a phone's words that this relay has heard of.
 #[derive(Serialize, Deserialize)]
@@ -95,14 +95,13 @@ impl LastHello {
 }
 
 impl Members {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+    pub fn load(state: &StateView, indexer: &Indexer) -> Result<Self, LoadError> {
         let mut table = PagedTable::open(state, Prefix::Members)?;
         let mut hellos = PagedTable::<_, LastHello>::open(state, Prefix::Hellos)?;
         let mut counts = Sums::load(state, Prefix::MemberSums)?;
-        if counts.is_empty() {
-            table.index_all(|_, _| counts.set(Count::Members, 0, true))?;
-            hellos.index_all(|_, hello| counts.set(hello.count(), 0, true))?;
-        }
+        let has_no_index = counts.is_empty();
+        table.index_next(indexer, has_no_index, |_, _| counts.set(Count::Members, 0, true))?;
+        hellos.index_next(indexer, has_no_index, |_, hello| counts.set(hello.count(), 0, true))?;
         Ok(Self { table, hellos, restores: PagedTable::open(state, Prefix::Restores)?, counts })
     }
 

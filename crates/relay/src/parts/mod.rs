@@ -37,7 +37,7 @@ pub(crate) mod withdrawals;
 
 use std::thread;
 
-use tallyfern_replica::StateView;
+use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{PaymentHash, Tag};
 
@@ -72,7 +72,9 @@ use crate::parts::towers::Towers;
 use crate::parts::utxos::UtxoPool;
 use crate::parts::wakes::Wakes;
 use crate::parts::withdrawals::Withdrawals;
-use crate::store::{LoadError, Paging, Prefix, Stored, Table, joined, stored};
+use crate::store::{
+    Indexer, LoadError, Paging, Prefix, Stored, Survey, Table, joined, stored, take_changes,
+};
 use crate::upgrade::Sunset;
 
 /// Only the root has them all. A handler borrows those that it needs.
@@ -124,11 +126,12 @@ pub(crate) struct Parts {
     pub rollback: Rollback,
     pub gauges: Gauges,
     paging: Paging,
+    indexer: Indexer,
 }
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, paging
+    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, paging, indexer
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -138,20 +141,60 @@ pub(crate) struct Unfinished {
     pub mail: Vec<PaymentHash>,
 }
 
+/// The parts that have stored indexes. They load first.
+pub(crate) struct Indexed {
+    channels: Channels,
+    payments: Payments,
+    mail: Mailboxes,
+    members: Members,
+    forwardings: Forwardings,
+    loans: Loans,
+    indexer: Indexer,
+    surveys: (Survey<Tag>, Survey<PaymentHash>, Survey<PaymentHash>),
+}
+
+stored!(Indexed: channels, payments, mail, members, forwardings, loans, indexer);
+
+impl Indexed {
+    /// Of each table that an earlier release has left with no indexes, it indexes `most_records` more.
+    pub fn load(state: &StateView, most_records: usize) -> Result<Self, LoadError> {
+        let indexer = Indexer::load(state, most_records)?;
+        // Nobody is served while a leader loads, so the active records are read side by side.
+        let (channels, payments, mail) = thread::scope(|scope| {
+            let payments = scope.spawn(|| Payments::load(state, &indexer));
+            let mail = scope.spawn(|| Mailboxes::load(state, &indexer));
+            (Channels::load(state, &indexer), joined(payments), joined(mail))
+        });
+        let ((channels, hosted), (payments, sent), (mail, received)) =
+            (channels?, payments?, mail?);
+        Ok(Self {
+            channels,
+            payments,
+            mail,
+            members: Members::load(state, &indexer)?,
+            forwardings: Forwardings::load(state, &indexer)?,
+            loans: Loans::load(state, &indexer)?,
+            indexer,
+            surveys: (hosted, sent, received),
+        })
+    }
+
+    /// If records are left to index, it gives only the batch of what it has indexed.
+    pub fn if_whole(mut self) -> Result<Self, Batch> {
+        if self.indexer.has_records_left() { Err(take_changes(&mut self)) } else { Ok(self) }
+    }
+}
+
 impl Parts {
+    /// `indexed` must be whole.
     pub fn load(
         settings: Settings,
         state: &StateView,
+        indexed: Indexed,
         now_ms: u64,
     ) -> Result<(Self, Unfinished), LoadError> {
-        // Nobody is served while a leader loads, so the active records are read side by side.
-        let (channels, payments, mail) = thread::scope(|scope| {
-            let payments = scope.spawn(|| Payments::load(state));
-            let mail = scope.spawn(|| Mailboxes::load(state));
-            (Channels::load(state), joined(payments), joined(mail))
-        });
-        let ((channels, hosted), (mut payments, sent), (mut mail, received)) =
-            (channels?, payments?, mail?);
+        let Indexed { channels, mut payments, mut mail, surveys: (hosted, sent, received), .. } =
+            indexed;
         let last = hosted.last_relay.max(sent.last_relay).max(received.last_relay);
         if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
             return Err(LoadError::MissingRelay(missing));
@@ -162,10 +205,10 @@ impl Parts {
         let parts = Self {
             context: Context::new(&settings, now_ms),
             effects: Effects::new(now_ms),
-            members: Members::load(state)?,
+            members: indexed.members,
             sessions: Sessions::default(),
             pace: Pace::default(),
-            forwardings: Forwardings::load(state)?,
+            forwardings: indexed.forwardings,
             wakes: Wakes::load(state)?,
             archive: Archive::load(state, settings.directory.block_ms)?,
             books: Books::load(state, &mut payments, &mut mail)?,
@@ -182,7 +225,7 @@ impl Parts {
             closes: Closes::load(state)?,
             utxos,
             liquidity: Liquidity::default(),
-            loans: Loans::load(state)?,
+            loans: indexed.loans,
             chain: Chain::load(state)?,
             recent,
             amends: Amends::load(state)?,
@@ -192,6 +235,7 @@ impl Parts {
             rollback: Rollback::load(state)?,
             gauges: Gauges::default(),
             paging: Paging::load(state)?,
+            indexer: indexed.indexer,
             settings,
         };
         Ok((

@@ -1,19 +1,43 @@
 //! The start of a term: loading the parts, and taking up the work that their records call for.
 
-use tallyfern_replica::StateView;
+use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::Secret;
 
 use super::Relay;
 use crate::config::Settings;
 use crate::parts::seeds::Seeds;
-use crate::parts::{Parts, Unfinished};
+use crate::parts::{Indexed, Parts, Unfinished};
 use crate::store::LoadError;
 
 impl Relay {
     /// The relay then needs the chain from its `cursor` on before it `is_ready`. It goes on reading
     /// from `state`, until `Input::Applied` gives it a later one.
     pub fn load(settings: Settings, state: &StateView, now_ms: u64) -> Result<Self, LoadError> {
-        let (parts, unfinished) = Parts::load(settings, state, now_ms)?;
+        Self::load_rest(settings, state, Indexed::load(state, usize::MAX)?, now_ms)
+    }
+
+    /// As `load`, which puts all the indexes that an earlier release lacked into its first turn. This
+    /// indexes `most_records` of each table at most. If some are left, it gives a batch in place of
+    /// the relay: commit that, and call it again on the state that results.
+    pub fn load_or_index(
+        settings: Settings,
+        state: &StateView,
+        most_records: usize,
+        now_ms: u64,
+    ) -> Result<Result<Self, Batch>, LoadError> {
+        match Indexed::load(state, most_records)?.if_whole() {
+            Ok(indexed) => Self::load_rest(settings, state, indexed, now_ms).map(Ok),
+            Err(batch) => Ok(Err(batch)),
+        }
+    }
+
+    fn load_rest(
+        settings: Settings,
+        state: &StateView,
+        indexed: Indexed,
+        now_ms: u64,
+    ) -> Result<Self, LoadError> {
+        let (parts, unfinished) = Parts::load(settings, state, indexed, now_ms)?;
         let mut relay = Self { parts };
         relay.take_up(unfinished);
         Ok(relay)

@@ -6,6 +6,7 @@
 mod cache;
 mod calendar;
 mod groups;
+mod indexer;
 mod lists;
 mod paged;
 mod paging;
@@ -25,6 +26,7 @@ use tallyfern_wire::{Height, RelayId};
 
 pub(crate) use self::calendar::Calendar;
 pub(crate) use self::groups::{Groups, tags_at};
+pub(crate) use self::indexer::{Indexer, Progress};
 pub(crate) use self::lists::Lists;
 pub(crate) use self::paged::PagedTable;
 pub(crate) use self::paging::Paging;

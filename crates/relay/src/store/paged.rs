@@ -12,8 +12,8 @@ use tallyfern_wire::codec;
 use super::cache::Cache;
 use super::prefix::Prefix;
 use super::roster::Roster;
-use super::table::{read_all, read_one, read_record, write_one};
-use super::{AnyTable, LoadError, still_readable};
+use super::table::{read_one, read_record, write_one};
+use super::{AnyTable, Indexer, LoadError, still_readable};
 use crate::invariants::{Broken, holds};
 
 /// Whether a record only waits, so that a new leader need not read it.
@@ -44,17 +44,20 @@ where
         Ok(Self { active: Some((Roster::load(self.records.state(), prefix)?, is_resting)), ..self })
     }
 
-    /// For a table that an earlier release has left with no indexes. Makes its roster, and shows
-    /// every record to `index`.
-    pub fn index_all(&mut self, mut index: impl FnMut(K, &V)) -> Result<(), LoadError> {
-        for entry in read_all(self.records.state(), self.records.prefix()) {
-            let (key, record) = entry?;
+    /// Takes the next records that an earlier release has left with no indexes. Enters each in the
+    /// roster, and shows it to `index`.
+    pub fn index_next(
+        &mut self,
+        indexer: &Indexer,
+        has_no_index: bool,
+        mut index: impl FnMut(K, &V),
+    ) -> Result<(), LoadError> {
+        indexer.go_on((self.records.state(), self.records.prefix()), has_no_index, |key, record| {
             if let Some((roster, is_resting)) = &mut self.active {
                 roster.set(key, !is_resting(&record));
             }
             index(key, &record);
-        }
-        Ok(())
+        })
     }
 
     /// For a new leader: the records on the roster, in the order of their keys.

@@ -72,6 +72,7 @@ pub enum Prefix {
     LoanSums = b'@',
     BucketSums = b'%',
     UnspentNotesByPayer = b'$',
+    Unindexed = b'~',
 }
 
 impl Prefix {
@@ -96,5 +97,6 @@ impl Prefix {
         Self::LoanSums,
         Self::BucketSums,
         Self::UnspentNotesByPayer,
+        Self::Unindexed,
     ];
 }

@@ -1,10 +1,11 @@
 //! What a new leader reads, whom it calls first, and its first greetings.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tallyfern_net::takeover_token;
-use tallyfern_relay::{Gate, Input, Prefix, Relay};
+use tallyfern_relay::{Gate, Input, Prefix, Relay, Sentry};
 use tallyfern_replica::{Bytes, StateView};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
@@ -130,6 +131,40 @@ fn a_new_leader_reads_no_record_of_a_sleeping_phone_and_knows_their_totals() {
     assert_eq!(status.channels, 6 + trunks.len() as u64);
     assert_eq!(status.mailbox_letters, 3);
     assert_eq!(status.held.iter().map(|band| band.payments.count).sum::<u64>(), 3);
+}
+
+/// Each batch is made by a new load from the stored state alone, as after a crash.
+#[test]
+fn indexes_are_made_in_bounded_batches_and_any_leader_can_finish_them() {
+    let world = with_held_payments(DAY);
+    let (whole, settings) =
+        (world.replica_state(world.leader(0).unwrap()), world.relay_settings(0));
+    let is_index = |key: &[u8]| Prefix::INDEXES.iter().any(|&it| it as u8 == key[0]);
+    for (most_records, least_batches) in [(1, 6), (2, 3), (5, 1)] {
+        let records = whole.scan(&[]).flatten().filter(|(key, _)| !is_index(key));
+        let (mut pairs, mut batches) =
+            (BTreeMap::from_iter(records.map(|(key, value)| (key.to_vec(), value))), 0);
+        loop {
+            let copies =
+                pairs.iter().map(|(key, value)| (Bytes::new(&key[..]), Bytes::new(&value[..])));
+            let state = StateView::of_pairs(copies.map(Ok::<_, ()>)).unwrap();
+            Relay::load(settings.clone(), &state, 0).unwrap().check().unwrap();
+            Sentry::load(settings.clone(), &state).unwrap();
+            let batch =
+                match Relay::load_or_index(settings.clone(), &state, most_records, 0).unwrap() {
+                    Ok(relay) => break relay.check().unwrap(),
+                    Err(batch) => batch,
+                };
+            batches += 1;
+            assert!(batches < 20 && batch.iter().count() <= 16 + 12 * most_records);
+            for (key, value) in batch.iter() {
+                assert!(is_index(key));
+                pairs.remove(key);
+                pairs.extend(value.map(|it| (key.to_vec(), Bytes::new(it))));
+            }
+        }
+        assert!(batches >= least_batches);
+    }
 }
 
 /// Earlier releases stored no indexes. The leader that makes them is not the one that needs them.

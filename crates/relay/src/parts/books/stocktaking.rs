@@ -181,7 +181,7 @@ fn expect_settlements(
             let coming = revealed(mail, &lock.hash);
             mail.clear(lock.hash, coming.saturating_neg());
             due += Money::from(coming);
-        } else if payments.get(&lock.hash).is_some_and(|it| {
+        } else if payments.has_one_that(&lock.hash, |it| {
             it.preimage().is_some() && (!is_hold || it.channel == record.channel.terms().tag())
         }) {
             let coming = lock.amount.cast_signed().saturating_mul(if is_hold { 1 } else { -1 });

@@ -8,7 +8,7 @@ use tallyfern_wire::{PhoneId, Tag};
 
 use super::record::{ChannelRecord, Phase};
 use crate::invariants::{Broken, holds};
-use crate::store::{Lists, LoadError, PagedTable, Prefix, Roster, Sums, stored};
+use crate::store::{Indexer, Lists, LoadError, PagedTable, Prefix, Roster, Sums, stored};
 use crate::upgrade::is_obsolete;
 
 type Records = PagedTable<Tag, ChannelRecord>;
@@ -23,16 +23,18 @@ pub(super) struct ChannelIndex {
 stored!(ChannelIndex: current, by_funding, obsolete, all);
 
 impl ChannelIndex {
-    pub fn open(state: &StateView, table: &mut Records) -> Result<Self, LoadError> {
+    pub fn open(
+        state: &StateView,
+        table: &mut Records,
+        indexer: &Indexer,
+    ) -> Result<Self, LoadError> {
         let mut index = Self {
             current: PagedTable::open(state, Prefix::CurrentChannels)?,
             by_funding: Lists::open(state, Prefix::ChannelsByFunding)?,
             obsolete: Roster::load(state, Prefix::ObsoleteChannels)?,
             all: Sums::load(state, Prefix::ChannelSums)?,
         };
-        if index.all.is_empty() {
-            table.index_all(|tag, record| index.set(tag, record, true))?;
-        }
+        table.index_next(indexer, index.all.is_empty(), |tag, it| index.set(tag, it, true))?;
         Ok(index)
     }
 

@@ -22,7 +22,7 @@ use self::index::ChannelIndex;
 pub(crate) use self::record::{ChannelRecord, Party, Phase};
 use crate::invariants::{Broken, holds};
 use crate::parts::recent::Recent;
-use crate::store::{Groups, LoadError, PagedTable, Prefix, Survey, stored, tags_at};
+use crate::store::{Groups, Indexer, LoadError, PagedTable, Prefix, Survey, stored, tags_at};
 
 /// Channels, each with the relay's share of it.
 pub(crate) type Shares = Vec<(Tag, Money)>;
@@ -71,11 +71,11 @@ impl PhaseIndex {
 }
 
 impl Channels {
-    pub fn load(state: &StateView) -> Result<(Self, Survey<Tag>), LoadError> {
+    pub fn load(state: &StateView, indexer: &Indexer) -> Result<(Self, Survey<Tag>), LoadError> {
         let is_resting = |it: &ChannelRecord| it.phone().is_some() && it.is_resting();
         let table = PagedTable::open(state, Prefix::Channels)?;
         let mut table = table.with_roster(Prefix::ActiveChannels, is_resting)?;
-        let stored = ChannelIndex::open(state, &mut table)?;
+        let stored = ChannelIndex::open(state, &mut table, indexer)?;
         let mut survey = Survey { active: Vec::new(), last_relay: None };
         let mut index = PhaseIndex::default();
         for (tag, record) in table.read_active()? {

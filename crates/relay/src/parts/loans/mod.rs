@@ -15,7 +15,7 @@ use crate::invariants::{Broken, holds};
 use crate::parts::channels::{Channels, Party};
 use crate::parts::members::Members;
 use crate::parts::recent::Recent;
-use crate::store::{LoadError, PagedTable, Prefix, Sums, Table, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Sums, Table, stored};
 
 pub(crate) struct Loans {
     by_phone: PagedTable<PhoneId, Amount>,
@@ -30,12 +30,10 @@ pub(crate) struct Loans {
 stored!(Loans: by_phone, total, losses, top_ups);
 
 impl Loans {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+    pub fn load(state: &StateView, indexer: &Indexer) -> Result<Self, LoadError> {
         let mut by_phone = PagedTable::open(state, Prefix::Loans)?;
         let mut total = Sums::load(state, Prefix::LoanSums)?;
-        if total.is_empty() {
-            by_phone.index_all(|_, &amount| total.set((), amount, true))?;
-        }
+        by_phone.index_next(indexer, total.is_empty(), |_, &amount| total.set((), amount, true))?;
         let (losses, top_ups) = (Losses::load(state)?, Table::load(state, Prefix::TopUps)?);
         Ok(Self { total, by_phone, losses, top_ups, has_much_unused: false })
     }

@@ -8,7 +8,7 @@ use tallyfern_wire::{Height, PaymentHash, PhoneId, RelayId};
 
 use super::record::Mail;
 use crate::invariants::{Broken, holds};
-use crate::store::{Calendar, Lists, LoadError, PagedTable, Prefix, Sums, stored};
+use crate::store::{Calendar, Indexer, Lists, LoadError, PagedTable, Prefix, Sums, stored};
 
 /// A letter's expiry, hash and origin.
 type Place = (Height, PaymentHash, RelayId);
@@ -25,15 +25,14 @@ impl MailIndex {
     pub fn open(
         state: &StateView,
         table: &mut PagedTable<PaymentHash, Mail>,
+        indexer: &Indexer,
     ) -> Result<Self, LoadError> {
         let mut index = Self {
             by_payee: Lists::open(state, Prefix::MailByPayee)?,
             by_expiry: Calendar::open(state, Prefix::MailByExpiry)?,
             by_origin: Sums::load(state, Prefix::MailSums)?,
         };
-        if index.by_origin.is_empty() {
-            table.index_all(|_, mail| index.set(mail, true))?;
-        }
+        table.index_next(indexer, index.by_origin.is_empty(), |_, mail| index.set(mail, true))?;
         Ok(index)
     }
 

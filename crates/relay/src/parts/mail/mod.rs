@@ -22,7 +22,7 @@ use self::rivals::Rivals;
 use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::leftovers::Leftovers;
-use crate::store::{LoadError, PagedTable, Prefix, Survey, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, stored};
 
 /// A relay can have this many letters in a full mailbox, so that no other can shut it out.
 const ASSURED_LETTERS: usize = 1000;
@@ -38,10 +38,13 @@ pub(crate) struct Mailboxes {
 stored!(Mailboxes: table, index, rivals, refunded);
 
 impl Mailboxes {
-    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+    pub fn load(
+        state: &StateView,
+        indexer: &Indexer,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let table = PagedTable::open(state, Prefix::Mail)?;
         let mut table = table.with_roster(Prefix::ActiveMail, Mail::is_resting)?;
-        let index = MailIndex::open(state, &mut table)?;
+        let index = MailIndex::open(state, &mut table, indexer)?;
         let active = table.read_active()?.into_iter().map(|(hash, _)| hash).collect();
         let survey = Survey { active, last_relay: index.last_origin() };
         let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
@@ -277,7 +280,9 @@ mod tests {
 
     #[test]
     fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
-        let (mut mailboxes, _) = Mailboxes::load(&StateView::of(&MemoryStore::default())).unwrap();
+        let state = StateView::of(&MemoryStore::default());
+        let (mut mailboxes, _) =
+            Mailboxes::load(&state, &Indexer::load(&state, 1).unwrap()).unwrap();
         let mut fill_from = |origin: u16| {
             let letters = (0u32..).map(|number| {
                 let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));

@@ -10,7 +10,7 @@ use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::payment::{Notice, SpareKey};
 
 use crate::invariants::{Broken, holds};
-use crate::store::{LoadError, PagedTable, Prefix, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, stored};
 
 /// What it takes to send an undecided payment elsewhere.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,12 +31,16 @@ pub(crate) struct Addresses {
 stored!(Addresses: table, by_bucket);
 
 impl Addresses {
-    pub(super) fn open(state: &StateView, is_indexed: bool) -> Result<Self, LoadError> {
+    pub(super) fn open(
+        state: &StateView,
+        indexer: &Indexer,
+        has_no_index: bool,
+    ) -> Result<Self, LoadError> {
         let mut table = PagedTable::<_, Address>::open(state, Prefix::Addresses)?;
         let mut by_bucket = PagedTable::open(state, Prefix::PaymentsByBucket)?;
-        if !is_indexed {
-            table.index_all(|hash, address| by_bucket.insert((address.bucket.0, hash), ()))?;
-        }
+        table.index_next(indexer, has_no_index, |hash, address| {
+            by_bucket.insert((address.bucket.0, hash), ());
+        })?;
         Ok(Self { table, by_bucket })
     }
 

@@ -30,7 +30,7 @@ use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
 use crate::parts::leftovers::Leftovers;
-use crate::store::{LoadError, PagedTable, Prefix, Survey, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, stored};
 
 /// Unfinished payments of one payer.
 const CROWD: usize = 64;
@@ -49,14 +49,17 @@ pub(crate) struct Payments {
 stored!(Payments: table, index, addresses, doubts);
 
 impl Payments {
-    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+    pub fn load(
+        state: &StateView,
+        indexer: &Indexer,
+    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let table = PagedTable::open(state, Prefix::Payments)?;
         let mut table = table.with_roster(Prefix::ActivePayments, Payment::is_resting)?;
         let mut index = PaymentIndex::open(state)?;
-        let addresses = Addresses::open(state, !index.is_empty())?;
-        if index.is_empty() {
-            table.index_all(|_, payment| index.replace(None, Some(Entry::of(payment))))?;
-        }
+        let addresses = Addresses::open(state, indexer, index.is_empty())?;
+        table.index_next(indexer, index.is_empty(), |_, payment| {
+            index.replace(None, Some(Entry::of(payment)));
+        })?;
         let mut survey = Survey { active: Vec::new(), last_relay: index.last_relay() };
         let mut totals = Totals::default();
         for (hash, payment) in table.read_active()? {
@@ -344,6 +347,11 @@ impl Payments {
             Some(record) => record.uncleared = record.uncleared.saturating_add(amount),
             None => self.leftovers.add(hash, amount),
         }
+    }
+
+    /// With no effect on what stays in memory.
+    pub fn has_one_that(&self, hash: &PaymentHash, is_so: impl FnOnce(&Payment) -> bool) -> bool {
+        self.table.peek(hash, is_so) == Some(true)
     }
 
     pub fn take_leftovers(&mut self) -> Leftovers {
