@@ -3,6 +3,7 @@
 mod cpu;
 mod detours;
 mod hangs;
+mod jams;
 mod pongs;
 mod pusher;
 mod refill;
@@ -100,6 +101,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
     let chain_address = settings.directory.chain.clone();
     tokio::spawn(vitals::keep_reporting(
         replica.liaison(),
+        switchboard.clone(),
         ferry.clone(),
         CpuMeter::new(),
         seen,
@@ -215,6 +217,7 @@ struct Term {
     /// `None` until the relay is ready and has dialled.
     links: Option<HashMap<LinkId, Node>>,
     gate: Gate,
+    last_commit_ms: u64,
     paged_out: Instant,
     /// More blocks are on their way. They come a few at a time, so they must not wait for beats.
     is_catching_up: bool,
@@ -223,6 +226,10 @@ struct Term {
 }
 
 impl Term {
+    fn uncommitted_ms(&self, now_ms: u64) -> u64 {
+        self.gate.waits_since_ms().map_or(0, |since_ms| now_ms.saturating_sub(since_ms))
+    }
+
     fn input_of(&self, event: net::Event) -> Option<Input> {
         let links = self.links.as_ref()?;
         Some(match event {
@@ -364,6 +371,7 @@ impl Driver {
             relay,
             links: None,
             gate,
+            last_commit_ms: 0,
             paged_out: Instant::now(),
             is_catching_up: false,
             remains,
@@ -385,6 +393,7 @@ impl Driver {
                 biased;
                 event = self.replica_events.recv() => {
                     let Some(replica::Event::Committed { sequence, .. }) = event else { return term };
+                    term.last_commit_ms = term.uncommitted_ms(self.now_ms());
                     term.relay.time_commit(self.now_ms(), &term.gate);
                     term.gate.on_committed(sequence).for_each(|output| self.perform(output));
                     self.desk.on_committed(sequence);
@@ -462,7 +471,8 @@ impl Driver {
         let since = self.leading.borrow().and_then(|it| it.lacks_blocks_since).unwrap_or(at);
         let lacks_blocks_since = (reads && !term.relay.hears_chain(now_ms)).then_some(since);
         let has_time = reads && term.relay.has_time(now_ms);
-        self.leading.send_replace(Some(Leading { at, has_time, lacks_blocks_since }));
+        let commit = Duration::from_millis(term.last_commit_ms.max(term.uncommitted_ms(now_ms)));
+        self.leading.send_replace(Some(Leading { at, has_time, commit, lacks_blocks_since }));
         term.detours.look();
     }
 

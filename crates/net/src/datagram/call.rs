@@ -17,7 +17,7 @@ use super::carrier::Carrier;
 use super::round_trip::{COPY_AFTER, RoundTrip};
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
-use super::{Courier, Datagram, Hello, Notice, Outlook, Sealed, first_hello_bytes};
+use super::{Courier, Datagram, Hello, Notice, Outlook, Sealed, Urgency, first_hello_bytes};
 use crate::connection::Connection;
 use crate::dial::{
     DETOUR_AFTER, Persistence, Question, ask_all, called_off, connect, with_tokens_left,
@@ -82,8 +82,11 @@ async fn connect_by_datagram(
     // A follower carries no datagrams, and would answer that the connection is gone.
     let is_carried = matches!(&way, AnswerWay::Pipe(pipe, _) if pipe.reader.is_carried());
     let (socket, id, route) = (socket.filter(|_| !is_carried), call.hello(0, 0).id(), call.route());
+    let mut courier = Courier::dialler(server, outlook);
+    if *call.has_receipt.borrow() {
+        courier.spare_copies();
+    }
     let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
-    let courier = Courier::dialler(server, outlook);
     let mut carrier = Carrier::new(connection, courier, seal, socket, call.began);
     match way {
         AnswerWay::Datagram(arrival) => {
@@ -152,7 +155,7 @@ struct Call<'a> {
     message: Vec<u8>,
     /// Each server that was sent the hello, and the place of its name. A hello's mark counts in here.
     targets: Mutex<Vec<(usize, SocketAddr)>>,
-    /// A follower has said that datagrams pass, and that TCP would only add to a crowd.
+    /// A server has said that datagrams pass, and that TCP would only add to a crowd.
     has_receipt: watch::Sender<bool>,
 }
 
@@ -205,7 +208,7 @@ impl<'a> Call<'a> {
     fn hello(&self, mark: u8, least_bytes: usize) -> Hello<'_> {
         Hello {
             stamp: self.began.elapsed().as_millis() as u16,
-            round_trip_ms: self.round_trip.to_hello(),
+            round_trip_ms: self.round_trip.to_hello() | self.outlook.urgency as u16,
             mark,
             message: &self.message,
             padding_bytes: least_bytes.saturating_sub(Hello::OVERHEAD_BYTES + self.message.len()),
@@ -217,11 +220,17 @@ impl<'a> Call<'a> {
         let pause = start + (end - start) * self.lot().into() / 256;
         if has_rested {
             self.send_to_all(|_| once(pause)).await;
-        } else if self.outlook.is_sparing {
-            self.until_receipt(self.send_to_all(|_| once(pause))).await;
-        } else {
-            let pauses = |place| self.round_trip.hello_pauses(self.upload_bytes(), place == 0);
-            self.until_receipt(self.send_to_all(pauses)).await;
+            return pending().await;
+        }
+        let pauses = |place| self.round_trip.hello_pauses(self.upload_bytes(), place == 0);
+        // An idle dial has its one repeat before TCP starts, as a receipt would spare it all of that.
+        let is_idle = self.outlook.urgency == Urgency::Idle;
+        let repeat = |_| once(if is_idle { self.overdue() + DETOUR_AFTER / 4 } else { pause });
+        let sent_all = match self.outlook.is_sparing {
+            true => self.until_receipt(self.send_to_all(repeat)).await,
+            false => self.until_receipt(self.send_to_all(pauses)).await,
+        };
+        if sent_all.is_none() && !is_idle {
             sleep(pause).await;
             self.send_to_all(|_| empty()).await;
         }

@@ -19,6 +19,11 @@ pub struct Losses {
 }
 
 impl Losses {
+    /// Until it has seen about a wake's packets arrive.
+    pub fn congested() -> Self {
+        Self { latest: u32::MAX, ..Self::default() }
+    }
+
     /// A packet has come, and the `missed` ones before it have not.
     pub fn note_arrival(&mut self, missed: u32) {
         (0..missed.min(u32::BITS)).for_each(|_| self.note_loss());

@@ -6,6 +6,7 @@
 mod call;
 mod carrier;
 mod courier;
+mod door;
 mod exchange;
 mod format;
 mod incoming;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 pub(crate) use call::call;
 pub use courier::{Courier, Way};
+pub use door::Network;
 pub use format::{Datagram, Hello, Id, Kind, Notice, Packet, Sealed};
 pub(crate) use port::Port;
 pub(crate) use post::Post;
@@ -51,6 +53,29 @@ pub struct Outlook {
     pub is_shared: bool,
     /// Servers have left this phone unanswered, and may be swamped. The dial sends as little as it can.
     pub is_sparing: bool,
+    pub urgency: Urgency,
+}
+
+/// A hello says it, for a port that cannot take every caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u16)]
+pub enum Urgency {
+    #[default]
+    Usual = 0,
+    /// It had nothing to do when it lost its last connection.
+    Idle = 1 << 13,
+    /// Money is at risk unless it is answered soon.
+    Deadline = 1 << 14,
+}
+
+impl Urgency {
+    /// Of a hello's round trip, above the longest in milliseconds.
+    const BITS: u16 = Self::Idle as u16 | Self::Deadline as u16;
+
+    fn of(hello: Hello) -> Self {
+        let is_said = |it: &Self| hello.round_trip_ms & Self::BITS == *it as u16;
+        [Self::Idle, Self::Deadline].into_iter().find(is_said).unwrap_or_default()
+    }
 }
 
 /// What the first address is sent at once, with the padding.

@@ -9,12 +9,13 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, interval, sleep};
 
 use super::carrier::{Carrier, Welcome};
+use super::door::Door;
 use super::exchange::Exchange;
 use super::format::Message2;
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
 use super::tray::TRAY_EVENTS;
-use super::{Courier, Datagram, Hello, Id, Notice, WINDOW_BYTES};
+use super::{Courier, Datagram, Hello, Id, Notice, Urgency, WINDOW_BYTES};
 use crate::framing::Opening;
 use crate::listen::{Admitted, Listener};
 use crate::outbox::Ending;
@@ -114,7 +115,15 @@ impl Port {
         }
     }
 
+    fn door(&self) -> &Door {
+        &self.switchboard().post().door
+    }
+
     fn announce(&self, socket: &DatagramSocket, tokens: Tokens) {
+        // Those that it called would mostly be turned away.
+        if self.door().is_limited() && tokens.are_a_crowd() {
+            return;
+        }
         let (board, exchange, line) =
             (self.switchboard(), self.exchange.clone(), tokens.into_line(Instant::now()));
         board.spawn(board.post().news.announce(socket.clone(), line, move |id| !exchange.has(id)));
@@ -137,6 +146,9 @@ impl Port {
                 {
                     answer(Notice::Receipt, hello.id());
                 }
+            }
+            Datagram::Hello(hello) if !self.door().lets_in(Urgency::of(hello), Instant::now()) => {
+                answer(Notice::Receipt, hello.id());
             }
             Datagram::Hello(hello) => {
                 let unproven = self.unproven.clone().try_acquire_owned().ok();
@@ -169,7 +181,10 @@ impl Port {
     }
 
     pub fn take_pipe(self: Arc<Self>, socket: Socket, first: &[u8], place: OwnedSemaphorePermit) {
-        if let Some(stray) = self.exchange.deliver(first, Source::Pipe(socket), Instant::now()) {
+        if let Some(stray) = self.exchange.deliver(first, Source::Pipe(socket), Instant::now())
+            && let Datagram::Hello(hello) = stray.datagram()
+            && self.door().lets_in(Urgency::of(hello), stray.at)
+        {
             self.take_caller(*stray, place, None);
         }
     }
@@ -226,6 +241,9 @@ impl Port {
         let cause = match first {
             Some(Ok(frames)) => {
                 let mut courier = Courier::answering(round_trip_ms);
+                if self.door().is_limited() {
+                    courier.spare_copies();
+                }
                 courier.vouch(connection.outbox.vouched_bytes());
                 courier.push(frames);
                 let (seal, socket) = (Seal::new(id, handshake), self.socket.get().cloned());

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use tokio::sync::Mutex;
 
 use super::carrier::Carrier;
+use super::door::Door;
 use super::exchange::Exchange;
 use super::routes::{Inbox, Source};
 use super::{Datagram, Id, Notice, Sealed};
@@ -21,6 +22,7 @@ pub struct Post {
     exchange: Exchange,
     /// For a switchboard that listens too.
     pub news: News,
+    pub door: Door,
 }
 
 impl Post {

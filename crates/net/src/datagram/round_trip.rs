@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{MAX_DATAGRAM_BYTES, Outlook};
+use super::{MAX_DATAGRAM_BYTES, Outlook, Urgency};
 
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
@@ -57,7 +57,8 @@ impl RoundTrip {
     }
 
     pub fn from_hello(field: u16) -> Self {
-        let guess = Self::guess(Duration::from_millis((field & !SHARED_BIT).into()));
+        let guess =
+            Self::guess(Duration::from_millis((field & !SHARED_BIT & !Urgency::BITS).into()));
         Self { is_shared: field & SHARED_BIT != 0, ..guess }
     }
 

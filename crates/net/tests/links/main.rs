@@ -5,6 +5,7 @@ mod budget;
 mod datagrams;
 mod detours;
 mod dialling;
+mod door;
 mod extremes;
 mod frames;
 mod liveness;

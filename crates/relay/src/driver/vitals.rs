@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tallyfern_chain::ChainClient;
-use tallyfern_net::{Ferry, Leader};
+use tallyfern_net::{Ferry, Leader, Switchboard};
 use tallyfern_replica::{Liaison, Vitals};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::cpu::{Cpu, CpuMeter};
+use super::jams::Jams;
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -34,6 +35,8 @@ const USUAL_DRIFT: Duration = Duration::from_millis(2);
 pub(super) struct Leading {
     pub at: Instant,
     pub has_time: bool,
+    /// What the last commit took, or the next has taken so far.
+    pub commit: Duration,
     pub lacks_blocks_since: Option<Instant>,
 }
 
@@ -47,6 +50,7 @@ struct ChainTimes {
 
 pub(super) async fn keep_reporting(
     replica: Liaison,
+    switchboard: Switchboard,
     ferry: Ferry,
     mut cpu: CpuMeter,
     leading: watch::Receiver<Option<Leading>>,
@@ -56,10 +60,10 @@ pub(super) async fn keep_reporting(
     if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
-    let mut congested_until = Instant::now();
+    let (mut congested_until, mut jams, mut was_limited) = (Instant::now(), Jams::default(), false);
     loop {
         sleep(LOOK_EVERY).await;
-        if chain.borrow().is_late() {
+        if chain.borrow().delay() >= LATE {
             congested_until = Instant::now() + CONGESTED_FOR;
         }
         ferry.set_congested(Instant::now() < congested_until);
@@ -71,6 +75,17 @@ pub(super) async fn keep_reporting(
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
         let standing = replica.standing();
+        // A follower that has a leader sees no commits, and takes no phones.
+        let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
+        let network = jams.look(chain.borrow().delay(), leading.map_or(unseen, |it| it.commit));
+        let rate = switchboard.report_network(network);
+        match (std::mem::replace(&mut was_limited, rate.is_some()), rate) {
+            (false, Some(_)) => {
+                tracing::warn!("the network is jammed, so phones are let in slowly")
+            }
+            (true, None) => tracing::info!("phones are let in freely again"),
+            _ => {}
+        }
         ferry.set_leader(
             standing.leader.map(|index| Leader { index, has_time: standing.leader_has_time }),
         );
@@ -92,8 +107,8 @@ impl ChainTimes {
         self.latest().as_millis().try_into().unwrap_or(u32::MAX)
     }
 
-    fn is_late(&self) -> bool {
-        self.usual.is_some_and(|usual| self.latest() >= usual + LATE)
+    fn delay(&self) -> Duration {
+        self.usual.map_or(Duration::ZERO, |usual| self.latest().saturating_sub(usual))
     }
 }
 

@@ -57,7 +57,7 @@ impl Wallet {
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.is_narrow() && self.parts.towers.has_tower_links());
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
-        Outlook { round_trip, is_shared, is_sparing }
+        Outlook { round_trip, is_shared, is_sparing, urgency: self.parts.link.effort().urgency() }
     }
 
     /// It never changes.

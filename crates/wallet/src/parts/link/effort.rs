@@ -3,6 +3,8 @@
 //! Phones that hear nothing must together send less than phones that are served. Otherwise a network
 //! that has once been swamped stays so.
 
+use tallyfern_net::datagram::Urgency;
+
 use crate::timing::{DIAL_BACKOFF, EAGER_MS, IDLE_DIAL_BACKOFF};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -46,6 +48,14 @@ impl Effort {
 
     pub fn is_idle(&self) -> bool {
         self.was_quiet && self.stake == Stake::Nothing
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self.stake {
+            Stake::Deadline => Urgency::Deadline,
+            _ if self.is_idle() => Urgency::Idle,
+            _ => Urgency::Usual,
+        }
     }
 
     pub fn is_sparing(&self, now_ms: u64) -> bool {
