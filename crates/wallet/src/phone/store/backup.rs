@@ -71,7 +71,7 @@ impl Store {
         });
         unfinished.extend(open.iter().map(|it| it.1.number));
         let books = self.books()?.without(open.iter().map(|it| it.1));
-        let papers = self.papers()?.history_only(&books, &unfinished);
+        let papers = self.history_papers(&books)?.without_lines(&unfinished);
 
         let end = (wallet.parts.diary.writer.volume(), wallet.parts.numbers.next_number);
         let outline = Outline {

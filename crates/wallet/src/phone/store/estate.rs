@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use rusqlite::Row;
+use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
@@ -16,7 +17,17 @@ use crate::{Event, Heir, IdSet};
 const PAPERS_VERSION: u8 = 2;
 pub(super) const INHERITED_VERSION: u8 = 1;
 
-type PaymentRow = (i64, Option<i64>, bool, i64, Vec<u8>);
+type PaymentRow = (i64, Option<i64>, bool, i64, Body);
+
+/// It is encoded as a `Vec<u8>` is, but not byte by byte.
+#[derive(Serialize, Deserialize)]
+struct Body(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl FromSql for Body {
+    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+        Vec::column_result(value).map(Self)
+    }
+}
 
 /// Rows stay sealed, as both files are sealed under the same words.
 #[derive(Serialize, Deserialize)]
@@ -55,12 +66,11 @@ impl Papers {
         Self { books: books.encode(), ..self }
     }
 
-    /// For a backup, which has `books` of its own and no lines with these numbers.
-    pub(super) fn history_only(mut self, books: &Books, left_out: &BTreeSet<u64>) -> Self {
+    pub(super) fn without_lines(mut self, left_out: &BTreeSet<u64>) -> Self {
         self.payments.retain(|row| !left_out.contains(&row.0.cast_unsigned()));
         self.transfers.retain(|row| !left_out.contains(&row.0));
         self.revisions.retain(|row| !left_out.contains(&row.1));
-        Self { books: books.encode(), events: Vec::new(), exit: None, ..self }
+        self
     }
 
     pub(super) fn put(&self, store: &Store, writing: &mut Writing) -> Result<(), Problem> {
@@ -68,7 +78,7 @@ impl Papers {
         let insert = |table, places| {
             to.prepare_cached(&format!("INSERT OR REPLACE INTO {table} VALUES ({places})"))
         };
-        for (number, id, is_open, created_ms, body) in &self.payments {
+        for (number, id, is_open, created_ms, Body(body)) in &self.payments {
             insert("payments", "?, ?, ?, ?, ?")?
                 .execute((number, id, is_open, created_ms, body))?;
         }
@@ -105,24 +115,30 @@ impl Papers {
 
 impl Store {
     pub(in crate::phone) fn papers(&self) -> Result<Papers, Error> {
-        let (books, exit) = (self.books()?.encode(), self.exit()?.map(|to| to.key()));
-        let (events, past_ids) = (self.events(u32::MAX)?, self.past_ids()?);
-        let farewell = events.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
+        let (exit, kept) = (self.exit()?.map(|to| to.key()), self.events(u32::MAX)?);
+        let farewell = kept.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
+        let events = at(&self.path, || self.rows("events"))?;
+        let mut papers = Papers { exit, events, ..self.history_papers(&self.books()?)? };
+        papers.events.retain(|row| Some(row.0) != farewell);
+        Ok(papers)
+    }
+
+    /// With no events, which can outnumber the lines, and no exit.
+    pub(super) fn history_papers(&self, books: &Books) -> Result<Papers, Error> {
+        let past_ids = self.past_ids()?;
         at(&self.path, || {
-            let mut papers = Papers {
+            Ok(Papers {
                 payments: self.rows("payments")?,
                 transfers: self.rows("transfers")?,
                 unreported: self.rows("unreported")?,
-                events: self.rows("events")?,
+                events: Vec::new(),
                 last_event: self.last_event()?,
-                books,
-                exit,
+                books: books.encode(),
+                exit: None,
                 past_ids,
                 revisions: self.rows("revisions")?,
                 bills: self.rows("bills")?,
-            };
-            papers.events.retain(|row| Some(row.0) != farewell);
-            Ok(papers)
+            })
         })
     }
 
