@@ -8,13 +8,17 @@ use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyK
 use crate::ids::byte_string;
 use crate::invoice::Payee;
 use crate::limits::MAX_MEMO_BYTES;
-use crate::purse::NoteSecret;
-use crate::sale::{MAX_SLIP_BYTES, Slip};
+use crate::purse::{MAX_RIDER_BYTES, NoteSecret, SaleWords};
+use crate::sale::Slip;
 use crate::secrets::LinkKeys;
 use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
 
-/// The payee's id and the refund hash, the longest memo with its length, a slip and two seals.
-const MAX_NOTICE_BYTES: usize = 64 + MAX_MEMO_BYTES + 2 + MAX_SLIP_BYTES + 2 * SEAL_OVERHEAD_BYTES;
+/// A bound note's secret and its empty words, sealed. In its letter, a rider may follow them.
+const BOUND_LETTER_BYTES: usize = 16 + 6 + SEAL_OVERHEAD_BYTES;
+/// The same with the payee's id, sealed again.
+const BOUND_NOTICE_BYTES: usize = 32 + BOUND_LETTER_BYTES + SEAL_OVERHEAD_BYTES;
+/// No other payment's is as long as a bound note's with the longest rider.
+const MAX_NOTICE_BYTES: usize = BOUND_NOTICE_BYTES + MAX_RIDER_BYTES;
 
 /// Known to the two phones only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +136,21 @@ fn notice_key(shared: Secret, ephemeral: &DhPublic) -> Secret {
     shared.derive("notice key", &[&ephemeral.0])
 }
 
+/// It differs for each notice, so it seals only one key.
+fn spare_lock(notice: &[u8], identity: &VerifyKey) -> Secret {
+    Secret(digest("spare key", &[&identity.0, notice]))
+}
+
+/// Opens all of `bytes`, or else a bound note's `length` of them. It gives what follows too.
+fn open_before_rider(
+    bytes: &[u8],
+    length: usize,
+    open: impl Fn(&[u8]) -> Option<Vec<u8>>,
+) -> Option<(Vec<u8>, &[u8])> {
+    let mut cuts = [bytes.len(), length].into_iter().filter_map(|at| bytes.split_at_checked(at));
+    cuts.find_map(|(sealed, rider)| Some((open(sealed)?, rider)))
+}
+
 impl Notice {
     /// `None` if the relay's key is of low order.
     pub fn seal(
@@ -153,18 +172,23 @@ impl Notice {
         let key = notice_key(ephemeral.agree(relay_key)?, &ephemeral.public());
         let sealed = face.seal(key, [&payee.0[..], note].concat());
         let notice = Self { ephemeral: ephemeral.public(), sealed };
-        let spare = notice.spare_lock(identity).seal(Nonce::default(), &[], key.0.to_vec());
+        let spare =
+            spare_lock(&notice.sealed, identity).seal(Nonce::default(), &[], key.0.to_vec());
         Some((notice, SpareKey(spare.try_into().expect("a key and a seal"))))
     }
 
-    /// It differs for each notice, so it seals only one key.
-    fn spare_lock(&self, identity: &VerifyKey) -> Secret {
-        Secret(digest("spare key", &[&identity.0, &self.sealed]))
+    /// Only a bound note's notice takes one. It then opens as before, whatever the rider is.
+    pub(crate) fn with_rider(mut self, rider: &[u8]) -> Self {
+        if self.sealed.len() == BOUND_NOTICE_BYTES && rider.len() <= MAX_RIDER_BYTES {
+            self.sealed.extend_from_slice(rider);
+        }
+        self
     }
 
     /// `None` unless the notice is for the phone with this identity.
     pub fn key_from(&self, spare: &SpareKey, identity: &VerifyKey) -> Option<Secret> {
-        let key = self.spare_lock(identity).open(Nonce::default(), &[], &spare.0)?;
+        let open = |it: &[u8]| spare_lock(it, identity).open(Nonce::default(), &[], &spare.0);
+        let (key, _) = open_before_rider(&self.sealed, BOUND_NOTICE_BYTES, open)?;
         key.try_into().ok().map(Secret)
     }
 
@@ -182,21 +206,42 @@ impl Notice {
     }
 
     pub fn open_with(&self, key: Secret, face: Face) -> Option<(PhoneId, Letter)> {
-        let plain = face.open(key, &self.sealed).filter(|_| self.is_within_limit())?;
+        let opened = open_before_rider(&self.sealed, BOUND_NOTICE_BYTES, |it| face.open(key, it));
+        let (plain, rider) = opened.filter(|_| self.is_within_limit())?;
         let (payee, note) = plain.split_first_chunk()?;
-        Some((DhPublic(*payee), Letter { face, ephemeral: self.ephemeral, note: note.to_vec() }))
+        Some((
+            DhPublic(*payee),
+            Letter { face, ephemeral: self.ephemeral, note: [note, rider].concat() },
+        ))
     }
 }
 
 impl Letter {
+    fn secret(&self, payment_key: &DhKey) -> Option<PaymentSecret> {
+        Some(PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral))
+    }
+
+    fn open_note(&self, secret: &PaymentSecret) -> Option<(Vec<u8>, &[u8])> {
+        let key = secret.purse_key();
+        open_before_rider(&self.note, BOUND_LETTER_BYTES, |it| self.face.open(key, it))
+    }
+
+    /// If so, its payer can show a code with other words for the same note.
+    pub fn has_rider(&self, payment_key: &DhKey) -> bool {
+        let opened = self.secret(payment_key).and_then(|secret| self.open_note(&secret));
+        opened.is_some_and(|(_, rider)| !rider.is_empty())
+    }
+
     /// `None` unless the payer wrote this very face for this payee.
     pub fn open(&self, payment_key: &DhKey) -> Option<(PaymentSecret, Note)> {
-        let secret = PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral);
+        let secret = self.secret(payment_key)?;
         let (secret, note) = match self.face.open(secret.note_key(), &self.note) {
             Some(plain) => (secret, Note::decode(&plain, payment_key)?),
             None => {
-                let plain = self.face.open(secret.purse_key(), &self.note)?;
-                let (carried, words): (NoteSecret, _) = codec::decode_padded(&plain).ok()?;
+                let (plain, rider) = self.open_note(&secret)?;
+                let (carried, words): (NoteSecret, SaleWords) =
+                    codec::decode_padded(&plain).ok()?;
+                let words = carried.open_rider(rider).unwrap_or(words);
                 (carried.payment_secret(), carried.with_words(words, payment_key))
             }
         };

@@ -170,6 +170,9 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     if let Some(relay) = online.phone.wallet().unanswered_relay() {
         return Err(unfinished("leaving")(Obstacle::Unanswered(relay).to_string()));
     }
+    if let Some(cause) = uncollected(&online) {
+        return Err(unfinished("leaving")(cause));
+    }
     if online.phone.is_leaving() && online.phone.awaits_payout() {
         return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));
     }
@@ -183,6 +186,12 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     Ok(())
 }
 
+fn uncollected(online: &Online<'_>) -> Option<String> {
+    let accepted = online.phone.wallet().accepted();
+    let amount = online.printer.money(accepted.iter().map(|it| it.face.amount).sum());
+    (!accepted.is_empty()).then(|| format!("{amount} has been accepted, and has yet to arrive"))
+}
+
 async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
     let must_wait = |phone: &Phone| phone.wallet().status() == Status::Leaving && is_synced(phone);
     let has_ended = |phone: &Phone| phone.wallet().channel().is_none();
@@ -192,7 +201,8 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
         online.finish().await;
         let held =
             "payments from this wallet are still held for their payees, or one to it is pending";
-        return Err(unfinished("leaving")(over.err().unwrap_or_else(|| held.into())));
+        let cause = over.err().or_else(|| uncollected(online));
+        return Err(unfinished("leaving")(cause.unwrap_or_else(|| held.into())));
     }
     if let Some((to, amount)) = online.phone.paid_at_farewell() {
         online.printer.line(&Line::Left { address: to.to_string(), amount });

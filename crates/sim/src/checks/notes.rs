@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wallet::{Direction, Event, IncomingStage, Outgoing, OutgoingStage, Payment};
+use tallyfern_wallet::{Direction, Event, Outgoing, OutgoingStage, Payment};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::Findings;
@@ -99,12 +99,9 @@ impl World {
                     matches!(it, Event::Received { hash: its, .. } | Event::Missed { hash: its, .. } if its == hash)
                 });
                 let trail = trails.get(&id);
-                // A phone that crashes as it stores a payment shows no event for it.
-                let is_stored = |it: &Trail| {
-                    it.count(IncomingStage::Received) > 0 || self.may_lack_end(it, event.at_ms)
-                };
+                let may_lack_end = |it: &Trail| self.may_lack_end(it, event.at_ms);
                 check(
-                    has_end || is_lost || trail.is_none_or(is_stored),
+                    has_end || is_lost || trail.is_none_or(may_lack_end),
                     "was never heard of again",
                 );
                 check(

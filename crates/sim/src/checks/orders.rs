@@ -28,15 +28,14 @@ fn is_received(trail: &Trail) -> bool {
 }
 
 impl World {
-    /// Those whose payee has, just now, claimed the whole price from others or accepted another's ticket.
+    /// Those whose payee has, just now, received the whole price from others or accepted another's ticket.
     pub(super) fn outbid(&self, trails: &Trails) -> BTreeSet<u64> {
-        let is_claimed = |it: &Trail| is_received(it) || it.count(IncomingStage::Pending) > 0;
         let is_accepted = |(id, it): (u64, &Trail)| {
             let accepted = self.wallet(it.order.to).accepted();
             accepted.iter().any(|it| it.is_confirmed && it.memo == id.to_string())
         };
         let is_outbid = |&id: &u64| {
-            (rivals_fill(id, trails, is_claimed) || rivals(id, trails).any(is_accepted))
+            (rivals_fill(id, trails, is_received) || rivals(id, trails).any(is_accepted))
                 && !is_accepted((id, &trails[&id]))
         };
         trails.keys().copied().filter(is_outbid).collect()
@@ -50,12 +49,8 @@ impl World {
         let Some(decline) = self.env.history.declines.get(&sent.face.hash) else { return false };
         let earlier = || self.env.history.events.iter().filter(|it| it.at_ms <= decline.at_ms);
         let came_first = |it: &Trail| {
-            let stage = it.sent.map(|sent| sent.stage);
             let is_its = |event: &Event| matches!(event, Event::Received { hash, .. } if *hash == it.got[0].face.hash);
-            // A payer may learn of its delivery only from a close, and a crash may swallow the payee's event.
-            is_received(it)
-                && (earlier().any(|event| is_its(&event.what))
-                    || !matches!(stage, Some(OutgoingStage::Delivered { decided: then }) if then > decided.max(decline.height)))
+            is_received(it) && earlier().any(|event| is_its(&event.what))
         };
         let was_accepted = |(rival, _): (u64, &Trail)| {
             earlier().any(

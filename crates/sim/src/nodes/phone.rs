@@ -224,6 +224,8 @@ impl Phone {
             store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));
             self.note_channel(env);
             if env.crashes_here(me) {
+                // A wallet's file keeps them in the same transaction, so its user still sees them.
+                turn.events.into_iter().for_each(|event| self.show(env, event));
                 return self.restart(env);
             }
             self.keystore = turn.mark.or(self.keystore);

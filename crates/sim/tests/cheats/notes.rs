@@ -151,6 +151,31 @@ fn a_bound_note_pays_its_payee_whatever_assignment_comes_first() {
 }
 
 #[test]
+fn a_bound_note_that_was_declined_for_a_paid_order_still_pays_for_another_sale() {
+    use tallyfern_wire::sale::{Bill, Details, Moment, Slip};
+
+    let mut buyer = Buyer::new(true);
+    buyer.lock();
+    let code = buyer.code().unwrap();
+    let expiry = tallyfern_wallet::Expiry::After(life(970));
+    buyer.world.pay_order((PAYER, PAYEE), (17, WORTH), WORTH, expiry).unwrap();
+    visit(&mut buyer.world, PAYER);
+    assert_eq!(buyer.trader_collects(), WORTH);
+
+    let key = buyer.world.env.shape.seed_of(Party::Phone(PAYEE)).payment_key();
+    let bill = Some(Bill::new(&key, "17".parse().unwrap(), WORTH, None));
+    let slip = Slip::new(Moment::default(), Details { bill, ..Details::default() });
+    let rider = NOTE.rider(&SaleWords { memo: String::new(), slip });
+    let address = NoteAddress { rider, ..buyer.address(PAYEE, buyer.offer.face) };
+    assert_eq!(buyer.assign(&buyer.key.clone(), Some(address)).lost, []);
+    buyer.world.run_for(5000);
+    assert_eq!(buyer.trader_collects(), WORTH, "the order is paid once");
+
+    assert!(buyer.world.accept_notes(PAYEE, &code).unwrap().is_confirmed);
+    assert_eq!(buyer.trader_collects(), 2 * WORTH);
+}
+
+#[test]
 fn a_bound_notes_hash_cannot_be_used_at_its_payees_relay() {
     let mut buyer = Buyer::buy(true);
     buyer.world.kill_relay(1);

@@ -232,6 +232,25 @@ fn a_trader_waits_for_the_buyers_relay_to_come_back() {
     world.finish();
 }
 
+#[test]
+fn a_trader_neither_moves_nor_leaves_with_notes_that_she_has_yet_to_submit() {
+    let urges: [fn(&mut World); 2] =
+        [|it| it.set_status(1, RelayStatus::Draining), |it| it.leave(TRADER).unwrap()];
+    for urge in urges {
+        let mut world = market(Some(TRADER));
+        sell(&mut world, TRADER, PRICE);
+        urge(&mut world);
+        world.kill_relay(0);
+        world.wake(TRADER);
+        let has_gone = |it: &World| shown!(it, TRADER, Closing) > 0;
+        assert!(!world.run_until(30_000, has_gone));
+        world.start_relay(0);
+        assert!(world.run_until(90_000, has_gone));
+        assert_eq!(gain(&world, TRADER), PRICE);
+        world.finish();
+    }
+}
+
 /// With `--nocapture` it prints what a purse costs on such a link, and in a close.
 #[test]
 fn on_the_narrowest_link_letters_go_before_the_purse_and_a_sale_arrives_in_time() {

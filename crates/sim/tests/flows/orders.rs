@@ -1,6 +1,6 @@
 //! Several payments for one order.
 
-use tallyfern_sim::{Death, Shape, World};
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::payment::ticket::PaymentTicket;
@@ -62,21 +62,25 @@ fn of_two_payments_in_one_batch_one_is_declined_wherever_the_wake_is_cut() {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")]
 fn an_order_is_paid_once_though_a_close_has_a_lock_for_it() {
-    for frames in 1..10 {
+    let mut refusals = Vec::new();
+    for (frames, is_shown) in (1..10).flat_map(|it| [(it, true), (it, false)]) {
         let mut world = world();
         buy(&mut world, FAR, AMOUNT);
         world.cut_after(TRADER, frames);
         visit(&mut world, TRADER);
         let id = buy(&mut world, NEAR, AMOUNT);
         let ticket = world.ticket(NEAR, id).unwrap();
-        accept(&mut world, &ticket);
+        let refusal = is_shown.then(|| accept(&mut world, &ticket));
+        refusals.extend(refusal.clone().flatten());
         crate::common::publish_hosted(&mut world, TRADER);
         world.run_to_height(world.height() + 3);
-        world.drain();
-        assert_eq!(shown!(world, TRADER, Received), 1, "paid twice");
+        world.finish();
+        let is_for_order = |it: &&Event| matches!(it, Event::Received { amount: AMOUNT, .. });
+        assert_eq!(world.events(TRADER).filter(is_for_order).count(), 1, "{frames}, {is_shown}");
+        assert!(refusal != Some(None) || shown!(world, NEAR, Declined) == 0);
     }
+    assert!(refusals.contains(&AcceptError::OrderUnderWay), "no cut left a lock unopened");
 }
 
 #[test]
@@ -140,6 +144,23 @@ fn a_restored_payee_knows_that_its_order_is_paid() {
     world.run_to_height(world.height() + 60);
     assert_declined(&mut world, FAR);
     world.finish();
+}
+
+#[test]
+#[should_panic(expected = "paid twice")]
+fn a_restored_payee_knows_that_its_order_is_paid_though_no_tower_has_its_page() {
+    let mut world = world();
+    buy(&mut world, NEAR, AMOUNT);
+    world.wake(TRADER);
+    assert!(world.run_until(20_000, |it| shown!(it, TRADER, Received) == 1));
+    let towers = [0, 1, 2].map(Party::Tower);
+    towers.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+    world.run_for(20_000);
+    world.restore_from_seed(TRADER);
+    towers.into_iter().for_each(|tower| world.start(tower, Disk::Kept));
+    buy(&mut world, FAR, AMOUNT);
+    world.drain();
+    assert_eq!(shown!(world, FAR, Declined), 1, "paid twice");
 }
 
 #[test]

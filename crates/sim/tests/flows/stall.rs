@@ -177,18 +177,44 @@ fn a_ticket_holds_for_a_trader_who_moves_before_or_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "was accepted, and refunded before its cutoff")]
-fn a_ticket_too_large_for_a_trunk_holds_for_a_trader_who_moves() {
+fn a_neighbours_payment_gets_a_ticket_only_if_it_could_follow_a_trader_who_moves() {
     const NEIGHBOUR: usize = 3;
-    let mut world = World::new(Shape { trunk_balance: 2_000_000, ..Shape::default() });
-    let id = world.pay(NEIGHBOUR, TRADER, 200_000, LONG).unwrap();
-    world.want_ticket(NEIGHBOUR, id);
-    visit(&mut world, NEIGHBOUR);
-    let ticket = world.ticket(NEIGHBOUR, id).unwrap();
-    accept(&mut world, &ticket).unwrap();
-    world.set_status(1, RelayStatus::Retired);
-    pass_blocks(&mut world, 10);
-    world.finish();
+    for (amount, fits_a_trunk) in [(100_000, true), (100_001, false)] {
+        let mut world = World::new(Shape { trunk_balance: 2_000_000, ..Shape::default() });
+        let id = world.pay(NEIGHBOUR, TRADER, amount, LONG).unwrap();
+        world.want_ticket(NEIGHBOUR, id);
+        visit(&mut world, NEIGHBOUR);
+        let answer = world.ticket(NEIGHBOUR, id).map(|ticket| accept(&mut world, &ticket));
+        assert_eq!(answer, fits_a_trunk.then_some(Ok(())));
+        world.set_status(1, RelayStatus::Retired);
+        pass_blocks(&mut world, 10);
+        world.drain();
+        assert_eq!(shown!(world, NEIGHBOUR, Refunded), usize::from(!fits_a_trunk));
+        assert_eq!(shown!(world, TRADER, Missed), 0);
+    }
+}
+
+#[test]
+fn a_trader_neither_moves_nor_leaves_until_her_ticket_is_collected_or_missed() {
+    let urges: [fn(&mut World); 2] =
+        [|it| it.set_status(1, RelayStatus::Draining), |it| it.leave(TRADER).unwrap()];
+    for (urge, is_missed) in urges.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new(Shape { relays: 3, ..Shape::default() });
+        let ticket = buy(&mut world, Expiry::After(120));
+        accept(&mut world, &ticket).unwrap();
+        urge(&mut world);
+        world.kill_relay(0);
+        world.wake(TRADER);
+        let has_gone = |it: &World| shown!(it, TRADER, Closing) > 0;
+        assert!(!world.run_until(30_000, has_gone));
+        if !is_missed {
+            world.start_relay(0);
+        }
+        assert!(world.run_until(900_000, has_gone));
+        let told = [shown!(world, TRADER, Missed), shown!(world, TRADER, Received)];
+        assert_eq!(told, if is_missed { [1, 0] } else { [0, 1] });
+        world.finish();
+    }
 }
 
 #[test]
@@ -212,7 +238,6 @@ fn a_trader_who_comes_too_late_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "she is not told")]
 fn a_trader_is_told_of_a_missed_ticket_though_her_phone_crashes_as_it_stores_that() {
     for edge in 1..8 {
         let mut world = World::new(Shape::default());

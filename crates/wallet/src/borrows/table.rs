@@ -41,6 +41,11 @@ query! {
 }
 
 query! {
+    takings: TakingsQuery;
+    reads accepted, chain, channels, unopened;
+}
+
+query! {
     features: FeaturesQuery;
     reads directory, last_height, wake_token;
 }
@@ -216,10 +221,10 @@ handler! {
 
 handler! {
     selling: SellingHandler;
-    changes contests, link;
+    changes accepted, contests, link;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
-    reads accepted, channels, directory, incoming, link_history, recovery, relays;
-    calls redialling, speed;
+    reads chain, channels, directory, incoming, link_history, recovery, relays, unopened;
+    calls redialling, speed, takings;
 }
 
 handler! {
@@ -358,7 +363,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, search, silences, unopened, visits,
         waits;
-    reads link_history, ownership, purses, wake_token;
+    reads accepted, link_history, ownership, purses, wake_token;
     calls choosing, closing, consulting, conversation, money, paying, redialling;
 }
 
@@ -478,8 +483,8 @@ handler! {
     accepting: AcceptingHandler;
     changes accepted, till;
     reads chain, channels, diary, directory, funds, incoming, last_height, link, outgoing,
-        ownership, recovery, relays, silences, towers;
-    calls heights;
+        ownership, recovery, relays, silences, towers, unopened;
+    calls heights, takings;
 }
 
 handler! {

@@ -9,7 +9,6 @@ use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Height, PaymentHash};
 
 use crate::borrows::AcceptingHandler;
-use crate::parts::payee::contests::Takings;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::coins::Wish;
@@ -113,7 +112,8 @@ impl AcceptingHandler<'_> {
                 return Err(AcceptError::MayBeDeclined.into());
             }
             let order = bill.order();
-            Takings::of(order, towards(order)?, self.accepted.iter()).check_room(bill.amount())?;
+            let is_own = |hash| sale.iter().any(|(face, _)| face.hash == hash);
+            self.takings().of(order, towards(order)?).check_room(bill.amount(), is_own)?;
         }
         Ok(())
     }
@@ -166,12 +166,14 @@ impl AcceptingHandler<'_> {
                 self.effects.emit_all(self.accepted.end(got.face.hash, Some(got.face)));
             }
         }
+        self.accepted.forget_releases(|it| self.incoming.get(&it.hash).is_some());
         let is_informed = self.ownership.check_writer().is_ok() && !self.diary.is_unread();
         let height = self.heights().height().map(|it| it.low).or(self.chain.covered_tip());
         let Some(height) = height.filter(|_| is_informed) else { return };
         if self.heights().height().is_some() {
             self.accepted.forget_reckoning();
         }
+        self.accepted.forget_releases(|it| height > it.expiry);
         // A close may yet bring a claim lock to light, which is paid on chain.
         let last_chance = |face: Face| match self.channels.is_closing() {
             true => face.expiry,

@@ -123,7 +123,9 @@ impl FundingHandler<'_> {
         let number = home.channel.state().number;
         let is_idle = home.channel.is_at_rest()
             && session.inbox.is_empty()
-            && !self.money().has_payments(home.line);
+            && !self.money().has_payments(home.line)
+            // A ticket is sure only at the relay that has pinned its letter (R29).
+            && self.accepted.is_empty();
         if is_idle && self.link.talk().inquiries.ask_to_leave(number) {
             self.link.say(&ToRelay::Leave(payout));
         }

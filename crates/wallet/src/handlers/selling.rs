@@ -6,7 +6,7 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::sale::OrderName;
 
 use crate::borrows::SellingHandler;
-use crate::parts::payee::contests::{Bid, Headway, Ruling, Takings};
+use crate::parts::payee::contests::{Bid, Headway, Ruling};
 use crate::records::incoming::Incoming;
 
 /// Beyond its round trips, how long a released payment may keep others for its order waiting.
@@ -23,8 +23,7 @@ impl SellingHandler<'_> {
         for (order, bids) in bids {
             let payments =
                 stored(&order)?.into_iter().chain(unstored.remove(&order).into_iter().flatten());
-            let ruled =
-                self.contests.rule(&Takings::of(&order, payments, self.accepted.iter()), bids);
+            let ruled = self.contests.rule(&self.takings().of(&order, payments), bids);
             let is_contested = ruled.iter().any(|(_, ruling)| *ruling == Ruling::Wait);
             for (Bid { face, headway, .. }, ruling) in ruled {
                 // Its payer may have sealed another slip into the letter than into the proof.
@@ -32,6 +31,9 @@ impl SellingHandler<'_> {
                 let leads = is_contested && ruling == Ruling::Take && headway == Headway::Released;
                 regrets_release |= ruling == Ruling::Wait && headway == Headway::Released;
                 leaders.extend(leads.then_some(face.hash));
+                if ruling == Ruling::Take || headway == Headway::Locked {
+                    self.accepted.note_release(&order, face);
+                }
                 let refusal = self.link.talk().inbox.follow(face.hash, ruling);
                 refusal.iter().for_each(|refusal| self.link.say(refusal));
             }

@@ -142,7 +142,9 @@ impl Phone {
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(all()) => Some(Errand::Send(to, all())),
             (Status::Closed | Status::NoChannel, _)
-                if !self.awaits_payout() && wallet.unanswered_relay().is_none() =>
+                if !self.awaits_payout()
+                    && wallet.parts.accepted.is_empty()
+                    && wallet.unanswered_relay().is_none() =>
             {
                 Some(Errand::Finish)
             }

@@ -26,10 +26,16 @@ impl Phone {
                 .ok_or(PurseError::Made(order.id))?
                 .clone());
         }
-        self.check_ids([OrderId::Payment(order.id)])?;
-        self.check_purchases(std::slice::from_ref(&order))?;
+        self.fee_from_purse(&order)?;
         let paid = self.wallet.pay_from_purse(self.clock.unix_ms(), order)?;
         self.finish_turn().map(|()| paid)
+    }
+
+    /// Checks a new order as [`Self::pay_from_purse`] does, and spends nothing.
+    pub fn fee_from_purse(&mut self, order: &Order) -> Result<Amount, Error> {
+        self.check_ids([OrderId::Payment(order.id)])?;
+        self.check_purchases(std::slice::from_ref(order))?;
+        Ok(self.wallet.fee_from_purse(order)?)
     }
 
     pub(super) fn accept_notes(

@@ -21,7 +21,8 @@ pub enum NoTicket {
     #[error("only a saved payment has a ticket, and this one is {}", .0.name())]
     NotSaved(PaymentStatus),
     #[error(
-        "the payment is saved, but its ticket has not come. That takes coverage, and both its relays"
+        "the payment is saved, but its ticket has not come. That takes coverage, both its relays, and an \
+         amount that could be paid to any relay"
     )]
     Unfetched,
     #[error("the payment is from before a restore, which brings back no tickets. It is still paid")]

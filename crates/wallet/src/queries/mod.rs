@@ -12,3 +12,4 @@ mod purse;
 mod reorgs;
 mod speed;
 mod standing;
+mod takings;

@@ -52,6 +52,8 @@ pub enum AcceptError {
     OrderPaid,
     #[error("its order has open notes already. This payment counts only if those are lost")]
     OrderFunded,
+    #[error("another payment for its order is being collected. This one counts only if that fails")]
+    OrderUnderWay,
     #[error("it pays only a part of its order")]
     PartOfOrder,
     #[error(

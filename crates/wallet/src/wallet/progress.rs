@@ -119,6 +119,7 @@ impl Wallet {
                 || (self.has_read_chain() && !self.parts.channels.has_channel_work());
         }
         let can_leave = self.parts.money().farewell_payout().is_some()
+            && self.parts.accepted.is_empty()
             && self
                 .parts
                 .channels

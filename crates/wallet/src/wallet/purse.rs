@@ -39,6 +39,11 @@ impl Wallet {
         self.parts.purse().pay_from_purse(order, purchase)
     }
 
+    /// Of the notes that [`Self::pay_from_purse`] would spend.
+    pub fn fee_from_purse(&mut self, order: &Order) -> Result<Amount, PurseError> {
+        self.parts.purse().fee_from_purse(order)
+    }
+
     /// Until all of that sale's notes have ended.
     pub fn paid_in_notes(&self, id: u64) -> Option<&PaidInNotes> {
         self.parts.purses.sale(id).map(|sale| &sale.paid)

@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 pub use self::backing::{Backing, Leaf, Node, PurseName};
 pub use self::spend::{Assigned, Assignment, DoubleSpend, Spend, SpendId};
 pub use self::tender::{Funded, SealedTender, Tender, TenderError, TenderedNote};
-use crate::crypto::{DhKey, DhPublic, Secret, VerifyKey, digest};
+use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyKey, digest};
 use crate::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use crate::forwarding::Bucket;
 use crate::ids::byte_string;
 use crate::invoice::Payee;
+use crate::limits::MAX_MEMO_BYTES;
 use crate::payment::{Face, Note, Notice, PaymentSecret, SpareKey};
-use crate::sale::Slip;
+use crate::sale::{MAX_SLIP_BYTES, Slip};
 use crate::{Amount, Height, PaymentHash, RefundToken, RelayId, ReleaseHash, codec};
 
 /// In one backing, and so in one sale.
@@ -28,6 +29,9 @@ pub const MAX_PURSE_NOTES: usize = 64;
 pub const MAX_PURSES: usize = 8;
 /// After its notes' expiry, so that the loser of a double spend who wakes late still gets the proof.
 pub const SPEND_KEPT_BLOCKS: Height = 3 * DEFAULT_EXPIRY_BLOCKS;
+/// A nonce, the longest memo with its length, a slip and a seal.
+pub(crate) const MAX_RIDER_BYTES: usize =
+    size_of::<Nonce>() + MAX_MEMO_BYTES + 2 + MAX_SLIP_BYTES + SEAL_OVERHEAD_BYTES;
 
 byte_string!(
     /// All of a note's secrets derive from it. It is short, as it travels in a QR code.
@@ -73,6 +77,9 @@ pub struct NoteAddress {
     pub notice: Notice,
     pub spare: SpareKey,
     pub bucket: Bucket,
+    /// A bound note's notice is older than its sale, so the sale's words come sealed beside it.
+    #[serde(with = "serde_bytes")]
+    pub rider: Vec<u8>,
 }
 
 /// What the buyer says of a sale.
@@ -84,7 +91,17 @@ pub struct SaleWords {
 
 impl NoteAddress {
     pub fn digest(&self) -> AddressDigest {
-        AddressDigest(digest("note address", &[&codec::encode(self)]))
+        let Self { relay, notice, spare, bucket, rider: _ } = self;
+        AddressDigest(digest("note address", &[&codec::encode(&(relay, notice, spare, bucket))]))
+    }
+
+    /// As it goes to the payee's relay.
+    pub fn whole_notice(&self) -> Notice {
+        self.notice.clone().with_rider(&self.rider)
+    }
+
+    fn is_within_limit(&self) -> bool {
+        self.notice.is_within_limit() && self.rider.len() <= MAX_RIDER_BYTES
     }
 
     pub fn binding(&self) -> Binding {
@@ -133,7 +150,21 @@ impl NoteSecret {
         let to = (relay_key, &payee.phone, &payee.identity_key);
         let (notice, spare) = Notice::around(&ephemeral, to, face, &sealed)?;
         let bucket = Bucket::of(&payee.identity_key, payee.relay);
-        Some(NoteAddress { relay: payee.relay, notice, spare, bucket })
+        Some(NoteAddress { relay: payee.relay, notice, spare, bucket, rider: Vec::new() })
+    }
+
+    /// Both phones make the same bytes, and other words get another nonce.
+    pub fn rider(&self, words: &SaleWords) -> Vec<u8> {
+        let plain = codec::encode(words);
+        let nonce: Nonce =
+            *self.derive("rider nonce", &plain).0.first_chunk().expect("it is longer");
+        [&nonce, &self.derive("rider key", &[]).seal(nonce, &[], plain)[..]].concat()
+    }
+
+    pub(crate) fn open_rider(&self, rider: &[u8]) -> Option<SaleWords> {
+        let (nonce, sealed) = rider.split_first_chunk()?;
+        let plain = self.derive("rider key", &[]).open(*nonce, &[], sealed)?;
+        codec::decode_padded(&plain).ok().filter(|it: &SaleWords| it.memo.len() <= MAX_MEMO_BYTES)
     }
 
     pub fn leaf(&self, amount: Amount, binding: Option<Binding>) -> Leaf {

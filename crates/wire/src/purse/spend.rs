@@ -80,7 +80,7 @@ impl Assignment {
 
     pub fn is_within_limit(&self) -> bool {
         let mut addresses = self.notes.iter().filter_map(|(_, to)| to.as_ref());
-        self.notes.len() <= MAX_PURSE_NOTES && addresses.all(|it| it.notice.is_within_limit())
+        self.notes.len() <= MAX_PURSE_NOTES && addresses.all(NoteAddress::is_within_limit)
     }
 }
 

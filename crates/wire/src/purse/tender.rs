@@ -105,7 +105,6 @@ impl Tender {
         SaleWords { memo, slip: Slip::new(slip.sold().unwrap_or_default(), details) }
     }
 
-    /// A bound note's address was fixed before its sale, and so has no words.
     fn addresses(
         &self,
         payee: &Payee,
@@ -114,11 +113,13 @@ impl Tender {
         let mut payee = *payee;
         payee.relay = self.payee_relay;
         let relay = directory.relay(payee.relay).ok_or(TenderError::UnknownRelay(payee.relay))?;
-        let words = if self.is_bound { &SaleWords::default() } else { &self.words_of_notes() };
+        let words = &self.words_of_notes();
+        let in_notice = if self.is_bound { &SaleWords::default() } else { words };
         let address = |note: &TenderedNote| {
             let face = self.face(note);
-            let address = note.secret.address(&face, (&payee, &relay.link_key), words)?;
-            Some((face.hash, Some(address)))
+            let address = note.secret.address(&face, (&payee, &relay.link_key), in_notice)?;
+            let rider = if self.is_bound { note.secret.rider(words) } else { Vec::new() };
+            Some((face.hash, Some(NoteAddress { rider, ..address })))
         };
         self.notes.iter().map(address).collect::<Option<_>>().ok_or(TenderError::Malformed)
     }

@@ -66,6 +66,32 @@ fn any_notes_of_a_purse_are_funded_and_their_letters_open_for_the_payee_alone() 
 }
 
 #[test]
+fn a_bound_notes_letter_has_its_sales_words_and_opens_whatever_its_rider_is() {
+    let Funded { mut payments, mut assignment } =
+        check(&tender(true, &[3], TRADER), TRADER).unwrap();
+    let ((face, _), honest) = (payments.remove(0), assignment.notes.remove(0).1.unwrap());
+    let (longest, slip) = ("x".repeat(MAX_MEMO_BYTES), crate::sale::tests::longest_slip());
+    let saying = |memo, slip| NoteSecret([3; 16]).rider(&SaleWords { memo, slip });
+    let riders = [
+        (honest.rider.clone(), "tea"),
+        (saying(longest.clone(), slip), &longest),
+        (saying(longest.clone() + "x", Slip::default()), ""),
+        (vec![1; 40], ""),
+        (vec![1; MAX_RIDER_BYTES + 1], ""),
+        (Vec::new(), ""),
+    ];
+    for (rider, memo) in riders {
+        let notice = NoteAddress { rider, ..honest.clone() }.whole_notice();
+        let key = notice.key_from(&honest.spare, &payee(TRADER).identity_key).unwrap();
+        let (_, letter) = notice.open_with(key, face).unwrap();
+        assert_eq!(letter.open(&TRADER.payment_key()).unwrap().1.memo, memo);
+    }
+    let open = check(&tender(false, &[3], TRADER), TRADER).unwrap().assignment.notes.remove(0).1;
+    let open = NoteAddress { rider: honest.rider, ..open.unwrap() };
+    assert_eq!(open.whole_notice(), open.notice);
+}
+
+#[test]
 fn no_byte_of_a_tender_can_be_changed() {
     let honest = tender(false, &[2, 7], TRADER);
     let bytes = codec::encode(&honest);

@@ -79,13 +79,12 @@ pub fn a_regular_pays_in_bound_notes(market: &Market) {
     assert_eq!(collect(market, "carol")["spendable"], before + 350);
     assert_eq!(market.payments("carol").pop().unwrap()["memo"], "milk");
 
-    // Only its code names an order, so nothing is paid until she has scanned that.
+    // She never scans this one, and still learns which order it pays.
     let request = market.scan("wallet invoice -w carol --order N3 --amount 200");
     let code = buy(market, &request, "");
     market.ok("wallet sync -w alice --wait 90");
-    assert_eq!(collect(market, "carol")["spendable"], before + 350);
-    market.ok(&format!("wallet accept -w carol {code}"));
-    assert_eq!(collect(market, "carol")["spendable"], before + 550);
+    market.sync_until("carol", |it| it["spendable"] == before + 550);
+    market.fails(&format!("wallet accept -w carol {code}"), 1, "collected already");
     assert_eq!(market.json("wallet order -w carol N3")[0]["state"], "paid");
 }
 
@@ -118,16 +117,17 @@ pub fn a_buyer_spends_her_notes_twice(market: &Market) {
 }
 
 #[test]
-#[should_panic(expected = "the sale is lost")]
 fn an_order_in_bound_notes_outlasts_the_traders_phone_if_its_buyer_syncs() {
     let market = Market::open();
-    let (bob, before) = (market.invoice("bob"), market.holds("bob", "spendable"));
+    let bob = market.invoice("bob");
     market.ok(&format!("wallet purse -w alice --keep 100 --step 100 --for {bob} --wait 90"));
     let request = market.ok("wallet invoice -w bob --order A1 --amount 100");
     let code = market.scan(&format!("wallet pay -w alice '{}' --from-purse", request.trim()));
     market.ok(&format!("wallet accept -w bob {code}"));
     market.ok("wallet sync -w alice --wait 90");
     market.feed("wallet restore -w new --wait 90", &market.ok("wallet words -w bob")).unwrap();
-    market.ok("wallet sync -w new --wait 90");
-    assert_eq!(market.holds("new", "spendable"), before + 100, "the sale is lost");
+    let is_received = |it: &Value| it["order"] == "A1" && it["status"] == "received";
+    market.sync_until("new", |_| market.payments("new").iter().any(is_received));
+    let order = market.json("wallet order -w new A1").remove(0);
+    assert_eq!((&order["state"], &order["paid"]), (&"paid".into(), &100.into()));
 }

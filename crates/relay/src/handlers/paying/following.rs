@@ -66,9 +66,10 @@ impl PayingHandler<'_> {
 
     /// For a note that is held and unspent. It is an ordinary payment from here on.
     pub fn address_note(&mut self, hash: PaymentHash, address: &NoteAddress) {
-        let NoteAddress { relay, notice, spare, bucket } = address.clone();
+        let (&NoteAddress { relay, spare, bucket, .. }, notice) = (address, address.whole_notice());
+        let sent = Box::new(notice.clone());
         self.payments.spend_note(hash, Address { bucket: (bucket, 0), notice, spare, key: None });
-        self.send_notice(hash, relay, Box::new(address.notice.clone()));
+        self.send_notice(hash, relay, sent);
         self.follow_payee(hash);
     }
 

@@ -18,6 +18,8 @@ impl PayingHandler<'_> {
         let session = &mut self.sessions[&connection];
         let is_on = self.settings.features_in_use().contains(Features::TICKETS);
         let own = self.payments.get(&hash).filter(|it| is_on && it.payer == session.phone());
+        // A close may move its payee to any relay.
+        let own = own.filter(|it| it.face.amount <= self.settings.largest_on_trunk());
         let Some(payment) = own.filter(|it| it.outcome().is_none() && !it.is_note()) else {
             return Ok(());
         };

@@ -15,7 +15,8 @@ pub(super) fn as_note(
     dice: &mut Dice,
 ) -> (ToRelay, Vec<ToRelay>) {
     let Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label } = offer;
-    let address = NoteAddress { relay: payee_relay, notice, spare, bucket: bucket.0 };
+    let address =
+        NoteAddress { relay: payee_relay, notice, spare, bucket: bucket.0, rider: vec![7; 40] };
     let terms =
         NoteTerms { purse: key.public(), binding: dice.one_in(2).then(|| address.binding()) };
     let astray = NoteAddress { relay: RelayId(dice.of([0, 1, 9])), ..address.clone() };

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use tallyfern_wire::Amount;
 use tallyfern_wire::purse::{SaleWords, Tender, TenderedNote};
 
 use crate::borrows::PurseHandler;
@@ -20,18 +21,23 @@ const LIFE_TO_SPARE: u32 = 10;
 /// A note, and its place in its purse's backing.
 type Placed<'a> = (u8, &'a Outgoing);
 
+fn fee_of(notes: &[Placed]) -> Amount {
+    notes.iter().map(|(_, it)| it.fee).sum()
+}
+
 impl PurseHandler<'_> {
+    pub fn fee_from_purse(&self, order: &Order) -> Result<Amount, PurseError> {
+        self.choose_notes(order).map(|(_, notes)| fee_of(&notes))
+    }
+
     /// The code must not be shown before the next turn is stored.
     pub fn pay_from_purse(
         &mut self,
         order: Order,
         purchase: Purchase,
     ) -> Result<PaidInNotes, PurseError> {
-        self.payments().check_orders(&[])?;
-        self.payments().check_terms(&order)?;
         let (purse, notes) = self.choose_notes(&order)?;
-        let (fee, is_bound) =
-            (notes.iter().map(|(_, it)| it.fee).sum(), purse.wish.payee.is_some());
+        let (fee, is_bound) = (fee_of(&notes), purse.wish.payee.is_some());
         // A bound note keeps the invoice that it was locked for, and follows its payee from there.
         let payee = purse.wish.payee.unwrap_or(order.invoice.payee);
         let tendered = |&(place, it): &Placed| {
@@ -66,19 +72,19 @@ impl PurseHandler<'_> {
             ids.push(id);
         }
         let paid = PaidInNotes { code, fee, ids, is_bound };
-        // A bound note's letter cannot name the order, so its payee could neither count nor decline it.
-        let needs_scan = is_bound && order.invoice.bill().is_some();
         self.purses.add_sale(Sale {
             id: order.id,
             paid: paid.clone(),
             assignment,
-            stage: if needs_scan { Submission::Withheld } else { Submission::Due },
+            stage: Submission::Due,
         });
         Ok(paid)
     }
 
     /// Bound notes come first, and then those with the most time left.
     fn choose_notes(&self, order: &Order) -> Result<(&Purse, Vec<Placed<'_>>), PurseError> {
+        self.payments().check_orders(&[])?;
+        self.payments().check_terms(order)?;
         let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
         let height = self.last_height.map_or(0, |last| {
             last.height().saturating_add(last.blocks_since(now_ms, block_ms).unwrap_or(0))

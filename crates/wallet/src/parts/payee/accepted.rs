@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
+use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::io::Event;
@@ -19,6 +20,9 @@ pub(crate) struct AcceptedRecord {
     reckoned: Option<LastHeight>,
     /// When one for an order was last missed. Until then, others for that order were declined.
     order_missed_at: Option<Height>,
+    /// The letters for orders that have been let through and not yet claimed. A later session may
+    /// sign a lock for one before it is shown the letter again.
+    released: BTreeMap<PaymentHash, (OrderName, Face)>,
 }
 
 pub(crate) type AcceptedPayments = Stored<AcceptedRecord>;
@@ -30,6 +34,26 @@ impl AcceptedPayments {
 
     pub fn iter(&self) -> impl Iterator<Item = &Accepted> {
         self.payments.values()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.payments.is_empty()
+    }
+
+    pub fn note_release(&mut self, order: &OrderName, face: Face) {
+        if self.released.len() < MAX_ACCEPTED && !self.released.contains_key(&face.hash) {
+            self.edit().released.insert(face.hash, (order.clone(), face));
+        }
+    }
+
+    pub fn released_for(&self, order: &OrderName) -> impl Iterator<Item = Face> {
+        self.released.values().filter(move |(its, _)| its == order).map(|(_, face)| *face)
+    }
+
+    pub fn forget_releases(&mut self, is_over: impl Fn(Face) -> bool) {
+        if self.released.values().any(|(_, face)| is_over(*face)) {
+            self.edit().released.retain(|_, (_, face)| !is_over(*face));
+        }
     }
 
     /// What has yet to be claimed, of those that are confirmed or of the others.

@@ -14,6 +14,8 @@ pub(crate) struct Takings {
     received: Amount,
     /// Claimed. It may still lapse.
     pending: Amount,
+    /// In claim locks that the payee has signed and not opened.
+    locked: Vec<Face>,
     /// The payments that the payee has accepted on their proof.
     accepted: Vec<PaymentHash>,
     /// Those are open notes, which may be lost.
@@ -28,6 +30,7 @@ impl Takings {
         order: &OrderName,
         payments: impl IntoIterator<Item = Incoming>,
         accepted: impl Iterator<Item = &'a Accepted>,
+        mut locked: Vec<Face>,
     ) -> Self {
         let latest = BTreeMap::from_iter(payments.into_iter().map(|got| (got.face.hash, got)));
         let sum = |stage| {
@@ -38,7 +41,10 @@ impl Takings {
         let collected =
             latest.values().filter(|got| got.is_received()).map(|got| got.face.hash).collect();
         let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(order)));
+        locked
+            .retain(|it| latest.get(&it.hash).is_none_or(|got| got.stage == IncomingStage::Lapsed));
         Self {
+            locked,
             received: sum(IncomingStage::Received),
             pending: sum(IncomingStage::Pending),
             accepted: accepted.iter().map(|it| it.face.hash).collect(),
@@ -47,12 +53,23 @@ impl Takings {
         }
     }
 
-    /// Whether an order for `asked` may have a further payment accepted.
-    pub fn check_room(&self, asked: Amount) -> Result<(), AcceptError> {
+    fn locked_beside(&self, is_own: impl Fn(PaymentHash) -> bool) -> Amount {
+        let others = self.locked.iter().filter(|it| !is_own(it.hash));
+        others.map(|it| it.amount).fold(0, Amount::saturating_add)
+    }
+
+    /// Whether an order for `asked` may have a further sale accepted, whose payments are `is_own`.
+    pub fn check_room(
+        &self,
+        asked: Amount,
+        is_own: impl Fn(PaymentHash) -> bool,
+    ) -> Result<(), AcceptError> {
         if self.is_unconfirmed {
             Err(AcceptError::OrderFunded)
         } else if !self.accepted.is_empty() || self.received.saturating_add(self.pending) >= asked {
             Err(AcceptError::OrderPaid)
+        } else if self.locked_beside(is_own) >= asked - self.received - self.pending {
+            Err(AcceptError::OrderUnderWay)
         } else {
             Ok(())
         }
@@ -104,7 +121,8 @@ impl Contests {
             let passed_over_ms = self.passed_over_ms.get(&face.hash);
             (*headway, passed_over_ms, std::cmp::Reverse(face.amount), face.expiry)
         });
-        let mut under_way = takings.pending;
+        let is_bid = |hash| bids.iter().any(|it| it.face.hash == hash);
+        let mut under_way = takings.pending.saturating_add(takings.locked_beside(is_bid));
         // Parts go together only if all are needed, so that none has to wait once it is released.
         let fits = |bid: Bid, under_way: Amount| {
             under_way == 0
@@ -163,6 +181,7 @@ mod tests {
         let had = |received, pending| Takings {
             received,
             pending,
+            locked: Vec::new(),
             accepted: Vec::new(),
             is_unconfirmed: false,
             collected: Vec::new(),

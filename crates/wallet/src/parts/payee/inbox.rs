@@ -22,14 +22,18 @@ pub(crate) struct OpenLetter {
     pub face: Face,
     pub(super) secret: PaymentSecret,
     pub(super) note: Note,
+    /// Only a rider says that it is for an order.
+    has_loose_bill: bool,
 }
 
 impl OpenLetter {
     pub fn new(letter: &Letter, key: &DhKey) -> Option<Self> {
-        letter.open(key).map(|(secret, note)| Self { face: letter.face, secret, note })
+        let (secret, note) = letter.open(key)?;
+        let has_loose_bill = note.slip.bill().is_some() && letter.has_rider(key);
+        Some(Self { face: letter.face, secret, note, has_loose_bill })
     }
 
-    /// A bound note's letter is older than its sale, so only its code has the words.
+    /// A bound note's letter can lack the words of its code, or have others.
     pub fn take_words_of(&mut self, accepted: &Accepted) {
         (self.note.memo, self.note.slip) = (accepted.memo.clone(), accepted.slip.clone());
     }
@@ -95,6 +99,10 @@ impl Inbox {
         match ruling {
             Ruling::Take => self.waiting.remove(&hash),
             Ruling::Wait => self.waiting.insert(hash),
+            // R30: it must stay held, as its payer could still buy something else with its code.
+            Ruling::Decline if self.letters.get(&hash)?.has_loose_bill => {
+                return self.decline(hash);
+            }
             Ruling::Decline => return self.decline(hash).and(Some(ToRelay::DeclinePaid(hash))),
         };
         None

@@ -76,7 +76,7 @@ impl IncomingPayments {
     pub fn claim(
         &mut self,
         number: u64,
-        OpenLetter { face, secret, note }: OpenLetter,
+        OpenLetter { face, secret, note, .. }: OpenLetter,
         line: Line,
         paid_from: Option<StateNumber>,
     ) -> Event {

@@ -1,0 +1,28 @@
+//! What an order has had, and what a close could still bring it.
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::sale::OrderName;
+
+use crate::borrows::TakingsQuery;
+use crate::parts::payee::contests::Takings;
+use crate::records::home::Home;
+use crate::records::incoming::Incoming;
+
+impl TakingsQuery<'_> {
+    pub fn of(&self, order: &OrderName, payments: impl IntoIterator<Item = Incoming>) -> Takings {
+        let mut released = Vec::from_iter(self.accepted.released_for(order));
+        released.retain(|it| self.channels.homes().any(|home| self.may_open(home, &it.hash)));
+        Takings::of(order, payments, self.accepted.iter(), released)
+    }
+
+    /// A close opens all of a state's locks or none, so it cannot leave a second payment out.
+    fn may_open(&self, home: &Home, hash: &PaymentHash) -> bool {
+        let ending = home.report().and_then(|it| it.ending).zip(self.chain.covered_tip());
+        let is_decided = home.is_closed()
+            || (ending.is_some_and(|(ending, tip)| is_final(ending.height, tip))
+                && !self.unopened.lacks_locked_letters(home.line));
+        let mut states = home.unheard.iter().map(|it| it.live()).chain(home.channel.live_states());
+        !is_decided && states.any(|live| live.state.claimed_hashes().any(|it| it == hash))
+    }
+}
