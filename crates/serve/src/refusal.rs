@@ -5,7 +5,7 @@ use std::fmt::Display;
 use serde::Serialize;
 use tallyfern_wallet::phone::Error;
 use tallyfern_wallet::phone::SaleError;
-use tallyfern_wallet::{AcceptError, FundsError, PayError};
+use tallyfern_wallet::{AcceptError, FundsError, PayError, PurseError};
 use utoipa::ToSchema;
 
 use crate::Units;
@@ -25,7 +25,7 @@ pub struct Refusal {
     shortfall: Option<Shortfall>,
 }
 
-/// It comes with `too_little_money`.
+/// It comes with `too_little_money`, unless that is about notes.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 pub struct Shortfall {
     /// With fees.
@@ -147,6 +147,12 @@ impl From<Error> for Refusal {
             }
             Error::NoTicket(cause) if cause.may_come() => Code::NotReady,
             Error::Accept(_) | Error::NoTicket(_) | Error::TooLateToCancel(_) => Code::Invalid,
+            Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {
+                Code::TooLittleMoney
+            }
+            Error::Purse(PurseError::NotOffered) => Code::NotReady,
+            Error::Purse(PurseError::Made(_)) => Code::KeyTaken,
+            Error::Purse(_) => Code::Invalid,
             Error::Sale(cause) if cause.is_clash() => Code::KeyTaken,
             Error::Sale(SaleError::NotReceived(_)) => Code::NotFound,
             Error::Sale(_) => Code::Invalid,

@@ -94,9 +94,12 @@ impl std::iter::Sum for Units {
 pub struct AmountText(String);
 
 impl AmountText {
+    pub fn worth_or_zero(&self, currency: Option<&Currency>) -> Result<Amount, Refusal> {
+        self.0.parse::<TypedAmount>().and_then(|it| it.worth(currency)).map_err(Refusal::invalid)
+    }
+
     pub fn worth(&self, currency: Option<&Currency>) -> Result<Amount, Refusal> {
-        let amount = self.0.parse::<TypedAmount>().and_then(|it| it.worth(currency));
-        match amount.map_err(Refusal::invalid)? {
+        match self.worth_or_zero(currency)? {
             0 => Err(Refusal::invalid("an amount cannot be 0")),
             amount => Ok(amount),
         }

@@ -5,6 +5,7 @@ mod commands;
 mod extract;
 mod listener;
 mod paying;
+mod purse;
 mod reading;
 mod selling;
 mod stall;
@@ -50,6 +51,7 @@ fn routes() -> (Router<Desk>, openapi::OpenApi) {
         selling::routes(),
         paying::routes(),
         stall::routes(),
+        purse::routes(),
         statement::routes(),
         chain::routes(),
     ];

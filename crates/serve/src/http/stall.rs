@@ -27,7 +27,7 @@ pub fn routes() -> OpenApiRouter<Desk> {
 }
 
 /// For work that stores a turn. In a round of jobs, that would store other callers' payments before their keys.
-async fn alone<T: Send + 'static>(
+pub(super) async fn alone<T: Send + 'static>(
     desk: &Desk,
     shared: &Arc<SharedPhone>,
     work: impl FnOnce(&Office, &mut Phone) -> Result<T, Refusal> + Send + 'static,
@@ -123,7 +123,7 @@ impl From<&tallyfern_wallet::Accepted> for Accepted {
     }
 }
 
-/// Accept a buyer's ticket, with or without coverage
+/// Accept a buyer's ticket or notes, with or without coverage
 ///
 /// A payment is accepted once, so a repeat gets 422 and says how long ago that was. It needs `receive`.
 #[utoipa::path(post, path = "/v1/accepted", tag = "selling", request_body = Shown,
