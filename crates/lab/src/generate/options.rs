@@ -54,6 +54,9 @@ pub struct Options {
     /// Busy payees that are mostly awake. At most a tenth of the phones.
     #[arg(long, default_value_t = 10, help_heading = "Traffic")]
     pub merchants: u32,
+    /// The merchants are dealt out to this many regions, which get equal shares of the payments.
+    #[arg(skip = 1u32)]
+    pub regions: u32,
     /// The share of payments that go to merchants.
     #[arg(long, default_value_t = 0.3, help_heading = "Traffic")]
     pub merchant_share: f64,

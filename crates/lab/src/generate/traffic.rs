@@ -32,9 +32,9 @@ fn with_fee(amount: Amount) -> Amount {
     amount + amount / 100 + 10
 }
 
-/// The first merchant is the busiest, the second half as busy, and so on.
+/// In each region the first merchant is the busiest, the second half as busy, and so on.
 fn merchant_weights(options: &Options) -> impl Iterator<Item = f64> {
-    (1..=options.merchant_count()).map(|rank| 1.0 / f64::from(rank))
+    (1..=options.merchant_count()).map(|rank| 1.0 / f64::from(rank.div_ceil(options.regions)))
 }
 
 fn merchant_share(options: &Options) -> f64 {

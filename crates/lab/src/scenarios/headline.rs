@@ -9,7 +9,7 @@ use crate::audit::Payment;
 use crate::generate;
 use crate::script::{Millis, Node};
 
-const RTT_MS: u32 = 300;
+pub(super) const RTT_MS: u32 = 300;
 const RATE: f64 = 3000.0;
 /// The phones that are awake at the start have all connected by then.
 const STORM_AT_S: u32 = 40;
@@ -27,7 +27,7 @@ const FAILOVER_MS: Millis = 10_000;
 /// With events later than this, the run was not the script's.
 const SCRIPT_LAG_MS: u32 = 100;
 const SET_UP_S: u32 = 600;
-const REPLICA_MB: u32 = 300;
+pub(super) const REPLICA_MB: u32 = 300;
 
 /// A fiftieth of 40 million phones, beside the headline's 2 million.
 const LARGE_SCALE: f64 = 0.4;
@@ -153,7 +153,11 @@ fn failed_machines_waits(evidence: &Evidence) -> Option<Waits> {
     }))
 }
 
-fn costs(evidence: &Evidence, traffic: &generate::Options, replica_mb: u32) -> Vec<Figure> {
+pub(super) fn costs(
+    evidence: &Evidence,
+    traffic: &generate::Options,
+    replica_mb: u32,
+) -> Vec<Figure> {
     let (report, measured) = (evidence.report, &evidence.report.measured);
     let extra = |key: &str| measured.extra.get(key)?.as_f64();
     let mut figures = vec![

@@ -10,6 +10,7 @@ mod figure;
 mod headline;
 mod liquidity;
 mod lossy;
+mod mesh;
 mod outage;
 mod saturation;
 mod sites;
@@ -48,6 +49,8 @@ pub enum Name {
     Headline,
     /// The same storm at two relays of 400,000 phones and a million held payments each.
     LargeRelays,
+    /// 100 relays carry 12,000 payments a second between 300,000 phones, with no storm or fault.
+    ManyRelays,
     /// 60,000 phones on links that lose packets, block UDP or are far away.
     Lossy,
     /// Two relays are offered 4,000 payments a second: server CPU for each.
@@ -134,11 +137,17 @@ pub struct Options {
     #[arg(long, help_heading = "Headline")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub load: Option<f64>,
-    /// The storm's length. A shorter one is as fierce, with fewer phones [default: 600]
+    /// For `many-relays`. Each relay keeps its phones, towers and traffic [default: 100]
+    #[arg(long, help_heading = "Headline")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relays: Option<u16>,
+    /// The storm's length: a shorter one is as fierce, with fewer phones [default: 600]. For
+    /// `many-relays`, the script's [default: 120]
     #[arg(long, help_heading = "Headline")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seconds: Option<u32>,
-    /// Older records on each tower, at 145 bytes of disk each [default: 5000000, a day's]
+    /// Older records on each tower, at about 320 bytes of disk each [default: 5000000, a day's;
+    /// none for `many-relays`]
     #[arg(long, value_name = "RECORDS", help_heading = "Headline")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tower_history: Option<u64>,
@@ -205,6 +214,10 @@ impl Options {
         within("--scale", self.scale, 0.001..=20.0).map_err(anyhow::Error::msg)?;
         within("--load", self.load.unwrap_or(1.0), 0.01..=100.0).map_err(anyhow::Error::msg)?;
         within("--seconds", self.seconds.unwrap_or(20), 20..=1800).map_err(anyhow::Error::msg)?;
+        ensure!(
+            self.relays.is_none() || self.name == Name::ManyRelays,
+            "only `many-relays` takes --relays"
+        );
         let is_tuned = self.load.is_some()
             || self.seconds.is_some()
             || self.tower_history.is_some()
@@ -212,12 +225,13 @@ impl Options {
             || self.sites != generate::SiteOptions::default()
             || self.link != generate::LinkOptions::default();
         ensure!(
-            !is_tuned || matches!(self.name, Name::Headline | Name::LargeRelays),
-            "only `headline` and `large-relays` take --load, --seconds, --tower-history, --no-kill and the options of sites and links"
+            !is_tuned || matches!(self.name, Name::Headline | Name::LargeRelays | Name::ManyRelays),
+            "only `headline`, `large-relays` and `many-relays` take --load, --seconds, --tower-history, --no-kill and the options of sites and links"
         );
         match self.name {
             Name::Headline => headline::headline(self),
             Name::LargeRelays => headline::large_relays(self),
+            Name::ManyRelays => mesh::many_relays(self),
             Name::Lossy => lossy::lossy(self),
             Name::Saturation => saturation::saturation(self),
             Name::Breach => breach::mass(self, 20_000, Hardship::None),
@@ -343,6 +357,7 @@ mod tests {
             scale,
             seed,
             load: None,
+            relays: None,
             seconds: None,
             tower_history: None,
             no_kill: false,
@@ -368,6 +383,25 @@ mod tests {
             assert!(checked.warnings.is_empty(), "{name:?}");
             assert!(script == script_of(name, scale, 1), "{name:?}");
             assert!(script != script_of(name, scale, 2), "{name:?}");
+        }
+    }
+
+    #[test]
+    fn a_smaller_mesh_has_the_same_traffic_for_each_relay_and_its_busiest_merchant() {
+        let payments_a_second = |relays: u16| {
+            let mut script = Vec::new();
+            let options = Options { relays: Some(relays), ..options(Name::ManyRelays, 0.05, 1) };
+            write_script(&options, &mut script).unwrap();
+            let lines = serde_json::Deserializer::from_slice(&script).into_iter();
+            let lines = lines.map(|line: Result<serde_json::Value, _>| line.unwrap());
+            let played = lines.filter(|line| line["t"].as_i64() >= Some(0));
+            let payees = Vec::from_iter(played.filter_map(|line| line["to"].as_u64()));
+            let busiest = payees.iter().filter(|&&payee| payee == 0).count();
+            [payees.len() / usize::from(relays), busiest].map(|count| count * 20 / 120)
+        };
+        for [each_relay, busiest] in [40, 100].map(payments_a_second) {
+            assert!((115..125).contains(&each_relay), "{each_relay}");
+            assert!((220..265).contains(&busiest), "{busiest}");
         }
     }
 
