@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
 use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
+use crate::detour::TRIAL_PLACES;
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
@@ -38,6 +39,7 @@ struct Shared {
     post: Post,
     ferry: OnceLock<Ferry>,
     tunnels: OnceLock<Ferry>,
+    trial_places: Semaphore,
     reflex: OnceLock<Reflex>,
     meter: Arc<Meter>,
     epoch: Instant,
@@ -77,6 +79,7 @@ impl Switchboard {
             post: Post::default(),
             ferry: OnceLock::new(),
             tunnels: OnceLock::new(),
+            trial_places: Semaphore::new(TRIAL_PLACES),
             reflex: OnceLock::new(),
             meter: Arc::default(),
             epoch: Instant::now(),
@@ -124,6 +127,10 @@ impl Switchboard {
     /// While it follows, it carries the callers that ask for that.
     pub fn use_ferry(&self, ferry: Ferry) {
         self.0.ferry.set(ferry).ok();
+    }
+
+    pub(crate) async fn trial_place(&self) -> SemaphorePermit<'_> {
+        self.0.trial_places.acquire().await.expect("it is never closed")
     }
 
     /// For the switchboard that listens at this server's address in [`Group::others`](crate::Group).

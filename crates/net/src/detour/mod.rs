@@ -11,7 +11,7 @@ use std::fmt;
 
 pub use ferry::{Ferry, Group, Leader};
 pub use stopwatch::{PING_EVERY, Stopwatch};
-pub use trial::Trials;
+pub use trial::{TRIAL_PLACES, Trials};
 
 /// How a link reaches the server that it has dialled. The default is directly.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

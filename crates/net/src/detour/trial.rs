@@ -22,6 +22,9 @@ const RETURN_AFTER: Duration = Duration::from_secs(10);
 const ALIKE: Duration = Duration::from_millis(100);
 /// The server that has answered waits only so long for the dialler's first record.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
+/// A trial is up to five handshakes, and a shortage of CPU makes every link slow at once. So only
+/// this many of a switchboard's links are on trial, or in the pause after one that found nothing.
+pub const TRIAL_PLACES: usize = 8;
 
 /// For one kept link. With no ferry there is only one way, and no method returns.
 pub struct Trials<'a> {
@@ -33,27 +36,37 @@ impl Trials<'_> {
     /// For a link that is down.
     pub async fn any_way(&self) -> Answered {
         let mut pause = FIRST_PAUSE;
+        sleep(pause).await;
         loop {
-            sleep(pause).await;
+            let _place = self.switchboard.trial_place().await;
             if let Some(answered) = self.run(Way::default()).await {
                 return answered;
             }
             pause = LONGEST_PAUSE_WITH_NO_LINK.min(2 * pause);
+            sleep(pause).await;
         }
     }
 
     pub async fn better_way(&self, present: Way, stopwatch: &Stopwatch) -> Answered {
         let (mut pause, mut tried) = (FIRST_PAUSE, Instant::now());
+        let mut kept_place = None;
         loop {
             next_beat(self.switchboard.epoch(), LOOK_EVERY).await;
-            // An answer may be waiting behind the owner's own backlog.
-            let is_slow = stopwatch.is_slow() && !self.switchboard.is_backed_up()
-                || self.is_silent(stopwatch);
+            let is_slow = self.is_slow(stopwatch);
             if !is_slow {
                 pause = FIRST_PAUSE.max(pause.saturating_sub(LOOK_EVERY));
             }
+            if tried.elapsed() < pause {
+                continue;
+            }
+            drop(kept_place.take());
             let may_return = !present.is_direct() && tried.elapsed() >= RETURN_AFTER;
-            if may_return || is_slow && tried.elapsed() >= pause {
+            if may_return || is_slow {
+                let place = self.switchboard.trial_place().await;
+                let is_slow = self.is_slow(stopwatch);
+                if !may_return && !is_slow {
+                    continue;
+                }
                 let is_better = |it: &Answered| {
                     it.way != present && (is_slow || it.way.is_direct())
                         || self.is_silent(stopwatch)
@@ -62,8 +75,14 @@ impl Trials<'_> {
                     return better;
                 }
                 (pause, tried) = (LONGEST_PAUSE.min(2 * pause), Instant::now());
+                kept_place = Some(place);
             }
         }
+    }
+
+    /// An answer may be waiting behind the owner's own backlog.
+    fn is_slow(&self, stopwatch: &Stopwatch) -> bool {
+        stopwatch.is_slow() && !self.switchboard.is_backed_up() || self.is_silent(stopwatch)
     }
 
     /// A server that was only busy shows life on its links before it answers a new one.
