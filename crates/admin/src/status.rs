@@ -57,6 +57,11 @@ pub struct ChainStatus {
     pub block_ms: Option<u64>,
     pub mempool_txs: u64,
     pub fee_rate: Amount,
+    #[serde(default)]
+    pub block_slots: u64,
+    /// Of those, what the recent blocks that this replica mined have used on average.
+    #[serde(default)]
+    pub used_slots: u64,
     /// `None` from a release before 0.7.0. Only a leader has a mempool, and so a fee rate.
     #[serde(default)]
     pub replica: Option<Membership>,
@@ -166,6 +171,9 @@ pub struct LeaderStatus {
     /// Of those, the ones that have ended.
     #[serde(default)]
     pub closing_channels: u64,
+    /// In blocks, by its directory.
+    #[serde(default)]
+    pub penalty_window: u16,
     /// The height from which it closes its channels from before 0.6.0, while it has any.
     #[serde(default)]
     pub old_channels_close_at: Option<Height>,

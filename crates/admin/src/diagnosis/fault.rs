@@ -19,10 +19,12 @@ pub enum Fault {
     GroupDown,
     Summons,
     LinkDown,
+    ChainFilling,
     ShortOfFunds,
     PastLossBound,
     PhonesWaiting,
     QuotaFilling,
+    RelayTooLarge,
     NoPushes,
     NoSlack,
     OutOfDate,
@@ -99,6 +101,14 @@ impl Fault {
             Self::LinkDown => (
                 "The payments that need that link wait.",
                 "Check the network and the firewalls between them.",
+            ),
+            Self::ChainFilling => (
+                "When blocks are full, fees rise, and payments that need a top-up wait for one.",
+                "If it lasts, give the chain more slots, or the relays more money to lend as room.",
+            ),
+            Self::RelayTooLarge => (
+                "If its keys were stolen, the chain might not take every penalty in time.",
+                "Add relays, and give new phones to those. Or give the chain more slots.",
             ),
             Self::ShortOfFunds => (
                 "Payments to its phones may wait for room, and its closes for fees.",

@@ -23,6 +23,13 @@ fn is_chain_down(overview: &Overview) -> bool {
 }
 
 fn of_chain(overview: &Overview, found: &mut Diagnosis) {
+    let chain = overview.chain.chain();
+    let percent =
+        chain.and_then(|it| it.used_slots.saturating_mul(100).checked_div(it.block_slots));
+    if let Some(percent @ 50..) = percent {
+        let takers = "top-ups and other transactions";
+        found.add(Fault::ChainFilling, format!("{takers} take {percent}% of the chain's slots"));
+    }
     if overview.chain_replicas.len() == 1 {
         return;
     }
@@ -129,6 +136,14 @@ fn of_leader(
         |name: &dyn std::fmt::Display| format!("knows {name}, which this list of nodes lacks");
     if let Some(waiting) = leader.many_waiting() {
         add(Fault::PhonesWaiting, &format!("has {}", super::service::describe(waiting)));
+    }
+    let block_slots = overview.chain.chain().map_or(0, |it| it.block_slots);
+    let (channels, slots) =
+        (leader.channels, block_slots.saturating_mul(leader.penalty_window.into()));
+    // A penalty takes a slot, and outbids the usual traffic. The other half is for late towers.
+    if slots > 0 && channels > slots / 2 {
+        let problem = format!("has {channels} channels, and a penalty window only {slots} slots");
+        add(Fault::RelayTooLarge, &problem);
     }
     for peer in &leader.peers {
         // What is held for a relay that has been stopped follows its payee.

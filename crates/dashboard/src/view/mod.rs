@@ -5,6 +5,8 @@ mod payments;
 mod relays;
 mod towers;
 
+use std::cmp::Reverse;
+
 use maud::{Markup, PreEscaped, html};
 use tallyfern_admin::{Diagnosis, Finding, LeaderStatus, Overview, Paid, RelayView, SiteView};
 use tallyfern_page::{Tone, banner, count, document, grouped, table};
@@ -13,7 +15,7 @@ use crate::cheats::Cheats;
 use crate::trend::Trend;
 
 /// Of each kind.
-const LISTED_PROBLEMS: usize = 3;
+const LISTED: usize = 3;
 
 pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
     let cases = breaches::Cases::of(overview, cheats);
@@ -86,15 +88,19 @@ fn problems(diagnosis: &Diagnosis, tone: Tone) -> Markup {
     } } }
 }
 
-fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
-    let unlisted = problems.len().saturating_sub(LISTED_PROBLEMS);
-    html! { li {
-        ul {
-            @for problem in problems.iter().take(LISTED_PROBLEMS) { li { (problem) } }
-            @if unlisted > 0 {
-                li.note { "and " (unlisted) " more, which " code { "tallyfern status" } " lists" }
-            }
+fn first_few(lines: &[String]) -> Markup {
+    let unlisted = lines.len().saturating_sub(LISTED);
+    html! { ul {
+        @for line in lines.iter().take(LISTED) { li { (line) } }
+        @if unlisted > 0 {
+            li.note { "and " (unlisted) " more, which " code { "tallyfern status" } " lists" }
         }
+    } }
+}
+
+fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
+    html! { li {
+        (first_few(problems))
         div {
             p { (effect) }
             p { strong { "To do: " } @for (at, part) in action.split('`').enumerate() {
@@ -107,7 +113,7 @@ fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
 fn notes(title: &str, notes: &[String]) -> Markup {
     html! { @if !notes.is_empty() { section {
         h2 { (title) }
-        ul { @for note in notes { li { (note) } } }
+        (first_few(notes))
     } } }
 }
 
@@ -124,6 +130,13 @@ fn sites(sites: &[SiteView]) -> Markup {
         h2 { "Sites" }
         (table(&["", "nodes up", "can be lost"], rows))
     } } }
+}
+
+/// Among a hundred, one in trouble would be screens away. Those that are alike keep their order.
+fn worst_first<T>(all: &[T], tone: impl Fn(&T) -> Tone) -> Vec<&T> {
+    let mut sorted = Vec::from_iter(all);
+    sorted.sort_by_cached_key(|it| Reverse(tone(it)));
+    sorted
 }
 
 fn leaders(overview: &Overview) -> impl Iterator<Item = &LeaderStatus> {

@@ -6,7 +6,7 @@ use tallyfern_page::{Tone, grouped, table};
 use tallyfern_wire::directory::RelayStatus as Listing;
 
 use super::payments::quantile;
-use super::{amount, bar, leaders, share, slack_state};
+use super::{amount, bar, leaders, share, slack_state, worst_first};
 use crate::trend::{Trend, Work};
 
 const COLUMNS: [&str; 11] = [
@@ -33,7 +33,7 @@ pub fn tile(overview: &Overview) -> Markup {
 }
 
 pub fn section(overview: &Overview, trend: &Trend) -> Markup {
-    let rows = html! { @for relay in &overview.relays {
+    let rows = html! { @for relay in worst_first(&overview.relays, |it| state(it).0) {
         @let (tone, state) = state(relay);
         tr.(tone) id=(relay.id.to_string()) {
             td { (relay.id.to_string()) }

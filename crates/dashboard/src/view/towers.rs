@@ -4,7 +4,7 @@ use maud::{Markup, html};
 use tallyfern_admin::{Disk, GroupView, Overview, Report, TowerStatus};
 use tallyfern_page::{Tone, count};
 
-use super::{bar, brief, share, slack_state};
+use super::{bar, brief, share, slack_state, worst_first};
 
 const NEARLY_FULL: f64 = 0.9;
 
@@ -25,15 +25,20 @@ pub fn tile(overview: &Overview) -> Markup {
 }
 
 pub fn section(overview: &Overview) -> Markup {
+    let groups = worst_first(&overview.groups, |it| state(it).0);
     html! { section #towers {
         h2 { "Towers" span.note { "records, and how full the quota or the disk is" } }
-        .groups { @for group in &overview.groups { (card(group)) } }
+        .groups { @for group in groups { (card(group)) } }
     } }
 }
 
-fn card(group: &GroupView) -> Markup {
+fn state(group: &GroupView) -> (Tone, &'static str) {
     let work = if group.is_joining() { "joining" } else { "guarding" };
-    let (tone, state) = slack_state(group.slack, group.towers.len(), work);
+    slack_state(group.slack, group.towers.len(), work)
+}
+
+fn card(group: &GroupView) -> Markup {
+    let (tone, state) = state(group);
     html! { .group id=(group.id.to_string()) {
         h3 { (group.id.to_string()) span.pill.(tone) { (state) } }
         table { @for report in &group.towers { (row(report)) } }

@@ -103,3 +103,36 @@ fn phones_that_wait_at_a_relay_that_serves_are_counted_unless_they_are_few() {
         page_of(&nodes).contains("not being paid: 1 phone waiting over 10 s for 700 payments.")
     );
 }
+
+#[test]
+fn a_network_that_outgrows_its_chain_is_warned_while_users_are_still_paid() {
+    let nodes = Nodes::start(2, 1);
+    let grow = |used_slots, channels| {
+        nodes.edit("chain", |role| {
+            let Role::Chain(chain) = role else { unreachable!() };
+            chain.used_slots = used_slots;
+        });
+        nodes.edit_leader("relay-1.0", |it| it.channels = channels);
+        nodes.problems()
+    };
+    assert!(grow(999, 1_800_000).is_empty());
+    let warnings = [
+        "top-ups and other transactions take 50% of the chain's slots",
+        "relay-1 has 1800001 channels, and a penalty window only 3600000 slots",
+    ];
+    assert_eq!(grow(1000, 1_800_001), warnings);
+    assert!(!nodes.diagnosis().is_urgent() && nodes.would_restart("relay-1.1"));
+}
+
+#[test]
+fn trouble_is_buried_neither_among_sound_nodes_nor_under_detours() {
+    let mut nodes = Nodes::start(3, 2);
+    ["relay-2.0", "tower-5"].into_iter().for_each(|node| nodes.stop(node));
+    nodes.edit_leader("relay-0.0", |it| {
+        it.detours = (0..150).map(|at| format!("reaches tower-{at} through replica 2")).collect()
+    });
+    let page = page_of(&nodes);
+    let place = |id| page.find(&format!("id=\"{id}\"")).unwrap();
+    assert!(["relay-2", "relay-0", "relay-1", "group-1", "group-0"].map(place).is_sorted());
+    assert!(page.matches("through replica").count() == 3 && page.contains("and 147 more"));
+}

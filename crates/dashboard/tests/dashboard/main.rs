@@ -60,15 +60,15 @@ fn only_the_whole_link_opens_it_and_no_token_is_on_the_page() {
 #[test]
 #[ignore = "needs chromium and chromedriver on the PATH"]
 fn a_browser_follows_a_full_size_network_through_its_failures() {
-    let mut nodes = Nodes::start(40, 20).in_sites();
+    let mut nodes = Nodes::start(100, 50).in_sites();
     let dashboard = nodes.dashboard();
     let browser = Browser::open(&dashboard.link);
     let sees = |place: &str, words: &str| wait_for(words, || browser.text(place));
     sees("#verdict", "All is well");
     browser.run("window.isFirstLoad = true");
-    sees(".tiles", "40 of 40");
-    sees("#relay-39 .leads", "0");
-    sees("#held", "10 min 1,200 3.00 M");
+    sees(".tiles", "100 of 100");
+    sees("#relay-99 .leads", "0");
+    sees("#held", "10 min 3,000 7.50 M");
     sees(".tiles", "≤ 1.50 s");
     sees("#service", "Users are being paid.");
     browser.screenshot("well");
@@ -103,18 +103,18 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     sees("#relay-1", "no slack");
     sees("#relay-4", "no leader");
     sees("#relay-5", "no towers");
-    sees(".tiles", "38 of 40");
+    sees(".tiles", "98 of 100");
     sees("#group-3", "no quorum");
     sees("#breaches", "01010101 penalized 123,456");
     sees(".tiles", "1 of 2");
     sees("#service", "the phones of relay-4, relay-5 are not served");
     browser.screenshot("failing");
 
-    (1..40).step_by(2).for_each(|relay| nodes.stop(&format!("relay-{relay}.1")));
-    (3..20).step_by(2).for_each(|group| nodes.stop(&format!("tower-{}", 3 * group + 1)));
+    (1..100).step_by(2).for_each(|relay| nodes.stop(&format!("relay-{relay}.1")));
+    (3..50).step_by(2).for_each(|group| nodes.stop(&format!("tower-{}", 3 * group + 1)));
     sees("#problems li", "host b1 in site north is down");
     sees("#problems li", "To do: Check the machine");
-    sees("#sites", "north 29 of 60");
+    sees("#sites", "north 74 of 150");
     browser.screenshot("host-down");
 
     browser.resize(360);

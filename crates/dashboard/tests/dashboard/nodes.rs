@@ -66,6 +66,8 @@ impl Nodes {
             block_ms: Some(2000),
             mempool_txs: 3,
             fee_rate: 1,
+            block_slots: 2000,
+            used_slots: 40,
             replica: None,
         };
         let chain = vec![start("chain".into(), Role::Chain(chain))];
@@ -205,6 +207,7 @@ fn leader(id: RelayId) -> Box<LeaderStatus> {
         is_fresh: true,
         phones_online: 2400 + 9 * spread,
         channels: 50_000 + spread,
+        penalty_window: 1800,
         held: EXPIRY_BANDS.into_iter().zip([30, 900, 7000, 120_000, 400]).map(band).collect(),
         liquidity: Liquidity {
             daily_loss: 0,

@@ -76,6 +76,7 @@ impl ReportQuery<'_> {
             phones_waiting: self.phones_waiting(),
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
+            penalty_window: self.settings.directory.penalty_window,
             old_channels_close_at: self.sunset.height(),
             held: self.payments.held_bands(tip),
             lock_blocks_left: first_expiry.map(|it| it.saturating_sub(tip)),

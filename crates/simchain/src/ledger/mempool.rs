@@ -87,6 +87,10 @@ impl Space {
         self.free_slots == 0
     }
 
+    pub fn used_slots(&self) -> u64 {
+        self.slots - self.free_slots
+    }
+
     pub fn has_left_out(&self) -> bool {
         self.crowded_at.is_some()
     }

@@ -35,6 +35,7 @@ impl<S: Store> Ledger<S> {
         let offers = promised.offers;
         let idle = offers.is_empty() && self.floods.is_empty();
         let blocks = if idle { most.min(EMPTY_RUN_BLOCKS) } else { 1 };
+        self.count_blocks(blocks - 1, 0);
 
         let mut update = Update::new(&self.store, self.tip);
         update.clear_promises(promised.stored);

@@ -14,7 +14,7 @@ mod selection;
 mod shown;
 mod update;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -60,6 +60,8 @@ pub struct Ledger<S = MemoryStore> {
     forgets_replaced: bool,
     /// What it took to get into the last block.
     last_price: Amount,
+    /// Of the latest blocks, newest first.
+    used_slots: VecDeque<u64>,
     promised: promised::Promised,
     shown: shown::Shown,
     /// All that the faucet has given.
@@ -98,6 +100,7 @@ impl<S: Store> Ledger<S> {
             refused,
             forgets_replaced,
             last_price: USUAL_FEE_RATE,
+            used_slots: VecDeque::new(),
             promised,
             shown: shown::Shown::default(),
             granted,

@@ -11,10 +11,27 @@ use super::mempool::{Bid, Space};
 use super::rules::Offer;
 use crate::Store;
 
+/// Five minutes, so that a mass breach or a payroll's top-ups do not count as a lasting load.
+const USAGE_BLOCKS: usize = 150;
+
 impl<S: Store> Ledger<S> {
+    pub fn block_slots(&self) -> u64 {
+        self.params.block_txs.into()
+    }
+
+    /// The mean of the last 150 blocks. Those from before this ledger was opened count as empty.
+    pub fn used_slots(&self) -> u64 {
+        self.used_slots.iter().sum::<u64>() / USAGE_BLOCKS as u64
+    }
+
+    pub(super) fn count_blocks(&mut self, blocks: u32, used_slots: u64) {
+        (0..blocks).take(USAGE_BLOCKS).for_each(|_| self.used_slots.push_front(used_slots));
+        self.used_slots.truncate(USAGE_BLOCKS);
+    }
+
     /// Moves the next block's transactions to those that are promised a place in it.
     pub(super) fn select(&mut self) {
-        let mut space = Space::new(self.params.block_txs.into());
+        let mut space = Space::new(self.block_slots());
         let refused = self.line_up_refused();
         // One that would have been refused for its fee alone comes only with its child.
         let replaced = self.replaced.iter().enumerate().filter(|(_, (offer, bid))| {
@@ -41,6 +58,7 @@ impl<S: Store> Ledger<S> {
         }
         self.select_waiting(&mut space, 0);
         self.last_price = space.price();
+        self.count_blocks(1, space.used_slots());
         self.mempool.end_block(space);
         refused.into_iter().for_each(|txid| self.replaced.remove(txid));
     }

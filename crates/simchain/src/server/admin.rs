@@ -34,6 +34,8 @@ impl Clerk {
             block_ms: Some(self.config.block_ms),
             mempool_txs: 0,
             fee_rate: USUAL_FEE_RATE,
+            block_slots: self.config.block_txs.into(),
+            used_slots: 0,
             replica: None,
         })
     }

@@ -109,6 +109,8 @@ impl Node {
             block_ms,
             mempool_txs: ledger.mempool_len() as u64,
             fee_rate: ledger.fee_rate(),
+            block_slots: ledger.block_slots(),
+            used_slots: ledger.used_slots(),
             replica: None,
         })
         .await

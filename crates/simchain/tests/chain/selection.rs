@@ -115,3 +115,14 @@ fn a_refused_package_is_mined_only_in_the_next_block_and_only_if_it_is_valid_the
     let won: usize = (0..500).map(play_packages).sum();
     assert!(won > 100, "only {won} refused transactions were mined");
 }
+
+#[test]
+fn the_slots_in_use_are_the_mean_of_the_last_150_blocks() {
+    let mut ledger = Ledger::new(Params { block_txs: 4, ..Params::default() });
+    ledger.flood(4, 150, 1.0).unwrap();
+    let used = [80, 70, 40, 120].map(|blocks| {
+        ledger.mine(blocks);
+        ledger.used_slots()
+    });
+    assert_eq!(used, [2, 4, 2, 0]);
+}

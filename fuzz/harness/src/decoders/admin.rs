@@ -115,8 +115,15 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
 }
 
 fn roles() -> [Role; 3] {
-    let chain =
-        ChainStatus { height: 7, block_ms: Some(200), mempool_txs: 1, fee_rate: 1, replica: None };
+    let chain = ChainStatus {
+        height: 7,
+        block_ms: Some(200),
+        mempool_txs: 1,
+        fee_rate: 1,
+        block_slots: 2000,
+        used_slots: 3,
+        replica: None,
+    };
     let tower = TowerStatus {
         days_left: Some(400),
         id: TowerId(0),
