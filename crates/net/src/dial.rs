@@ -96,6 +96,7 @@ pub async fn called_off(connection: &Connection) -> CloseCause {
 }
 
 pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
+    let dial = Dial { limits: switchboard.fit_to_mesh(dial.limits), ..dial };
     let (trials, mut better) = (Trials { switchboard: &switchboard, dial: &dial }, None);
     let mut last_way = Way::default();
     loop {
@@ -113,7 +114,8 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             tracing::warn!(addresses = ?dial.addresses, "this server is now reached {way}");
         }
         switchboard.report(Event::Dialled { link, connection: connection.id }).await;
-        let stopwatch = switchboard.ferry().map(|_| session.time_with_pings());
+        let stopwatch =
+            switchboard.ferry().map(|_| session.time_with_pings(dial.limits.ping_every));
         let reroute = async {
             if let Some(stopwatch) = stopwatch {
                 better = Some(trials.better_way(way, &stopwatch).await);

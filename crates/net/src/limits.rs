@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES};
 
+use crate::detour::PING_EVERY;
 use crate::noise::{MAX_MESSAGE_BYTES, MESSAGE_1_OVERHEAD_BYTES};
 
 /// A hello must fit in Noise message 1.
@@ -14,6 +15,11 @@ pub const MAX_PENDING_HANDSHAKES: usize = 1024;
 
 /// A listener has memory for this many full queues.
 const FULL_QUEUES: usize = 128;
+
+/// Links grow with the square of the relays and towers. Up to this many have under 5,000.
+const SMALL_MESH_SERVERS: usize = 120;
+/// A third of the idle timeout.
+const QUIET_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Limits {
@@ -34,6 +40,8 @@ pub struct Limits {
     pub idle_timeout: Duration,
     /// How often to show life when there is nothing to send.
     pub keep_alive: Option<Duration>,
+    /// How often a leader times a link that it has dialled.
+    pub ping_every: Duration,
 }
 
 impl Limits {
@@ -58,6 +66,7 @@ impl Limits {
             handshake_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(90),
             keep_alive: None,
+            ping_every: PING_EVERY,
         }
     }
 
@@ -74,11 +83,20 @@ impl Limits {
             handshake_timeout: Duration::from_secs(3),
             idle_timeout: Duration::from_secs(6),
             keep_alive: Some(Duration::from_millis(500)),
+            ping_every: PING_EVERY,
         }
     }
 
     /// Nobody waits for one tower, and there are thousands of such links, so they are quieter.
     pub const fn towers() -> Self {
-        Self { keep_alive: Some(Duration::from_secs(2)), ..Self::servers() }
+        Self { keep_alive: Some(QUIET_PERIOD), ..Self::servers() }
+    }
+
+    /// In a large mesh a server's links are quieter, and a slow or silent one is found seconds later.
+    pub(crate) fn among(self, servers: usize) -> Self {
+        if servers <= SMALL_MESH_SERVERS || self.keep_alive.is_none() {
+            return self;
+        }
+        Self { keep_alive: Some(QUIET_PERIOD), ping_every: QUIET_PERIOD, ..self }
     }
 }

@@ -310,6 +310,7 @@ impl Listener {
         if matches!(&call, Call::ToReplacedKey(key) if (self.limits_for)(key) != Some(limits)) {
             return Err(Opening::WrongKey);
         }
+        let limits = self.switchboard.fit_to_mesh(limits);
         let mut rooms = self.rooms.lock().expect("no holder panics");
         let Room { seats, budget } = rooms.entry(limits).or_insert_with(|| Room {
             seats: Seats::new(&limits),

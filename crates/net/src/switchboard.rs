@@ -129,6 +129,10 @@ impl Switchboard {
         self.0.ferry.set(ferry).ok();
     }
 
+    pub(crate) fn fit_to_mesh(&self, limits: Limits) -> Limits {
+        limits.among(self.ferry().map_or(0, Ferry::server_count))
+    }
+
     pub(crate) async fn trial_place(&self) -> SemaphorePermit<'_> {
         self.0.trial_places.acquire().await.expect("it is never closed")
     }

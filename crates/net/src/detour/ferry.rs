@@ -113,6 +113,10 @@ impl Ferry {
         self.0.carried_in.load(Relaxed)
     }
 
+    pub(crate) fn server_count(&self) -> usize {
+        self.0.group.servers.len()
+    }
+
     pub(crate) fn others(&self) -> impl Iterator<Item = usize> {
         self.0.group.others.keys().copied()
     }

@@ -3,13 +3,17 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub const PING_EVERY: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
-pub struct Stopwatch(Mutex<Times>);
+pub struct Stopwatch {
+    ping_every: Duration,
+    times: Mutex<Times>,
+    started: Notify,
+}
 
 #[derive(Default)]
 struct Times {
@@ -20,19 +24,33 @@ struct Times {
 }
 
 impl Stopwatch {
+    pub fn new(ping_every: Duration) -> Self {
+        Self { ping_every, times: Mutex::default(), started: Notify::new() }
+    }
+
     fn times(&self) -> MutexGuard<'_, Times> {
-        self.0.lock().expect("no holder panics")
+        self.times.lock().expect("no holder panics")
     }
 
     /// Tells whether to ping now.
     pub fn start(&self) -> bool {
         let mut times = self.times();
-        let is_due =
-            !times.is_awaited && times.pinged.is_none_or(|at| at.elapsed() >= PING_EVERY * 3 / 4);
+        let is_due = !times.is_awaited
+            && times.pinged.is_none_or(|at| at.elapsed() >= self.ping_every * 3 / 4);
         if is_due {
             (times.pinged, times.is_awaited) = (Some(Instant::now()), true);
+            self.started.notify_one();
         }
         is_due
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.times().is_awaited
+    }
+
+    /// Returns at once if a ping has left since the last call.
+    pub async fn next_ping(&self) {
+        self.started.notified().await;
     }
 
     pub fn stop(&self) {

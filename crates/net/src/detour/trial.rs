@@ -51,6 +51,11 @@ impl Trials<'_> {
         let (mut pause, mut tried) = (FIRST_PAUSE, Instant::now());
         let mut kept_place = None;
         loop {
+            // A sound link can turn out slow or silent only after its next ping.
+            let is_sound = present.is_direct() && pause == FIRST_PAUSE && !stopwatch.is_slow();
+            if is_sound && kept_place.is_none() && !stopwatch.is_running() {
+                stopwatch.next_ping().await;
+            }
             next_beat(self.switchboard.epoch(), LOOK_EVERY).await;
             let is_slow = self.is_slow(stopwatch);
             if !is_slow {
@@ -88,7 +93,9 @@ impl Trials<'_> {
     /// A server that was only busy shows life on its links before it answers a new one.
     fn is_silent(&self, stopwatch: &Stopwatch) -> bool {
         let is_overdue = |keep_alive: Duration| stopwatch.silence() > 2 * keep_alive;
-        self.dial.limits.keep_alive.is_some_and(is_overdue) && !self.switchboard.is_backed_up()
+        stopwatch.is_running()
+            && self.dial.limits.keep_alive.is_some_and(is_overdue)
+            && !self.switchboard.is_backed_up()
     }
 
     /// A detour must be twice as quick as the `present` way. The direct way need only be alike.

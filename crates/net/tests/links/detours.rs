@@ -9,10 +9,10 @@ use tallyfern_net::{CloseCause, Event, Ferry, Group, Leader, Limits, Way};
 use tallyfern_wire::crypto::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::middlebox::{Middlebox, Tcp, free_address};
-use crate::rig::{Node, SERVER, dial_to, eventually, key};
+use crate::rig::{Node, SERVER, dial_to, eventually, key, stay_quiet};
 
 const GROUP_KEY: Secret = Secret([7; 32]);
 
@@ -197,6 +197,56 @@ async fn a_link_that_is_as_slow_every_way_is_kept() {
     tower.board.send(kept, b"still there".into());
     assert_eq!(leader.node.frame(connection).await, b"welcome");
     assert_eq!(leader.node.frame(connection).await, b"still there");
+}
+
+#[tokio::test]
+async fn of_many_slow_links_only_eight_are_on_trial_at_once() {
+    let long = Duration::from_secs(600);
+    let limits = Limits {
+        handshake_timeout: long,
+        idle_timeout: long,
+        max_connections_of_a_key: None,
+        ..Limits::towers()
+    };
+    let mut tower = Node::server(limits).await;
+    let (path, delay_ms) = slow_path_to(&tower.address).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &free_address()).await;
+    for _ in 0..20 {
+        leader.node.board.keep_dialling(dial_to(&[&path], limits));
+    }
+    let mut links = 0..20;
+    while !links.is_empty() {
+        tokio::select! {
+            event = tower.next() => if let Event::Accepted { connection, .. } = event {
+                tower.board.send(connection, Vec::new());
+            },
+            event = leader.node.next() => if let Event::Dialled { .. } = event {
+                links.next();
+            },
+        }
+    }
+    delay_ms.store(400, SeqCst);
+    // The tower answers no more hellos, so no trial ends.
+    let mut next_trial = async || {
+        while !matches!(tower.next().await, Event::Accepted { .. }) {}
+    };
+    for _ in 0..8 {
+        next_trial().await;
+    }
+    assert!(timeout(Duration::from_secs(2), next_trial()).await.is_err());
+}
+
+/// A dialler waits 16 s for a first record, and this listener's own beat never comes.
+#[tokio::test]
+async fn a_link_that_carries_only_pings_is_kept() {
+    let limits = Limits { keep_alive: Some(Duration::from_secs(600)), ..Limits::towers() };
+    let tower = Node::server(limits).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &free_address()).await;
+    leader.node.board.keep_dialling(dial_to(&[&tower.address], limits));
+    echo(tower);
+    let Event::Dialled { connection, .. } = leader.node.next().await else { panic!("no link") };
+    assert_eq!(leader.node.frame(connection).await, b"welcome");
+    stay_quiet(&mut [leader.node], Duration::from_secs(18)).await;
 }
 
 #[tokio::test]

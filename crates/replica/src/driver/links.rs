@@ -26,6 +26,7 @@ pub const LINK_LIMITS: Limits = Limits {
     handshake_timeout: Duration::from_secs(4),
     idle_timeout: Duration::from_secs(3),
     keep_alive: Some(Duration::from_secs(1)),
+    ..Limits::servers()
 };
 
 struct Peer {
