@@ -76,6 +76,10 @@ pub(crate) const RELEASE_OVERDUE_MS: u64 = 2000;
 pub(crate) const GATHER_MS: (u64, u64) = (120, 300);
 /// On a slow link it waits a quarter of a round trip, up to this.
 pub(crate) const SLOW_GATHER_MS: u64 = 750;
+/// A wake's first batch also waits for so many usual locks' time, up to the bound. Otherwise busy
+/// relays would split most wakes in two, and become busier.
+pub(crate) const GATHERED_LOCK_TIMES: u64 = 3;
+pub(crate) const LONGEST_GATHER_MS: u64 = 1800;
 /// A batch waits no longer for the next release of a flight of letters.
 pub(crate) const LONGEST_RELEASE_GAP_MS: u64 = 2500;
 /// A claim's own margin has room for quicker commits than this, unless the relay is overloaded.
@@ -165,7 +169,8 @@ const _: () = {
     // A batch looks at its releases again before it stops waiting, and does not wait for a retry.
     assert!(RELEASE_POLL_MS < GATHER_MS.0 && GATHER_MS.1 < RELEASE_RETRY_MS);
     // No batch waits for a relay that is doubted for sitting on a release.
-    assert!(GATHER_MS.1 <= SLOW_GATHER_MS && SLOW_GATHER_MS < RELEASE_OVERDUE_MS);
+    assert!(GATHER_MS.1 <= SLOW_GATHER_MS && SLOW_GATHER_MS <= LONGEST_GATHER_MS);
+    assert!(LONGEST_GATHER_MS < RELEASE_OVERDUE_MS);
     // A letter has had its answer, or its relay is doubted, before it loses its place.
     assert!(RELEASE_RETRY_MS < RELEASE_OVERDUE_MS && RELEASE_OVERDUE_MS < ROTATION_MS);
     assert!(APPETITE_MS < NAP_MS);

@@ -131,9 +131,10 @@ impl ClaimingHandler<'_> {
             }) {
                 return;
             }
+            let usual_ms = self.peers.lock_times().usual_ms();
             for (Face { hash, .. }, token, origin) in due {
                 let link = self.peers.link_to(origin).expect("only releases that can go are due");
-                self.sessions[&connection].letters_mut().on_sent(hash, link, now_ms);
+                self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms);
                 self.peers.tell(origin, ToPeer::Release(Release { hash, token }));
             }
             self.sessions[&connection].letters_mut().on_looked_over(blocked, now_ms);

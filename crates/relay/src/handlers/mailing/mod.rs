@@ -165,10 +165,11 @@ impl MailingHandler<'_> {
         let Some(payee) = self.mail.get(&face.hash).filter(fits).map(|mail| mail.payee) else {
             return false;
         };
-        let is_wanted = self
-            .sessions
-            .touch_phone(&payee)
-            .is_some_and(|session| session.letters_mut().on_locked(face));
+        let letters = self.sessions.touch_phone(&payee).map(|session| session.letters_mut());
+        if let Some(sent_ms) = letters.as_ref().and_then(|it| it.sent_at_ms(&face.hash)) {
+            self.peers.lock_times_mut().note(origin, self.context.now_ms.saturating_sub(sent_ms));
+        }
+        let is_wanted = letters.is_some_and(|letters| letters.on_locked(face));
         // A lock on chain cannot be given back, so it waits for the payee there.
         let keeps = is_wanted || trunk.is_some_and(|tag| self.channels.open(&tag).is_none());
         if keeps {

@@ -1,5 +1,6 @@
 //! What a leader has for each other relay: a link, an outbox, trunks, and one trunk being opened.
 
+mod lock_times;
 mod opening;
 mod outbox;
 mod trunk;
@@ -12,6 +13,7 @@ use tallyfern_wire::frame::Frames;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{ConnectionId, RelayId, Tag};
 
+use self::lock_times::LockTimes;
 pub(crate) use self::opening::Applying;
 use self::opening::TrunkOpening;
 pub(crate) use self::outbox::Errand;
@@ -30,6 +32,7 @@ pub(crate) struct Peers {
     may_have_work: Vec<bool>,
     /// What this relay says to itself.
     loopback: VecDeque<ToPeer>,
+    lock_times: LockTimes,
 }
 
 #[derive(Default)]
@@ -46,7 +49,16 @@ struct PeerState {
 impl Peers {
     pub fn new(own: RelayId, count: usize) -> Self {
         let all = std::iter::repeat_with(PeerState::default).take(count).collect();
-        Self { own, all, may_have_work: vec![false; count], loopback: VecDeque::new() }
+        let (may_have_work, lock_times) = (vec![false; count], LockTimes::new(own));
+        Self { own, all, may_have_work, loopback: VecDeque::new(), lock_times }
+    }
+
+    pub fn lock_times(&self) -> &LockTimes {
+        &self.lock_times
+    }
+
+    pub fn lock_times_mut(&mut self) -> &mut LockTimes {
+        &mut self.lock_times
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RelayId> + use<> {

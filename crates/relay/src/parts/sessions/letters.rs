@@ -13,7 +13,10 @@ use crate::config::Settings;
 use crate::parts::chain::Chain;
 use crate::parts::mail::{LetterRank, Mail, Mailboxes};
 use crate::parts::peers::Peers;
-use crate::timing::{GATHER_MS, RELEASE_OVERDUE_MS, RELEASE_POLL_MS, SLOW_GATHER_MS};
+use crate::timing::{
+    GATHER_MS, GATHERED_LOCK_TIMES, LONGEST_GATHER_MS, RELEASE_OVERDUE_MS, RELEASE_POLL_MS,
+    SLOW_GATHER_MS,
+};
 
 /// A released letter, its token, and its payer's relay.
 type DueRelease = (Face, ReleaseToken, RelayId);
@@ -90,15 +93,36 @@ impl Letters {
     }
 
     /// The next batch waits only for a first attempt.
-    pub fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
+    pub fn on_sent(
+        &mut self,
+        hash: PaymentHash,
+        link: Option<ConnectionId>,
+        usual_lock_ms: u64,
+        now_ms: u64,
+    ) {
         let sent = Attempt::Sent { link, at_ms: now_ms };
         let is_first = self.attempts.insert(hash, sent) == Some(Attempt::NotBefore(0));
         if is_first {
-            let round_trip_ms = self.shown.round_trip_ms.unwrap_or(0);
-            let least_ms = round_trip_ms.clamp(GATHER_MS.0, GATHER_MS.1);
-            let due_ms = now_ms + (round_trip_ms / 4).clamp(least_ms, SLOW_GATHER_MS);
+            let due_ms = now_ms + self.gather_ms(usual_lock_ms);
             self.gathering.await_lock(hash, !self.ready.is_empty(), due_ms);
         }
+    }
+
+    /// A payee that has had a batch is likely to have more, which a late lock can join.
+    fn gather_ms(&self, usual_lock_ms: u64) -> u64 {
+        let round_trip_ms = self.shown.round_trip_ms.unwrap_or(0);
+        let least_ms = round_trip_ms.clamp(GATHER_MS.0, GATHER_MS.1);
+        let link_ms = (round_trip_ms / 4).clamp(least_ms, SLOW_GATHER_MS);
+        match self.shown.has_batched() {
+            true => link_ms,
+            false => (GATHERED_LOCK_TIMES * usual_lock_ms).clamp(link_ms, LONGEST_GATHER_MS),
+        }
+    }
+
+    /// When the release that awaits its lock went to the payer's relay.
+    pub fn sent_at_ms(&self, hash: &PaymentHash) -> Option<u64> {
+        let Attempt::Sent { at_ms, .. } = self.attempts.get(hash)? else { return None };
+        Some(*at_ms)
     }
 
     pub fn look_again(&mut self) {

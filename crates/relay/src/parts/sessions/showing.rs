@@ -174,6 +174,10 @@ impl Showing {
         self.backlog
     }
 
+    pub fn has_batched(&self) -> bool {
+        self.has_batched
+    }
+
     pub fn has_claimed(&self) -> bool {
         self.claimed[1] > 0
     }
