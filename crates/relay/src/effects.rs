@@ -27,6 +27,7 @@ pub(crate) enum Due {
 pub(crate) enum Timer {
     Session(ConnectionId),
     TowerRequest(ConnectionId, u32),
+    Towers,
     Trunks,
     Line,
     Witnesses,

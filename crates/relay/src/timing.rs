@@ -111,6 +111,8 @@ pub(crate) const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 pub(crate) const TOWER_DOWN_MS: u64 = 1000;
 /// How long a phone's request waits for its towers' answers.
 pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
+/// On a busy relay, what no payee waits for goes to a tower no sooner than this after the last frame.
+pub(crate) const TOWER_GAP_MS: u64 = 100;
 /// A server that owes an answer for this long does not work. Even in a storm it takes far less.
 pub(crate) const SILENT_MS: u64 = 20_000;
 /// Witnesses are handed an edition at most this often.

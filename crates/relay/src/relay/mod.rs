@@ -225,13 +225,11 @@ impl Relay {
     fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {
         self.parts.effects.send_broadcasts(|tx| self.parts.recent.would_displace(tx));
         talkers.iter().for_each(|&connection| _ = self.flush_session(connection));
-        let Parts { effects, peers, towers, .. } = &mut self.parts;
+        let Parts { effects, peers, towers, context, .. } = &mut self.parts;
         for (connection, frames) in peers.take_frames() {
             frames.for_each(|bytes| effects.send(connection, bytes));
         }
-        for (connection, frames) in towers.take_frames() {
-            frames.for_each(|bytes| effects.send_at_once(connection, bytes));
-        }
+        towers.send_due(context.now_ms, effects);
         self.parts.waking().note_collectors(talkers.iter().copied());
         self.keep_books();
         if has_changes_in(&mut self.parts, &WITNESSED_TABLES) {
@@ -261,7 +259,12 @@ impl Relay {
                     let Parts { towers, settings, context, .. } = &mut self.parts;
                     towers.give_up((connection, number), &settings.directory, context.now_ms);
                 }
-                Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Pushes | Timer::Tip => {}
+                Timer::Towers
+                | Timer::Trunks
+                | Timer::Line
+                | Timer::Witnesses
+                | Timer::Pushes
+                | Timer::Tip => {}
             }
         }
         self.parts.releasing().give_up_late_read();

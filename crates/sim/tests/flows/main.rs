@@ -2,6 +2,7 @@
 
 mod amends;
 mod bare_reveals;
+mod batching;
 mod breaches;
 #[path = "../common/mod.rs"]
 mod common;

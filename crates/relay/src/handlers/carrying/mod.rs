@@ -11,7 +11,7 @@ use tallyfern_wire::{ConnectionId, GroupId, TowerId};
 use crate::borrows::CarryingHandler;
 use crate::effects::Timer;
 use crate::parts::channels::Party;
-use crate::parts::towers::{Answered, Cargo, PaidFrom};
+use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
 use crate::timing::TOWER_REQUEST_MS;
 
 /// What a tower may store for an envelope beyond its body.
@@ -28,7 +28,7 @@ impl CarryingHandler<'_> {
         self.forward(
             (connection, request),
             group,
-            None,
+            (None, Haste::Now),
             |request, Ticket { tag, uploader, .. }, _| ToTower::Ask {
                 request,
                 tag,
@@ -58,7 +58,8 @@ impl CarryingHandler<'_> {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
             return Ok(());
         };
-        self.forward((connection, request), group, reveal, |request, ticket, place| {
+        let haste = if reveal.is_some() { Haste::Now } else { self.haste_of_keeping() };
+        self.forward((connection, request), group, (reveal, haste), |request, ticket, place| {
             ToTower::Upload {
                 request,
                 ticket: Box::new(ticket),
@@ -68,6 +69,11 @@ impl CarryingHandler<'_> {
             }
         });
         Ok(())
+    }
+
+    /// For what towers only have to keep. A quiet relay has nothing that it could ride on.
+    fn haste_of_keeping(&self) -> Haste {
+        if self.sessions.are_many() { Haste::Soon } else { Haste::Now }
     }
 
     /// A channel has no records before it is funded.
@@ -91,7 +97,7 @@ impl CarryingHandler<'_> {
         &mut self,
         (connection, number): (ConnectionId, u32),
         group: GroupId,
-        reveal: Option<GatedReveal>,
+        (reveal, haste): (Option<GatedReveal>, Haste),
         message: impl Fn(RequestId, Ticket, usize) -> ToTower,
     ) -> bool {
         let record = self.sessions[&connection].tag().and_then(|tag| self.channels.get(&tag));
@@ -104,7 +110,7 @@ impl CarryingHandler<'_> {
             (connection, number),
             (ticket, group),
             reveal,
-            |place| message(id, ticket, place),
+            (|place| message(id, ticket, place), haste),
             directory,
             self.context.now_ms,
         );
@@ -139,7 +145,10 @@ impl CarryingHandler<'_> {
             if is_over {
                 session.greet_now();
             }
-            self.sessions.touch(connection);
+            // An acknowledgement is of no use without its quorum, so they travel together.
+            if is_over || attestation.finding != Finding::Good {
+                self.sessions.touch(connection);
+            }
         }
         preimages.inspect(|preimages| self.revealing().on_reveal(tag, preimages));
     }

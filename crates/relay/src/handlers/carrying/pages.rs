@@ -3,7 +3,7 @@
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::diary::{DiaryRequest, MAX_PAGE_BYTES, PageUpload};
 use tallyfern_wire::directory::MAX_GROUP_TOWERS;
-use tallyfern_wire::envelope::Attestation;
+use tallyfern_wire::envelope::{Attestation, Finding};
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, TowerId};
@@ -36,9 +36,9 @@ impl CarryingHandler<'_> {
         };
         let request = RequestId { session: connection.0 | PAGE_SESSION, number };
         let write = DiaryRequest::Write { request, ticket, is_earned, upload };
-        let message = ToTower::Diary(Box::new(write));
+        let (message, haste) = (ToTower::Diary(Box::new(write)), self.haste_of_keeping());
         for tower in directory.group(group) {
-            self.towers.tell(tower.id, &message);
+            self.towers.tell(tower.id, &message, haste);
         }
         self.sessions[&connection].pages_mut().on_carried(number, directory.quorum(group));
         Ok(())
@@ -77,10 +77,12 @@ impl CarryingHandler<'_> {
         }
         let connection = ConnectionId(session & !PAGE_SESSION);
         if let Some(session) = self.sessions.get_mut(&connection)
-            && session.pages_mut().on_answer(number, attestation.finding)
+            && let Some(lacking) = session.pages_mut().on_answer(number, attestation.finding)
         {
             session.tell(&ToPhone::PageAttestation { request: number, tower, attestation });
-            self.sessions.touch(connection);
+            if lacking == 0 || attestation.finding != Finding::Good {
+                self.sessions.touch(connection);
+            }
         }
         true
     }

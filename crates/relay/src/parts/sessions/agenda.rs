@@ -19,7 +19,7 @@ use crate::timing::SETTLE_WAIT_MS;
 /// About what the first answer to a datagram holds, beside signatures and heights.
 const GREETING_HASHES: usize = 40;
 /// With this many phones awake, a delivered hold waits for an update that it can ride on.
-const BUSY_SESSIONS: usize = 64;
+pub(super) const BUSY_SESSIONS: usize = 64;
 const MAX_WAITING_HOLDS: usize = 32;
 /// What waits is missing from the phone's room to receive, and may be one part in this many of it.
 const ROOM_TO_WAITING: Amount = 8;

@@ -22,7 +22,7 @@ use tallyfern_wire::backup::Generation;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
 
-use self::agenda::Agenda;
+use self::agenda::{Agenda, BUSY_SESSIONS};
 use self::letters::Letters;
 use self::outcomes::Untold;
 use self::overdrafts::Overdrafts;
@@ -50,6 +50,10 @@ pub(crate) struct Sessions {
 impl Sessions {
     pub fn len(&self) -> usize {
         self.by_connection.len()
+    }
+
+    pub fn are_many(&self) -> bool {
+        self.len() >= BUSY_SESSIONS
     }
 
     pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {

@@ -36,9 +36,10 @@ impl Pages {
         self.awaited.push_back((number, quorum));
     }
 
-    /// Tells whether the phone still waits for answers to this request.
-    pub fn on_answer(&mut self, number: u32, finding: Finding) -> bool {
-        let request = self.awaited.iter_mut().find(|it| it.0 == number && it.1 > 0);
-        request.map(|(_, lacks)| *lacks -= usize::from(finding == Finding::Good)).is_some()
+    /// If the phone was waiting for it, gives how many acknowledgements the request still lacks.
+    pub fn on_answer(&mut self, number: u32, finding: Finding) -> Option<usize> {
+        let (_, lacks) = self.awaited.iter_mut().find(|it| it.0 == number && it.1 > 0)?;
+        *lacks -= usize::from(finding == Finding::Good);
+        Some(*lacks)
     }
 }

@@ -8,6 +8,7 @@ use crate::fixtures::*;
 use crate::io::Node;
 use crate::parts::Parts;
 use crate::parts::peers::Errand;
+use crate::parts::towers::Haste;
 use crate::timing::{STRAGGLER_MS, TIP_FRESH_MS, TOWER_DOWN_MS};
 
 const LINK: ConnectionId = ConnectionId(5);
@@ -58,7 +59,7 @@ fn a_tower_that_answers_twice_makes_no_quorum() {
             (ConnectionId(0), 0),
             (ticket, GROUP),
             None,
-            |_| ToTower::Keep(zeros()),
+            (|_| ToTower::Keep(zeros()), Haste::Now),
             &directory,
             0
         ),

@@ -1,19 +1,22 @@
 //! The links to towers, and the phones' requests that are under way on them.
 
 mod allowances;
+mod outgoing;
 mod samples;
 
 use std::collections::BTreeMap;
 
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
-use tallyfern_wire::frame::Frames;
 use tallyfern_wire::tower::{FromTower, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
+pub(crate) use self::outgoing::Haste;
+use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
+use crate::effects::Effects;
 use crate::parts::silence::{Lateness, Silence};
 use crate::timing::TOWER_DOWN_MS;
 
@@ -31,7 +34,7 @@ pub(crate) struct Towers {
 
 enum TowerLink {
     Down { since_ms: u64 },
-    Up { connection: ConnectionId, frames: Frames, silence: Silence, lateness: Lateness },
+    Up { connection: ConnectionId, outgoing: Outgoing, silence: Silence, lateness: Lateness },
 }
 
 /// Where a phone's request stands after one tower's answer.
@@ -78,15 +81,15 @@ impl Towers {
     }
 
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
-        let (frames, silence, lateness) = Default::default();
-        *self.link_mut(tower) = TowerLink::Up { connection, frames, silence, lateness };
+        let (outgoing, silence, lateness) = Default::default();
+        *self.link_mut(tower) = TowerLink::Up { connection, outgoing, silence, lateness };
     }
 
     /// Asks `tower` and its mates whether they still have their records.
     pub fn check_group_of(&mut self, tower: TowerId, directory: &Directory) {
         let Some(group) = directory.tower(tower).map(|it| it.group) else { return };
         if let Some(question) = self.samples.question(group) {
-            directory.group(group).for_each(|member| self.tell(member.id, &question));
+            directory.group(group).for_each(|member| self.tell(member.id, &question, Haste::Now));
         }
     }
 
@@ -122,9 +125,9 @@ impl Towers {
     }
 
     /// For a message whose answer nothing here waits for. With no link it is dropped.
-    pub fn tell(&mut self, tower: TowerId, message: &ToTower) {
-        if let TowerLink::Up { frames, .. } = self.link_mut(tower) {
-            frames.push(message);
+    pub fn tell(&mut self, tower: TowerId, message: &ToTower, haste: Haste) {
+        if let TowerLink::Up { outgoing, .. } = self.link_mut(tower) {
+            outgoing.push(message, haste);
         }
     }
 
@@ -134,7 +137,7 @@ impl Towers {
         key @ (connection, _): (ConnectionId, u32),
         (Ticket { tag, uploader, .. }, group): (Ticket, GroupId),
         reveal: Option<GatedReveal>,
-        message: impl Fn(usize) -> ToTower,
+        (message, haste): (impl Fn(usize) -> ToTower, Haste),
         directory: &Directory,
         now_ms: u64,
     ) -> usize {
@@ -145,8 +148,8 @@ impl Towers {
         let mut awaited = Vec::new();
         for (place, tower) in directory.group(group).enumerate() {
             awaited.push(self.is_linked(tower.id));
-            if let TowerLink::Up { frames, silence, .. } = self.link_mut(tower.id) {
-                frames.push(&message(place));
+            if let TowerLink::Up { outgoing, silence, .. } = self.link_mut(tower.id) {
+                outgoing.push(&message(place), haste);
                 silence.expect_answer(now_ms);
             }
         }
@@ -209,12 +212,14 @@ impl Towers {
         Some(Answered { tag, group, has_quorum, is_over, preimages })
     }
 
-    pub fn take_frames(
-        &mut self,
-    ) -> impl Iterator<Item = (ConnectionId, impl Iterator<Item = Vec<u8>>)> {
-        self.links.iter_mut().filter_map(|link| match link {
-            TowerLink::Up { connection, frames, .. } => Some((*connection, frames.take())),
-            TowerLink::Down { .. } => None,
-        })
+    /// These frames only pass on what phones have said, so they wait for no commit.
+    pub fn send_due(&mut self, now_ms: u64, effects: &mut Effects) {
+        for link in &mut self.links {
+            if let TowerLink::Up { connection, outgoing, .. } = link
+                && let Some(frames) = outgoing.take_due(now_ms, effects)
+            {
+                frames.for_each(|bytes| effects.send_at_once(*connection, bytes));
+            }
+        }
     }
 }
