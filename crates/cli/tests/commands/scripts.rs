@@ -225,6 +225,28 @@ fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_
     panic!("the restored phone never had a channel to lose");
 }
 
+/// Each payer is cut off a frame later. Its tower is then down, so its relay's backup comes first.
+#[test]
+fn a_restored_phone_shows_a_delivery_once_though_its_diary_comes_late() {
+    let each =
+        |line: &str| String::from_iter((1..9).map(|it| line.replace('N', &it.to_string()) + "\n"));
+    let pays = each(r#"{"t": -1, "op": "pay", "id": N, "from": N, "to": 0, "amount": 1000}"#);
+    let wakes = each(r#"{"t": 1000, "op": "wake", "phone": N, "cut_after": N}"#);
+    let losses = each(
+        r#"{"t": 2200, "op": "sleep", "phone": N}
+        {"t": 2200, "op": "restart", "phone": N, "disk": "empty"}
+        {"t": 2200, "op": "wake", "phone": N}"#,
+    );
+    let lab = Shell::with_script(&format!(
+        r#"{{"world": {{"phones": 9, "relays": 1, "replicas": 1, "towers": 1, "block_ms": 500, "rtt_ms": 60}}}}
+        {pays}{{"t": 0, "op": "wake", "phone": 0}}
+        {wakes}{{"t": 2000, "op": "kill", "node": "tower-0"}}
+        {losses}{{"t": 4000, "op": "start", "node": "tower-0"}}
+        {{"t": 8000, "op": "end"}}"#
+    ));
+    assert_eq!(outcomes(&lab.run()), [8, 0, 0]);
+}
+
 /// One phone is lost again in each block, so that some have signed a funding that is not final.
 #[test]
 fn the_close_of_a_channel_that_its_lost_phone_never_saw_open_is_that_phones() {

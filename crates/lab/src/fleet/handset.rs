@@ -83,6 +83,8 @@ pub(super) struct Spy {
 pub(super) struct Shown {
     by_lost_wallets: HashSet<(Discriminant<history::Event>, PaymentId)>,
     by_this_wallet: HashSet<(Discriminant<history::Event>, PaymentId)>,
+    /// The finished orders in this wallet's history, by their ids. Only a restore asks for them.
+    orders: BTreeMap<u64, Payment>,
 }
 
 impl Handset {
@@ -129,6 +131,10 @@ impl Handset {
     /// Takes the running wallet's turn, and stores it.
     pub fn turn(&mut self, now_ms: u64, phone: Phone, recorder: &Recorder) -> Turn {
         let wallet = self.wallet.as_mut().expect("the caller has started it");
+        let shown = self.spy.as_ref().and_then(|spy| spy.shown.as_ref());
+        wallet.decline_ended_orders(|sent| {
+            shown.and_then(|it| it.orders.get(&sent.id)).is_some_and(|it| it.is_end_of(sent))
+        });
         let Ok(mut turn) =
             wallet.poll(now_ms, |hash| Ok::<_, Infallible>(self.received.contains(hash)));
         for (line, gain) in
@@ -189,6 +195,9 @@ impl Handset {
                 self.payments.insert(payment.number, payment.encode().into());
             } else {
                 self.payments.remove(&payment.number);
+                if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
+                    shown.orders.extend(payment.order_id().map(|id| (id, payment)));
+                }
             }
         }
         let Some(account) = turn.account.take() else { return };
@@ -214,6 +223,7 @@ impl Handset {
         self.wallet.iter().for_each(|wallet| self.purse.note_closes(wallet));
         if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
             shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
+            shown.orders.clear();
         }
         (self.account, self.mark, self.payments, self.received) = Default::default();
         self.undecided.values_mut().for_each(|payment| payment.is_lost = true);

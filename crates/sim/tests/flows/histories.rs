@@ -568,15 +568,18 @@ fn a_withdrawal_that_a_deep_reorg_undoes_does_not_stay_withdrawn() {
 /// Its page may reach the towers, though their answer never reaches the phone.
 #[test]
 fn a_payer_that_is_lost_as_it_hears_of_a_delivery_is_told_after_its_restore() {
-    for frames in 1..14 {
+    for (frames, dead_towers) in (1..14).flat_map(|it| [(it, 0..0), (it, 0..3)]) {
         let mut world = World::new(Shape::default());
         hold(&mut world, PHONE, 0, LONG);
         visit(&mut world, 0);
         world.wake(PHONE);
         world.cut_after(PHONE, frames);
         world.run_for(3000);
+        dead_towers.clone().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
         world.restore_from_seed(PHONE);
         world.wake(PHONE);
+        world.run_for(5000);
+        dead_towers.for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
         let is_told = world.run_until(120_000, |world| shown!(world, PHONE, Delivered) > 0);
         assert!(is_told, "neither phone tells of the delivery, after a cut at frame {frames}");
     }
