@@ -69,7 +69,7 @@ impl From<Obstacle> for SyncOutcome {
     fn from(obstacle: Obstacle) -> Self {
         let holdup = match obstacle {
             Obstacle::Towers => Holdup::Towers,
-            Obstacle::Uncollected(_) => Holdup::Uncollected,
+            Obstacle::Uncollected(_) | Obstacle::Locked(_) => Holdup::Uncollected,
             Obstacle::Channel => Holdup::Channel,
             Obstacle::Unanswered(_) => Holdup::Restore,
         };

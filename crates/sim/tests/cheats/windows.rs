@@ -3,6 +3,7 @@
 use tallyfern_sim::cheats::{Job, Miner, Trick};
 use tallyfern_sim::{Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wallet::phone::Obstacle;
 use tallyfern_wire::{Amount, Height};
 
 use crate::scene::*;
@@ -58,9 +59,7 @@ fn a_batch_has_the_whole_window_and_its_first_timeout_in_every_lock() {
 }
 
 /// Nobody cheats. The payee has signed for both, and its relay closes at the first one's deadline.
-#[test]
-#[should_panic(expected = "it waits for the timeout")]
-fn a_payment_does_not_wait_for_a_lapsed_neighbour() {
+fn wake_beside_a_lapsed_neighbour() -> World {
     let mut world = world();
     hold(&mut world, NEAR);
     hold(&mut world, 43_200);
@@ -70,6 +69,25 @@ fn a_payment_does_not_wait_for_a_lapsed_neighbour() {
     world.vanish(PAYEE);
     assert!(world.run_until(100_000, |world| is_spent(world, &channel)));
     world.wake(PAYEE);
+    world
+}
+
+#[test]
+fn no_sync_succeeds_while_a_payment_waits_for_a_lapsed_neighbour() {
+    let mut world = wake_beside_a_lapsed_neighbour();
+    assert!(world.run_until(60_000, |world| world.wallet(PAYEE).is_up_to_date()));
+    world.sleep(PAYEE);
+    assert_eq!(world.wallet(PAYEE).lasting_obstacle(), Some(Obstacle::Locked(1)));
+    pass_blocks(&mut world, MARGINS.cutoff_blocks());
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+    assert_eq!(world.wallet(PAYEE).lasting_obstacle(), None);
+}
+
+#[test]
+#[should_panic(expected = "it waits for the timeout")]
+fn a_payment_does_not_wait_for_a_lapsed_neighbour() {
+    let mut world = wake_beside_a_lapsed_neighbour();
     let is_paid = world.run_until(60_000, |world| shows(world, PAYEE, is_received));
     assert!(is_paid, "it waits for the timeout");
 }

@@ -13,7 +13,7 @@ use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Height, PaymentHash};
 
 use crate::borrows::UnlockingHandler;
-use crate::parts::payee::unopened::is_mortal;
+use crate::parts::payee::unopened::{Found, is_mortal};
 use crate::records::home::{Home, Line};
 
 impl UnlockingHandler<'_> {
@@ -23,17 +23,22 @@ impl UnlockingHandler<'_> {
         let is_unopened = |hash: &PaymentHash| {
             resolution.claims.get(hash) == Some(&Fate::Open) && self.incoming.get(hash).is_none()
         };
-        let is_worth_asking = |(live, published): &(&LiveState, Height)| {
-            let state = &live.state;
-            // What the phone has revealed, it follows by its payments.
-            !has_revealed_in(home, state)
-                && self.claims().may_begin_claim(&state.claims, *published, tip)
-                && state.claims.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
-                && state.claimed_hashes().all(is_unopened)
-        };
-        let unopened = irrevocable_state(home, resolution, tip).filter(is_worth_asking);
-        let locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
-        self.unopened.find(line, locks, tip);
+        // What the phone has revealed, it follows by its payments.
+        let unopened = irrevocable_state(home, resolution, tip).filter(|(live, _)| {
+            !has_revealed_in(home, &live.state) && live.state.claimed_hashes().all(is_unopened)
+        });
+        let mut locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
+        let is_in_time = unopened.is_some_and(|(_, published)| {
+            self.claims().may_begin_claim(&locks, published, tip)
+                && locks.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
+        });
+        // A relay that the phone has left must hold up no sync over a lock that stays shut.
+        locks.retain(|_| is_in_time || home.ticket.relay == self.relays.relay);
+        if self.channels.home.as_ref().is_some_and(|it| it.line == line) {
+            let is_unfinal = resolution.ending.is_some_and(|it| !is_final(it.height, tip));
+            self.unopened.await_finality(line, resolution.has_unopened && is_unfinal);
+        }
+        self.unopened.find(line, Found { locks, tip, is_in_time });
         self.open_fair_locks(line);
         self.guard_opened_locks(line, resolution, tip);
     }
@@ -92,7 +97,7 @@ impl UnlockingHandler<'_> {
 
     /// Storing the payments comes first. Their record then follows a reading of the chain.
     fn open_fair_locks(&mut self, line: Line) {
-        let locks: Vec<ClaimLock> = self.unopened.take_fair_locks(line);
+        let locks: Vec<ClaimLock> = self.unopened.take_fair_locks(line, self.directory.margins);
         let hashes = || locks.iter().flat_map(|lock| &lock.hashes);
         if locks.is_empty() || hashes().any(|hash| self.incoming.get(hash).is_some()) {
             return;

@@ -126,7 +126,7 @@ impl Parts {
         self.diary_calls = DiaryCalls::default();
         self.link = RelayLink::default();
         self.offered_early = OfferedEarly::default();
-        self.unopened = Unopened::default();
+        self.unopened.end_coverage();
         self.waits = Waits::default();
         self.towers = Towers::default();
         self.closed_claims = ClosedClaims::default();

@@ -60,6 +60,11 @@ pub enum Obstacle {
     Uncollected(usize),
     #[error("payments are held for this wallet, and its channel is not ready to collect them")]
     Channel,
+    #[error(
+        "{0} of the payments held for this wallet cannot be collected yet: its last channel closed \
+         in mid-claim, and their lock on chain must time out first"
+    )]
+    Locked(usize),
     #[error("{0} has not answered since the restore, and may have this wallet's money")]
     Unanswered(RelayId),
 }

@@ -137,9 +137,9 @@ impl Wallet {
 
     /// What leaves a sync unfinished, though it has done all that it can.
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {
-        self.silent_relay()
+        let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
+        (self.silent_relay().map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
             .filter(|_| self.parts.ownership.read_only().is_none())
-            .map(Obstacle::Unanswered)
     }
 
     fn session_obstacle(&self) -> Option<Obstacle> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash, deadlines};
 
@@ -12,11 +13,22 @@ use crate::parts::payee::inbox::OpenLetter;
 use crate::parts::payee::pays_faces;
 use crate::records::home::Line;
 
+/// The locks of one published state.
+pub(crate) struct Found {
+    pub locks: Vec<ClaimLock>,
+    pub tip: Height,
+    /// If not, their letters only tell what waits for their timeout.
+    pub is_in_time: bool,
+}
+
 /// What one coverage knows of such locks.
 #[derive(Default)]
 pub(crate) struct Unopened {
-    /// With the tip at which they were found.
-    locks: BTreeMap<Line, (Vec<ClaimLock>, Height)>,
+    locks: BTreeMap<Line, Found>,
+    /// How many payments that still have time lie in locks that stay shut.
+    shut_in: BTreeMap<Line, usize>,
+    /// The wallet's own channel has closed over such locks, and its commitment is not yet final.
+    unfinal: Option<Line>,
     /// The payments of those locks that their relay has not yet answered for.
     wanted: BTreeMap<PaymentHash, Line>,
     /// Each is asked for once, so a lock that does not pay in full holds nothing up.
@@ -28,12 +40,25 @@ pub(crate) struct Unopened {
 
 impl Unopened {
     /// They replace what was known of `line`.
-    pub fn find(&mut self, line: Line, locks: Vec<ClaimLock>, tip: Height) {
-        let hashes = locks.iter().flat_map(|lock| &lock.hashes);
+    pub fn find(&mut self, line: Line, found: Found) {
+        let hashes = found.locks.iter().flat_map(|lock| &lock.hashes);
         let unanswered = hashes.filter(|&&it| !self.answered.contains(&(line, it)));
         self.wanted.retain(|_, it| *it != line);
         self.wanted.extend(unanswered.map(|&it| (it, line)));
-        self.locks.insert(line, (locks, tip));
+        self.locks.insert(line, found);
+    }
+
+    pub fn await_finality(&mut self, line: Line, is_awaited: bool) {
+        self.unfinal = is_awaited.then_some(line);
+    }
+
+    /// A sync asks what is shut in once it has gone offline.
+    pub fn end_coverage(&mut self) {
+        *self = Self { shut_in: std::mem::take(&mut self.shut_in), ..Self::default() };
+    }
+
+    pub fn shut_in(&self) -> usize {
+        self.shut_in.values().sum()
     }
 
     pub fn wanted(&self) -> &BTreeMap<PaymentHash, Line> {
@@ -68,18 +93,24 @@ impl Unopened {
     }
 
     /// None until every answer for `line` is in, and then all or none, once.
-    pub fn take_fair_locks(&mut self, line: Line) -> Vec<ClaimLock> {
+    pub fn take_fair_locks(&mut self, line: Line, margins: Margins) -> Vec<ClaimLock> {
         if self.lacks_letters(line) {
             return Vec::new();
         }
-        let (locks, tip) = self.locks.remove(&line).unwrap_or_default();
-        let mut hashes = locks.iter().flat_map(|lock| &lock.hashes);
+        let Some(Found { locks, tip, is_in_time }) = self.locks.remove(&line) else {
+            return Vec::new();
+        };
+        let hashes = locks.iter().flat_map(|lock| &lock.hashes);
         let amount = |hash| Some(self.letters.get(hash)?.face.amount);
-        let is_fair = pays_in_full(&locks, &self.letters)
+        let is_fair = is_in_time
+            && pays_in_full(&locks, &self.letters)
             && !locks
                 .iter()
                 .any(|lock| ClaimBatch::is_padded(lock.hashes.iter().filter_map(amount)))
-            && hashes.all(|hash| is_mortal(self.letters[hash].face, tip));
+            && hashes.clone().all(|hash| is_mortal(self.letters[hash].face, tip));
+        let letters = hashes.filter_map(|hash| self.letters.get(hash));
+        let waiting = letters.filter(|it| !is_fair && tip <= margins.cutoff(it.face.expiry));
+        self.shut_in.insert(line, waiting.count());
         if is_fair { locks } else { Vec::new() }
     }
 
@@ -90,13 +121,13 @@ impl Unopened {
     pub fn check(&self) -> Result<(), Broken> {
         self.wanted.iter().try_for_each(|(hash, line)| {
             holds(!self.answered.contains(&(*line, *hash)), "no locked letter is wanted twice")?;
-            let mut locks = self.locks.get(line).into_iter().flat_map(|it| &it.0);
+            let mut locks = self.locks.get(line).into_iter().flat_map(|it| &it.locks);
             holds(locks.any(|it| it.hashes.contains(hash)), "a letter is wanted only for a lock")
         })
     }
 
     pub fn lacks_locked_letters(&self, line: Line) -> bool {
-        self.lacks_letters(line)
+        self.lacks_letters(line) || self.unfinal == Some(line)
     }
 
     pub fn new_locked_letters(&self) -> Vec<PaymentHash> {
