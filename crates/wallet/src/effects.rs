@@ -10,6 +10,7 @@ use tallyfern_wire::{Tag, codec};
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
 use crate::records::ids::IdSet;
+use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
 
 pub(crate) struct Effects {
@@ -112,8 +113,9 @@ impl Effects {
     }
 
     /// The history's line `number` comes from the diary, and began at `began_ms`.
-    pub fn recall_line(&mut self, number: u64, began_ms: u64) {
+    pub fn recall_line(&mut self, number: u64, began_ms: u64, revisions: &[&Revision]) {
         self.turn.recalled_ms.insert(number, began_ms);
+        self.turn.revisions.extend(revisions.iter().map(|&it| Revision { number, ..it.clone() }));
     }
 
     pub fn is_recalled(&self, number: u64) -> bool {

@@ -14,6 +14,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, Tow
 use crate::records::ids::IdSet;
 use crate::records::mark::Mark;
 use crate::records::payment::Payment;
+use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
@@ -95,6 +96,8 @@ pub struct Turn {
     pub recalled_transfers: Vec<(Transfer, Option<Tag>)>,
     /// Each replaces a stored transfer whose change it keeps.
     pub proved_transfers: Vec<Transfer>,
+    /// For statements. The wallet gives those that a restore has found in the diary, oldest first.
+    pub(crate) revisions: Vec<Revision>,
     /// Ids that a restore has found in the diary, perhaps without their orders. They add to those stored.
     pub recalled_ids: IdSet,
     pub outputs: Vec<Output>,

@@ -143,7 +143,10 @@ impl Books {
         self.sum += finished.map(Payment::change).sum::<i64>();
         let now = Sight::of(wallet);
         let sum_before = self.sum;
-        let recalled = turn.recalled_transfers.drain(..).map(|it| self.recall(it, wallet));
+        let recalled = turn.recalled_transfers.drain(..).filter_map(|it| match it.0.status {
+            TransferStatus::Closing => self.resume_close(it, &turn.recalled_ms, wallet),
+            _ => Some(self.recall(it, wallet)),
+        });
         let recalled = Vec::from_iter(recalled.chain(turn.proved_transfers.drain(..)));
         let recalled_sum = self.sum - sum_before;
         let mut page = Page { books: self, wallet, written: BTreeMap::new() };
@@ -192,6 +195,21 @@ impl Books {
         }
         self.sum += transfer.change();
         transfer
+    }
+
+    /// Goes on with the lost phone's line. Gives `None` if the wallet has made its own meanwhile.
+    fn resume_close(
+        &mut self,
+        (transfer, closed): (Transfer, Option<Tag>),
+        began_ms: &BTreeMap<u64, u64>,
+        wallet: &mut Wallet,
+    ) -> Option<Transfer> {
+        let line = wallet.parts.channels.homes().find(|it| Some(it.ticket.tag) == closed)?.line;
+        self.close(line).is_none().then_some(())?;
+        self.open.insert(Topic::Close(line), transfer);
+        self.sum += transfer.change();
+        wallet.parts.diary.tell_transfer(transfer, closed, began_ms[&transfer.number] / 1000);
+        Some(transfer)
     }
 
     /// The channel whose close this is, while the wallet keeps it.
@@ -479,15 +497,7 @@ impl Page<'_> {
     fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
         for &transfer in self.written.values() {
             let closed = self.books.closed_by(&transfer, self.wallet);
-            // The turn's pages have left already.
-            if self.wallet.note_transfer(transfer, closed) {
-                turn.wake_at_ms = self
-                    .wallet
-                    .parts
-                    .context
-                    .is_online()
-                    .then(|| self.wallet.parts.context.now_ms());
-            }
+            self.wallet.note_transfer(transfer, closed, turn);
         }
         // New transfers have taken numbers.
         self.wallet.store_account(turn);

@@ -430,6 +430,9 @@ impl Phone {
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
         let transfers = &books.follow(&mut self.wallet, &mut turn, self.queued_withdrawal.take());
+        let revisions = (self.store.revise(&mut turn, transfers, now_ms))
+            .inspect_err(|_| self.write_failed = true)?;
+        self.wallet.note_revisions(revisions, &mut turn);
         let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
         self.store_turn(&turn, &booked, extras, now_ms)
             .inspect_err(|_| self.write_failed = true)?;

@@ -22,6 +22,7 @@ pub(crate) mod purchase;
 pub(crate) mod purse;
 pub(crate) mod receipts;
 pub(crate) mod repeats;
+pub(crate) mod revision;
 pub(crate) mod status;
 pub mod text;
 pub(crate) mod transfer;

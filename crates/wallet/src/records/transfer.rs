@@ -69,6 +69,10 @@ impl Transfer {
         }
     }
 
+    pub(crate) fn is_under_way(&self) -> bool {
+        matches!(self.status, TransferStatus::Withdrawing | TransferStatus::Closing)
+    }
+
     /// Where it was sent.
     pub fn address(&self) -> Option<Address> {
         self.to.map(Address)

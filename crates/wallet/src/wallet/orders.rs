@@ -9,6 +9,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::sale::{Moment, OrderName, Slip};
 use tallyfern_wire::{Amount, Reference, Tag};
 
+use crate::io::Turn;
 use crate::parts::link::waking::WakeToken;
 use crate::parts::profile::Profile;
 use crate::records::custody::{HandoverError, Heir, ReadOnly};
@@ -17,6 +18,7 @@ use crate::records::mark::Mark;
 use crate::records::orders::{CloseError, FundsError, OpenError, Opening, Order, PayError};
 use crate::records::outgoing::Outgoing;
 use crate::records::purchase::Purchase;
+use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
 use crate::wallet::Wallet;
 
@@ -45,9 +47,30 @@ impl Wallet {
         self.parts.overruling().take_over()
     }
 
-    /// `closed` is the channel whose close it is. Tells whether the diary takes it.
-    pub(crate) fn note_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) -> bool {
-        self.parts.noting().note_transfer(transfer, closed)
+    /// Tells the diary, after `turn` was taken. `closed` is the channel whose close it is.
+    pub(crate) fn note_transfer(
+        &mut self,
+        transfer: Transfer,
+        closed: Option<Tag>,
+        turn: &mut Turn,
+    ) {
+        if self.parts.noting().note_transfer(transfer, closed) {
+            self.wake_for_page(turn);
+        }
+    }
+
+    /// Likewise. Those of a restore wait for its volume.
+    pub(crate) fn note_revisions(&mut self, revisions: Vec<Revision>, turn: &mut Turn) {
+        if !revisions.is_empty() && self.read_only().is_none() {
+            revisions.into_iter().for_each(|it| self.parts.diary.tell_revision(it));
+            self.wake_for_page(turn);
+            self.store_account(turn);
+        }
+    }
+
+    /// The turn's own pages have left already.
+    fn wake_for_page(&self, turn: &mut Turn) {
+        turn.wake_at_ms = self.parts.context.is_online().then(|| self.parts.context.now_ms());
     }
 
     /// Takes coins of the seed's coin key into the channel, for `SPLICE_FEE`.

@@ -38,7 +38,6 @@ fn a_payment_that_waited_in_the_outbox_keeps_its_day_in_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a past day has changed")]
 fn a_payment_that_came_back_on_a_later_day_keeps_both_days_in_a_restore() {
     let market = Market::open();
     on_day(&market, 1, &format!("pay {} 100 --offline --id 1", market.invoice("bob")));
@@ -48,7 +47,6 @@ fn a_payment_that_came_back_on_a_later_day_keeps_both_days_in_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a past day has changed")]
 fn a_close_that_has_yet_to_pay_out_keeps_its_day_in_a_restore() {
     let market = Market::open();
     on_day(&market, 1, "close --wait 90");

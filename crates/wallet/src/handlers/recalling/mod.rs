@@ -70,7 +70,7 @@ impl RecallingHandler<'_> {
             match line.line {
                 Recalled::Payment(begun, progress) => {
                     let home = lines.get(&(line.place.0, progress.line)).copied();
-                    self.recall_payment(line, begun, progress, home);
+                    self.recall_payment(line, begun, progress, home, &channels);
                 }
                 Recalled::Transfer(it, closed) => self.recall_transfer(line, it, closed, &channels),
             }
@@ -141,11 +141,12 @@ impl RecallingHandler<'_> {
         begun: &Begun,
         mut progress: Progress,
         home: Option<(Line, StateNumber)>,
+        channels: &[RecalledChannel],
     ) {
         let is_open = progress.is_open && home.is_some();
         progress.line = home.filter(|_| is_open).map_or(NO_LINE, |it| it.0);
         let number = match (begun.sent(progress), begun.claimed(progress)) {
-            (Some(sent), _) => self.recall_sent(sent, is_open, line.is_known),
+            (Some(sent), _) => self.recall_sent(sent, is_open, line.is_known, channels),
             (_, Some(mut got)) => {
                 // The page with that state would have told of a repayment.
                 got.paid_until = home.map(|it| it.1).filter(|_| is_open && got.settled);
@@ -156,21 +157,31 @@ impl RecallingHandler<'_> {
             (None, None) => None,
         };
         let Some(number) = number else { return };
-        self.effects.recall_line(number, line.began_s.saturating_mul(1000));
+        let revisions = if line.is_known { &[][..] } else { &line.revisions };
+        self.effects.recall_line(number, line.began_s.saturating_mul(1000), revisions);
         if is_open {
             self.diary.reopen_line(number, line.began_s);
         }
     }
 
     /// Gives its number, if it is new to the wallet.
-    fn recall_sent(&mut self, mut sent: Outgoing, is_open: bool, is_known: bool) -> Option<u64> {
+    fn recall_sent(
+        &mut self,
+        mut sent: Outgoing,
+        is_open: bool,
+        is_known: bool,
+        channels: &[RecalledChannel],
+    ) -> Option<u64> {
         let Outgoing { id, face, fee, line, back_from, .. } = sent;
         let is_open = is_open && !matches!(sent.stage, OutgoingStage::Delivered { .. });
         if !is_open && sent.is_undecided() {
             sent.stage = OutgoingStage::Elsewhere;
         }
-        let has_hold = |home: &Home| home.states().any(|it| it.lock(&face.hash).is_some());
-        let held_delivery = sent.delivery().filter(|_| self.channels.homes().any(has_hold));
+        // A backup that came first may have a later state than the lost phone ever saw complete.
+        let told = channels.iter().flat_map(|it| &it.states).map(|it| &it.state);
+        let mut states = self.channels.homes().flat_map(Home::states).chain(told);
+        let held_delivery =
+            sent.delivery().filter(move |_| states.any(|it| it.lock(&face.hash).is_some()));
         if held_delivery.is_some() {
             self.channels.note_shown_by_lost_phone(face.hash);
         }

@@ -14,12 +14,17 @@ use crate::records::transfer::{Transfer, TransferStatus};
 impl RecallingHandler<'_> {
     pub(super) fn recall_transfer(
         &mut self,
-        &RecalledLine { place: (volume, _), began_s, is_known, .. }: &RecalledLine,
+        &RecalledLine { place: (volume, _), began_s, is_known, ref revisions, .. }: &RecalledLine,
         mut transfer: Transfer,
         closed: Option<Tag>,
         channels: &[RecalledChannel],
     ) {
-        self.diary.recall_close(closed);
+        // The books go on with the line of a close that the wallet still follows.
+        let is_followed = |it: &Home| Some(it.ticket.tag) == closed && !self.diary.has_end_of(it);
+        if transfer.status == TransferStatus::Closing && !self.channels.homes().any(is_followed) {
+            transfer.status = TransferStatus::Closed;
+        }
+        self.diary.recall_close(closed.filter(|_| !transfer.is_under_way()));
         if is_known {
             return;
         }
@@ -31,7 +36,7 @@ impl RecallingHandler<'_> {
             let fundings = splices.map(|it| it.channel.terms.funding);
             self.diary.doubt_withdrawal(fundings, transfer, began_s);
         }
-        self.effects.recall_line(transfer.number, began_s.saturating_mul(1000));
+        self.effects.recall_line(transfer.number, began_s.saturating_mul(1000), revisions);
         self.effects.recall_transfer(transfer, closed);
     }
 

@@ -23,6 +23,7 @@ use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
 use crate::records::purchase::Purchase;
+use crate::records::revision::Revision;
 use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A channel's line and index, as its volume's writer had them.
@@ -41,6 +42,8 @@ pub(crate) enum Subject {
     /// These add up, and replace nothing.
     Ids,
     Profile,
+    /// By its line and its time. Of two at one time the first counts, as the second had no duration.
+    Revision(u64, u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +58,7 @@ pub(crate) enum Entry {
     Standing(ChannelName, Standing),
     Ids(IdSet),
     Profile(Box<DatedProfile>),
+    Revision(Revision),
 }
 
 impl Entry {
@@ -68,6 +72,7 @@ impl Entry {
             Self::Standing(name, _) => Subject::Standing(name),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
+            Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }
     }
 }
@@ -302,10 +307,9 @@ impl Begun {
 pub(crate) fn is_told(transfer: &Transfer) -> bool {
     use TransferStatus::*;
     match transfer.status {
-        Deposited | ChainFee | Withdrawing | Withdrawn | Cancelled | Left | Closed | Penalized => {
-            true
-        }
+        Deposited | ChainFee | Withdrawing | Withdrawn | Cancelled | Left | Closing | Closed
+        | Penalized => true,
         Elsewhere => transfer.id.is_some(),
-        BroughtForward | Closing | Reversed | Corrected => false,
+        BroughtForward | Reversed | Corrected => false,
     }
 }

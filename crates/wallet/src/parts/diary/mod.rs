@@ -40,7 +40,8 @@ use crate::parts::profile::DatedProfile;
 use crate::parts::stored::Stored;
 use crate::records::home::Home;
 use crate::records::payment::Payment;
-use crate::records::transfer::{Transfer, TransferStatus};
+use crate::records::revision::Revision;
+use crate::records::transfer::Transfer;
 
 /// What the account stores.
 #[derive(Default, Serialize, Deserialize)]
@@ -182,9 +183,13 @@ impl StoredDiary {
         let writer = &mut self.edit().writer;
         let began_s = writer.begin(transfer.number, now_s);
         writer.tell(Entry::Transfer(began_s, transfer, closed), None, Haste::Soon);
-        if transfer.status != TransferStatus::Withdrawing {
+        if !transfer.is_under_way() {
             writer.end(transfer.number);
         }
+    }
+
+    pub fn tell_revision(&mut self, revision: Revision) {
+        self.edit().writer.tell_revision(revision);
     }
 
     pub fn finish_tower(&mut self, tower: TowerId) {

@@ -22,6 +22,7 @@ use crate::records::home::Line;
 use crate::records::ids::IdSet;
 use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::OutgoingStage;
+use crate::records::revision::Revision;
 use crate::records::transfer::{Transfer, TransferStatus};
 
 /// As many as the backups of two relays can have.
@@ -98,6 +99,8 @@ pub(crate) struct RecalledLine<'a> {
     pub place: Place,
     pub began_s: u64,
     pub line: Recalled<'a>,
+    /// Oldest first.
+    pub revisions: Vec<&'a Revision>,
     /// The restored file has had this line, though perhaps not its end.
     pub is_known: bool,
 }
@@ -144,13 +147,17 @@ impl Reading {
         *last = page.id.max(*last);
         for entry in entries {
             let key = (volume, entry.subject());
+            let replaces = |known: u32| match key.1 {
+                Subject::Revision(..) => number < known,
+                _ => known < number,
+            };
             if let Entry::Profile(told) = entry {
                 if told.set_ms > self.profile.set_ms {
                     self.profile = *told;
                 }
             } else if let Entry::Ids(ids) = &entry {
                 self.ids = IdSet::union([&self.ids, ids]);
-            } else if self.entries.get(&key).is_none_or(|(known, _)| *known < number) {
+            } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
                 self.entries.insert(key, (number, entry));
             }
         }
@@ -239,6 +246,12 @@ impl Reading {
         whole.unwrap_or_else(|| brief.without_locks())
     }
 
+    fn revisions(&self, (volume, number): Place) -> Vec<&Revision> {
+        let at = |revised_ms| (volume, Subject::Revision(number, revised_ms));
+        let all = self.entries.range(at(0)..=at(u64::MAX)).map(|(_, (_, entry))| entry);
+        all.filter_map(|it| if let Entry::Revision(it) = it { Some(it) } else { None }).collect()
+    }
+
     fn standing(&self, volume: u64, name: ChannelName) -> Option<&Standing> {
         let entry = self.get(volume, Subject::Standing(name))?;
         if let Entry::Standing(_, standing) = entry { Some(standing) } else { None }
@@ -312,23 +325,25 @@ impl Reading {
                 _ => continue,
             };
             let place = (volume, number);
-            let identity = line.identity();
+            let (identity, mut revisions) = (line.identity(), Vec::new());
             let before = identity.as_ref().and_then(|it| latest.get(it)).copied();
             if let Some(before) = before.filter(|it: &Place| it.0 < volume) {
-                match (&lines[&before].line, &mut line) {
-                    (&Recalled::Payment(_, earlier), _) if is_lapsed(earlier) => {}
+                let replaced = match (&lines[&before].line, &mut line) {
+                    (&Recalled::Payment(_, earlier), _) if is_lapsed(earlier) => None,
                     (&Recalled::Payment(_, earlier), Recalled::Payment(_, progress)) => {
                         *progress = if is_proved(earlier) { earlier } else { *progress };
-                        lines.remove(&before);
+                        lines.remove(&before)
                     }
                     (Recalled::Transfer(earlier, _), _) if !is_in_doubt(earlier) => continue,
-                    _ => _ = lines.remove(&before),
-                }
+                    _ => lines.remove(&before),
+                };
+                revisions.extend(replaced.into_iter().flat_map(|it| it.revisions));
             }
+            revisions.extend(self.revisions(place));
             latest.extend(identity.map(|it| (it, place)));
             lines.insert(
                 place,
-                RecalledLine { place, began_s, line, is_known: self.is_known(place) },
+                RecalledLine { place, began_s, line, revisions, is_known: self.is_known(place) },
             );
         }
         let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));
@@ -337,7 +352,7 @@ impl Reading {
 }
 
 fn is_in_doubt(transfer: &Transfer) -> bool {
-    matches!(transfer.status, TransferStatus::Withdrawing | TransferStatus::Elsewhere)
+    transfer.is_under_way() || transfer.status == TransferStatus::Elsewhere
 }
 
 /// Its payer may have had it claimed again.

@@ -12,6 +12,7 @@ use tallyfern_wire::{GroupId, Height, codec};
 use crate::parts::diary::entry::{ChannelName, Entry, Subject};
 use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
 use crate::parts::diary::retelling::Retelling;
+use crate::records::revision::Revision;
 
 /// Ninety days. A page may go once all that it says has been over for so long.
 pub(crate) const KEPT_BLOCKS: Height = 90 * 43_200;
@@ -170,6 +171,18 @@ impl Writer {
         self.unwritten.insert(subject, entry);
     }
 
+    /// It is left out while towers have been away for long.
+    pub fn tell_revision(&mut self, revision: Revision) {
+        let entry = Entry::Revision(revision);
+        if !self.is_crowded() && !self.unwritten.contains_key(&entry.subject()) {
+            self.tell(entry, None, Haste::Soon);
+        }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY
+    }
+
     pub fn forget_channel(&mut self, name: ChannelName) {
         self.told.remove(&Subject::Channel(name));
     }
@@ -183,7 +196,7 @@ impl Writer {
     pub fn end(&mut self, number: u64) {
         self.told.remove(&Subject::Progress(number));
         self.began.remove(&number);
-        if self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY {
+        if self.is_crowded() {
             self.retell_ids();
             self.unwritten.remove(&Subject::Transfer(number));
             if self.unwritten.remove(&Subject::Payment(number)).is_some() {

@@ -8,8 +8,9 @@ mod tests;
 use serde::Serialize;
 
 pub use self::period::{Period, PeriodError};
-use super::store::{Career, Worth};
+use super::store::Career;
 use super::{Error, HistoryLine, PaymentSummary, Store};
+use crate::records::revision::Worth;
 
 /// A balance here is [`super::Holdings::total`]. Once a day is over, its figures never change.
 #[derive(Clone, Debug, Serialize)]

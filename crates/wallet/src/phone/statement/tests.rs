@@ -1,7 +1,8 @@
 use super::*;
 use crate::phone::store::Booked;
 use crate::phone::tests::{Rig, turn};
-use crate::{Direction, IncomingStage};
+use crate::phone::{Transfer, TransferStatus};
+use crate::{Direction, IncomingStage, Turn};
 
 /// 2027-01-15 at 20:00 UTC, which is 23:00 in Nairobi.
 const EVENING_MS: u64 = 1_800_043_200_000;
@@ -13,8 +14,13 @@ fn store(rig: &mut Rig, hours: i64, number: u8, stage: IncomingStage, memo: &str
     let mut turn = turn(number..number + 1, &finished);
     let Direction::Incoming(got) = &mut turn.payments[0].direction else { unreachable!() };
     (got.stage, got.memo) = (stage, memo.into());
+    write(rig, hours, turn, &[]);
+}
+
+fn write(rig: &mut Rig, hours: i64, mut turn: Turn, transfers: &[Transfer]) {
     let now_ms = EVENING_MS.saturating_add_signed(hours * HOUR_MS.cast_signed());
-    rig.phone.store.write(&turn, &Booked::default(), now_ms).unwrap();
+    rig.phone.store.revise(&mut turn, transfers, now_ms).unwrap();
+    rig.phone.store.write(&turn, &Booked { books: None, transfers }, now_ms).unwrap();
 }
 
 fn statement(rig: &Rig, first: u8, last: u8, zone: &str) -> Statement {
@@ -63,9 +69,34 @@ fn a_clock_that_a_flat_battery_has_reset_changes_no_past_day() {
 }
 
 #[test]
-#[should_panic(expected = "a past day has changed")]
 fn a_clock_that_is_a_day_behind_changes_no_past_day() {
     sell_with_a_clock_that_is_back(24);
+}
+
+#[test]
+#[should_panic(expected = "a past day has changed")]
+fn a_clock_that_is_a_week_behind_changes_no_past_day() {
+    sell_with_a_clock_that_is_back(7 * 24);
+}
+
+#[test]
+fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
+    let mut rig = Rig::new();
+    store(&mut rig, 7 * 24, 50, IncomingStage::Pending, "");
+    store(&mut rig, 0, 70, IncomingStage::Pending, "");
+    assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 70);
+}
+
+#[test]
+fn a_line_that_came_to_nothing_and_comes_back_changes_no_past_day() {
+    let mut rig = Rig::new();
+    for (hours, amount) in [(0, 500), (1, 0), (24, 7), (48, 0)] {
+        let status = TransferStatus::BroughtForward;
+        let line = Transfer { number: 9, id: None, status, amount, fee: 0, to: None };
+        write(&mut rig, hours, turn(1..2, &[]), &[line]);
+        assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 1 + 500 * i64::from(hours == 0));
+    }
+    assert_eq!(statement(&rig, 16, 16, "UTC").total.money_in, 7);
 }
 
 #[test]

@@ -72,7 +72,6 @@ impl Booked<'_> {
             writing.put_part("books", &books.encode())?;
         }
         for transfer in self.transfers {
-            super::revisions::note_transfer(writing, transfer, began_ms(transfer.number))?;
             let its_row = ("WHERE number = ?", params![transfer.number]);
             if transfer.is_void() {
                 let delete = ("DELETE FROM transfers WHERE number = ?", [transfer.number]);

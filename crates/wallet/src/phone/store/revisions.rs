@@ -1,17 +1,18 @@
-//! What a line of the history was worth before it changed, so that a past day's statement stays as it was.
+//! Dating the history's lines, and keeping their revisions.
 
 use std::collections::BTreeMap;
 
-use rusqlite::{OptionalExtension, params};
-use serde::{Deserialize, Serialize};
+use rusqlite::{Connection, OptionalExtension, params};
 use tallyfern_wire::{Amount, codec};
 
 use super::history::page_end;
 use super::sealing::Place;
 use super::tally::Writing;
 use super::{HistoryLine, Store, at};
+use crate::parts::diary::entry::is_told;
 use crate::phone::{Error, Problem, Transfer};
-use crate::{Direction, Payment};
+use crate::records::revision::{Revision, Worth};
+use crate::{Direction, Payment, Turn};
 
 pub const SCHEMA: &str = "
     CREATE TABLE revisions (
@@ -25,25 +26,15 @@ const REVISION_VERSION: u8 = 1;
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
 /// The start of 2025. A clock that shows less has been reset, as by a flat battery.
 const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
+/// A clock that is behind the last line may be slow, or may have been fast and put right. Up to
+/// here it is taken for slow, so a fast one's error lasts for two days at most.
+const MOST_BEHIND_MS: u64 = 2 * 86_400_000;
+const LINES_TIME: &str = "SELECT created_ms FROM payments WHERE number = ?1
+    UNION ALL SELECT created_ms FROM transfers WHERE number = ?1";
 const LAST_LINES_TIME: &str = "SELECT max(
     coalesce((SELECT created_ms FROM payments ORDER BY number DESC LIMIT 1), 0),
     coalesce((SELECT created_ms FROM transfers ORDER BY number DESC LIMIT 1), 0),
     coalesce((SELECT revised_ms FROM revisions ORDER BY place DESC LIMIT 1), 0))";
-
-/// How a line stood at one time. The default is for a time when the history did not show it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Worth {
-    pub status: String,
-    pub change: i64,
-    /// The part of that which is a fee.
-    pub fee: Amount,
-}
-
-impl Worth {
-    pub fn is_shown(&self) -> bool {
-        !self.status.is_empty()
-    }
-}
 
 impl From<&Payment> for Worth {
     fn from(payment: &Payment) -> Self {
@@ -66,62 +57,118 @@ impl From<&Transfer> for Worth {
 
 /// A line, and each worth that it has had, with the Unix time from which it had that.
 #[derive(Default)]
-pub struct Career {
+pub(crate) struct Career {
     /// `None` for a correction that has since come to nothing.
     pub line: Option<HistoryLine>,
     pub worths: Vec<(u64, Worth)>,
 }
 
 impl Career {
-    /// Fills in the latest worth. If it is the first, it counts from `created_ms`.
+    /// Fills in the latest worth. The first of a row counts from `created_ms`, and a line that has
+    /// come to nothing gets a new row if it comes back.
     fn set_worth(&mut self, created_ms: u64, worth: Worth) {
-        let since_ms = self.worths.pop().map_or(created_ms, |it| it.0);
+        let since_ms = self.worths.pop_if(|it| it.0 >= created_ms).map_or(created_ms, |it| it.0);
         self.worths.push((since_ms, worth));
     }
 }
 
-/// Gives the date for what happened at a clock's reading. Under a clock that was reset, that is the
-/// date of the last line, as an earlier one would change the balance of every day since.
-pub(super) fn dating(writing: &Writing) -> Result<impl Fn(u64) -> u64 + use<>, Problem> {
-    let last_ms: u64 =
-        writing.connection().prepare_cached(LAST_LINES_TIME)?.query_row([], |row| row.get(0))?;
-    Ok(move |at_ms: u64| if at_ms < EARLIEST_TRUE_MS { at_ms.max(last_ms) } else { at_ms })
+/// When what a turn stores counts as having happened. A date before the last line's would change
+/// the balance of every day since.
+pub(super) struct Dates {
+    last_ms: u64,
+    now_ms: u64,
 }
 
-/// Call it before the row is written.
-pub(super) fn note_payment(writing: &Writing, new: &Payment, now_ms: u64) -> Result<(), Problem> {
-    let read = |body: &[u8]| Some(Worth::from(&Payment::decode(body).ok()?));
-    note(writing, ("payments", Place::Payment, new.number), read, (new.into(), now_ms))
-}
-
-/// Likewise.
-pub(super) fn note_transfer(writing: &Writing, new: &Transfer, now_ms: u64) -> Result<(), Problem> {
-    let read = |body: &[u8]| Some(Worth::from(&Transfer::decode(body).ok()?));
-    note(writing, ("transfers", Place::Transfer, new.number), read, (new.into(), now_ms))
-}
-
-fn note(
-    writing: &Writing,
-    (table, place, number): (&str, fn(u64) -> Place<'static>, u64),
-    read: impl Fn(&[u8]) -> Option<Worth>,
-    (new, now_ms): (Worth, u64),
-) -> Result<(), Problem> {
-    let (connection, cipher) = (writing.connection(), writing.cipher());
-    let mut query = connection
-        .prepare_cached(&format!("SELECT created_ms, body FROM {table} WHERE number = ?"))?;
-    let row = query.query_row([number], |row| <(u64, Vec<u8>)>::try_from(row)).optional()?;
-    let Some((created_ms, stored)) = row else { return Ok(()) };
-    // A damaged row must not stop every write.
-    let old = cipher.open(place(number), &stored).ok().and_then(|body| read(&body));
-    if let Some(old) = old.filter(|it| (it.change, it.fee) != (new.change, new.fee)) {
-        let body = codec::encode_versioned(REVISION_VERSION, &(created_ms, old));
-        let row = params![number, now_ms, cipher.seal(Place::Revision(number), &body)];
-        connection.prepare_cached("INSERT INTO revisions VALUES (NULL, ?, ?, ?)")?.execute(row)?;
+impl Dates {
+    pub fn read(connection: &Connection, clock_ms: u64) -> Result<Self, Problem> {
+        let last_ms: u64 =
+            connection.prepare_cached(LAST_LINES_TIME)?.query_row([], |row| row.get(0))?;
+        let is_believed =
+            (EARLIEST_TRUE_MS..last_ms.saturating_sub(MOST_BEHIND_MS)).contains(&clock_ms);
+        Ok(Self { last_ms, now_ms: if is_believed { clock_ms } else { clock_ms.max(last_ms) } })
     }
+
+    /// For a line that has no row yet.
+    pub fn began_ms(&self, turn: &Turn, number: u64) -> u64 {
+        match turn.recalled_ms.get(&number) {
+            Some(&at_ms) if at_ms < EARLIEST_TRUE_MS => at_ms.max(self.last_ms),
+            recalled => recalled.copied().unwrap_or(self.now_ms),
+        }
+    }
+}
+
+/// Call it before the line's row is written. `began_ms` is for a line that has none yet.
+pub(super) fn put(writing: &Writing, revision: &Revision, began_ms: u64) -> Result<(), Problem> {
+    let (&Revision { number, revised_ms, ref old }, connection) = (revision, writing.connection());
+    let stored = connection.prepare_cached(LINES_TIME)?.query_row([number], |row| row.get(0));
+    let created_ms: u64 = stored.optional()?.unwrap_or(began_ms);
+    let body = codec::encode_versioned(REVISION_VERSION, &(created_ms, old));
+    let row = params![number, revised_ms, writing.cipher().seal(Place::Revision(number), &body)];
+    connection.prepare_cached("INSERT INTO revisions VALUES (NULL, ?, ?, ?)")?.execute(row)?;
     Ok(())
 }
 
 impl Store {
+    /// Call it before `turn` is written. It adds the revisions that the turn makes, and gives those
+    /// that the diary needs.
+    pub(in crate::phone) fn revise(
+        &self,
+        turn: &mut Turn,
+        transfers: &[Transfer],
+        clock_ms: u64,
+    ) -> Result<Vec<Revision>, Error> {
+        if turn.payments.is_empty() && transfers.is_empty() && turn.revisions.is_empty() {
+            return Ok(Vec::new());
+        }
+        at(&self.path, || {
+            let revised_ms = Dates::read(&self.connection, clock_ms)?.now_ms;
+            let payments = turn.payments.iter().filter(|it| !it.is_unspent_note());
+            let payments = payments.map(|it| (it.number, self.payments_worth(it), it.into(), true));
+            let transfers = transfers
+                .iter()
+                .map(|it| (it.number, self.transfers_worth(it), it.into(), is_told(it)));
+            let (mut written, mut told) = (BTreeMap::<u64, Worth>::new(), Vec::new());
+            for (number, stored, new, is_told) in payments.chain(transfers) {
+                // The diary dates a new line by the clock, and must hear that it counts from later.
+                let is_put_off =
+                    revised_ms / 1000 > clock_ms / 1000 && !turn.recalled_ms.contains_key(&number);
+                let old =
+                    written.insert(number, new).or(stored?).or(is_put_off.then(Worth::default));
+                let new = &written[&number];
+                if let Some(old) = old.filter(|it| (it.change, it.fee) != (new.change, new.fee)) {
+                    let revision = Revision { number, revised_ms, old };
+                    told.extend(is_told.then(|| revision.clone()));
+                    turn.revisions.push(revision);
+                }
+            }
+            // A line from the diary is dropped if the history has it already.
+            turn.revisions.retain(|it| written.contains_key(&it.number));
+            Ok(told)
+        })
+    }
+
+    fn payments_worth(&self, &Payment { number, .. }: &Payment) -> Result<Option<Worth>, Problem> {
+        let body = self.body("payments", number, Place::Payment(number))?;
+        Ok(body.and_then(|it| Payment::decode(&it).ok()).as_ref().map(Worth::from))
+    }
+
+    fn transfers_worth(
+        &self,
+        &Transfer { number, .. }: &Transfer,
+    ) -> Result<Option<Worth>, Problem> {
+        let body = self.body("transfers", number, Place::Transfer(number))?;
+        Ok(body.and_then(|it| Transfer::decode(&it).ok()).as_ref().map(Worth::from))
+    }
+
+    /// `None` for a damaged row too, which must not stop every write.
+    fn body(&self, table: &str, number: u64, place: Place) -> Result<Option<Vec<u8>>, Problem> {
+        let mut query = self
+            .connection
+            .prepare_cached(&format!("SELECT body FROM {table} WHERE number = ?"))?;
+        let stored: Option<Vec<u8>> = query.query_row([number], |row| row.get(0)).optional()?;
+        Ok(stored.and_then(|it| self.cipher.open(place, &it).ok()))
+    }
+
     /// The wallet's total, and by number each line that has begun or changed from that Unix time on.
     pub(in crate::phone) fn careers_since(
         &self,
