@@ -123,17 +123,25 @@ impl World {
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {
         let (history, party) = (&self.env.history, Party::Phone(phone));
-        let slept = history.sleeps.iter().filter(|it| it.0 == phone && it.1 <= close.at_ms);
-        let away_ms = slept.map(|&(.., until_ms)| until_ms).max().unwrap_or(0);
-        let had_no_chance =
-            away_ms.max(history.calm_since_ms(close.at_ms)).saturating_add(CLAIM_MS) > close.at_ms
-                || history.user_closes.contains(&channel.terms().tag())
-                || history.thefts.contains_key(&channel.terms().tag())
-                || self.has_lost_a_store(party)
-                || self.env.history.commitments.iter().any(|it| it.party == party)
-                || !self.is_honest(party);
-        let is_due = |claim: &ClaimLock| self.margins().payee_deadline(claim) <= close.height;
-        (had_no_chance || history.chain_is_harsh) && claims(channel).any(is_due)
+        let had_no_time_by = |at_ms| {
+            let slept = history.sleeps.iter().filter(|it| it.0 == phone && it.1 <= at_ms);
+            let away_ms = slept.map(|&(.., until_ms)| until_ms).max().unwrap_or(0);
+            away_ms.max(history.calm_since_ms(at_ms)).saturating_add(CLAIM_MS) > at_ms
+        };
+        let had_no_chance = history.chain_is_harsh
+            || history.user_closes.contains(&channel.terms().tag())
+            || history.thefts.contains_key(&channel.terms().tag())
+            || self.has_lost_a_store(party)
+            || history.commitments.iter().any(|it| it.party == party)
+            || !self.is_honest(party);
+        claims(channel).any(|claim| {
+            let deadline = self.margins().payee_deadline(claim);
+            // R27: a draft is void from its deadline on, however late the relay hears that it is signed.
+            let is_drafted = channel.binding_states().all(|it| !it.claims.contains(claim));
+            let void = history.tips.iter().find(|&(_, &tip)| is_drafted && tip >= deadline);
+            let too_late_ms = void.map_or(close.at_ms, |(&at_ms, _)| at_ms);
+            deadline <= close.height && (had_no_chance || had_no_time_by(too_late_ms))
+        })
     }
 
     fn trunk_lock_was_overdue(&self, trails: &Trails, relays: [u16; 2], height: Height) -> bool {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tallyfern_lab::thief::Loot;
 use tallyfern_relay::Relay;
 use tallyfern_sim::cheats::say;
-use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::peer::ToPeer;
@@ -104,6 +104,37 @@ fn a_signed_void_draft_is_never_signed_by_the_relay_which_closes_once_it_knows()
         world.finish();
         assert_eq!(world.wallet(PAYEE).close_report().unwrap().on_chain(), START);
     }
+}
+
+#[test]
+fn a_signed_void_draft_is_a_cause_to_close_however_late_the_relay_hears_of_it() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, SHORT);
+    sign_unheard(&mut world);
+    world.run_to_height(draft_deadline(&world) + 2);
+    wake_unheard(&mut world, 6);
+    world.finish();
+}
+
+#[test]
+fn the_checks_find_a_draft_that_went_void_while_its_payee_had_coverage() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, SHORT);
+    sign_unheard(&mut world);
+    let blocks = draft_deadline(&world) + 1 - world.height();
+    wake_unheard(&mut world, blocks);
+    world.drain();
+    assert!(world.check().iter().any(|it| it.check == "unexpected close"));
+}
+
+/// The relay hears the payee only after so many blocks, and then closes.
+fn wake_unheard(world: &mut World, blocks: Height) {
+    let up = (Party::Phone(PAYEE), PAYEES_RELAY);
+    world.tap(move |it, _| if (it.from, it.to) == up { Action::Drop } else { Action::Pass });
+    world.wake(PAYEE);
+    world.run_for(u64::from(blocks) * world.env.shape.block_ms);
+    world.remove_taps();
+    assert!(world.run_until(120_000, |world| closers(world) == [PAYEES_RELAY]));
 }
 
 #[test]
