@@ -28,6 +28,13 @@ impl BudgetQuery<'_> {
         (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART)
     }
 
+    /// Likewise for a phone that has `drawn` on its room. A top-up that a payment waits for would
+    /// give it twice that much whatever is lent, so having it sooner gains a stranger nothing.
+    pub fn lendable_again(&self, beside: Amount, drawn: Amount) -> Amount {
+        let earned = if self.is_past_loss_bound() { 0 } else { 2 * drawn };
+        self.lendable(beside).max(earned.min(self.utxos.funds() / EXTRA_PART))
+    }
+
     pub fn loss_bound(&self) -> Amount {
         let usual = || ((self.utxos.funds() + self.loans.total()) / LOSS_PART).max(LEAST_BOUND);
         self.settings.max_daily_loss.unwrap_or_else(usual)

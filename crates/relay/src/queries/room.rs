@@ -23,17 +23,17 @@ impl RoomQuery<'_> {
     /// The room to have left after a top-up for `needed`, as far as it can be lent.
     fn spare_room(&self, connection: ConnectionId, needed: Amount) -> Amount {
         let Some(record) = self.record_of(connection) else { return 0 };
-        let drawn = record.first_room.saturating_sub(record.channel.state().balances.host);
+        let drawn = drawn_room(record);
         let blocks = self.chain.height().saturating_sub(record.signed_at).max(1);
         let at_its_pace = drawn * Amount::from(TILL_BLOCKS / blocks).clamp(2, MOST_FORESIGHT);
-        self.ample_room(connection).max(at_its_pace).min(self.most_ahead(needed))
+        self.ample_room(connection).max(at_its_pace).min(self.most_ahead(needed, drawn))
     }
 
-    fn most_ahead(&self, beside: Amount) -> Amount {
+    fn most_ahead(&self, beside: Amount, drawn: Amount) -> Amount {
         if self.liquidity.is_short(self.chain.height()) {
             0
         } else {
-            self.budget().lendable(beside).min(self.utxos.reach() / 4)
+            self.budget().lendable_again(beside, drawn).min(self.utxos.reach() / 4)
         }
     }
 
@@ -46,7 +46,7 @@ impl RoomQuery<'_> {
             && self.may_splice_unasked();
         is_worth.then_some(())?;
         let wanted = self.spare_room(connection, 0).max(room + MIN_TOP_UP);
-        let wanted = wanted.min(self.most_ahead(0)).min(self.settings.max_room);
+        let wanted = wanted.min(self.most_ahead(0, drawn_room(record))).min(self.settings.max_room);
         (wanted >= enough.max(room + MIN_TOP_UP)).then_some(wanted)
     }
 
@@ -110,7 +110,7 @@ impl RoomQuery<'_> {
                 waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
             let at_hand = self.utxos.funds().min(self.utxos.reach()) / 2;
             let waiting = waiting.min(room + at_hand).max(smallest);
-            let drawn = record.first_room.saturating_sub(room);
+            let drawn = drawn_room(record);
             // Short of funds, only a payee that has used its room up is likely to use more.
             let most_extra =
                 if self.liquidity.is_short(self.chain.height()) { drawn } else { Amount::MAX };
@@ -144,6 +144,11 @@ impl RoomQuery<'_> {
         let is_needed = signed > now && self.mail.waiting_for(phone) > now;
         (is_needed && self.utxos.can_spare(signed - now)).then_some(signed)
     }
+}
+
+/// What the phone has used of the room that its last funding gave.
+fn drawn_room(record: &ChannelRecord) -> Amount {
+    record.first_room.saturating_sub(record.channel.state().balances.host)
 }
 
 /// Twice what the payee has needed so far, so that a busy one is topped up ever more rarely.

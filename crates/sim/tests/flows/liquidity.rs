@@ -143,7 +143,8 @@ fn strangers_get_no_more_room_than_they_bring_and_leave_the_relay_funds_for_top_
 
 /// The payee has room for four payments, and is paid one at each wake. Gives each wait.
 fn waits_ms(world: &mut World, wakes: usize) -> Vec<u64> {
-    let wait_ms = |paid| {
+    let wait_ms = |_| {
+        let paid = shown!(world, 1, Received);
         hold(world, 0, 1, LONG);
         let woke_ms = world.now_ms();
         world.wake(1);
@@ -162,6 +163,25 @@ fn a_payee_that_is_running_out_of_room_is_topped_up_after_a_payment_and_none_wai
     let waits_ms = waits_ms(&mut world, 20);
     assert!(waits_ms.iter().all(|&ms| ms < 1000), "{waits_ms:?}");
     assert!((1..=2).contains(&shown!(world, 1, Spliced)));
+    world.finish();
+}
+
+#[test]
+fn a_relay_that_has_lent_its_share_gives_ahead_only_twice_what_a_payee_has_used() {
+    let (phone_room, relay_funds) = (4 * AMOUNT, Some(1_500_000));
+    let mut world =
+        World::new(Shape { phones: 14, relays: 1, phone_room, relay_funds, ..Shape::default() });
+    let room = |world: &World| world.wallet(1).channel().unwrap().state().balances.host;
+    let mut used = 0;
+    for _ in 0..12 {
+        let left = room(&world) - AMOUNT;
+        used += AMOUNT;
+        assert!(waits_ms(&mut world, 1)[0] < 1000);
+        if room(&world) != left {
+            assert!(room(&world) <= 2 * std::mem::take(&mut used));
+        }
+        assert!(room(&world) >= AMOUNT, "the next payment would wait for a splice");
+    }
     world.finish();
 }
 
