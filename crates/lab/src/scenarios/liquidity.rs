@@ -21,6 +21,8 @@ const RETURN_FLOW: i64 = 10;
 /// For the reserves of a relay's trunks, which do not shrink with the traffic.
 const TRUNK_RESERVES: Amount = 10_000_000;
 const FUNDS: Amount = 40_000_000;
+/// A wallet takes only a few hundred payments that are too small to pay for their split.
+const FLOOD_AMOUNT: Amount = 50;
 
 fn pay(draft: &mut Draft, t: Millis, (from, to): (Phone, Phone), amount: Amount) -> Probe {
     draft.last_id += 1;
@@ -198,7 +200,9 @@ pub(super) fn jamming(options: &Options) -> anyhow::Result<Scenario> {
         (Draft::quiet(options, 2), [1000..10_000, 10_000..20_000, 20_000..40_000]);
     let [flooder, customer] = [(); 2].map(|()| draft.phone_at(RelayId(0)));
     let merchant = draft.phone_at(RelayId(1));
-    (0..options.scaled(8000)).for_each(|_| _ = draft.pay(spans[0].start, flooder, merchant));
+    for _ in 0..options.scaled(8000) {
+        pay(&mut draft, spans[0].start, (flooder, merchant), FLOOD_AMOUNT);
+    }
     [(0, customer), (0, merchant), (spans[1].start, flooder)]
         .into_iter()
         .for_each(|(t, phone)| draft.wake(t, phone));
@@ -220,7 +224,8 @@ pub(super) fn jamming(options: &Options) -> anyhow::Result<Scenario> {
         let [before, flooded, jammed] = probes.map(|probes| evidence.until_paid(&probes));
         let mut figures = Vec::from(unharmed("in the flood", &before, &flooded));
         figures.extend(unharmed("among stuck locks", &before, &jammed).into_iter().skip(1));
-        figures.extend([evidence.no_misses(), evidence.no_closes()]);
+        let rejected = Figure::new("rejected", evidence.report.counts.rejected as f64).at_most(0);
+        figures.extend([rejected, evidence.no_misses(), evidence.no_closes()]);
         Ok(figures)
     })
 }
