@@ -10,14 +10,17 @@
 //! ```no_run
 //! use std::io::Result;
 //!
-//! use tallyfern_wallet::{Event, Input, Output, Turn, Wallet};
+//! use tallyfern_wallet::{Event, Incoming, Input, Output, Payment, Turn, Wallet};
 //! use tallyfern_wire::PaymentHash;
+//! use tallyfern_wire::sale::OrderName;
 //!
 //! trait Surroundings {
 //!     fn now_ms(&self) -> u64;
 //!     /// `None` if `wake_at_ms` comes first.
 //!     fn next_input(&mut self, wake_at_ms: Option<u64>) -> Option<Input>;
 //!     fn has_stored(&self, repeat_key: &PaymentHash) -> Result<bool>;
+//!     fn order(&self, id: u64) -> Option<Payment>;
+//!     fn payments_towards(&self, order: &OrderName) -> Result<Vec<Incoming>>;
 //!     /// Writes the account, directory and payments in one transaction, and then the mark.
 //!     fn store(&mut self, turn: &Turn) -> Result<()>;
 //!     fn carry_out(&mut self, output: Output);
@@ -28,6 +31,8 @@
 //! fn drive(io: &mut impl Surroundings, mut wallet: Wallet) -> Result<()> {
 //!     wallet.handle(io.now_ms(), Input::Online);
 //!     loop {
+//!         wallet.decline_ended_orders(|sent| io.order(sent.id).is_some_and(|it| it.is_end_of(sent)));
+//!         wallet.sort_order_payments(io.now_ms(), |order| io.payments_towards(order))?;
 //!         let turn = wallet.poll(io.now_ms(), |key| io.has_stored(key))?;
 //!         // Nothing of a turn is sent or shown until its writes are on the disk.
 //!         io.store(&turn)?;
