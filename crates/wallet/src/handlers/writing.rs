@@ -122,7 +122,7 @@ impl WritingHandler<'_> {
         let patience_ms =
             self.speed().patience_ms(round_trips).min(round_trips * MAX_ROUND_TRIP_MS);
         let until_ms =
-            self.context.now_ms() + patience_ms + self.speed().transfer_ms(copies * ahead as u64);
+            self.context.now_ms() + patience_ms + self.speed().upload_ms(copies * ahead as u64);
         self.effects.is_due(self.context, until_ms);
         let (id, subject, until_ms) = (page.id, page.subject(), Some(until_ms));
         let findings = BTreeMap::new();

@@ -15,6 +15,12 @@ impl SpeedQuery<'_> {
         self.link.patience_ms(round_trips, usual)
     }
 
+    /// As [`Self::transfer_ms`], behind what the phone has sent already.
+    pub fn upload_ms(&self, bytes: u64) -> u64 {
+        let queued_ms = self.link.connection().map_or(0, |it| it.queued_ms(self.context.now_ms()));
+        queued_ms + self.transfer_ms(bytes)
+    }
+
     /// How long the phone's link may take over sending `bytes`.
     pub fn transfer_ms(&self, bytes: u64) -> u64 {
         // A backup comes down meanwhile, and the answers wait behind it.

@@ -156,7 +156,7 @@ impl ConsultingHandler<'_> {
             _ => u64::MAX,
         };
         let patience_ms = self.speed().patience_ms(round_trips).min(longest_ms);
-        let mut wait_ms = patience_ms + self.speed().transfer_ms(copies * bytes);
+        let mut wait_ms = patience_ms + self.speed().upload_ms(copies * bytes);
         if !route.is_direct() {
             // The relay chooses how large a batch is, and how narrow the link seems.
             let longest_ms = patience_ms.saturating_add(RELAYED_TRANSFER_MS);

@@ -126,6 +126,11 @@ impl Connection {
         transfer_ms(bytes, self.may_be_narrow())
     }
 
+    /// How long a narrow link may still take over what the phone has sent.
+    pub fn queued_ms(&self, now_ms: u64) -> u64 {
+        if self.may_be_narrow() { self.uploaded_ms.saturating_sub(now_ms) } else { 0 }
+    }
+
     /// Other connections have sent `bytes`.
     pub fn share(&mut self, bytes: u64, now_ms: u64) {
         if self.may_be_narrow() {

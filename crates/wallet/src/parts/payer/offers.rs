@@ -23,6 +23,8 @@ pub(crate) struct Offers {
     ended: BTreeSet<PaymentHash>,
     /// The phone has answered an update that is not complete.
     is_updating: bool,
+    /// Offers since the last update or full batch. Older ones would make the link look wide.
+    fresh: usize,
     pace: Pace,
 }
 
@@ -51,7 +53,7 @@ impl Offers {
 
     /// Tells whether a ping is to time it.
     pub fn on_full_batch(&mut self, now_ms: u64, round_trip_ms: u64) -> bool {
-        self.pace.on_sent(self.standing.len(), now_ms, round_trip_ms)
+        self.pace.on_sent(std::mem::take(&mut self.fresh), now_ms, round_trip_ms)
     }
 
     pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
@@ -64,6 +66,7 @@ impl Offers {
 
     pub fn make(&mut self, hash: PaymentHash) {
         self.standing.insert(hash);
+        self.fresh += 1;
     }
 
     /// Tells whether it stood.
@@ -76,7 +79,7 @@ impl Offers {
     }
 
     pub fn on_update(&mut self, changes: &Changes) {
-        self.is_updating = false;
+        (self.is_updating, self.fresh) = (false, 0);
         changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
         for hash in changes.resolved() {
             self.lingering.remove(&hash);

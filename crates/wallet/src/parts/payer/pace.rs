@@ -34,11 +34,11 @@ impl Pace {
     pub fn most(&self, dial_took_ms: u64, has_letters: bool, is_updating: bool) -> usize {
         let first = if has_letters { LEAST_OFFERS } else { FIRST_OFFERS };
         let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(first));
-        let gives_way = (has_letters && most < WIDE_OFFERS) || (is_updating && most < FIRST_OFFERS);
+        let gives_way = (has_letters || is_updating) && most < WIDE_OFFERS;
         if gives_way && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
     }
 
-    /// `offers` stand. Tells whether the batch is to be timed, by a ping behind it.
+    /// `offers` have just left. Tells whether the batch is to be timed, by a ping behind it.
     pub fn on_sent(&mut self, offers: usize, sent_ms: u64, round_trip_ms: u64) -> bool {
         let is_timed = self.timed.is_none();
         self.timed.get_or_insert(Batch { offers, sent_ms, round_trip_ms });
