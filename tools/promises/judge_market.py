@@ -188,9 +188,9 @@ class MarketJudge:
         self.check("P43", not risky, "a cell is not text", f"{what}: {risky}")
 
     def lasting(self, statement: Line, today: str) -> list[tuple[str, int, int]]:
-        """The day, amount and fee of each earlier line whose money has not come back."""
+        """The day, amount and fee of each earlier line that the last phone knows."""
         history = self.record["histories"][statement["user"]]
-        kept = {it.get("reference") for it in history if it.get("change")}
+        kept = {it.get("reference") for it in history}
         return sorted(
             (line["time"][:10], line["amount"], line["fee"])
             for line in statement["lines"]
@@ -206,6 +206,6 @@ class MarketJudge:
         changed = [pair for pair in itertools.zip_longest(old, new) if pair[0] != pair[1]]
         is_restored = self.moved(later["user"], RESTORES, earlier["t"], later["t"])
         is_excused = is_restored and self.lasting(earlier, today) == self.lasting(later, today)
-        excuse = "the diary has only what a line came to" * is_excused
+        excuse = "a line never left the lost phone" * is_excused
         what = f"{later['user']} at {later['t']} s: {changed[:1]}"
         self.check("P43", not changed, "a past day has changed", what, excuse)

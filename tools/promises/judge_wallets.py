@@ -548,9 +548,11 @@ class WalletsJudge:
     def check_restore(self, move: Line) -> None:
         v, story = self.verdict, f"{move['user']} at {move.get('start')} s"
         is_done = v.check("P20", not move["code"], "a restore failed", f"{story}: {move['errors']}")
-        if is_done and move.get("before"):
+        # What an earlier release's own restore forgets is no fault of this one.
+        if is_done and move.get("before") and not move.get("is_old"):
             lost = set(move["before"]) - set(move["after"])
-            excuse = "no diary has the history from before 0.7.0" * (lost <= self.old_hashes)
+            has_no_diary = move.get("was_old", False) and lost <= self.old_hashes
+            excuse = "its phone was lost before its first sync with 0.7.0" * has_no_diary
             story += f": {len(lost)} of {len(move['before'])}, such as {sorted(lost)[:1]}"
             excuse = excuse or self.outage(move["start"], move["end"])
             v.check("P20", not lost, "a restore lost history", story, excuse)

@@ -13,6 +13,7 @@ import signal
 import sqlite3
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -67,6 +68,25 @@ class Probes:
 
     def file(self, name: str) -> Path:
         return self.rig.dir / "net" / "wallets" / f"{name}.wallet"
+
+    def dashboard(self) -> None:
+        server = self.rig.spawn("dashboard", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        link = next(line for line in server.stdout or () if "Dashboard: " in line).split()[-1]
+        browser = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def look(is_well: bool, what: str) -> None:
+            for _ in range(30):
+                if (b"All is well" in browser.open(link, timeout=10).read()) == is_well:
+                    return self.see("P31", True, "", what)
+                time.sleep(1)
+            return self.see("P31", False, "the dashboard is wrong", what)
+
+        look(True, "every node runs")
+        send([replica := self.cluster.service("relay-1")[0]], signal.SIGKILL)
+        look(False, f"{replica.name} is dead")
+        replica.start()
+        look(True, f"{replica.name} is back")
+        server.kill()
 
     def mine_to(self, height: int) -> None:
         chain.set_block_ms(self.cluster.control, 60)
@@ -570,6 +590,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
     else:
         probes = Probes(Cluster(rig, relays=2, block_ms=BLOCK_MS))
         for probe in (
+            probes.dashboard,
             probes.secrecy,
             probes.limits,
             probes.formats,

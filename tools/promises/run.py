@@ -37,6 +37,7 @@ from cluster import Rig
 from judge_chain import ChainJudge
 from judge_fleet import FleetJudge
 from judge_market import MarketJudge
+from judge_speeds import SpeedsJudge
 from judge_wallets import WalletsJudge
 from ordeals import ORDEALS
 from verdict import Verdict
@@ -56,6 +57,7 @@ WAVES = [
         "leader-log",
         "paired-fleet",
         "failovers",
+        "speeds",
     ],
 ]
 UPGRADES = ("upgrade", "upgrade-by-deploy", "upgrade-power-cuts")
@@ -83,6 +85,8 @@ def judge(part: str, record: dict[str, Any]) -> Verdict:
         business.judge(record, verdict)
     elif part == "market":
         MarketJudge(record, verdict).judge()
+    elif part == "speeds":
+        SpeedsJudge(record, verdict).judge()
     elif "tips" in record:
         ChainJudge(record, verdict).judge()
     else:

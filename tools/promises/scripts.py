@@ -341,6 +341,22 @@ def slow_leader(seed: int) -> list[Line]:
     return s.end(56)
 
 
+def speeds(seed: int) -> list[Line]:
+    """Far payees wake to one payment each. Then near payers pay on, while their leaders fail."""
+    s = Script("speeds", seed, phones=80, relays=2, towers=3)
+    for phone in range(40):
+        s.pay(-0.001, s.rng.randrange(40, 80), phone, s.rng.randint(1, 5000))
+        s.stay(s.rng.uniform(2, 8), 11, phone, rtt_ms=s.rng.choice([300, 600, 1000]))
+    payers, sleeper = s.phones_at(0)[20:], 79
+    for payer in payers:
+        s.stay(18, 60, payer, rtt_ms=10)
+    for n, fail in enumerate([s.down, s.down, s.down, s.pause]):
+        fail(t := 22 + 15 * n + s.rng.random(), 4, "relay-0.leader")
+        for step in range(-20, 60):
+            s.pay(t + (step + 0.5) / 20, payers[step % len(payers)], sleeper, 100)
+    return s.end(80)
+
+
 def slow_towers(seed: int) -> list[Line]:
     """Sleepers are breached, while every tower hears the chain over 3 s late."""
     s = Script(
@@ -598,6 +614,7 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "poor-relay": poor_relay,
     "slow-leader": slow_leader,
     "slow-towers": slow_towers,
+    "speeds": speeds,
     "void-splice": void_splice,
     "leader-chain": lambda seed: leader_loses("leader-chain", seed, ["chain"]),
     "leader-peer": lambda seed: leader_loses("leader-peer", seed, ["relay-1.leader"]),

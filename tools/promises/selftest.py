@@ -37,6 +37,11 @@ def bump(line: Line, key: str, by: int) -> None:
     line[key] += by
 
 
+def delay_all(r: Record, ev: str) -> None:
+    for line in r["history"]:
+        line["t"] += 1000 * (line["ev"] == ev)
+
+
 def repeat_an_old_tip(r: Record) -> None:
     """The block before the last, just after the last was heard."""
     last = max(r["tips"], key=lambda tip: tip["height"])
@@ -533,6 +538,8 @@ LIES: list[Lie] = [
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, close_t=8000)),
     ("reveals", "P3", "paid past the cutoff", deliver_unrevealed),
     ("reveals", "P3", "paid past the cutoff", reveal_on_return),
+    ("speeds", "P31", "a payee waited over four round trips", lambda r: delay_all(r, "received")),
+    ("speeds", "P31", "a failover took a second", lambda r: delay_all(r, "saved")),
     ("pairs", "P33", "a relay saved nothing", forget_saves),
     ("lost-site", "P34", "a relay saved nothing", forget_saves),
     ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 16_500, 19_900)),

@@ -34,7 +34,7 @@ PROMISES = {
     "P28": "newer or altered formats are refused",
     "P29": "older releases' data opens whole",
     "P30": "limits on input",
-    "P31": "failover times, round trips, the bindings and the dashboard",
+    "P31": "failover times, round trips and the dashboard",
     "P32": "a payment that is only held is back at its cutoff, also after a close",
     "P33": "a pair of replicas serves on, through a restart of either",
     "P34": "the loss of one site stops no payment",

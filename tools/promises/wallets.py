@@ -321,6 +321,7 @@ class User:
 
     def restore(self, payee: "User") -> None:
         """Half the phones are lost just after a sync, which must have saved their history."""
+        was_old = self.binary != self.rig.new_binary
         is_synced = self.rng.random() < 0.5 and not self.call("sync", "--wait", 10)["code"]
         before, start = self.read("history") if is_synced else [], self.rig.now()
         old, self.file = self.file, self.next_file()
@@ -343,6 +344,8 @@ class User:
                 "errors": call["errors"],
                 "start": start,
                 "end": call["end"],
+                "was_old": was_old,
+                "is_old": call["is_old"],
                 "before": paid_hashes(before),
                 "after": paid_hashes(self.read("history")),
             }
