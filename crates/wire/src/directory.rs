@@ -1,10 +1,13 @@
 //! The signed list of a network's relays, towers and parameters.
 
+mod difference;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::difference::{DirectoryDifference, DirectoryDigests};
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, SignKey, Signature, VerifyKey, digest};

@@ -9,7 +9,7 @@ use crate::backup::{BackupStart, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
-use crate::directory::SignedDirectory;
+use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
@@ -45,7 +45,7 @@ pub struct Hello {
     /// The phone has signed for the state after that one, so a draft of it must stand.
     pub has_signed_next: bool,
     pub question: Option<Question>,
-    /// The serial of the phone's directory. The greeting brings a later one.
+    /// The serial of the phone's directory. The greeting brings a later one, or tells of it.
     pub directory: u32,
     /// Where queued payments' payees would be listed, had they moved.
     pub lookups: Vec<Bucket>,
@@ -194,6 +194,8 @@ pub enum ToRelay {
     AskBacking(Vec<PaymentHash>),
     /// From the notes' payer or their payee. It is repeated until `Assigned` comes.
     Assign(Box<Assignment>),
+    /// Answers `LaterDirectory`, when the phone has time for it.
+    AskDirectory(DirectoryDigests),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -305,6 +307,10 @@ pub enum ToPhone {
     /// With a signed proposal: the relay's revocation hash for the state after it, so that the phone
     /// can guess that update a round trip sooner.
     HashAhead(StateNumber, RevocationHash),
+    /// In a greeting, in place of `Directory`, if the hello's channel is open and its group serves.
+    LaterDirectory,
+    /// Answers `AskDirectory`.
+    DirectoryDifference(Box<DirectoryDifference>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,6 +95,9 @@ impl Relay {
             ToRelay::WantPromise(hash) => {
                 return self.parts.paying().on_promise_wanted(connection, hash);
             }
+            ToRelay::AskDirectory(known) => {
+                return self.parts.greeting().on_directory_asked(connection, &known);
+            }
             ToRelay::CallOff(hash) => self.parts.paying().on_called_off(phone, hash),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {

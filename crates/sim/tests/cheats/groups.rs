@@ -134,7 +134,9 @@ fn a_phone_with_an_old_directory_gets_owed_records_to_a_group_that_stays() {
         let (relay, phone) = (Party::Replica(1, 0), Party::Phone(PAYEE));
         let old = world.hosted_channel(PAYEE);
         world.distrust(relay);
-        world.rewrite((relay, phone), |all| all.retain(|it| !matches!(it, ToPhone::Directory(_))));
+        world.rewrite((relay, phone), |all| {
+            all.retain(|it| !matches!(it, ToPhone::Directory(_) | ToPhone::LaterDirectory))
+        });
         world.rewrite((phone, relay), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
         world.pay(PAYEE, PAYER, AMOUNT, Expiry::After(FAR)).unwrap();
         visit(&mut world, PAYEE);
@@ -215,7 +217,9 @@ fn a_payee_closes_over_no_claim_that_a_retiring_group_has_refused() {
     // The payee hears of the change only from the towers, once it has revealed.
     let phone = Party::Phone(PAYEE);
     world.distrust(RELAY);
-    world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Directory(_))));
+    world.rewrite((RELAY, phone), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Directory(_) | ToPhone::LaterDirectory))
+    });
     let is_elsewhere = move |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.group != home);
     world.rewrite((phone, RELAY), move |all| all.retain(|it| !is_elsewhere(it)));
     let heirs = towers_of(&world, GroupId(1 - home.0));

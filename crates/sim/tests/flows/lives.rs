@@ -417,7 +417,7 @@ fn a_restore_with_an_old_directory_asks_the_relays_that_a_later_one_adds() {
     // As from relays that have yet to be given the later directory.
     for relay in 0..added.0 {
         world.rewrite((Party::Replica(relay, 0), Party::Phone(0)), |all| {
-            all.retain(|it| !matches!(it, ToPhone::Directory(_)))
+            all.retain(|it| !matches!(it, ToPhone::Directory(_) | ToPhone::LaterDirectory))
         });
     }
     stay_awake(&mut world, 0, 60_000);
@@ -425,4 +425,37 @@ fn a_restore_with_an_old_directory_asks_the_relays_that_a_later_one_adds() {
     (0..2).for_each(|_| stay_awake(&mut world, 0, 60_000));
     assert_eq!(world.env.phone_stores[0].directory.serial, world.env.directory.serial);
     assert!(world.wallet(0).balance().spendable > BALANCE / 2, "the channel is never found");
+}
+
+#[test]
+fn a_phone_is_paid_before_it_is_sent_a_later_directory() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    world.add_relay();
+    world.run_for(20_000);
+    let serial = |world: &World| world.wallet(1).directory().serial;
+    world.wake(1);
+    assert!(world.run_until(10_000, |it| shown!(it, 1, Received) == 1));
+    assert!(serial(&world) == 0 && !world.wallet(1).is_synced());
+    assert!(world.run_until(10_000, |it| it.wallet(1).is_synced()));
+    assert_eq!(world.wallet(1).directory(), &*world.env.directory);
+    world.finish();
+}
+
+#[test]
+fn a_payment_waits_for_the_directory_that_lists_its_payees_new_relay() {
+    let mut world = World::new(Shape::default());
+    let added = world.add_relay();
+    world.run_for(20_000);
+    (0..2).for_each(|relay| world.set_status(relay, RelayStatus::Draining));
+    stay_awake(&mut world, 1, 60_000);
+    assert_eq!(world.wallet(1).relay().0, added);
+    world.set_status(0, RelayStatus::Serving);
+    world.run_for(30_000);
+    assert_eq!(world.wallet(0).directory().serial, 0);
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    stay_awake(&mut world, 0, 10_000);
+    stay_awake(&mut world, 1, 30_000);
+    assert_eq!((shown!(world, 0, Rejected), shown!(world, 1, Received)), (0, 1));
+    world.finish();
 }

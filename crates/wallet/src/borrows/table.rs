@@ -147,6 +147,15 @@ handler! {
 }
 
 handler! {
+    refreshing: RefreshingHandler;
+    changes link;
+    lends directory, recovery, towers;
+    reads backup_fetch, chain, channels, funds, incoming, last_height, link_history, outgoing,
+        ownership, relays, silences, unburied, visits, wake_token;
+    calls learning, payments, speed;
+}
+
+handler! {
     suspecting: SuspectingHandler;
     changes chain;
     reads channels;
@@ -548,6 +557,7 @@ impl Parts {
     abandoning!(pub);
     announcing!(pub);
     learning!(pub);
+    refreshing!(pub);
     suspecting!(pub);
     locating!(pub);
     consulting!(pub);

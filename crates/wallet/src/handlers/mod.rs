@@ -37,6 +37,7 @@ mod receiving;
 mod rechecking;
 mod recovering;
 mod redialling;
+mod refreshing;
 mod restoring;
 mod scanning;
 mod selling;

@@ -66,6 +66,8 @@ impl Wallet {
     fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
         match message {
             ToPhone::Directory(signed) => return self.parts.learning().on_directory(&signed),
+            ToPhone::LaterDirectory => self.parts.refreshing().on_later_directory(),
+            ToPhone::DirectoryDifference(it) => return self.parts.refreshing().on_difference(*it),
             ToPhone::BackupPart(_) | ToPhone::BackupResumed => {
                 return Err(Violation("a backup that was not asked for"));
             }

@@ -149,6 +149,7 @@ impl Wallet {
         self.parts.presigning().presign();
 
         // 6. Ask the relay for anything else.
+        self.parts.refreshing().ask_for_directory();
         self.parts.opening().apply_for_channel();
         self.parts.announcing().announce_move();
         self.parts.waking().leave_wake_token();

@@ -52,6 +52,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     text::address,
     text::words,
     text::directory,
+    text::directory_difference,
     text::configs,
     text::plan_copy,
     deployment::folder,

@@ -8,7 +8,7 @@ use tallyfern_deploy::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
 use tallyfern_wallet::phone::{Address, Period, Qr, Words};
 use tallyfern_wire::crypto::{DhKey, Secret};
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, DirectoryDifference, DirectoryDigests};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, Name};
 use tallyfern_wire::payment::ticket::{PaymentTicket, TicketTerms};
@@ -171,6 +171,20 @@ pub fn directory(dice: &mut Dice) -> Option<()> {
     };
     let directory = Directory::read(file(&text).path(), None).ok()?;
     assert!(directory.quorum(directory.home_group(&Tag([dice.byte(); 16]))) > 0);
+    Some(())
+}
+
+/// Whatever a relay makes of a difference, only the signed directory comes of it.
+pub fn directory_difference(dice: &mut Dice) -> Option<()> {
+    let mut later = Directory::clone(&DIRECTORY);
+    later.relays[0].fee.base += u32::from(dice.byte() % 2);
+    let digests = codec::encode(&DirectoryDigests::of(&DIRECTORY));
+    let digests = if dice.one_in(2) { spoiled(digests, dice) } else { digests };
+    let signed = later.signed(&Secret([0; 32]).identity_key());
+    let honest = DirectoryDifference::new(signed, &codec::decode(&digests).ok()?);
+    let sent: DirectoryDifference = codec::decode(&spoiled(codec::encode(&honest), dice)).ok()?;
+    let made = sent.applied_to(&DIRECTORY);
+    assert_eq!(made.verified(Some(&DIRECTORY.authority)).ok()?, &later);
     Some(())
 }
 

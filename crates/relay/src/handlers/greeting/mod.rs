@@ -3,6 +3,7 @@
 mod offers;
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::directory::{DirectoryDifference, DirectoryDigests};
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{ConnectionId, StateNumber};
 
@@ -18,7 +19,15 @@ impl GreetingHandler<'_> {
         let signed = self.settings.signed_directory.clone();
         let (serial, session) = (self.settings.directory.serial, &mut self.sessions[&connection]);
         if let Some(signed) = signed.filter(|_| hello.directory < serial) {
-            session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
+            // A large network's directory takes a narrow link over 20 s, so payments go first,
+            // if they can do without it.
+            let is_open = session.tag().is_some_and(|tag| self.channels.open(&tag).is_some());
+            let has_towers =
+                hello.question.is_some_and(|it| self.settings.directory.is_serving(it.group));
+            session.tell(&match is_open && has_towers && !hello.restore {
+                true => ToPhone::LaterDirectory,
+                false => ToPhone::Directory(Box::new((*signed).clone())),
+            });
         }
         let features = hello.features.shared_with(self.settings.features_in_use());
         if !features.is_empty() {
@@ -48,6 +57,20 @@ impl GreetingHandler<'_> {
             self.claiming().show_mailbox(connection);
             self.sessions[&connection].agenda_mut().set_presigned(hello.presigned);
             hello.offers.into_iter().try_for_each(|it| self.on_early_offer(connection, it))?;
+        }
+        Ok(())
+    }
+
+    pub fn on_directory_asked(
+        &mut self,
+        connection: ConnectionId,
+        known: &DirectoryDigests,
+    ) -> Result<(), Violation> {
+        let session = &mut self.sessions[&connection];
+        session.count_unpaid_effort()?;
+        if let Some(signed) = self.settings.signed_directory.as_deref() {
+            let difference = DirectoryDifference::new(signed.clone(), known);
+            session.tell(&ToPhone::DirectoryDifference(difference.into()));
         }
         Ok(())
     }

@@ -33,6 +33,10 @@ impl OfferingHandler<'_> {
         for hash in self.payments().offerable(home, session.offers.standing()) {
             let height = self.payments().start_of_life(&hash, reckoning);
             let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
+            if self.awaits_directory(&hash) {
+                self.link.talk().refresh.hurry();
+                break;
+            }
             let lookups = std::mem::take(&mut self.link.talk().lookups);
             let offer = match self.offer_note(&hash) {
                 Some(note) => Ok(ToRelay::OfferNote(note.into())),
@@ -58,6 +62,14 @@ impl OfferingHandler<'_> {
         {
             self.link.ping_now();
         }
+    }
+
+    /// Whether the payee is at a relay that only the coming directory can list.
+    fn awaits_directory(&self, hash: &PaymentHash) -> bool {
+        let session = self.link.session().filter(|it| it.refresh.is_pending());
+        let relay =
+            session.and_then(|it| Some(it.lookups.find(&self.outgoing.get(hash)?.payee?).0));
+        relay.is_some_and(|it| self.directory.relay(it).is_none())
     }
 
     /// Whether the chain has yet to settle which tower to count this payment's life from. One that

@@ -9,6 +9,7 @@ pub(crate) mod history;
 pub(crate) mod inquiries;
 pub(crate) mod notice;
 pub(crate) mod presigning;
+pub(crate) mod refresh;
 pub(crate) mod relay_link;
 pub(crate) mod round_trip;
 pub(crate) mod session;

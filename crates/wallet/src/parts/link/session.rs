@@ -9,6 +9,7 @@ use crate::parts::link::announcement::Announcement;
 use crate::parts::link::drafts::Drafts;
 use crate::parts::link::inquiries::Inquiries;
 use crate::parts::link::presigning::Presigning;
+use crate::parts::link::refresh::Refresh;
 use crate::parts::link::waking::Waking;
 use crate::parts::payee::answers::ClaimAnswers;
 use crate::parts::payee::inbox::Inbox;
@@ -46,6 +47,7 @@ pub(crate) struct Session {
     pub announcement: Announcement,
     pub inquiries: Inquiries,
     pub waking: Waking,
+    pub refresh: Refresh,
 }
 
 impl Session {
@@ -66,6 +68,7 @@ impl Session {
             && self.inbox.is_empty()
             && self.application.is_idle()
             && !self.inquiries.awaits_waivers()
+            && !self.refresh.is_pending()
     }
 
     /// Tells whether this welcome is the first. A visit gets no further.
