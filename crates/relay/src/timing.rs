@@ -80,6 +80,8 @@ pub(crate) const SLOW_GATHER_MS: u64 = 750;
 /// relays would split most wakes in two, and become busier.
 pub(crate) const GATHERED_LOCK_TIMES: u64 = 3;
 pub(crate) const LONGEST_GATHER_MS: u64 = 1800;
+/// The release, and three steps on the trunk.
+pub(crate) const COMMITS_IN_A_LOCK: u64 = 4;
 /// A batch waits no longer for the next release of a flight of letters.
 pub(crate) const LONGEST_RELEASE_GAP_MS: u64 = 2500;
 /// A claim's own margin has room for quicker commits than this, unless the relay is overloaded.

@@ -9,6 +9,7 @@ use tallyfern_wallet::Expiry;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::ToTower;
 
+use crate::overloads::slow_commits;
 use crate::{AMOUNT, hold, shown, visit};
 
 const RTT_MS: u64 = 300;
@@ -45,14 +46,31 @@ fn with_letters_from_relays_delayed_by(delays_ms: [u64; 3]) -> World {
     world
 }
 
+fn batches_in_a_visit(world: &mut World) -> usize {
+    let frames = frames_to::<ToPhone>(world, Party::Phone(PAYEE));
+    let before = shown!(world, PAYEE, Received);
+    world.wake(PAYEE);
+    assert!(world.run_until(10_000, |it| shown!(it, PAYEE, Received) == before + PAYERS.len()));
+    let drafts = frames.take().into_iter().flatten().filter_map(|message| match message {
+        ToPhone::Draft(step) => step.changes,
+        _ => None,
+    });
+    drafts.filter(|changes| !changes.claims.is_empty()).count()
+}
+
 #[test]
 fn a_wake_has_one_batch_though_every_relay_is_slow() {
     let mut world = with_letters_from_relays_delayed_by([100, 180, 260]);
-    let frames = frames_to::<ToPhone>(&mut world, Party::Phone(PAYEE));
-    visit(&mut world, PAYEE);
-    let has_claims = |message: &ToPhone| matches!(message, ToPhone::Draft(step) if step.changes.iter().any(|it| !it.claims.is_empty()));
-    assert_eq!(frames.take().into_iter().flatten().filter(has_claims).count(), 1);
-    assert_eq!(shown!(world, PAYEE, Received), 6);
+    assert_eq!(batches_in_a_visit(&mut world), 1);
+    world.finish();
+}
+
+#[test]
+fn a_wake_has_one_batch_though_its_own_relay_is_slow() {
+    let mut world = World::new(Shape { replicas: 3, phone_rtt_ms: RTT_MS, ..Shape::default() });
+    slow_commits(&mut world, 0, 200);
+    PAYERS.into_iter().for_each(|payer| _ = hold(&mut world, payer, PAYEE, DAY));
+    assert_eq!(batches_in_a_visit(&mut world), 1);
     world.finish();
 }
 

@@ -293,7 +293,7 @@ fn a_payee_that_dials_again_in_mid_claim_does_not_wait() {
 }
 
 /// The relay's commits take this long. It gets there in steps, which call no election.
-fn slow_commits(world: &mut World, relay: u16, longest_ms: u64) {
+pub fn slow_commits(world: &mut World, relay: u16, longest_ms: u64) {
     let replicas = Vec::from_iter(world.env.shape.replicas_of(relay));
     for delay_ms in (0..=longest_ms).step_by(100) {
         for &from in &replicas {

@@ -13,7 +13,7 @@ use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
 use crate::parts::mail::Mail;
 use crate::parts::sessions::Splice;
-use crate::timing::SAME_URGENCY_BLOCKS;
+use crate::timing::{COMMITS_IN_A_LOCK, SAME_URGENCY_BLOCKS};
 
 impl ClaimingHandler<'_> {
     pub fn show_mailbox(&mut self, connection: ConnectionId) {
@@ -131,7 +131,7 @@ impl ClaimingHandler<'_> {
             }) {
                 return;
             }
-            let usual_ms = self.peers.lock_times().usual_ms();
+            let usual_ms = self.usual_lock_ms();
             for (Face { hash, .. }, token, origin) in due {
                 let link = self.peers.link_to(origin).expect("only releases that can go are due");
                 self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms);
@@ -144,6 +144,11 @@ impl ClaimingHandler<'_> {
         }
         let next_look_ms = self.sessions[&connection].letters().next_look_ms();
         self.effects.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    /// With only one peer, or just after a takeover, the relay has only its own commits to go by.
+    fn usual_lock_ms(&self) -> u64 {
+        self.peers.lock_times().usual_ms().max(COMMITS_IN_A_LOCK * self.pace.delay_ms())
     }
 
     /// On a slow link, claiming what fits would add three round trips to the wait of all the rest.
