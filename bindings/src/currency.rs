@@ -45,6 +45,6 @@ impl AmountFormat {
 impl Wallet {
     /// For the network's currency.
     fn amount_format(&self) -> Result<AmountFormat, WalletError> {
-        Ok(AmountFormat(self.reader().directory()?.currency))
+        Ok(AmountFormat(self.reader()?.directory()?.currency))
     }
 }

@@ -18,13 +18,13 @@ pub struct Deadlines {
 impl Wallet {
     /// Of the payment that was made under `id`. Absent unless its status is saved.
     fn deadlines(&self, id: u64) -> Result<Option<Deadlines>, WalletError> {
-        let expiry = match self.reader().order(id)?.map(|entry| entry.payment.direction) {
+        let expiry = match self.reader()?.order(id)?.map(|entry| entry.payment.direction) {
             Some(Direction::Outgoing(sent)) if sent.stage == OutgoingStage::Saved => {
                 sent.face.expiry
             }
             _ => return Ok(None),
         };
-        let wallet = self.reader().wallet()?;
+        let wallet = self.reader()?.wallet()?;
         let times =
             wallet.time_of_block(wallet.margins().cutoff(expiry)).zip(wallet.time_of_block(expiry));
         Ok(times.map(|(collect_by_ms, expiry_ms)| Deadlines { collect_by_ms, expiry_ms }))
@@ -33,6 +33,6 @@ impl Wallet {
     /// When a block such as `exit_height` is due, in milliseconds from the Unix epoch. Absent until
     /// a sync has learnt the chain's height.
     fn time_of_block(&self, height: u32) -> Result<Option<u64>, WalletError> {
-        Ok(self.reader().wallet()?.time_of_block(height))
+        Ok(self.reader()?.wallet()?.time_of_block(height))
     }
 }

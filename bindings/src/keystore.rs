@@ -1,5 +1,6 @@
 //! The app's keystore, which holds the marks that tell a wallet's file from its copies.
 
+use std::cell::Cell;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -66,7 +67,36 @@ fn read_mark(bytes: Vec<u8>) -> io::Result<Mark> {
     bytes.try_into().map(Mark).map_err(|_| io::Error::other("a mark has 16 bytes"))
 }
 
+thread_local! {
+    static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Python runs signal handlers and finalizers within a callback, so even a keystore that calls no
+/// wallet can lead back into one.
+pub fn is_running_on_this_thread() -> bool {
+    IS_RUNNING.get()
+}
+
+struct Running;
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        IS_RUNNING.set(false);
+    }
+}
+
 struct AppKeystore(Arc<dyn Keystore>);
+
+impl AppKeystore {
+    fn call<T>(
+        &self,
+        call: impl FnOnce(&dyn Keystore) -> Result<T, KeystoreError>,
+    ) -> io::Result<T> {
+        IS_RUNNING.set(true);
+        let _running = Running;
+        call(&*self.0).map_err(io::Error::other)
+    }
+}
 
 pub fn adapt(keystore: Arc<dyn Keystore>) -> Arc<dyn phone::Keystore> {
     Arc::new(AppKeystore(keystore))
@@ -74,17 +104,17 @@ pub fn adapt(keystore: Arc<dyn Keystore>) -> Arc<dyn phone::Keystore> {
 
 impl phone::Keystore for AppKeystore {
     fn read(&self, name: &str) -> io::Result<Option<Mark>> {
-        self.0.read(name.into()).map_err(io::Error::other)?.map(read_mark).transpose()
+        self.call(|it| it.read(name.into()))?.map(read_mark).transpose()
     }
 
     /// A callback that is interrupted, as by Ctrl-C in Python, returns as if it had run.
     fn write(&self, name: &str, mark: Mark) -> io::Result<()> {
-        self.0.write(name.into(), mark.0.to_vec()).map_err(io::Error::other)?;
+        self.call(|it| it.write(name.into(), mark.0.to_vec()))?;
         let is_kept = self.read(name)? == Some(mark);
         is_kept.then_some(()).ok_or_else(|| io::Error::other("it has not kept what was written"))
     }
 
     fn lock_folder(&self) -> io::Result<PathBuf> {
-        self.0.lock_folder().map(PathBuf::from).map_err(io::Error::other)
+        self.call(|it| it.lock_folder()).map(PathBuf::from)
     }
 }

@@ -1,13 +1,14 @@
 //! The library's log, passed to the app without its secrets.
 
 use std::fmt::{self, Write};
-use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{Arc, Mutex, Once};
 
 use tallyfern_wallet::phone::text::harmless;
 use tracing::field::{Field, Visit};
 use tracing::subscriber::Interest;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
+use crate::forks::{CallsUnderWay, Held};
 use crate::log_thread::LogThread;
 
 /// A field with any other name is left out, so that a new one cannot leak before it is listed.
@@ -79,15 +80,17 @@ fn set_logger(logger: Option<Arc<dyn WalletLogger>>, level: LogLevel) {
         tracing::subscriber::set_global_default(ToApp).expect("the library has no other log");
     });
     let next = logger.and_then(|it| LogThread::start(it).ok()).map(|it| (it, level));
-    let last = std::mem::replace(&mut *log(), next);
+    let last = log().and_then(|mut log| std::mem::replace(&mut *log, next));
     // This runs the app's code, which must not find the lock taken.
     if let Some((thread, _)) = last {
         thread.finish();
     }
 }
 
-fn log() -> MutexGuard<'static, Option<(LogThread, LogLevel)>> {
-    LOG.lock().unwrap_or_else(PoisonError::into_inner)
+/// `None` in a child that was forked while another thread had the log.
+fn log() -> Option<Held<'static, Option<(LogThread, LogLevel)>>> {
+    static CALLS: CallsUnderWay = CallsUnderWay::none();
+    Some(CALLS.begin().ok()?.lock(&LOG))
 }
 
 #[derive(Default)]
@@ -113,7 +116,7 @@ impl Subscriber for ToApp {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
         let is_ours = metadata.is_event() && metadata.target().starts_with("tallyfern_");
         let level = LogLevel::from(*metadata.level());
-        is_ours && log().as_ref().is_some_and(|(_, finest)| level <= *finest)
+        is_ours && log().is_some_and(|log| matches!(*log, Some((_, finest)) if level <= finest))
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -121,7 +124,7 @@ impl Subscriber for ToApp {
         event.record(&mut line);
         let mut line = harmless(&line.0);
         line.truncate(line.floor_char_boundary(MAX_LINE_BYTES));
-        if let Some((thread, _)) = &mut *log() {
+        if let Some(Some((thread, _))) = log().as_deref_mut() {
             thread.push((*event.metadata().level()).into(), line);
         }
     }

@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::cancellation::{Cancellation, cancelled};
 use crate::causes::SyncOutcome;
 use crate::error::WalletError;
-use crate::forks::CallsUnderWay;
+use crate::forks::{Call, CallsUnderWay};
+use crate::keystore;
 use crate::schedule::LastSync;
 use crate::wallet::Wallet;
 
@@ -78,8 +79,18 @@ impl SharedPhone {
         self.runtime.as_ref().expect("it is not being dropped")
     }
 
+    /// Refuses a call that could wait for a lock which nobody will free.
+    pub fn begin_call(&self) -> Result<Call<'_>, WalletError> {
+        if keystore::is_running_on_this_thread() {
+            return Err(WalletError::Busy(
+                "a wallet cannot be called from within its keystore".into(),
+            ));
+        }
+        self.calls.begin()
+    }
+
     pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> Result<T, WalletError> {
-        let _call = self.calls.begin()?;
+        let _call = self.begin_call()?;
         let _may_dial = self.runtime().enter();
         self.waiting_calls.send_modify(|count| *count += 1);
         let mut phone = Lent(self.phone.blocking_lock());
@@ -109,7 +120,7 @@ impl SharedPhone {
         &self,
         work: impl Future<Output = Result<T, WalletError>>,
     ) -> Result<T, WalletError> {
-        let _call = self.calls.begin()?;
+        let _call = self.begin_call()?;
         let busy = |_| WalletError::Busy("another call of this wallet is online".into());
         let _alone = self.online.try_lock().map_err(busy)?;
         self.runtime().block_on(work)

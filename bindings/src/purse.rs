@@ -53,13 +53,13 @@ impl Wallet {
             ..PurseWish::of(amount)
         };
         let wish =
-            wish.lasting(lasting_seconds.map(Span::from_seconds), &self.reader().directory()?);
+            wish.lasting(lasting_seconds.map(Span::from_seconds), &self.reader()?.directory()?);
         let wish = wish.map_err(WalletError::bad_input)?;
         self.change(|phone| phone.keep_purse(wish))
     }
 
     fn purses(&self) -> Result<Vec<Purse>, WalletError> {
-        let purses = self.reader().wallet()?.purses().into_iter().map(|it| {
+        let purses = self.reader()?.wallet()?.purses().into_iter().map(|it| {
             let payee = it.payee.map(|payee| payee.identity_key.to_string());
             Purse { notes: it.notes, locked: it.locked, cutoff: it.cutoff, payee }
         });
@@ -79,7 +79,7 @@ impl Wallet {
         let (amount, memo) =
             (request.amount_to_pay(amount)?, memo.unwrap_or(request.memo().into()));
         let expiry =
-            Life::Usual.on(&self.reader().directory()?).map_err(WalletError::bad_input)?.expiry();
+            Life::Usual.on(&self.reader()?.directory()?).map_err(WalletError::bad_input)?.expiry();
         let order = Order { id, invoice: request.invoice, amount, memo, expiry };
         let PaidInNotes { code, fee, ids, is_bound } =
             self.change(|phone| phone.pay_from_purse(order))?;
@@ -100,7 +100,7 @@ impl Wallet {
 
     /// The most that `accept` takes in open notes between two syncs. It is 0 at first.
     fn note_cap(&self) -> Result<u64, WalletError> {
-        Ok(self.reader().wallet()?.note_cap())
+        Ok(self.reader()?.wallet()?.note_cap())
     }
 
     fn set_note_cap(&self, cap: u64) -> Result<(), WalletError> {

@@ -150,7 +150,7 @@ impl Wallet {
     /// Show it before the user confirms a payment.
     fn payee_name(&self, request: String) -> Result<Option<Name>, WalletError> {
         let request: PaymentRequest = request.parse()?;
-        Ok(payee_name(&request.invoice, &self.reader().directory()?).map(Name::from))
+        Ok(payee_name(&request.invoice, &self.reader()?.directory()?).map(Name::from))
     }
 
     /// A request that signs its amount, and is paid at most once. It is safe to repeat.
@@ -163,7 +163,7 @@ impl Wallet {
         expires_in_seconds: Option<u64>,
     ) -> Result<Request, WalletError> {
         let (invoice, expires_in) = (self.invoice()?, expires_in_seconds.map(Span::from_seconds));
-        let store = self.reader();
+        let store = self.reader()?;
         let (sale, _) =
             store.put_order(NewOrder { name: parsed(name)?, amount, memo, expires_in })?;
         Ok(store.request_for(&sale, invoice)?.into())
@@ -171,18 +171,23 @@ impl Wallet {
 
     /// One of this wallet's own orders.
     fn order(&self, name: String) -> Result<Option<Order>, WalletError> {
-        Ok(self.reader().sale(&parsed(name)?)?.map(Order::from))
+        Ok(self.reader()?.sale(&parsed(name)?)?.map(Order::from))
     }
 
     /// Up to 1,000, newest first. For the next page, pass the last one's number.
     #[uniffi::method(default(before = None, limit = 50))]
     fn orders(&self, before: Option<u64>, limit: u32) -> Result<Vec<Order>, WalletError> {
-        Ok(self.reader().sales(before, limit.min(MAX_PAGE))?.into_iter().map(Order::from).collect())
+        Ok(self
+            .reader()?
+            .sales(before, limit.min(MAX_PAGE))?
+            .into_iter()
+            .map(Order::from)
+            .collect())
     }
 
     /// How another wallet's order stands, as far as this one has paid it. Absent if the request is for no order.
     fn purchase(&self, request: String) -> Result<Option<Order>, WalletError> {
-        Ok(self.reader().purchase(&parsed::<Invoice>(request)?)?.map(Order::from))
+        Ok(self.reader()?.purchase(&parsed::<Invoice>(request)?)?.map(Order::from))
     }
 
     /// Gives back `amount` of the received payment with this `reference`, or all that is left of it.

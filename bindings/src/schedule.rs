@@ -73,7 +73,7 @@ impl Wallet {
         let Some(LastSync { ended_ms, is_finished }) = self.phone.last_sync() else {
             return Ok(NextSync { delay_ms: 0, reason: SyncReason::Due });
         };
-        let wallet = self.reader().wallet()?;
+        let wallet = self.reader()?.wallet()?;
         let holdings = wallet.holdings();
         let is_idle = wallet.is_settled() && holdings.closing + holdings.withdrawing == 0;
         let reason = match (is_finished, is_idle) {

@@ -53,7 +53,7 @@ impl Wallet {
 
     /// For the payee's `accept`. The sync that saves a payment brings it. `NotReady` means that another may.
     fn ticket(&self, id: u64) -> Result<Ticket, WalletError> {
-        let found = self.reader().ticket(id);
+        let found = self.reader()?.ticket(id);
         if matches!(found, Err(Error::NoTicket(cause)) if cause.may_come()) {
             self.change(|phone| phone.want_ticket(id))?;
         }
@@ -74,6 +74,6 @@ impl Wallet {
 
     /// Those that have yet to arrive, the most urgent first.
     fn accepted(&self) -> Result<Vec<AcceptedPayment>, WalletError> {
-        Ok(self.reader().wallet()?.accepted_sales().iter().map(Into::into).collect())
+        Ok(self.reader()?.wallet()?.accepted_sales().iter().map(Into::into).collect())
     }
 }

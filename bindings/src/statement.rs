@@ -61,16 +61,16 @@ impl Wallet {
         zone: Option<String>,
     ) -> Result<Statement, WalletError> {
         let period = Period::new(first_day.as_deref(), last_day.as_deref(), zone.as_deref());
-        Ok(self.reader().statement(&period.map_err(WalletError::bad_input)?)?)
+        Ok(self.reader()?.statement(&period.map_err(WalletError::bad_input)?)?)
     }
 
     /// For a spreadsheet.
     fn statement_csv(&self, statement: Statement) -> Result<String, WalletError> {
-        Ok(statement.to_csv(self.reader().directory()?.currency.as_ref()))
+        Ok(statement.to_csv(self.reader()?.directory()?.currency.as_ref()))
     }
 
     /// The whole history, sealed under the words, for `restore`. It can move no money.
     fn backup(&self) -> Result<Vec<u8>, WalletError> {
-        Ok(self.reader().backup()?)
+        Ok(self.reader()?.backup()?)
     }
 }

@@ -19,7 +19,7 @@ pub enum Update {
 impl Wallet {
     /// Whether the app should be updated, as of the last sync.
     fn update(&self) -> Result<Option<Update>, WalletError> {
-        Ok(self.reader().wallet()?.update().map(|update| match update {
+        Ok(self.reader()?.wallet()?.update().map(|update| match update {
             wallet::Update::Soon { lacking, from } => {
                 Update::Soon { lacking: lacking.to_string(), from_height: from }
             }

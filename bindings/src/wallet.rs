@@ -1,9 +1,9 @@
 //! The wallet object, and its calls that need no coverage.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
+use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store, Words};
 use tallyfern_wallet::{Life, Order, ReadOnly, Span, Wishes};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::request::PaymentRequest;
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::cancellation::{Cancellation, cancelled};
 use crate::error::WalletError;
+use crate::forks::Held;
 use crate::online::SharedPhone;
 use crate::records::{Event, HistoryLine, Lifetime, Payment, Request, Withdrawal};
 
@@ -24,6 +25,7 @@ const EVENTS_AT_ONCE: u32 = 100;
 pub struct Wallet {
     /// A connection of its own, so that reading never holds up a sync.
     reader: Mutex<Store>,
+    words: Words,
     keystore: Arc<dyn Keystore>,
     has_events: watch::Sender<()>,
     pub(crate) phone: SharedPhone,
@@ -36,11 +38,18 @@ impl Wallet {
         keystore: Arc<dyn Keystore>,
     ) -> Result<Self, WalletError> {
         let phone = SharedPhone::new(phone).map_err(|it| WalletError::Storage(it.to_string()))?;
-        Ok(Self { reader: Mutex::new(reader), keystore, has_events: watch::Sender::new(()), phone })
+        let words = reader.words().clone();
+        Ok(Self {
+            reader: Mutex::new(reader),
+            words,
+            keystore,
+            has_events: watch::Sender::new(()),
+            phone,
+        })
     }
 
-    pub fn reader(&self) -> MutexGuard<'_, Store> {
-        self.reader.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn reader(&self) -> Result<Held<'_, Store>, WalletError> {
+        Ok(self.phone.begin_call()?.lock(&self.reader))
     }
 
     pub fn announce_events(&self) {
@@ -50,7 +59,7 @@ impl Wallet {
     async fn next_events(&self) -> Result<Vec<Event>, WalletError> {
         let mut announcements = self.has_events.subscribe();
         loop {
-            let kept = self.reader().events(EVENTS_AT_ONCE)?;
+            let kept = self.reader()?.events(EVENTS_AT_ONCE)?;
             if !kept.is_empty() {
                 return Ok(kept.into_iter().filter_map(Event::of).collect());
             }
@@ -68,7 +77,7 @@ impl Wallet {
     }
 
     pub fn invoice(&self) -> Result<Invoice, WalletError> {
-        let wallet = self.reader().wallet()?;
+        let wallet = self.reader()?.wallet()?;
         // Until it inherits, it does not know its relay.
         if let Some(cause @ ReadOnly::Awaiting) = wallet.read_only() {
             return Err(Error::from(cause).into());
@@ -99,7 +108,7 @@ impl Wallet {
                 ));
             }
         };
-        life.on(self.reader().wallet()?.directory()).map_err(WalletError::bad_input)
+        life.on(self.reader()?.wallet()?.directory()).map_err(WalletError::bad_input)
     }
 }
 
@@ -149,7 +158,7 @@ impl Wallet {
 
     /// What comes on top of `amount`. A refund returns it.
     fn fee(&self, amount: u64) -> Result<u64, WalletError> {
-        Ok(self.reader().wallet()?.fee(amount))
+        Ok(self.reader()?.wallet()?.fee(amount))
     }
 
     /// What others pay. It is reusable, and keeps working for good. A new wallet has none until a
@@ -181,16 +190,16 @@ impl Wallet {
 
     /// Forgets the event with this number, and all before it.
     fn acknowledge(&self, number: u64) -> Result<(), WalletError> {
-        Ok(self.reader().acknowledge(number)?)
+        Ok(self.reader()?.acknowledge(number)?)
     }
 
     fn balance(&self) -> Result<Holdings, WalletError> {
-        Ok(self.reader().wallet_on(&*self.keystore)?.holdings())
+        Ok(self.reader()?.wallet_on(&*self.keystore)?.holdings())
     }
 
     /// The payment that was made under `id`.
     fn payment(&self, id: u64) -> Result<Option<Payment>, WalletError> {
-        Ok(self.reader().order(id)?.map(Payment::from))
+        Ok(self.reader()?.order(id)?.map(Payment::from))
     }
 
     /// Up to `limit` lines, newest first. For the next page, pass the last one's `number`.
@@ -203,18 +212,18 @@ impl Wallet {
         if limit > MAX_PAGE {
             return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} lines")));
         }
-        let lines = self.reader().history_on(&*self.keystore, before, limit)?;
+        let lines = self.reader()?.history_on(&*self.keystore, before, limit)?;
         Ok(lines.into_iter().map(HistoryLine::from).collect())
     }
 
     /// For the user to write down. Whoever has them has the money.
     fn words(&self) -> String {
-        self.reader().words().reveal()
+        self.words.reveal()
     }
 
     /// Where coins are sent on chain, for `find_deposits`. It never changes.
     fn address(&self) -> Result<String, WalletError> {
-        Ok(self.reader().wallet()?.address().to_string())
+        Ok(self.reader()?.wallet()?.address().to_string())
     }
 
     /// For a wallet whose status is no channel, or closed. The next sync opens it.

@@ -93,3 +93,57 @@ attempt(lambda: pay(3))
 """
     assert run_server(make, tmp_path / "shop", body) == ["refused", "refused", "done"]
     assert orders_after_a_restart(tmp_path / "shop") == [1, 3]
+
+
+def with_a_keystore_that(path: Path, does: str) -> str:
+    """Opens the shop anew. Its keystore runs `does` in the next read, and in no other."""
+    return f"""
+import signal, threading
+signal.alarm({PATIENCE_S})
+inside, released = threading.Event(), threading.Event()
+class Hooked(tallyfern.Keystore):
+    is_armed = False
+    def read(self, name):
+        if self.is_armed:
+            self.is_armed = False
+            {does}
+        return marks.read(name)
+    def write(self, name, mark):
+        marks.write(name, mark)
+    def lock_folder(self):
+        return marks.lock_folder()
+del shop
+keystore = Hooked()
+shop = tallyfern.Wallet.open({str(path)!r}, {KEY!r}, keystore)
+keystore.is_armed = True
+"""
+
+
+def test_a_child_that_is_forked_in_mid_read_is_refused(make: Make, tmp_path: Path) -> None:
+    body = f"""{with_a_keystore_that(tmp_path / "shop", "inside.set(), released.wait()")}
+threading.Thread(target=attempt, args=[shop.balance]).start()
+inside.wait()
+if not os.fork():
+    signal.alarm({PATIENCE_S})
+    attempt(shop.balance)
+    sys.exit()
+os.wait()
+released.set()
+"""
+    assert run_server(make, tmp_path / "shop", body) == ["refused", "done"]
+
+
+def test_a_signal_handler_that_runs_within_the_keystore_is_refused(
+    make: Make, tmp_path: Path
+) -> None:
+    body = f"""{with_a_keystore_that(tmp_path / "shop", "signal.raise_signal(signal.SIGUSR1)")}
+def report(*_):
+    for call in [shop.balance, shop.close_channel]:
+        try:
+            call()
+        except tallyfern.WalletError.Busy:
+            print("busy")
+signal.signal(signal.SIGUSR1, report)
+attempt(shop.balance)
+"""
+    assert run_server(make, tmp_path / "shop", body) == ["busy", "busy", "done"]

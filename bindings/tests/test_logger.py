@@ -94,3 +94,29 @@ def test_a_forked_worker_logs_to_its_last_line(make: Make, tmp_path: Path) -> No
     body = f"os.wait() if os.fork() else shop.sync({PATIENCE_MS})"
     printed = run_server(make, tmp_path / "shop", PRINT_THE_LOG + body)
     assert printed[-1] == "a sync has ended outcome=Finished"
+
+
+def test_children_that_are_forked_while_a_thread_logs_can_end(make: Make, tmp_path: Path) -> None:
+    """The logger stays in one call: Python 3.11's own fork can hang while a thread enters it."""
+    body = f"""
+inside, over = threading.Event(), threading.Event()
+class Waiting(tallyfern.WalletLogger):
+    def log(self, level, line):
+        inside.set(), over.wait()
+tallyfern.set_logger(Waiting(), tallyfern.LogLevel.TRACE)
+def keep_syncing():
+    while not over.is_set():
+        shop.sync(0)
+syncing = threading.Thread(target=keep_syncing, daemon=True)
+syncing.start()
+inside.wait()
+for _ in range(200):
+    if not os.fork():
+        signal.alarm({PATIENCE_S // 2})
+        tallyfern.set_logger(None, tallyfern.LogLevel.WARNING)
+        os._exit(0)
+    assert os.wait()[1] == 0
+over.set()
+syncing.join()
+"""
+    assert run_server(make, tmp_path / "shop", PRINT_THE_LOG + body) == []
