@@ -19,6 +19,7 @@ enum Fault {
 }
 
 const FAULTS: [Fault; 4] = [Fault::Restart, Fault::Reboot, Fault::LostMachine, Fault::Cut];
+const USUAL_DELAY_S: u64 = 10;
 /// `None` marks nobody.
 const DELAYS_S: [Option<u64>; 6] = [None, Some(1), Some(3), Some(10), Some(30), Some(60)];
 const EPISODES: u64 = 24;
@@ -75,23 +76,34 @@ fn outage_s(faults: [Fault; 2], delay_s: Option<u64>, seed: u64) -> f64 {
     f64::from(lost_tenths) / 10.0
 }
 
+fn for_each_pair_of_faults(play: impl Fn([Fault; 2]) + Sync) {
+    // Two lost stores can wait for the operator.
+    let (is_played, play) = (|faults: &[Fault; 2]| *faults != [Fault::LostMachine; 2], &play);
+    std::thread::scope(|scope| {
+        for first in FAULTS {
+            scope.spawn(move || {
+                FAULTS.map(|it| [first, it]).into_iter().filter(is_played).for_each(play)
+            });
+        }
+    });
+}
+
+#[test]
+fn the_group_comes_back_from_any_two_faults_at_once() {
+    for_each_pair_of_faults(|faults| {
+        let seed = faults[0] as u64 * FAULTS.len() as u64 + faults[1] as u64;
+        outage_s(faults, Some(USUAL_DELAY_S), seed);
+    });
+}
+
 #[test]
 #[ignore = "it takes minutes, and prints the table of journal 2170"]
-fn the_group_comes_back_from_any_two_faults_at_once() {
+fn the_group_comes_back_from_two_faults_whatever_the_delay_before_a_mark() {
     println!("mean outage in seconds, with marks after {DELAYS_S:?}");
-    let row = |faults: [Fault; 2]| {
+    for_each_pair_of_faults(|faults| {
         let mean = |delay_s| {
             (0..EPISODES).map(|seed| outage_s(faults, delay_s, seed)).sum::<f64>() / EPISODES as f64
         };
         println!("{faults:?}: {:.1?}", DELAYS_S.map(mean));
-    };
-    // Two lost stores can wait for the operator.
-    let is_measured = |faults: &[Fault; 2]| *faults != [Fault::LostMachine; 2];
-    std::thread::scope(|scope| {
-        for first in FAULTS {
-            scope.spawn(move || {
-                FAULTS.map(|it| [first, it]).into_iter().filter(is_measured).for_each(row)
-            });
-        }
     });
 }
