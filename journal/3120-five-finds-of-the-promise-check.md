@@ -26,6 +26,7 @@ Keeping urgent payments in a batch of their own was not built, as it adds an upd
 | A sum brought forward came to nothing, and came back a day later. It was dated at its end. | A new row counts from its own time. |
 | The diary had only what each line came to. | It has each revision, as an entry of its own. A time in `Progress` would have grown every page, and missed transfers. |
 | The diary had no close under way. | It has, and the restored books go on with that line. |
+| A restore read its relay's backup first, which has a sold note as unspent. The diary's sale was then passed over. | The sale takes the note. |
 | A clock was a day behind. | Up to two days behind, a line gets the last line's date. |
 
 A revision is found after its turn's pages have left, so it can take one more page. With no coverage, a slow clock looks the same as a fast one that was put right. The two days bound what the second costs.
@@ -45,6 +46,6 @@ Now only fresh offers are timed, fewer go in mid-update, and waits allow for the
 ## The check itself
 
 - All nine excused cases of P20 were restores that 0.6.2 made, before the upgrade. Their history is no longer judged. The excuse now covers only a phone that was lost before its first sync with 0.7.0.
-- P43's excuse now covers only lines that the last phone does not have at all.
+- P43's excuse now covers only lines that neither the last phone nor any restore has had.
 - P31 is exercised, by the part `speeds` and a probe of the dashboard.
 - The excused cases of P1 and P8 stay. With its relay gone, nobody can tell a restored payer whether its payee was paid. The closes of `poor-relay` and `void-splice` have their own rows in the known issues.

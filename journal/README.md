@@ -34,7 +34,7 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 ## Wallets
 
 - A lost phone is restored from its relay's records ([005](005-backup-from-the-relays-records.md)). **Partly overturned:** it first reads a sealed diary at the towers ([2070](2070-a-diary-at-the-towers.md)).
-- A used id never leaves the diary ([2420](2420-ids-that-outlive-their-pages.md)). A wallet shows a delivery ([2421](2421-write-then-show.md)), and a relay forgets it ([3080](3080-a-relay-forgot-a-delivery-too-soon.md)), only once the diary has it.
+- A used id never leaves the diary ([2420](2420-ids-that-outlive-their-pages.md)). A wallet shows a delivery ([2421](2421-write-then-show.md)), and a relay forgets it ([3080](3080-a-relay-forgot-a-delivery-too-soon.md)), only once the diary has it. The diary also has what each line was worth before, so that a restore keeps past statements ([3120](3120-five-finds-of-the-promise-check.md)).
 - Only one file can write a channel ([200](200-one-writer.md)). A keystore ([205](205-the-keystore.md)) and a tally of its rows ([2111](2111-a-file-that-proves-itself.md)) show that a file is old.
 - A restored wallet summons a silent relay, and takes an exit that was signed at the funding ([2090](2090-a-bell-a-summons-and-an-exit.md)).
 - A wallet guesses whether an order is a repeat ([287](287-the-last-microseconds-of-a-command.md)). **Overturned:** it never guesses ([2112](2112-never-guess-a-repeat.md)).

@@ -188,9 +188,11 @@ class MarketJudge:
         self.check("P43", not risky, "a cell is not text", f"{what}: {risky}")
 
     def lasting(self, statement: Line, today: str) -> list[tuple[str, int, int]]:
-        """The day, amount and fee of each earlier line that the last phone knows."""
+        """The day, amount and fee of each earlier line that the last phone or a restore knew."""
         history = self.record["histories"][statement["user"]]
-        kept = {it.get("reference") for it in history}
+        restores = [it for it in self.record["moves"] if it["kind"] in RESTORES]
+        restored = [it["after"] for it in restores if it["user"] == statement["user"]]
+        kept = {it.get("reference") for it in itertools.chain(history, *restored)}
         return sorted(
             (line["time"][:10], line["amount"], line["fee"])
             for line in statement["lines"]

@@ -1,6 +1,6 @@
 //! Sales with both phones offline.
 
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
@@ -162,6 +162,32 @@ fn the_loser_of_a_double_spend_gets_the_rest_and_the_proof_however_late() {
         assert_eq!(world.accept_notes(TRADER, &next), Err(AcceptError::KnownCheat));
         world.finish();
     }
+}
+
+#[test]
+fn a_restored_buyer_has_his_open_sale_though_his_diary_comes_late() {
+    let spent = |world: &World| -> i64 {
+        world.env.phone_stores[BUYER].payments.values().map(|it| -it.change()).sum()
+    };
+    let mut world = market(None);
+    sell(&mut world, TRADER, PRICE);
+    world.with_wallet(BUYER, |wallet| wallet.withhold_sale(0)).unwrap();
+    sync(&mut world, BUYER);
+    let before = spent(&world);
+    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.restore_from_seed(BUYER);
+    world.wake(BUYER);
+    world.run_for(5000);
+    assert_eq!(spent(&world), 0);
+    (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
+    assert!(world.run_until(60_000, |it| spent(it) > 0), "the sale is in no history");
+    assert_eq!(spent(&world), before);
+    sync(&mut world, TRADER);
+    assert_eq!(gain(&world, TRADER), PRICE);
+    let has_ended = |it: &World| it.wallet(BUYER).balance().sending == 0;
+    assert!(world.run_until(60_000, has_ended));
+    assert_eq!(spent(&world), before);
+    world.finish();
 }
 
 #[test]

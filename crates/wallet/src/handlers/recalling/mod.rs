@@ -164,6 +164,14 @@ impl RecallingHandler<'_> {
         }
     }
 
+    /// Gives the number of its line.
+    fn recall_sale(&mut self, sold: &Outgoing) -> u64 {
+        let (note, number) = (self.outgoing.take_note(&sold.face.hash), self.numbers.take());
+        let Outgoing { id, memo, purchase, origin, .. } = sold.clone();
+        self.outgoing.add_part(number, Outgoing { id, memo, purchase, origin, ..note });
+        number
+    }
+
     /// Gives its number, if it is new to the wallet.
     fn recall_sent(
         &mut self,
@@ -185,6 +193,11 @@ impl RecallingHandler<'_> {
         if held_delivery.is_some() {
             self.channels.note_shown_by_lost_phone(face.hash);
         }
+        // A backup that came first has a sold note as it was locked, and so as unspent.
+        let is_sale = !is_known
+            && !sent.is_unspent_note()
+            && self.outgoing.get(&face.hash).is_some_and(Outgoing::is_unspent_note);
+        let sale = is_sale.then(|| self.recall_sale(&sent));
         if let Some(own) = self.outgoing.get(&face.hash) {
             if is_open
                 && self.channels.is_restored_line(own.line)
@@ -194,7 +207,7 @@ impl RecallingHandler<'_> {
             } else if !is_open && own.is_undecided() && sent.stage != OutgoingStage::Elsewhere {
                 self.effects.emit_all(self.outgoing.end_as(sent));
             }
-            return None;
+            return sale;
         }
         if !is_open && sent.is_unspent_note() {
             return None;
