@@ -218,6 +218,23 @@ fn a_trader_neither_moves_nor_leaves_until_her_ticket_is_collected_or_missed() {
 }
 
 #[test]
+fn a_trader_whose_channel_closes_as_she_leaves_is_told_of_a_missed_ticket() {
+    let mut world = World::new(Shape::default());
+    let ticket = buy(&mut world, Expiry::After(400));
+    accept(&mut world, &ticket).unwrap();
+    world.kill_relay(0);
+    world.leave(TRADER).unwrap();
+    crate::common::publish_hosted(&mut world, TRADER);
+    world.wake(TRADER);
+    pass_blocks(&mut world, 300);
+    world.sleep(TRADER);
+    pass_blocks(&mut world, 110);
+    visit(&mut world, TRADER);
+    assert!(world.wallet(TRADER).channel().is_none());
+    assert_eq!(shown!(world, TRADER, Missed), 1);
+}
+
+#[test]
 fn a_trader_who_is_leaving_accepts_nothing() {
     let mut world = World::new(Shape::default());
     let (ticket, to) = (buy(&mut world, LONG), world.wallet(TRADER).address().key());

@@ -64,10 +64,12 @@ impl Wallet {
     }
 
     pub(crate) fn has_read_chain(&self) -> bool {
+        let needs_tip = self.parts.channels.home.is_none() && !self.parts.accepted.is_empty();
         self.parts.context.is_online()
             && (self.parts.chain.recheck_at_ms().is_some() || self.parts.unburied.is_empty())
             && !self.parts.chain.is_suspicious()
             && !self.parts.recovery.scans
+            && (!needs_tip || self.parts.chain.covered_tip().is_some())
             && (!self.parts.channels.is_closing() || self.parts.chain.is_up_to_date())
     }
 
