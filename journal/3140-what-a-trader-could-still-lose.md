@@ -41,11 +41,31 @@ The test had also counted the payment that the simulator makes at the end of eve
 The wallet was right, and the simulator wrong. A wallet's file keeps a turn's events in the turn's own transaction, but a simulated phone that crashed after its write dropped them. It now shows them.
 That let the check of orders become strict: a decline must follow the rival's `Received`, where the same block used to do. A rival that is only pending no longer excuses a wait.
 
+1,000 runs with orders and 1,500 others then passed. Of 500 with notes, seed 500000077498 failed: a trader whose channel closed as she left had nobody to give her the height. Such a wallet now reads the chain.
+
 ## Three limits that stay
 
 - **The trader's relay with the buyer's secret.** Only a lock that the buyer cannot open would stop it taking the trunk lock. Hashes of her choosing need her online at each refill, and locks on points would replace every script.
   Neither helps her: that relay can instead withhold the letter until its cutoff, and share the refund with the buyer.
 - **An order whose first payment a restore has lost.** With long margins, seeds 410000128 and 410000678 of e390e444 paid orders twice. In the first, the towers were out from the claim until after the phone was lost, so nothing recorded it.
-  In the second the diary ended with the claim pending, which then seems to have ended as *elsewhere*. To decline on that could leave an order unpaid. The simulator still counts both as failures.
+  In the second the diary ended with the claim pending, which then seems to have ended as *elsewhere*. To decline on that could leave an order unpaid. The check excuses neither.
+  Those two seeds now take other courses, and pass. Seed 322000304 still fails: its payee was restored a second after it received the first payment. It was traced no further.
 - **A lost phone's purse.** Its notes go on chain because the restore closes the channel while they are held. The restored phone cannot know which of them it had spent, so handing them back first would take sales from traders
   (`an_old_file_that_is_restored_hands_back_no_note_that_was_spent_since`). Putting the close off until their cutoff would keep the whole balance from its owner for up to three days. A larger `--step` makes fewer notes.
+
+## Speed
+
+Two wallets with 100,000 real payments each, in memory, with a release build on eight cores of a busy machine. Each command is a whole process, and ran seven times.
+
+| command | median ms | slowest ms |
+| --- | --- | --- |
+| `accepted`, `order`, `purse`, `till --cap`, `name`, `pay --quote` | 15 to 16 | 23 |
+| `accept` of a ticket or of notes, `cancel`, `pay --offline`, `refund --offline` | 17 to 18 | 24 |
+| `invoice --order --qr`; `ticket --png`; `pay --from-purse --png` | 19; 26; 32 | 20; 28; 34 |
+| `statement` of a day with no lines on or after it | 16 | 18 |
+| `statement` of an empty day before all the lines | 509 | 575 |
+| `statement --csv` of all the lines | 868 | 1,001 |
+| `backup`, which writes 17 MB | 209 | 223 |
+
+The target is 50 ms, a whole statement aside, so a backup and an old day's statement miss it. A backup used to open every unacknowledged event only to drop it, and to encode its rows byte by byte.
+Its 956 ms in 2802 was with the development build, so the gain from those two changes alone is not known. It still copies its bytes several times.
