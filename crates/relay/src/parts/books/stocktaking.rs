@@ -1,5 +1,7 @@
 //! Adding up all that a relay holds, from one replica's copy of the records.
 
+use std::collections::BTreeMap;
+
 use bitcoin::OutPoint;
 use tallyfern_admin::{self as admin, Money};
 use tallyfern_chain::Cursor;
@@ -132,6 +134,12 @@ impl Books {
         payments: &mut Payments,
         mail: &mut Mailboxes,
     ) -> Result<(), LoadError> {
+        // One scan is many times quicker than a read for each lock.
+        let mut delivered = BTreeMap::new();
+        for entry in read_all::<PaymentHash, Payment>(state, Prefix::Payments) {
+            let (hash, payment) = entry?;
+            delivered.extend(payment.preimage().map(|_| (hash, payment.channel)));
+        }
         let mut has: Money = 0;
         for entry in read_all::<OutPoint, OwnCoin>(state, Prefix::Coins) {
             has += Money::from(entry?.1.amount());
@@ -141,18 +149,18 @@ impl Books {
             has += record.share();
             let (emptied, absent) = match &record.phase {
                 Phase::Funding(funding) if funding.is_in_a_block() => {
-                    has += expect_settlements(&record, payments, mail);
+                    has += expect_settlements(&record, &delivered, payments, mail);
                     let Some(old) = funding.replaces else { continue };
                     let spliced = read_one::<ChannelRecord>(state, Prefix::Channels, &old)?;
                     (old, spliced.map_or(0, |it| it.share()))
                 }
                 Phase::Funding(_) | Phase::Replaced { .. } => (tag, record.share()),
                 Phase::Open | Phase::Splicing => {
-                    has += expect_settlements(&record, payments, mail);
+                    has += expect_settlements(&record, &delivered, payments, mail);
                     continue;
                 }
                 Phase::Closing(close) => {
-                    has += expect_settlements(&record, payments, mail);
+                    has += expect_settlements(&record, &delivered, payments, mail);
                     (tag, close.collected_worth())
                 }
             };
@@ -167,6 +175,7 @@ impl Books {
 /// Marks each lock of a delivered payment as due. Gives what they will bring.
 fn expect_settlements(
     record: &ChannelRecord,
+    delivered: &BTreeMap<PaymentHash, Tag>,
     payments: &mut Payments,
     mail: &mut Mailboxes,
 ) -> Money {
@@ -181,9 +190,10 @@ fn expect_settlements(
             let coming = revealed(mail, &lock.hash);
             mail.clear(lock.hash, coming.saturating_neg());
             due += Money::from(coming);
-        } else if payments.has_one_that(&lock.hash, |it| {
-            it.preimage().is_some() && (!is_hold || it.channel == record.channel.terms().tag())
-        }) {
+        } else if delivered
+            .get(&lock.hash)
+            .is_some_and(|&tag| !is_hold || tag == record.channel.terms().tag())
+        {
             let coming = lock.amount.cast_signed().saturating_mul(if is_hold { 1 } else { -1 });
             payments.clear(lock.hash, coming.saturating_neg());
             due += Money::from(coming);

@@ -349,11 +349,6 @@ impl Payments {
         }
     }
 
-    /// With no effect on what stays in memory.
-    pub fn has_one_that(&self, hash: &PaymentHash, is_so: impl FnOnce(&Payment) -> bool) -> bool {
-        self.table.peek(hash, is_so) == Some(true)
-    }
-
     pub fn take_leftovers(&mut self) -> Leftovers {
         std::mem::take(&mut self.leftovers)
     }
