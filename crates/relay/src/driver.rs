@@ -430,7 +430,7 @@ impl Driver {
             let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
             behind_since = is_behind.then(|| behind_since.unwrap_or(started));
             let late_ms = wake_at_ms.map_or(0, |ms| started_ms.saturating_sub(ms));
-            if late_ms.max(took_ms) >= SLOW_TURN_MS {
+            if late_ms.max(took_ms) >= SLOW_TURN_MS || self.switchboard.is_holding_back() {
                 term.relay.handle(self.now_ms(), Input::SlowTurn);
             }
             if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)

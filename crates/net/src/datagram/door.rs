@@ -11,13 +11,15 @@ use tokio::time::Instant;
 use super::Urgency;
 use crate::Switchboard;
 
-/// Callers a second.
+/// Callers a second, while the network is clear.
 const LEAST_RATE: f64 = 20.0;
+/// And while it is not. Those who are in must finish first, or they turn to their towers as well.
+const TRICKLE: f64 = 2.0;
 /// What a report of a queue leaves of the rate.
 const CUT: f64 = 0.85;
-/// The rate grows by this share a second, and by as much more for each `QUICKENING` with no queue.
-const GROWTH: f64 = 0.1;
-const QUICKENING: Duration = Duration::from_secs(2);
+/// In each second that it turns callers away, the rate grows by the first and by the second's share of
+/// itself. Most of a caller's packets come a second or two later, so quicker growth overshoots.
+const GROWTH: (f64, f64) = (3.0, 0.02);
 /// Callers with business may run this far ahead of the rate. Idle ones may not, so they get what is left.
 const BURST: Duration = Duration::from_millis(300);
 /// The limit ends after this long with no queue and nobody turned away. All have asked again by then.
@@ -38,6 +40,7 @@ pub struct Door(Mutex<Option<Limit>>);
 
 struct Limit {
     rate: f64,
+    is_clear: bool,
     free_at: Instant,
     reported_at: Instant,
     queued_at: Instant,
@@ -48,6 +51,11 @@ impl Switchboard {
     /// Gives the new phones that it now takes in a second, if that is limited.
     pub fn report_network(&self, network: Network) -> Option<u32> {
         self.post().door.report(network, Instant::now())
+    }
+
+    /// Whether it takes almost no new phones just now. Its owner should then start little work too.
+    pub fn is_holding_back(&self) -> bool {
+        self.post().door.limit().as_ref().is_some_and(|it| !it.is_clear)
     }
 }
 
@@ -69,7 +77,8 @@ impl Door {
             Urgency::Deadline => return true,
         };
         if has_turn {
-            limit.free_at = limit.free_at.max(now) + Duration::from_secs_f64(limit.rate.recip());
+            limit.free_at =
+                limit.free_at.max(now) + Duration::from_secs_f64(limit.rate_now().recip());
         } else {
             limit.turned_away_at = now;
         }
@@ -83,7 +92,7 @@ impl Door {
         }
         limit.as_mut()?.adapt(network, now);
         limit.take_if(|it| now >= it.queued_at.max(it.turned_away_at) + LIFTED_AFTER);
-        limit.as_ref().map(|it| it.rate as u32)
+        limit.as_ref().map(|it| it.rate_now() as u32)
     }
 }
 
@@ -91,6 +100,7 @@ impl Limit {
     fn least(now: Instant) -> Self {
         Self {
             rate: LEAST_RATE,
+            is_clear: false,
             free_at: now,
             reported_at: now,
             queued_at: now,
@@ -98,13 +108,17 @@ impl Limit {
         }
     }
 
+    fn rate_now(&self) -> f64 {
+        if self.is_clear { self.rate } else { TRICKLE }
+    }
+
     fn adapt(&mut self, network: Network, now: Instant) {
         let passed = now - std::mem::replace(&mut self.reported_at, now);
-        if network != Network::Clear {
+        self.is_clear = network == Network::Clear;
+        if !self.is_clear {
             (self.rate, self.queued_at) = (LEAST_RATE.max(self.rate * CUT), now);
         } else if now - self.turned_away_at <= passed {
-            let pace = 1.0 + (now - self.queued_at).div_duration_f64(QUICKENING);
-            self.rate *= 1.0 + GROWTH * pace * passed.as_secs_f64();
+            self.rate += (GROWTH.0 + GROWTH.1 * self.rate) * passed.as_secs_f64();
         }
     }
 }
@@ -132,19 +146,21 @@ mod tests {
         let (door, now) = (Door::default(), &mut Instant::now());
         assert_eq!(let_in(&door, now, 5, Network::Queueing), [5000; 3]);
         let_in(&door, now, 1, Network::Jammed);
-        assert_eq!(let_in(&door, now, 5, Network::Queueing), [0, 100, 5000]);
+        assert_eq!(let_in(&door, now, 5, Network::Queueing), [0, 10, 5000]);
     }
 
     #[test]
     fn the_limit_grows_slowly_at_first_falls_at_a_queue_and_ends_once_it_is_not_needed() {
         let (door, now) = (Door::default(), &mut Instant::now());
         let_in(&door, now, 1, Network::Jammed);
-        assert!((20..25).contains(&let_in(&door, now, 1, Network::Clear)[1]));
+        let next_second = |now: &mut Instant| let_in(&door, now, 1, Network::Clear)[1];
+        let first = next_second(now);
         let_in(&door, now, 9, Network::Clear);
-        let_in(&door, now, 6, Network::Queueing);
-        assert_eq!(let_in(&door, now, 1, Network::Queueing)[1], 20);
-        let_in(&door, now, 15, Network::Clear);
-        assert_eq!(let_in(&door, now, 10, Network::Clear), [10_000; 3]);
+        let grown = next_second(now);
+        let_in(&door, now, 1, Network::Queueing);
+        let cut = next_second(now);
+        assert!(first < 25 && first < cut && cut < grown * 3 / 4 && grown < 100);
+        let_in(&door, now, 200, Network::Clear);
         assert!(!door.is_limited());
     }
 }

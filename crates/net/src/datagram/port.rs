@@ -142,7 +142,7 @@ impl Port {
                 tokens.keep(hello.id(), from, Sign::Hello, stray.at);
                 if tokens.are_a_crowd()
                     && hello.stamp < RECEIPTED_MS
-                    && self.switchboard().ferry().is_some_and(|ferry| !ferry.may_help())
+                    && self.switchboard().ferry().is_some_and(|ferry| ferry.is_congested())
                 {
                     answer(Notice::Receipt, hello.id());
                 }

@@ -98,14 +98,14 @@ impl Ferry {
         self.0.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader);
     }
 
-    /// Whether this server's own packets have lately been late or lost.
+    /// Whether this server's own packets have lately been late or lost, or it has long had no leader.
     pub fn set_congested(&self, is_congested: bool) {
         self.0.is_congested.store(is_congested, Relaxed);
     }
 
-    /// Whether a caller that the leader does not answer could fare better by TCP, or through here.
-    pub(crate) fn may_help(&self) -> bool {
-        self.0.leader.borrow().is_some() && !self.0.is_congested.load(Relaxed)
+    /// If so, a caller that the leader does not answer would fare no better by TCP, or through here.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.0.is_congested.load(Relaxed)
     }
 
     /// How many callers the others have brought to this server since it started.

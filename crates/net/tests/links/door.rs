@@ -24,5 +24,5 @@ async fn a_crowd_is_let_in_slowly_and_a_caller_with_a_deadline_passes_it() {
             let_in[usize::from(hello[0])] += 1;
         }
     }
-    assert!(f64::from(let_in[0]) <= f64::from(rate) * (began.elapsed().as_secs_f64() + 0.5));
+    assert!(f64::from(let_in[0]) <= f64::from(rate) * (began.elapsed().as_secs_f64() + 1.0));
 }

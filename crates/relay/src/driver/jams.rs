@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tallyfern_net::datagram::Network;
 
-/// Well under the time for which a router or a socket holds packets before it drops them.
-const QUEUED: Duration = Duration::from_millis(80);
+/// A network that is nearly full tips over within a second or two, so its first sign must count.
+const QUEUED: Duration = Duration::from_millis(25);
 const VERY_LATE: Duration = Duration::from_millis(300);
 /// Five seconds' worth.
 const JAM_LOOKS: u32 = 20;

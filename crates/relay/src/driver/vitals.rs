@@ -27,8 +27,12 @@ const SILENT_FOR: Duration = Duration::from_secs(1);
 const LATE: Duration = Duration::from_millis(200);
 /// The network counts as congested for this long after such a read.
 const CONGESTED_FOR: Duration = Duration::from_secs(5);
+/// It does too after this long with no leader. Until then phones should keep asking all replicas.
+const FAILOVER: Duration = Duration::from_secs(3);
 /// What each read may add to the usual time, so that a chain that has moved away becomes usual.
 const USUAL_DRIFT: Duration = Duration::from_millis(2);
+/// So many reads in a row, each within a tenth of the last, are usual at once. A jam is never so steady.
+const STEADY_READS: u32 = 4;
 
 /// What only the leader's logic knows.
 #[derive(Clone, Copy)]
@@ -61,12 +65,15 @@ pub(super) async fn keep_reporting(
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
     let (mut congested_until, mut jams, mut was_limited) = (Instant::now(), Jams::default(), false);
+    let mut led_at = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
         if chain.borrow().delay() >= LATE {
             congested_until = Instant::now() + CONGESTED_FOR;
         }
-        ferry.set_congested(Instant::now() < congested_until);
+        let standing = replica.standing();
+        led_at = standing.leader.map_or(led_at, |_| Instant::now());
+        ferry.set_congested(Instant::now() < congested_until || led_at.elapsed() >= FAILOVER);
         let (Cpu { millicores, is_starved }, leading) = (cpu.read(), *leading.borrow());
         let lacks_blocks =
             leading.and_then(|it| Some(it.at - it.lacks_blocks_since?)) >= Some(BLOCKS_OVERDUE);
@@ -74,7 +81,6 @@ pub(super) async fn keep_reporting(
         let chain_ms = chain.borrow().ms().clamp(least_ms, Vitals::NO_ANSWER_MS);
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
-        let standing = replica.standing();
         // A follower that has a leader sees no commits, and takes no phones.
         let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
         let network = jams.look(chain.borrow().delay(), leading.map_or(unseen, |it| it.commit));
@@ -114,7 +120,7 @@ impl ChainTimes {
 
 /// While an answer is late it asks on new links too, so that one dead link does not count.
 async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
-    let mut kept = None;
+    let (mut kept, mut steady_reads) = (None, 0);
     while !times.is_closed() {
         times.send_modify(|it| it.awaited_since = Some(Instant::now()));
         let mut tries = interval(READ_EVERY.max(times.borrow().last * 3 / 2));
@@ -133,7 +139,10 @@ async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
         };
         drop(reads);
         kept = Some(chain);
-        let usual = Some(times.borrow().usual.map_or(last, |it| last.min(it + USUAL_DRIFT)));
+        let is_alike = last.abs_diff(times.borrow().last) <= last / 10;
+        steady_reads = if is_alike { STEADY_READS.min(steady_reads + 1) } else { 0 };
+        let usual = times.borrow().usual.filter(|_| steady_reads < STEADY_READS);
+        let usual = Some(usual.map_or(last, |it| last.min(it + USUAL_DRIFT)));
         times.send_replace(ChainTimes { last, usual, awaited_since: None });
         sleep(READ_EVERY).await;
     }
