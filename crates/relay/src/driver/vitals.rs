@@ -83,7 +83,7 @@ pub(super) async fn keep_reporting(
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
         // A follower that has a leader sees no commits, and takes no phones.
         let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
-        let network = jams.look(chain.borrow().delay(), leading.map_or(unseen, |it| it.commit));
+        let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
         let rate = switchboard.report_network(network);
         match (std::mem::replace(&mut was_limited, rate.is_some()), rate) {
             (false, Some(_)) => {
@@ -111,6 +111,11 @@ impl ChainTimes {
 
     fn ms(&self) -> u32 {
         self.latest().as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
+    /// The usual, the last and the latest.
+    fn reads(&self) -> [Duration; 3] {
+        self.usual.map(|usual| [usual, self.last, self.latest()]).unwrap_or_default()
     }
 
     fn delay(&self) -> Duration {
