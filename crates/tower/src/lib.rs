@@ -4,12 +4,15 @@
 //! sockets and a real disk.
 
 mod archive;
+mod askers;
 mod config;
 mod desk;
 mod driver;
 mod freshness;
+mod io;
 mod prefill;
 mod repair;
+mod settings;
 mod stats;
 mod store;
 mod tower;
@@ -18,9 +21,11 @@ mod watch;
 pub use archive::{Contents, Copies, Page, Quotas, ShelfName, Summary, Writer};
 pub use config::Config;
 pub use driver::{Server, run};
+pub use io::{Input, Output};
 pub use prefill::prefill;
 pub use repair::{FromMate, Offer, Reply, ToMate};
+pub use settings::Settings;
 pub use stats::Stats;
 pub use store::{Entries, MemoryStore, Store, StoreError, Writes};
-pub use tower::{Input, Output, Settings, Tower};
+pub use tower::Tower;
 pub use watch::{ChainAnswer, ChainRequest, Round, Survey};

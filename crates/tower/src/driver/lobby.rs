@@ -7,7 +7,7 @@ use tallyfern_net::ConnectionId;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::tower::ToTower;
 
-use crate::tower::Role;
+use crate::settings::Role;
 
 /// A relay's frame that is larger is served in parts. Few of an honest relay's are.
 const WHOLE_FRAME_BYTES: usize = 16 << 10;

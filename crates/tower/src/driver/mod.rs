@@ -22,8 +22,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use crate::settings::Role;
 use crate::store::DiskStore;
-use crate::tower::Role;
 use crate::{Config, Input, Settings, StoreError, Tower};
 
 /// Between tries to open a store that was open before.

@@ -6,15 +6,15 @@
 //! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
 mod diaries;
+mod mates;
 mod offers;
 mod parting;
 mod puller;
 mod supplier;
 
-pub(crate) use offers::{MAX_OFFERS, MAX_UNANSWERED, Offerer, Ripeness, take_offer};
+pub(crate) use mates::Mates;
+pub(crate) use offers::MAX_OFFERS;
 pub use offers::{Offer, Reply};
-pub(crate) use parting::Parting;
-pub(crate) use puller::Puller;
 use serde::{Deserialize, Serialize};
 pub(crate) use supplier::Supplier;
 use tallyfern_wire::diary::{DiaryName, Excerpt, Wanted};

@@ -1,0 +1,200 @@
+//! A tower's links with other towers, and how far it has copied from each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tallyfern_net::{ConnectionId, LinkId};
+use tallyfern_wire::groups::GroupStatus;
+use tallyfern_wire::{TowerId, codec, frame};
+
+use super::offers::{MAX_UNANSWERED, Offerer, Ripeness, take_offer};
+use super::parting::Parting;
+use super::puller::Puller;
+use super::{FromMate, Supplier, ToMate};
+use crate::archive::{Archive, DiskState};
+use crate::io::Output;
+use crate::settings::{Role, Settings};
+use crate::store::{Result, Store};
+
+/// While the store lags, each mate is asked this rarely. That keeps up with the usual differences
+/// between mates, and holds a refill back.
+const SLOW_COPYING_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct Mates {
+    suppliers: BTreeMap<ConnectionId, Supplier>,
+    pullers: BTreeMap<ConnectionId, Puller>,
+    asked_ms: u64,
+    offerers: BTreeMap<ConnectionId, Offerer>,
+    ripeness: Ripeness,
+    /// Once its group retires.
+    parting: Option<Parting>,
+    /// Answers to mates and heirs, each with the mark at which every key in it is on disk.
+    held_back: VecDeque<(u64, ConnectionId, Vec<u8>)>,
+    /// The mates that it has caught up with since it started.
+    refilled_from: BTreeSet<TowerId>,
+    /// The retiring towers that it has copied from, each with the archive's mark at the end of that.
+    inherited_from: BTreeMap<TowerId, u64>,
+    mate_links: BTreeMap<LinkId, TowerId>,
+}
+
+impl Mates {
+    pub fn new(settings: &Settings) -> Self {
+        let (directory, mates) = (&settings.directory, settings.mates().map(|mate| mate.id));
+        let retires = directory.group_status(settings.group()) >= GroupStatus::Retiring;
+        Self { parting: retires.then(|| Parting::new(directory, mates)), ..Self::default() }
+    }
+
+    pub fn name_link(&mut self, link: LinkId, mate: TowerId) {
+        self.mate_links.insert(link, mate);
+    }
+
+    pub fn role_behind(&self, settings: &Settings, link: LinkId) -> Role {
+        let source = self.mate_links.get(&link);
+        let mate = settings.mates().find(|mate| Some(&mate.id) == source);
+        mate.map_or(Role::Heir, |mate| Role::Mate(mate.id))
+    }
+
+    pub fn is_refilled(&self, settings: &Settings) -> bool {
+        self.refilled_from.len() >= settings.mates().count()
+    }
+
+    /// The retiring towers whose records it has on disk.
+    pub fn inherited_from<S: Store>(&self, archive: &Archive<S>) -> Vec<TowerId> {
+        let durable = self.inherited_from.iter().filter(|(_, mark)| archive.is_durable(**mark));
+        durable.map(|(&tower, _)| tower).collect()
+    }
+
+    /// Takes a link that another tower has dialled, and returns the greeting for it.
+    pub fn supply(&mut self, connection: ConnectionId, supplier: Supplier) -> Option<Vec<u8>> {
+        let greeting = supplier.greeting().as_ref().map(codec::encode);
+        self.suppliers.insert(connection, supplier);
+        greeting
+    }
+
+    pub fn suppliers(&mut self) -> impl Iterator<Item = &mut Supplier> {
+        self.suppliers.values_mut()
+    }
+
+    pub fn on_dialled(&mut self, settings: &Settings, link: LinkId, connection: ConnectionId) {
+        let Some(&source) = self.mate_links.get(&link) else { return };
+        let is_mate = settings.mates().any(|mate| mate.id == source);
+        let heir = (!is_mate).then(|| settings.group());
+        self.pullers.insert(connection, Puller::new(source, heir));
+        self.offerers.extend(is_mate.then(|| (connection, Offerer::new(source))));
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.suppliers.remove(&connection);
+        self.pullers.remove(&connection);
+        self.offerers.remove(&connection);
+        self.held_back.retain(|it| it.1 != connection);
+    }
+
+    /// Returns whether the connection may go on.
+    pub fn on_frame<S: Store>(
+        &mut self,
+        settings: &Settings,
+        archive: &mut Archive<S>,
+        now_ms: u64,
+        is_following: bool,
+        from: ConnectionId,
+        bytes: &[u8],
+    ) -> Result<bool> {
+        if let Some(supplier) = self.suppliers.get_mut(&from) {
+            let Ok(request) = frame::only_message(bytes) else { return Ok(false) };
+            let Some(request) = request else { return Ok(true) };
+            if self.held_back.iter().filter(|it| it.1 == from).count() > MAX_UNANSWERED {
+                return Ok(false);
+            }
+            if let (ToMate::NoMoreOffers, Some(parting), Some(mate)) =
+                (&request, &mut self.parting, supplier.mate())
+            {
+                parting.note_last_offer(mate);
+            }
+            let keys = (&*settings.directory, &settings.link_keys);
+            let answer = supplier.answer(archive, now_ms, request, |archive, offer| {
+                take_offer(archive, keys, is_following, offer)
+            })?;
+            // A copy would show a key too, which a crash could still take from this tower.
+            self.held_back.extend(answer.map(|it| (archive.keys_mark, from, codec::encode(&it))));
+        } else if let Some(puller) = self.pullers.get_mut(&from) {
+            let Ok(answer) = frame::only_message(bytes) else { return Ok(false) };
+            let Some(answer) = answer else { return Ok(true) };
+            if let FromMate::Replies(replies) = answer {
+                let Some(offerer) = self.offerers.get_mut(&from) else { return Ok(false) };
+                let mates = settings.mates().count();
+                return offerer.hear(archive, (now_ms, mates), replies).map(|()| true);
+            }
+            puller.hear(archive, &settings.directory, now_ms, answer)?;
+            match (puller.is_heir(), puller.is_refilled()) {
+                (false, is_done) => self.refilled_from.extend(is_done.then_some(puller.mate)),
+                (true, true) => {
+                    _ = self.inherited_from.entry(puller.mate).or_insert(archive.mark())
+                }
+                (true, false) => _ = self.inherited_from.remove(&puller.mate),
+            }
+            if self.is_refilled(settings) {
+                archive.note_refilled();
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sends the answers that need wait no longer for the disk.
+    pub fn release<S: Store>(&mut self, archive: &Archive<S>, outputs: &mut Vec<Output>) {
+        let is_failed = archive.disk == DiskState::Failed;
+        while let Some((_, to, frame)) =
+            self.held_back.pop_front_if(|(mark, ..)| is_failed || archive.is_durable(*mark))
+        {
+            outputs.push(Output::Send(to, frame));
+        }
+    }
+
+    pub fn ask<S: Store>(&mut self, archive: &Archive<S>, now_ms: u64, outputs: &mut Vec<Output>) {
+        let is_held_back = || now_ms < self.asked_ms + SLOW_COPYING_MS && archive.is_behind();
+        if archive.is_congested() || archive.disk != DiskState::Sound || is_held_back() {
+            return;
+        }
+        for (&connection, puller) in &mut self.pullers {
+            if let Some(request) = puller.next_request(now_ms) {
+                outputs.push(Output::Send(connection, codec::encode(&request)));
+                self.asked_ms = now_ms;
+            }
+        }
+    }
+
+    /// Whatever the disk and the chain do, as the tower has given its shares. Tells whether it has offered any.
+    pub fn offer_keyless<S: Store>(
+        &mut self,
+        settings: &Settings,
+        archive: &Archive<S>,
+        now_ms: u64,
+        outputs: &mut Vec<Output>,
+    ) -> Result<bool> {
+        let ripe = self.ripeness.update(now_ms, archive.keyless.next_number());
+        let before = outputs.len();
+        for (&connection, offerer) in &mut self.offerers {
+            if let Some(offers) = offerer.next_offers(archive, &settings.link_keys, now_ms, ripe)? {
+                outputs.push(Output::Send(connection, codec::encode(&ToMate::Offer(offers))));
+            }
+        }
+        Ok(outputs.len() > before)
+    }
+
+    pub fn part<S: Store>(
+        &mut self,
+        archive: &mut Archive<S>,
+        now_ms: u64,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(parting) = self.parting.as_mut().filter(|_| !archive.keyless.awaits_keys()) else {
+            return;
+        };
+        for (&connection, offerer) in &mut self.offerers {
+            outputs.extend(offerer.end().map(|it| Output::Send(connection, codec::encode(&it))));
+        }
+        if parting.follow(now_ms, &self.suppliers.values().filter_map(Supplier::mate).collect()) {
+            archive.seal();
+        }
+    }
+}
