@@ -2,6 +2,7 @@
 
 mod batch;
 mod chain;
+mod commands;
 mod custody;
 mod equal;
 mod handover;
@@ -24,6 +25,7 @@ mod serving;
 mod stall;
 mod statement;
 mod upkeep;
+mod wording;
 
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
@@ -35,14 +37,15 @@ use tallyfern_wallet::phone::{Error, Phone, Problem, Store};
 use tallyfern_wire::request::PaymentRequest;
 use tracing::level_filters::LevelFilter;
 
-pub use options::Options;
+pub use commands::Options;
 
+use self::commands::Command;
 use self::custody::read_only_advice;
 use self::equal::EqualOrder;
 use self::held::Held;
 use self::line::Line;
 use self::online::{Needs, Online, Payments};
-use self::options::{Budget, Command, Common};
+use self::options::{Budget, Common};
 use self::printer::Printer;
 use crate::process;
 use crate::terminal::warn;
