@@ -9,7 +9,7 @@ use crate::script::{Event, Links, Phone, Weather};
 
 const RTT_MS: u32 = 300;
 const PAID_MS: u32 = 4 * RTT_MS + 250;
-/// What TCP alone took in release 0.2.0, at 3.5% loss.
+/// As measured over TCP alone, at 3.5% loss.
 const PAID_BY_TCP_MS: u32 = 4185;
 const MERCHANTS_ON_EACH_KIND: u32 = 2;
 

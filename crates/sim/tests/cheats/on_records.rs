@@ -6,16 +6,16 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
 use tallyfern_channel::records::{Remedy, penalty_record, penalty_record_1};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, State, Terms};
-use tallyfern_sim::cheats::{Job, Miner, Trick, edit, say};
+use tallyfern_sim::cheats::{Job, Miner, Trick, edit};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;
 use tallyfern_wire::chain::{Spend, shown_preimages};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret, SignKey};
-use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::envelope::{PairKey, Record, RecordKind};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
-use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
+use tallyfern_wire::tower::{Ticket, ToTower};
 use tallyfern_wire::{Height, RelayId, RevocationSecret};
 
 use crate::scene::*;
@@ -102,16 +102,7 @@ fn upload_junk(world: &mut World, uploader: Option<Secret>) {
         Parcel::stamp(&stamp_key, &ticket, RecordHash::START, [0, 1, 2].map(junk).into(), None);
     for (tower, entry) in TOWERS.into_iter().zip(&world.env.directory.clone().towers) {
         let key = PairKey::new(&own, &entry.link_key, &ticket.tag).unwrap();
-        let (envelope, _) = Envelope::seal(Secret([3; 32]), &parcel, &[key]);
-        let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
-        let upload = ToTower::Upload {
-            request,
-            ticket: ticket.into(),
-            key,
-            body: envelope.body,
-            is_earned: true,
-        };
-        assert!(say(&mut world.env, RELAY, tower, &upload));
+        crate::towers::upload(world, tower, ticket, key, &parcel);
     }
     world.run_for(100);
 }

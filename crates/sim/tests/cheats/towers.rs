@@ -28,7 +28,7 @@ fn junk(ticket: &Ticket, signer: u8, state: StateNumber) -> Parcel {
     Parcel::stamp(&key, ticket, RecordHash::START, vec![record], None)
 }
 
-fn upload(world: &mut World, tower: Party, ticket: Ticket, key: PairKey, parcel: &Parcel) {
+pub fn upload(world: &mut World, tower: Party, ticket: Ticket, key: PairKey, parcel: &Parcel) {
     let (envelope, _) = Envelope::seal(Secret([3; 32]), parcel, &[key]);
     let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
     let upload = ToTower::Upload {

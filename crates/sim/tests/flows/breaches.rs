@@ -135,12 +135,12 @@ fn one_replica_with_no_quorum_punishes_a_cheating_phone() {
     assert_eq!(world.wallet(0).close_report().unwrap().penalty_suffered, BALANCE);
 }
 
-#[test]
-fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_the_relay_is_away() {
+fn assert_image_closes_unpunished(dead_towers: u16) -> World {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let image = world.image(0);
     (0..2).for_each(|_| _ = hold(&mut world, 0, 1, LONG));
     world.kill_relay(0);
+    (0..dead_towers).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
     world.run_image(0, image);
     world.close(0).unwrap();
     world.wake(0);
@@ -149,23 +149,17 @@ fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_the_relay_is_awa
     world.run_to_height(world.height() + 30);
     let penalty = world.wallet(0).close_report().map_or(0, |it| it.penalty_suffered);
     assert!(penalty == 0, "it has forfeited its channel");
+    world
+}
+
+#[test]
+fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_the_relay_is_away() {
+    let world = assert_image_closes_unpunished(0);
     assert_eq!((world.wallet(0).read_only(), closers(&world)), (Some(ReadOnly::Outdated), vec![]));
 }
 
 #[test]
 #[should_panic(expected = "it has forfeited its channel")]
 fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_its_towers_are_away_too() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    let image = world.image(0);
-    (0..2).for_each(|_| _ = hold(&mut world, 0, 1, LONG));
-    world.kill_relay(0);
-    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
-    world.run_image(0, image);
-    world.close(0).unwrap();
-    world.wake(0);
-    world.run_to_height(world.height() + 6);
-    world.start_relay(0);
-    world.run_to_height(world.height() + 30);
-    let penalty = world.wallet(0).close_report().map_or(0, |it| it.penalty_suffered);
-    assert!(penalty == 0, "it has forfeited its channel");
+    assert_image_closes_unpunished(3);
 }

@@ -60,10 +60,7 @@ async fn costly_packages_go_in_requests_of_their_own_and_one_past_the_limit_is_r
     assert!(matches!(direct, Err(Rejection::TooCostly { .. })));
 }
 
-#[tokio::test]
-async fn unfinished_requests_share_a_budget() {
-    let folder = tempfile::tempdir().unwrap();
-    let chain = Chain::start(config(&folder)).await;
+async fn hold_unfinished_requests(chain: &Chain) -> Vec<TcpStream> {
     let unfinished = [&b"TFCHAIN\x01\0\x80\0\0"[..], &vec![0; (8 << 20) - 1]].concat();
     let mut held = Vec::new();
     for _ in 0..33 {
@@ -71,6 +68,14 @@ async fn unfinished_requests_share_a_budget() {
         let _ = stranger.write_all(&unfinished).await;
         held.push(stranger);
     }
+    held
+}
+
+#[tokio::test]
+async fn unfinished_requests_share_a_budget() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let mut held = hold_unfinished_requests(&chain).await;
     // Sooner than silence would end it.
     let mut heard = Vec::new();
     let ended = tokio::time::timeout(Duration::from_secs(45), held[0].read_to_end(&mut heard));
@@ -88,13 +93,7 @@ async fn a_slow_request_outlasts_another_sources_unfinished_ones() {
     // The first half of a request about no outputs.
     slow.write_all(b"TFCHAIN\x01\0\0\0\x02\x01").await.unwrap();
     slow.read_exact(&mut [0; 8]).await.unwrap();
-    let unfinished = [&b"TFCHAIN\x01\0\x80\0\0"[..], &vec![0; (8 << 20) - 1]].concat();
-    let mut held = Vec::new();
-    for _ in 0..33 {
-        let mut stranger = TcpStream::connect(chain.server.address()).await.unwrap();
-        let _ = stranger.write_all(&unfinished).await;
-        held.push(stranger);
-    }
+    let mut held = hold_unfinished_requests(&chain).await;
     let _ = held[0].read_to_end(&mut Vec::new()).await;
     let _ = slow.write_all(&[0]).await;
     assert!(slow.read_u32().await.is_ok(), "it was ended for the stranger's sake");
