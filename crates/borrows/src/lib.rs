@@ -14,6 +14,7 @@
 //!
 //! A caller must have every part that its callees have, and the compiler names any that it lacks.
 //! An entry can call only entries above it, so no call between handlers can come back round.
+//! For the root to call one as `parts.paying()`, add `paying!(pub)` to `impl Parts` at the table's end.
 //!
 //! The calling crate defines `config::Settings`, `context::Context`, `effects::Effects`, and a macro
 //! `part!` that gives the type of each part.
