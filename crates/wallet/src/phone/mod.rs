@@ -416,7 +416,7 @@ impl Phone {
             }
         }
         let now_ms = self.clock.unix_ms();
-        self.wallet.retell(&self.store, &self.books);
+        retelling::retell(&mut self.wallet, &self.store, &self.books);
         // A damaged row must not stop a restore.
         let stored = |id| self.store.order(id).ok().flatten();
         self.wallet.decline_ended_orders(|sent| {

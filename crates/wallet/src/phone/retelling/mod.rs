@@ -45,26 +45,24 @@ impl Retelling {
     }
 }
 
-impl Wallet {
-    /// Call it before each `poll`. Without it no chapter ends, and towers keep every page.
-    pub(crate) fn retell(&mut self, store: &Store, books: &Books) {
-        let portion =
-            if self.parts.link.slow_round_trip_ms().is_some() { SLOW_PORTION } else { PORTION };
-        let now_ms = self.parts.context.now_ms();
-        while self.parts.backups().keeps_diary()
-            && self.parts.conversation().has_reached_relay()
-            && let Some(retelling) = self.parts.diary.writer.due_retelling()
-            && self.parts.diary_calls.pace.take(portion, now_ms)
-        {
-            // A damaged line must not stop the wallet. The pages that have its id then stay.
-            let Ok((mut entries, rest)) = retelling.read(store, portion) else { return };
-            for entry in &mut entries {
-                if let Entry::Transfer(_, transfer, closed) = entry {
-                    *closed = books.closed_by(transfer, self);
-                }
+/// Call it before each `poll`. Without it no chapter ends, and towers keep every page.
+pub(super) fn retell(wallet: &mut Wallet, store: &Store, books: &Books) {
+    let portion =
+        if wallet.parts.link.slow_round_trip_ms().is_some() { SLOW_PORTION } else { PORTION };
+    let now_ms = wallet.parts.context.now_ms();
+    while wallet.parts.backups().keeps_diary()
+        && wallet.parts.conversation().has_reached_relay()
+        && let Some(retelling) = wallet.parts.diary.writer.due_retelling()
+        && wallet.parts.diary_calls.pace.take(portion, now_ms)
+    {
+        // A damaged line must not stop the wallet. The pages that have its id then stay.
+        let Ok((mut entries, rest)) = retelling.read(store, portion) else { return };
+        for entry in &mut entries {
+            if let Entry::Transfer(_, transfer, closed) = entry {
+                *closed = books.closed_by(transfer, wallet);
             }
-            self.parts.diary.retell(entries, rest);
         }
+        wallet.parts.diary.retell(entries, rest);
     }
 }
 
