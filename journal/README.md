@@ -60,7 +60,8 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 
 - A phone dials all three replicas with one handshake ([010](010-one-handshake-for-a-group.md)), by the project's own datagrams and not QUIC ([315](315-datagrams-not-quic.md)).
 - The wire grows by optional features ([2540](2540-a-wire-that-can-grow.md)).
-- A busy relay answers each hello at once ([2560](2560-an-unanswered-hello-fed-the-overload.md)), and phones that get no answer back off ([3040](3040-unanswered-phones-sent-more-than-served-ones.md)).
+- A busy relay answers each hello at once ([2560](2560-an-unanswered-hello-fed-the-overload.md)), and phones that get no answer back off ([3040](3040-unanswered-phones-sent-more-than-served-ones.md)). After a jam it lets them in slowly ([3161](3161-letting-phones-in-after-a-jam.md)).
+- An older relay is indexed in bounded batches ([3160](3160-indexing-in-bounded-batches.md)).
 - A backlog goes at the rate that its link is measured to carry ([2870](2870-flights-of-letters.md), [2930](2930-backlogs-at-the-links-rate.md)). [3095](3095-the-backlog-on-packets.md) corrects the figures.
 - One loop serves all phones, and answers the idle ones itself ([2931](2931-one-loop-and-idle-phones.md)). [2902](2902-what-is-left-of-a-payments-cost.md) says where the rest of the CPU goes.
 - At full size, a machine runs out of packets before it runs out of cores ([3000](3000-the-first-full-size-run.md)).
