@@ -43,6 +43,7 @@ struct NewPurse {
     #[schema(example = "7d")]
     lasting: Option<String>,
     /// How many prices they must pay exactly before a refill. The default is 4.
+    #[schema(maximum = 255)]
     sales: Option<u8>,
     /// If every price is a multiple of this, fewer notes are needed.
     step: Option<AmountText>,
