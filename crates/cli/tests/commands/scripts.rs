@@ -225,13 +225,14 @@ fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_
     panic!("the restored phone never had a channel to lose");
 }
 
-/// Each payer is cut off a frame later. Its tower is then down, so its relay's backup comes first.
+/// Each payer hears of its delivery, and is cut off before it signs the hold away. So the close proves
+/// the delivery, whenever the tower dies. That is down at the restore, so the backup comes first.
 #[test]
 fn a_restored_phone_shows_a_delivery_once_though_its_diary_comes_late() {
     let each =
         |line: &str| String::from_iter((1..9).map(|it| line.replace('N', &it.to_string()) + "\n"));
     let pays = each(r#"{"t": -1, "op": "pay", "id": N, "from": N, "to": 0, "amount": 1000}"#);
-    let wakes = each(r#"{"t": 1000, "op": "wake", "phone": N, "cut_after": N}"#);
+    let wakes = each(r#"{"t": 1000, "op": "wake", "phone": N, "cut_after": 3}"#);
     let losses = each(
         r#"{"t": 2200, "op": "sleep", "phone": N}
         {"t": 2200, "op": "restart", "phone": N, "disk": "empty"}

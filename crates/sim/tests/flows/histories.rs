@@ -584,3 +584,23 @@ fn a_payer_that_is_lost_as_it_hears_of_a_delivery_is_told_after_its_restore() {
         assert!(is_told, "neither phone tells of the delivery, after a cut at frame {frames}");
     }
 }
+
+/// Its own pages go through its relay. They have the backup's state, in which the hold is gone.
+#[test]
+fn a_restored_payer_is_told_of_a_delivery_though_it_writes_its_diary_before_it_reads_it() {
+    for frames in 1..14 {
+        let mut world = World::new(Shape::default());
+        hold(&mut world, PHONE, 0, LONG);
+        visit(&mut world, 0);
+        world.wake(PHONE);
+        world.cut_after(PHONE, frames);
+        world.run_for(3000);
+        world.partition(&[&[Party::Phone(PHONE)], &[0, 1, 2].map(Party::Tower)]);
+        world.restore_from_seed(PHONE);
+        world.wake(PHONE);
+        world.run_for(60_000);
+        world.heal();
+        let is_told = world.run_until(120_000, |world| shown!(world, PHONE, Delivered) > 0);
+        assert!(is_told, "neither phone tells of the delivery, after a cut at frame {frames}");
+    }
+}

@@ -58,9 +58,10 @@ impl RecallingHandler<'_> {
         if reading.is_for_close() {
             return;
         }
+        let own = Some(self.diary.writer.volume()).filter(|_| !self.recovery.awaits_generation());
+        // The wallet may have written a backup's later state before it could read.
+        let as_left = reading.channels_without(own);
         if is_whole || !reading.may_lack_ids() {
-            let own =
-                Some(self.diary.writer.volume()).filter(|_| !self.recovery.awaits_generation());
             self.effects.emit_all(self.diary.look_for_gap(&reading, own));
         }
         self.diary.resume(&reading, &channels);
@@ -70,7 +71,7 @@ impl RecallingHandler<'_> {
             match line.line {
                 Recalled::Payment(begun, progress) => {
                     let home = lines.get(&(line.place.0, progress.line)).copied();
-                    self.recall_payment(line, begun, progress, home, &channels);
+                    self.recall_payment(line, begun, progress, home, &as_left);
                 }
                 Recalled::Transfer(it, closed) => self.recall_transfer(line, it, closed, &channels),
             }

@@ -283,8 +283,13 @@ impl Reading {
 
     /// By index. The latest volume says how each stands, and the latest state is from any.
     pub fn channels(&self) -> Vec<RecalledChannel<'_>> {
+        self.channels_without(None)
+    }
+
+    /// Likewise, but the wallet's `own` volume has no say.
+    pub fn channels_without(&self, own: Option<u64>) -> Vec<RecalledChannel<'_>> {
         let mut channels = BTreeMap::<Tag, (RecalledChannel, Option<_>)>::new();
-        for (volume, entry) in self.kept() {
+        for (volume, entry) in self.kept().filter(|it| Some(it.0) != own) {
             let &Entry::Channel(name @ (line, index), ref channel) = entry else { continue };
             let (stage, (states, lines)) = (ChannelStage::Possible, Default::default());
             let first =
