@@ -10,6 +10,7 @@ use tallyfern_wire::{Tag, codec};
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
 use crate::records::ids::IdSet;
+use crate::records::payment::Direction;
 use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
 
@@ -116,6 +117,10 @@ impl Effects {
     pub fn recall_line(&mut self, number: u64, began_ms: u64, revisions: &[&Revision]) {
         self.turn.recalled_ms.insert(number, began_ms);
         self.turn.revisions.extend(revisions.iter().map(|&it| Revision { number, ..it.clone() }));
+    }
+
+    pub fn tell_late(&mut self, began_ms: u64, payment: Direction) {
+        self.turn.told_late.push((began_ms, payment));
     }
 
     pub fn is_recalled(&self, number: u64) -> bool {

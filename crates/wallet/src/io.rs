@@ -13,7 +13,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, Tow
 
 use crate::records::ids::IdSet;
 use crate::records::mark::Mark;
-use crate::records::payment::Payment;
+use crate::records::payment::{Direction, Payment};
 use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
 
@@ -98,6 +98,9 @@ pub struct Turn {
     pub proved_transfers: Vec<Transfer>,
     /// For statements. The wallet gives those that a restore has found in the diary, oldest first.
     pub(crate) revisions: Vec<Revision>,
+    /// Payments from a diary that came late, each with when it began. A relay's backup may have put
+    /// them in the history meanwhile, but it has no dates, and no sale for a note.
+    pub(crate) told_late: Vec<(u64, Direction)>,
     /// Ids that a restore has found in the diary, perhaps without their orders. They add to those stored.
     pub recalled_ids: IdSet,
     pub outputs: Vec<Output>,

@@ -417,11 +417,7 @@ impl Phone {
         }
         let now_ms = self.clock.unix_ms();
         retelling::retell(&mut self.wallet, &self.store, &self.books);
-        // A damaged row must not stop a restore.
-        let stored = |id| self.store.order(id).ok().flatten();
-        self.wallet.decline_ended_orders(|sent| {
-            stored(sent.id).is_some_and(|it| it.payment.is_end_of(sent))
-        });
+        self.wallet.decline_ended_orders(|sent| self.store.has_end_of(sent));
         // A letter that could not be looked up must not be claimed in a later turn.
         (self.wallet.sort_order_payments(now_ms, |order| self.store.payments_towards(order)))
             .inspect_err(|_| self.write_failed = true)?;

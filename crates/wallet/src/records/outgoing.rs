@@ -129,6 +129,16 @@ impl Outgoing {
         self.purse().is_some() && !matches!(self.stage, OutgoingStage::Delivered { .. })
     }
 
+    /// Whether `other`, a record of the same payment, has the sale that this note lacks.
+    pub(crate) fn lacks_sale(&self, other: &Self) -> bool {
+        self.purse().is_some() && other.purse().is_none()
+    }
+
+    pub(crate) fn take_sale(&mut self, sold: &Self) {
+        Self { id: self.id, memo: self.memo, purchase: self.purchase, origin: self.origin, .. } =
+            sold.clone();
+    }
+
     /// What was ordered: for a note, its whole sale.
     pub fn price(&self) -> Amount {
         match self.purchase.note.map(|it| it.place) {

@@ -2,6 +2,7 @@
 
 mod daemons;
 mod days;
+mod late;
 mod names;
 mod notes;
 mod orders;

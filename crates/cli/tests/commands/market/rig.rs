@@ -2,11 +2,12 @@
 
 use std::io::Cursor;
 use std::ops::Deref;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::rig::{Running, SMALL_CLUSTER, Shell};
+use crate::rig::{Running, SMALL_CLUSTER, Shell, command_line};
 
 pub struct Market {
     network: Running,
@@ -37,6 +38,19 @@ impl Market {
     pub fn end_coverage(self) -> Shell {
         self.network.stop(Signal::INT);
         self.shell
+    }
+
+    pub fn with_silent_towers(&self, work: impl FnOnce()) {
+        let mut towers = self.network.children();
+        towers.retain(|&it| command_line(it).contains("\0tower\0"));
+        assert_eq!(towers.len(), 3);
+        let send = |signal| {
+            towers.iter().for_each(|&it| kill_process(Pid::from_raw(it).unwrap(), signal).unwrap())
+        };
+        send(Signal::STOP);
+        let result = catch_unwind(AssertUnwindSafe(work));
+        send(Signal::CONT);
+        result.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
     /// Runs a command that can draw a code, and reads its picture.

@@ -18,6 +18,7 @@ use crate::records::coins::payout_secret;
 use crate::records::home::{Custody, Home, Line};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
+use crate::records::payment::Direction;
 
 /// For the history, whose channels the wallet does not keep.
 const NO_LINE: Line = Line::MAX;
@@ -72,6 +73,9 @@ impl RecallingHandler<'_> {
                 Recalled::Payment(begun, progress) => {
                     let home = lines.get(&(line.place.0, progress.line)).copied();
                     self.recall_payment(line, begun, progress, home, &as_left);
+                    if reading.is_recalled() {
+                        self.tell_late(line, begun, progress);
+                    }
                 }
                 Recalled::Transfer(it, closed) => self.recall_transfer(line, it, closed, &channels),
             }
@@ -165,11 +169,21 @@ impl RecallingHandler<'_> {
         }
     }
 
+    fn tell_late(&mut self, line: &RecalledLine, begun: &Begun, progress: Progress) {
+        let sent = begun
+            .sent(progress)
+            .filter(|_| !begun.is_in_purse())
+            .map(|it| Direction::Outgoing(it.into()));
+        if let Some(payment) = sent.or_else(|| begun.claimed(progress).map(Direction::Incoming)) {
+            self.effects.tell_late(line.shown_from_ms(), payment);
+        }
+    }
+
     /// Gives the number of its line.
     fn recall_sale(&mut self, sold: &Outgoing) -> u64 {
-        let (note, number) = (self.outgoing.take_note(&sold.face.hash), self.numbers.take());
-        let Outgoing { id, memo, purchase, origin, .. } = sold.clone();
-        self.outgoing.add_part(number, Outgoing { id, memo, purchase, origin, ..note });
+        let (mut note, number) = (self.outgoing.take_note(&sold.face.hash), self.numbers.take());
+        note.take_sale(sold);
+        self.outgoing.add_part(number, note);
         number
     }
 
@@ -199,6 +213,7 @@ impl RecallingHandler<'_> {
             && !sent.is_unspent_note()
             && self.outgoing.get(&face.hash).is_some_and(Outgoing::is_unspent_note);
         let sale = is_sale.then(|| self.recall_sale(&sent));
+        self.outgoing.name_delivered_note(&sent);
         if let Some(own) = self.outgoing.get(&face.hash) {
             if is_open
                 && self.channels.is_restored_line(own.line)

@@ -21,6 +21,7 @@ use crate::parts::relays::Relays;
 use crate::records::home::Line;
 use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::note::NotePlace;
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
 use crate::records::purchase::Purchase;
 use crate::records::revision::Revision;
@@ -240,6 +241,12 @@ impl Begun {
             refund_hash,
             slip: got.slip.clone(),
         }
+    }
+
+    /// Whether it is a note of whose sale its writer knew nothing.
+    pub fn is_in_purse(&self) -> bool {
+        let Self::Sent { purchase: Some(purchase), .. } = self else { return false };
+        purchase.note.is_some_and(|it| matches!(it.place, NotePlace::Purse(_)))
     }
 
     pub fn face(&self) -> Face {

@@ -83,6 +83,10 @@ enum Identity {
 }
 
 impl Recalled<'_> {
+    fn is_in_purse(&self) -> bool {
+        matches!(self, Self::Payment(begun, _) if begun.is_in_purse())
+    }
+
     fn identity(&self) -> Option<Identity> {
         match *self {
             Self::Payment(Begun::Sent { face, .. }, _) => Some(Identity::Sent(face.hash)),
@@ -103,6 +107,14 @@ pub(crate) struct RecalledLine<'a> {
     pub revisions: Vec<&'a Revision>,
     /// The restored file has had this line, though perhaps not its end.
     pub is_known: bool,
+}
+
+impl RecalledLine<'_> {
+    /// That is after it began if its writer's clock was behind.
+    pub fn shown_from_ms(&self) -> u64 {
+        let put_off = self.revisions.first().filter(|it| !it.old.is_shown());
+        put_off.map_or(self.began_s.saturating_mul(1000), |it| it.revised_ms)
+    }
 }
 
 impl Reading {
@@ -318,7 +330,7 @@ impl Reading {
     pub fn lines(&self) -> Vec<RecalledLine<'_>> {
         let (mut lines, mut latest) = (BTreeMap::<Place, RecalledLine>::new(), BTreeMap::new());
         for (volume, entry) in self.kept() {
-            let (number, began_s, mut line) = match *entry {
+            let (number, mut began_s, mut line) = match *entry {
                 Entry::Transfer(began_s, it, closed) => {
                     (it.number, began_s, Recalled::Transfer(it, closed))
                 }
@@ -330,12 +342,18 @@ impl Reading {
                 _ => continue,
             };
             let place = (volume, number);
+            let seemed_unspent = line.is_in_purse();
             let (identity, mut revisions) = (line.identity(), Vec::new());
             let before = identity.as_ref().and_then(|it| latest.get(it)).copied();
             if let Some(before) = before.filter(|it: &Place| it.0 < volume) {
                 let replaced = match (&lines[&before].line, &mut line) {
                     (&Recalled::Payment(_, earlier), _) if is_lapsed(earlier) => None,
-                    (&Recalled::Payment(_, earlier), Recalled::Payment(_, progress)) => {
+                    (&Recalled::Payment(first, earlier), Recalled::Payment(begun, progress)) => {
+                        // The later writer may have had it only from a relay's backup.
+                        if !first.is_in_purse() {
+                            began_s = lines[&before].began_s;
+                            *begun = if begun.is_in_purse() { first } else { begun };
+                        }
                         *progress = if is_proved(earlier) { earlier } else { *progress };
                         lines.remove(&before)
                     }
@@ -344,7 +362,10 @@ impl Reading {
                 };
                 revisions.extend(replaced.into_iter().flat_map(|it| it.revisions));
             }
-            revisions.extend(self.revisions(place));
+            // A writer that lacked a note's sale counted it only from its delivery.
+            if seemed_unspent == line.is_in_purse() {
+                revisions.extend(self.revisions(place));
+            }
             latest.extend(identity.map(|it| (it, place)));
             lines.insert(
                 place,

@@ -124,6 +124,14 @@ impl OutgoingPayments {
         note
     }
 
+    /// Gives `sold` to its note, if that is delivered and has no sale yet.
+    pub fn name_delivered_note(&mut self, sold: &Outgoing) {
+        if self.get(&sold.face.hash).is_some_and(|it| it.lacks_sale(sold) && !it.is_unspent_note())
+        {
+            self.selected(&sold.face.hash).take_sale(sold);
+        }
+    }
+
     pub fn add_part(&mut self, number: u64, part: Outgoing) {
         self.0.add(part.face.hash, number, part);
     }
