@@ -43,10 +43,21 @@ struct NewPurse {
     #[schema(example = "7d")]
     lasting: Option<String>,
     /// How many prices they must pay exactly before a refill. The default is 4.
+    #[serde(default, deserialize_with = "count")]
     #[schema(maximum = 255)]
     sales: Option<u8>,
     /// If every price is a multiple of this, fewer notes are needed.
     step: Option<AmountText>,
+}
+
+/// JSON Schema takes `4.0` for an integer too.
+fn count<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u8>, D::Error> {
+    let whole = |number: f64| {
+        (0..=u8::MAX)
+            .find(|&count| f64::from(count) == number)
+            .ok_or_else(|| serde::de::Error::custom("expected a whole number from 0 to 255"))
+    };
+    Option::<f64>::deserialize(from)?.map(whole).transpose()
 }
 
 #[derive(Serialize, ToSchema)]
