@@ -121,8 +121,14 @@ impl Ferry {
         self.0.group.others.keys().copied()
     }
 
-    pub(crate) fn set_entrance(&self, entrance: Entrance) {
+    /// Takes each caller that the others bring, with its address.
+    pub fn set_entrance(&self, entrance: Entrance) {
         self.0.entrance.set(entrance).ok();
+    }
+
+    /// A tunnel to the entrance of `leader`.
+    pub async fn bring(&self, caller: IpAddr, leader: usize) -> io::Result<TcpStream> {
+        self.open(leader, &Errand::In { caller }).await
     }
 
     pub(crate) async fn connect_through(
@@ -164,7 +170,7 @@ impl Ferry {
             return Ok(());
         };
         drop(unknown);
-        let tunnel = self.open(leader, &Errand::In { caller: caller.peer_addr()?.ip() }).await?;
+        let tunnel = self.bring(caller.peer_addr()?.ip(), leader).await?;
         caller.set_nodelay(true)?;
         caller.write_all(&wanted).await?;
         let mut leaders = self.0.leader.subscribe();

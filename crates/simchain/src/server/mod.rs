@@ -8,6 +8,7 @@ mod disk;
 mod log;
 mod node;
 mod pages;
+mod passing;
 mod ports;
 mod records;
 mod seats;
@@ -18,13 +19,16 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 pub use config::{Config, Replicas};
 pub use disk::read_blocks;
 use ports::Port;
 use terms::{Post, Terms};
+
+/// Callers that followers have brought, and the public port has yet to take.
+const CARRIED_BACKLOG: usize = 128;
 
 /// Serves until the disk fails. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
@@ -52,12 +56,14 @@ impl Server {
         };
         let address = listener.local_addr()?;
         let control_address = control.as_ref().map(TcpListener::local_addr).transpose()?;
-        let (terms, duty) = Terms::start(config.clone()).await?;
+        let (entrance, carried) = mpsc::channel(CARRIED_BACKLOG);
+        let (terms, duty) = Terms::start(config.clone(), entrance).await?;
         let (mut post, mut ports) = (terms.post(), JoinSet::new());
         let admin = tallyfern_admin::serve(config.admin, &config.data_dir, terms.clerk()).await?;
-        ports.spawn(Port::Public.accept(listener, post.clone()));
+        ports.spawn(Port::Public.accept(listener, carried, post.clone()));
         if let Some(control) = control {
-            ports.spawn(Port::Control.accept(control, post.clone()));
+            let (_, nobody) = mpsc::channel(1);
+            ports.spawn(Port::Control.accept(control, nobody, post.clone()));
         }
         let (stop, stopped) = oneshot::channel();
         let terms = JoinSet::from_iter([terms.run(duty, stopped)]);

@@ -2,21 +2,21 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyfern_chain::Refusal;
 use tallyfern_chain::protocol::{CHAIN, CONTROL, Link, Request, Service, invalid};
-use tallyfern_net::names;
 use tallyfern_wire::codec;
 use tallyfern_wire::frame::only_message;
-use tokio::io::{BufReader, copy, copy_buf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::node::Node;
+use super::passing::{Carried, pass_on};
 use super::seats::{Seat, Seats};
 use super::terms::Post;
 
@@ -28,9 +28,8 @@ const FULL_FRAMES: usize = 32;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the next request to arrive, and for an answer to be read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Accepting fails while file descriptors are short, and dialling while the leader is dead.
+/// Accepting fails while file descriptors are short.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const PASSED_ON_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Port {
@@ -46,21 +45,31 @@ enum Answerer {
 }
 
 impl Port {
-    pub async fn accept(self, listener: TcpListener, post: watch::Receiver<Post>) {
+    pub async fn accept(
+        self,
+        listener: TcpListener,
+        mut carried: mpsc::Receiver<Carried>,
+        post: watch::Receiver<Post>,
+    ) {
         let mut connections = JoinSet::new();
         let seats =
             Seats::new(MAX_CONNECTIONS, FULL_FRAMES.saturating_mul(self.service().max_frame_bytes));
         loop {
-            let accepted = listener.accept().await;
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted.map(|(stream, peer)| (stream, peer.ip())),
+                Some((tunnel, peer)) = carried.recv() => {
+                    TcpStream::from_std(tunnel).map(|stream| (stream, peer))
+                }
+            };
             while connections.try_join_next().is_some() {}
             match accepted {
                 Ok((stream, peer)) => {
-                    let (post, seat) = (post.clone(), seats.take(peer.ip().into()));
+                    let (post, seat) = (post.clone(), seats.take(peer.into()));
                     connections.spawn(async move {
                         let error = tokio::select! {
                             biased;
                             () = seat.evicted() => io::Error::other("others needed its room"),
-                            Err(error) = self.attend(stream, &seat, post) => error,
+                            Err(error) = self.attend(stream, peer, &seat, post) => error,
                         };
                         tracing::debug!(%peer, %error, "connection ended");
                     });
@@ -81,6 +90,7 @@ impl Port {
     async fn attend(
         self,
         stream: TcpStream,
+        peer: IpAddr,
         seat: &Seat,
         mut post: watch::Receiver<Post>,
     ) -> io::Result<Infallible> {
@@ -88,7 +98,7 @@ impl Port {
             loop {
                 let now = post.borrow_and_update().clone();
                 tokio::select! {
-                    Some(answerer) = self.answerer(now) => return io::Result::Ok(answerer),
+                    Some(answerer) = self.answerer(now, peer) => return io::Result::Ok(answerer),
                     changed = post.changed() => changed.map_err(io::Error::other)?,
                 }
             }
@@ -106,22 +116,14 @@ impl Port {
         }
     }
 
-    async fn answerer(self, post: Post) -> Option<Answerer> {
+    async fn answerer(self, post: Post, peer: IpAddr) -> Option<Answerer> {
         match (post, self) {
             (Post::Leader(node), Self::Public) => Some(Answerer::Own(node)),
             // Control takes the first replica that greets, and repeats no call.
             (Post::Leader(node), Self::Control) => {
                 node.confirm_lead().await.ok().map(|()| Answerer::Own(node))
             }
-            (Post::Follower { leaders_address }, Self::Public) => loop {
-                // A leader that hangs still takes connections, but does not greet.
-                if let Ok(leader) = names::connect(&leaders_address).await
-                    && let Ok(1) = leader.peek(&mut [0]).await
-                {
-                    return Some(Answerer::Other(leader));
-                }
-                sleep(RETRY_DELAY).await;
-            },
+            (Post::Follower(ways), Self::Public) => Some(Answerer::Other(ways.connect(peer).await)),
             _ => None,
         }
     }
@@ -179,18 +181,4 @@ impl Port {
 
 fn decode<T: serde::de::DeserializeOwned>(frame: Vec<u8>) -> io::Result<T> {
     codec::decode_padded(&frame).map_err(invalid)
-}
-
-/// Until either side ends. The leader applies its limits, and ends an idle connection.
-async fn pass_on(mut caller: TcpStream, mut leader: TcpStream) -> io::Result<Infallible> {
-    caller.set_nodelay(true)?;
-    leader.set_nodelay(true)?;
-    let (mut from_caller, mut to_caller) = caller.split();
-    let (from_leader, mut to_leader) = leader.split();
-    let mut from_leader = BufReader::with_capacity(PASSED_ON_BYTES, from_leader);
-    tokio::select! {
-        copied = copy(&mut from_caller, &mut to_leader) => copied?,
-        copied = copy_buf(&mut from_leader, &mut to_caller) => copied?,
-    };
-    Err(io::ErrorKind::UnexpectedEof.into())
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tallyfern_chain::protocol::Lead;
+use tallyfern_net::Ferry;
 use tallyfern_replica::{Error, Event, Observer, Replica, Standing};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -14,6 +15,7 @@ use tokio::time::timeout;
 use super::admin::Clerk;
 use super::log::{Deposed, Log};
 use super::node::Node;
+use super::passing::{Carried, WaysToLeader, start_ferry};
 use super::{Config, disk};
 
 /// How often a follower looks who leads.
@@ -26,13 +28,13 @@ pub(super) enum Post {
     #[default]
     Vacant,
     Leader(Arc<Node>),
-    Follower {
-        leaders_address: String,
-    },
+    Follower(WaysToLeader),
 }
 
 pub(super) struct Terms {
     config: Config,
+    /// `None` for an only replica.
+    ferry: Option<Ferry>,
     post: watch::Sender<Post>,
     /// `None` while it changes stores.
     observer: watch::Sender<Option<Observer>>,
@@ -44,9 +46,10 @@ pub(super) struct Terms {
 pub(super) struct Duty(Replica, mpsc::Receiver<Event>);
 
 impl Terms {
-    pub async fn start(config: Config) -> Result<(Self, Duty)> {
+    pub async fn start(config: Config, port: mpsc::Sender<Carried>) -> Result<(Self, Duty)> {
+        let ferry = config.replicas.as_ref().map(|it| start_ferry(it, port)).transpose()?;
         let (post, observer, unfinished) = Default::default();
-        let terms = Self { config, post, observer, unfinished };
+        let terms = Self { config, ferry, post, observer, unfinished };
         let duty = terms.start_replica().await;
         let duty = duty.with_context(|| disk::cannot_open(&terms.config.data_dir))?;
         Ok((terms, duty))
@@ -91,6 +94,7 @@ impl Terms {
             match started {
                 Ok((replica, events)) => {
                     self.observer.send_replace(Some(replica.observer()));
+                    self.ferry.iter().for_each(|it| replica.liaison().pass_tunnels_to(it.clone()));
                     return Ok(Duty(replica, events));
                 }
                 Err(error) => self.give_up_store(error)?,
@@ -131,13 +135,12 @@ impl Terms {
     }
 
     fn follow(&self, Standing { leader, .. }: Standing) {
-        let Some(replicas) = &self.config.replicas else { return };
-        let address = leader.filter(|&it| it != replicas.index).map(|it| &replicas.addresses[it]);
-        let post = match (&*self.post.borrow(), address) {
+        let (Some(replicas), Some(ferry)) = (&self.config.replicas, &self.ferry) else { return };
+        let post = match (&*self.post.borrow(), leader.filter(|&it| it != replicas.index)) {
             (Post::Vacant, None) => return,
-            (Post::Follower { leaders_address }, Some(now)) if leaders_address == now => return,
+            (Post::Follower(ways), Some(now)) if ways.leader() == now => return,
             (_, None) => Post::Vacant,
-            (_, Some(now)) => Post::Follower { leaders_address: now.clone() },
+            (_, Some(now)) => Post::Follower(WaysToLeader::new(now, replicas, ferry.clone())),
         };
         self.post.send_replace(post);
     }

@@ -216,6 +216,21 @@ async fn a_client_that_lacks_the_leader_or_its_address_goes_through_a_follower()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn followers_serve_though_only_their_raft_links_reach_the_leader() {
+    let mut three = Three::plan().await;
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for config in &mut three.configs {
+        config.replicas.as_mut().unwrap().addresses.fill(silent.local_addr().unwrap().to_string());
+    }
+    three.start(0..3).await;
+    let tip = three.mine_to(1).await;
+    for config in &three.configs {
+        let client = ChainClient::new(&config.listen);
+        assert_eq!(eventually(async || client.tip().await.ok()).await, tip);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_flood_a_cap_and_a_reorg_outlast_their_leader() {
     let mut three = Three::running().await;
     three.control.set_block_txs(5).await.unwrap();
