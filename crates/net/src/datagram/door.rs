@@ -24,6 +24,13 @@ const GROWTH: (f64, f64) = (3.0, 0.02);
 const BURST: Duration = Duration::from_millis(300);
 /// The limit ends after this long with no queue and nobody turned away. All have asked again by then.
 const LIFTED_AFTER: Duration = Duration::from_secs(10);
+/// It ends this long after the jam in any case, so that whoever wakes 10 s after that is paid in time.
+const LONGEST: Duration = Duration::from_secs(20);
+/// A jam this soon after a limit shows that the network is still short. The next limit may then last
+/// `LONGER_BY` times as long, up to `LONGEST_REPEATED`.
+const RELAPSE: Duration = Duration::from_secs(60);
+const LONGER_BY: u32 = 4;
+const LONGEST_REPEATED: Duration = Duration::from_secs(320);
 
 /// What a server sees of the network. It reports that several times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,13 +43,20 @@ pub enum Network {
 }
 
 #[derive(Default)]
-pub struct Door(Mutex<Option<Limit>>);
+pub struct Door {
+    limit: Mutex<Option<Limit>>,
+    /// It ended at its last report.
+    last_limit: Mutex<Option<Limit>>,
+}
 
 struct Limit {
     rate: f64,
     is_clear: bool,
     free_at: Instant,
     reported_at: Instant,
+    jammed_at: Instant,
+    /// For how long it may outlast the jam.
+    longest: Duration,
     queued_at: Instant,
     turned_away_at: Instant,
 }
@@ -61,7 +75,7 @@ impl Switchboard {
 
 impl Door {
     fn limit(&self) -> MutexGuard<'_, Option<Limit>> {
-        self.0.lock().expect("no holder panics")
+        self.limit.lock().expect("no holder panics")
     }
 
     pub fn is_limited(&self) -> bool {
@@ -87,25 +101,35 @@ impl Door {
 
     fn report(&self, network: Network, now: Instant) -> Option<u32> {
         let mut limit = self.limit();
+        let mut last = self.last_limit.lock().expect("no holder panics");
         if network == Network::Jammed {
-            limit.get_or_insert(Limit::least(now));
+            let recent = last.take().filter(|it| now < it.reported_at + RELAPSE);
+            let longest = recent.map_or(LONGEST, |it| LONGEST_REPEATED.min(it.longest * LONGER_BY));
+            limit.get_or_insert(Limit::least(now, longest)).jammed_at = now;
         }
         limit.as_mut()?.adapt(network, now);
-        limit.take_if(|it| now >= it.queued_at.max(it.turned_away_at) + LIFTED_AFTER);
+        *last = limit.take_if(|it| now >= it.ends_at());
         limit.as_ref().map(|it| it.rate_now() as u32)
     }
 }
 
 impl Limit {
-    fn least(now: Instant) -> Self {
+    fn least(now: Instant, longest: Duration) -> Self {
         Self {
             rate: LEAST_RATE,
             is_clear: false,
             free_at: now,
             reported_at: now,
+            jammed_at: now,
+            longest,
             queued_at: now,
             turned_away_at: now,
         }
+    }
+
+    fn ends_at(&self) -> Instant {
+        let unneeded_at = self.queued_at.max(self.turned_away_at) + LIFTED_AFTER;
+        unneeded_at.min(self.jammed_at + self.longest)
     }
 
     fn rate_now(&self) -> f64 {
@@ -147,6 +171,29 @@ mod tests {
         assert_eq!(let_in(&door, now, 5, Network::Queueing), [5000; 3]);
         let_in(&door, now, 1, Network::Jammed);
         assert_eq!(let_in(&door, now, 5, Network::Queueing), [0, 10, 5000]);
+    }
+
+    #[test]
+    fn neither_a_queue_nor_a_crowd_keeps_the_limit_once_the_jam_is_over() {
+        for network in [Network::Queueing, Network::Clear] {
+            let (door, now) = (Door::default(), &mut Instant::now());
+            let_in(&door, now, 15, Network::Jammed);
+            let_in(&door, now, 21, network);
+            assert!(!door.is_limited(), "{network:?}");
+        }
+    }
+
+    #[test]
+    fn a_jam_that_returns_at_once_has_a_longer_limit_which_ends_too() {
+        let (door, now) = (Door::default(), &mut Instant::now());
+        for (calm, lasts) in [(0, 20), (5, 80), (5, 320), (5, 320), (61, 20)] {
+            let_in(&door, now, calm, Network::Queueing);
+            let_in(&door, now, 1, Network::Jammed);
+            let_in(&door, now, lasts - 1, Network::Queueing);
+            assert!(door.is_limited(), "{lasts}");
+            let_in(&door, now, 2, Network::Queueing);
+            assert!(!door.is_limited(), "{lasts}");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! network delays both. So does a lost site, but only until its failover is over. A network that is cut
 //! gives no late answers, and has all its room again once it is mended.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tallyfern_net::datagram::Network;
@@ -15,6 +16,8 @@ const VERY_LATE: Duration = Duration::from_millis(300);
 const JAM_LOOKS: u32 = 20;
 /// One may have waited out a cut.
 const JAM_ANSWERS: u32 = 2;
+/// Half a minute's worth.
+const CALM_ANSWERS: usize = 60;
 
 #[derive(Default)]
 pub(super) struct Jams {
@@ -23,6 +26,9 @@ pub(super) struct Jams {
     /// Since `late_looks` was last 0.
     late_answers: u32,
     last_answer: Duration,
+    /// By how much the answers were late that came outside any jam and its limit.
+    calm_delays: VecDeque<Duration>,
+    is_limited: bool,
 }
 
 impl Jams {
@@ -38,18 +44,47 @@ impl Jams {
             0 => 0,
             _ => self.late_answers + u32::from(is_new && answer >= usual + VERY_LATE),
         };
+        if is_new && self.late_looks == 0 && !self.is_limited {
+            self.calm_delays.push_front(answer.saturating_sub(usual));
+            self.calm_delays.truncate(CALM_ANSWERS);
+        }
         let has_lasted = self.late_looks == JAM_LOOKS && self.late_answers >= JAM_ANSWERS;
         match chain.min(commit) {
             both if both >= VERY_LATE && has_lasted => Network::Jammed,
-            both if both >= QUEUED => Network::Queueing,
+            both if both >= QUEUED && chain >= QUEUED + self.jitter() => Network::Queueing,
             _ => Network::Clear,
         }
+    }
+
+    /// Tells whether phones were let in slowly until now.
+    pub fn set_limited(&mut self, is_limited: bool) -> bool {
+        std::mem::replace(&mut self.is_limited, is_limited)
+    }
+
+    /// Nine calm answers in ten were no later than this.
+    fn jitter(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.calm_delays.iter().copied());
+        delays.sort_unstable();
+        delays.get(delays.len() * 9 / 10).copied().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn jitter_from_before_a_limit_is_no_queue_and_a_delay_that_comes_under_it_is() {
+        let queues = |jams: &mut Jams, more_ms: u64| {
+            let answers = (0..200).map(|look| 30 + look * 37 % 80 + more_ms);
+            let reads = answers.map(|ms| [30, ms, ms].map(Duration::from_millis));
+            reads.filter(|&it| jams.look(it, Duration::from_millis(40)) != Network::Clear).count()
+        };
+        let mut jams = Jams::default();
+        queues(&mut jams, 0);
+        jams.set_limited(true);
+        assert_eq!([0, 110].map(|more_ms| queues(&mut jams, more_ms)), [0, 200]);
+    }
 
     #[test]
     fn no_failover_and_no_single_fault_is_a_jam() {

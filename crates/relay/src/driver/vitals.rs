@@ -64,7 +64,7 @@ pub(super) async fn keep_reporting(
     if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
-    let (mut congested_until, mut jams, mut was_limited) = (Instant::now(), Jams::default(), false);
+    let (mut congested_until, mut jams) = (Instant::now(), Jams::default());
     let mut led_at = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
@@ -85,7 +85,7 @@ pub(super) async fn keep_reporting(
         let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
         let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
         let rate = switchboard.report_network(network);
-        match (std::mem::replace(&mut was_limited, rate.is_some()), rate) {
+        match (jams.set_limited(rate.is_some()), rate) {
             (false, Some(_)) => {
                 tracing::warn!("the network is jammed, so phones are let in slowly")
             }
