@@ -249,7 +249,7 @@ handler! {
     changes members, seeds, sessions, utxos;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts, towers;
     reads chain, forwardings, notes, recent, releases, rollback;
-    calls budget, claiming, enrolling, funding, room, staking;
+    calls budget, claiming, closing, enrolling, funding, room, staking;
 }
 
 handler! {

@@ -39,8 +39,15 @@ impl OpeningHandler<'_> {
         };
         require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
         require(!self.utxos.has_any(&guest.coins), "a request names the relay's coins")?;
+        let tip = self.chain.height();
+        let unfinished = self.channels.attempts_of(id).filter(|it| it.1.can_confirm(tip)).count();
         let drafted = match replaces.zip(splice_fee) {
-            _ if self.channels.attempts(id).count() >= MAX_ATTEMPTS => {
+            _ if unfinished >= MAX_ATTEMPTS => {
+                // They keep the channel at rest (R12), and only a spend of its funding ends them all.
+                if let Some(old) = replaces.filter(|old| self.channels.open(old).is_none()) {
+                    self.closing().force_close(old, "its phone has left too many splices unsigned");
+                    return Ok(());
+                }
                 Err("too many attempts are unfinished".into())
             }
             Some((old, fee)) => self.draft_splice(connection, old, guest, fee),

@@ -12,6 +12,7 @@ const GIVE_UP_AFTER: u32 = 1;
 
 impl DiallingHandler<'_> {
     pub fn keep_link(&mut self) {
+        self.visiting().skip_called_relays();
         // A relay has one session for each phone.
         let would_displace = self.ownership.read_only().is_some()
             || self.recovery.restore.is_some()

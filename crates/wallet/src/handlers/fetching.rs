@@ -69,21 +69,11 @@ impl FetchingHandler<'_> {
         let entry = self.directory.relay(relay).expect("relays keep their numbers");
         self.effects.dial_relay(link, entry, self.settings.seed.link_key().into(), &hello);
         self.backup_fetch.on_dial(link, relay, start, since_ms);
+        self.visiting().skip_called_relays();
         self.effects.is_due(self.context, since_ms + BACKUP_PATIENCE_MS);
     }
 
-    /// The call took the place of a visit's dial. Each next one would begin that visit anew, and keep
-    /// the phone from its current relay.
-    pub fn on_call_closed(&mut self, link: LinkId) {
-        let is_visited = self.conversation().is_visiting()
-            && self.conversation().dialled_relay() == self.backup_fetch.relay_of(link);
-        self.fail_call(link);
-        if is_visited && self.recovery.restore.is_none() {
-            self.visiting().end_visit();
-        }
-    }
-
-    fn fail_call(&mut self, link: LinkId) {
+    pub fn fail_call(&mut self, link: LinkId) {
         self.effects.output(Output::Close { link });
         let Some(relay) = self.backup_fetch.fail(link, self.context.now_ms()) else { return };
         // A wallet that has found nothing has no other hope.

@@ -23,8 +23,8 @@ use crate::records::text::quoted;
 
 const MAX_REFUSAL_CHARS: usize = 200;
 /// A relay must keep each attempt that it has signed, and keeps only so many. So once this many
-/// entries have found no towers, a `Commit` waits for its page, at the cost of a round trip.
-const MAX_UNSTORED_CHANNELS: usize = 8;
+/// have come to nothing, a `Commit` waits for its page, at the cost of a round trip.
+const MAX_EARLY_COMMITS: usize = 8;
 
 impl OpeningHandler<'_> {
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
@@ -232,8 +232,11 @@ impl OpeningHandler<'_> {
                     Home::new(draft.recalled(), ticket, applying.index, line, applying.custody);
                 applying.stage = Stage::Committed(Box::new(draft), Box::new(home), None);
                 applying.unsent = Some(Box::new(commit));
+                // Each attempt since the last channel has used up an index.
+                let first = self.channels.homes().map(|it| it.index + 1).max().unwrap_or(0);
+                let failed = applying.index.saturating_sub(first) as usize;
                 self.link.talk().application.await_answer(applying);
-                if self.diary.unstored_channels() < MAX_UNSTORED_CHANNELS {
+                if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS {
                     self.link.send_commit();
                 }
             }

@@ -21,6 +21,17 @@ impl VisitingHandler<'_> {
         }
     }
 
+    /// A call for a backup takes the place of a visit, and its answer makes another owed. So a relay
+    /// that does not answer keeps the phone from no other.
+    pub fn skip_called_relays(&mut self) {
+        let is_free = self.link.relay_link().is_none() && self.recovery.restore.is_none();
+        while is_free
+            && self.visits.current().is_some_and(|relay| self.backup_fetch.is_calling(relay))
+        {
+            self.visits.end_current();
+        }
+    }
+
     /// The current relay is silent, so the phone will never be idle there.
     pub fn make_put_off_visits(&mut self) {
         if !self.visits.put_off().is_empty() {

@@ -53,7 +53,7 @@ impl Wallet {
                 self.parts.redialling().lose_link()
             }
             Input::Closed { link } if self.parts.backup_fetch.has_link(link) => {
-                self.parts.fetching().on_call_closed(link)
+                self.parts.fetching().fail_call(link)
             }
             Input::Closed { link } if self.parts.directory_lookup.has_link(link) => {
                 self.parts.directory_lookup.on_source_closed(link)
