@@ -1,6 +1,8 @@
 //! Today's program on the disks that each earlier release left behind. The scripts in `../releases`
 //! tell their story.
 
+mod market;
+
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -29,6 +31,8 @@ struct Network {
     shell: Shell,
     /// Releases before 0.3.0 kept no marks, and listed only payments.
     is_early: bool,
+    /// Its relays kept no books.
+    is_before_0_7: bool,
     _ports: Reservations,
 }
 
@@ -62,16 +66,20 @@ fn networks_in(folder: &str) -> impl Iterator<Item = Network> + use<> {
     archives.into_iter().map(|archive| Network::unpack(&archive))
 }
 
+pub fn extract(archive: &Path) -> Shell {
+    println!("the release is {}", archive.display());
+    let shell = Shell::new();
+    let mut tar = Command::new("tar");
+    assert!(tar.arg("-xf").arg(archive).current_dir(shell.path("")).status().unwrap().success());
+    shell
+}
+
 impl Network {
     /// Only addresses are changed. Every node's disk stays as the release wrote it.
     fn unpack(archive: &Path) -> Self {
-        println!("the release is {}", archive.display());
-        let shell = Shell::new();
-        let mut tar = Command::new("tar");
-        assert!(
-            tar.arg("-xf").arg(archive).current_dir(shell.path("")).status().unwrap().success()
-        );
+        let shell = extract(archive);
         let (signed, is_early) = (shell.directory(), !shell.path(MARKS).exists());
+        let is_before_0_7 = !shell.path("tallyfern-data/secrets").exists();
         if !is_early {
             renew_marks(&shell.path(MARKS));
         }
@@ -95,7 +103,7 @@ impl Network {
         // Repeating a step signs the directory again.
         shell.ok("relays drain 2");
         assert_eq!(shell.directory().authority, signed.authority);
-        Self { shell, is_early, _ports: ports }
+        Self { shell, is_early, is_before_0_7, _ports: ports }
     }
 
     fn wallets(&self, prefix: &str) -> Vec<String> {
@@ -176,7 +184,7 @@ fn move_wallet(shell: &Shell, path: &Path, moves: &[(&str, String)]) {
 }
 
 /// An unpacked mark is a copy, which does not count.
-fn renew_marks(folder: &Path) {
+pub fn renew_marks(folder: &Path) {
     let files = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
     for file in files.iter().filter(|file| file.extension().is_none()) {
         let mark = FolderKeystore::decode(&fs::read(file).unwrap()).unwrap();
@@ -185,34 +193,36 @@ fn renew_marks(folder: &Path) {
     }
 }
 
+fn assert_wallets_show_the_same(shell: &Shell, is_early: bool) {
+    for entry in fs::read_dir(shell.path("shown")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        let mut rows = vec![shell.balance(&name)];
+        rows.extend(if is_early {
+            shell.payments(&name)
+        } else {
+            shell.json(&format!("wallet history -w {name} --limit 999"))
+        });
+        let transfers = shell.transfers(&name);
+        let is_brought = transfers.iter().any(|it| it.0 == "brought_forward");
+        assert_eq!(is_brought, is_early, "{name}: {transfers:?}");
+        let shown = shell.read(&format!("shown/{name}"));
+        assert_eq!(rows.len(), shown.lines().count(), "{name}");
+        for (now, then) in rows.iter().zip(shown.lines()) {
+            let Ok(Value::Object(mut then)) = serde_json::from_str(then) else { panic!("{then}") };
+            // Before 0.7.0 an id was a number.
+            if let Some(id @ Value::Number(_)) = then.get_mut("id") {
+                *id = id.to_string().into();
+            }
+            assert!(then.iter().all(|(key, value)| now[key] == *value), "{now} was {then:?}");
+        }
+    }
+}
+
 #[test]
 fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
     for network in releases() {
         let shell = &network.shell;
-        for entry in fs::read_dir(shell.path("shown")).unwrap() {
-            let name = entry.unwrap().file_name().into_string().unwrap();
-            let mut rows = vec![shell.balance(&name)];
-            rows.extend(if network.is_early {
-                shell.payments(&name)
-            } else {
-                shell.json(&format!("wallet history -w {name}"))
-            });
-            let transfers = shell.transfers(&name);
-            let is_brought = transfers.iter().any(|it| it.0 == "brought_forward");
-            assert_eq!(is_brought, network.is_early, "{name}: {transfers:?}");
-            let shown = shell.read(&format!("shown/{name}"));
-            assert_eq!(rows.len(), shown.lines().count(), "{name}");
-            for (now, then) in rows.iter().zip(shown.lines()) {
-                let Ok(Value::Object(mut then)) = serde_json::from_str(then) else {
-                    panic!("{then}")
-                };
-                // Before 0.7.0 an id was a number.
-                if let Some(id @ Value::Number(_)) = then.get_mut("id") {
-                    *id = id.to_string().into();
-                }
-                assert!(then.iter().all(|(key, value)| now[key] == *value), "{now} was {then:?}");
-            }
-        }
+        assert_wallets_show_the_same(shell, network.is_early);
         assert_eq!(shell.ok("wallet words -w lost"), shell.read("lost.words"));
     }
 }
@@ -244,7 +254,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         let closer = shell.sync_until("closer", |it| it["closing"] == 0 && it["spendable"] != 0);
         assert!(closer["spendable"].as_u64().unwrap() > 995_000, "{closer}");
         assert_eq!(shell.force_closes().await, 2, "the closer's, and the restore's");
-        assert!(crate::month::total(shell, "brought_forward") > 0);
+        assert_eq!(crate::month::total(shell, "brought_forward") > 0, network.is_before_0_7);
         crate::month::assert_nothing_is_lost_or_won(shell);
         for name in ["payee", "splicer", "mover", "payer", "found", "closer"] {
             let transfers = shell.transfers(name);

@@ -61,7 +61,7 @@ for cut in $payee_cuts; do
     killed "$cut" sync "payee-$cut"
 done
 for cut in $payer_cuts; do
-    killed "$cut" pay "payer-$cut" "$shop" 500 --id 1 --expiry 3000
+    killed "$cut" pay "payer-$cut" "$shop" 500 --id 1 --expiry 3000 --send-within 36500d
 done
 sleep 2
 

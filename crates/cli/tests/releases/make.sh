@@ -54,7 +54,7 @@ retry shows lost '"spendable":1040000'
 retry shows cheat '"sending":0'
 
 # A refund.
-pay payer payee 400 --id 3 --expiry 45
+pay payer payee 400 --id 3 --expiry 1215
 retry shows payer '"sending":0'
 
 # A forwarding record.
@@ -70,7 +70,7 @@ wallet withdraw splicer 20000 "$(wallet deposit payee --offline)"
 
 # A close that is still in its penalty window, and a payment that is still in an outbox.
 wallet close closer
-pay payer mover 50 --id 6 --offline
+pay payer mover 50 --id 6 --offline --send-within 36500d
 
 kill "$up"
 wait "$up"

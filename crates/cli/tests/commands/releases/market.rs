@@ -1,0 +1,111 @@
+//! Today's program on a release's deployment, left on a market day. `market.sh` tells its story.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use super::{assert_wallets_show_the_same, extract, renew_marks};
+use crate::business::rig::Daemon;
+use crate::month::{assert_nothing_is_lost_or_won, total};
+use crate::rig::{MARKS, Shell, eventually};
+
+/// Every file is as the release left it, addresses too. Its nodes are stopped when it is dropped.
+struct Market {
+    shell: Shell,
+    /// Keeps another run of the tests off the same addresses.
+    _turn: TcpListener,
+}
+
+impl Market {
+    fn unpack(name: &str) -> Self {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/market");
+        let shell = extract(&folder.join(format!("{name}.tar.xz")));
+        renew_marks(&shell.path(MARKS));
+        let hosts = shell.read("hosts.txt");
+        let place = (hosts.lines().next().unwrap(), 16_999);
+        let _turn = eventually(|| TcpListener::bind(place).map_err(|it| it.to_string()));
+        Self { shell, _turn }
+    }
+}
+
+impl Drop for Market {
+    fn drop(&mut self) {
+        self.shell.command("deploy stop --force").output().ok();
+    }
+}
+
+fn code(shell: &Shell, name: &str) -> String {
+    shell.read(&format!("codes/{name}")).trim().into()
+}
+
+fn the_trader_collects_all_that_she_accepted(shell: &Shell) {
+    for used in ["open-notes", "bound-notes", "accepted-ticket"] {
+        let again = shell.feed(&format!("wallet accept -w trader {}", code(shell, used)), "");
+        assert!(again.is_err(), "{used} counts twice");
+    }
+    let (before, wage) = (1_001_999, 8000);
+    let has = |sum: u64| shell.sync_until("trader", |it| it["spendable"] == sum);
+    let balance = has(before + wage + 325 + 3100 + 140);
+    assert!(balance["accepted"] == 0 && balance["unconfirmed"] == 0, "{balance}");
+
+    shell.ok(&format!("wallet pay -w buyer '{}' --id 5 --wait 90", code(shell, "unpaid")));
+    has(before + wage + 325 + 3100 + 140 + 700);
+    for order in ["paid", "ticket", "unpaid"] {
+        assert_eq!(shell.json(&format!("wallet order -w trader {order}"))[0]["state"], "paid");
+    }
+    shell.sync_until("buyer", |it| it["sending"] == 0);
+    let statuses = shell.statuses("buyer");
+    assert!(statuses.iter().all(|it| it == "delivered" || it == "received"), "{statuses:?}");
+}
+
+fn the_office_knows_its_token_key_batch_and_cursor(shell: &Shell) {
+    let daemon = Daemon::start(shell, "firm");
+    let client = daemon.client(shell.read("token").trim());
+    let bill = |amount| json!({ "to": code(shell, "worker"), "amount": amount });
+    client.expect(200, "PUT /v1/payments/bill-7", &bill("900"));
+    client.expect(409, "PUT /v1/payments/bill-7", &bill("901"));
+    let said = shell.ok("wallet pay-batch -w firm wages.csv --batch week-1");
+    assert!(said.contains("ordered 0 rows"), "{said}");
+    let cursor: Value = shell.read_json("cursor");
+    assert_eq!(client.get("/v1/consumers")["consumers"]["till"]["after"], cursor);
+    assert_eq!(client.get("/v1/balance")["spendable"], "978527");
+}
+
+fn the_lost_phones_ids_come_back_from_its_diary(shell: &Shell) {
+    shell.feed("wallet restore -w found --wait 90", &shell.read("lost.words")).unwrap();
+    for (id, amount) in [(1, 4000), (2, 600)] {
+        let pay = format!("wallet pay -w found {} {amount} --id {id}", code(shell, "worker"));
+        assert!(shell.ok(&pay).contains("is not paid twice"), "{id} is paid again");
+    }
+}
+
+fn the_market_goes_on(name: &str) {
+    let shell = &Market::unpack(name).shell;
+    assert_wallets_show_the_same(shell, false);
+    shell.ok("deploy apply");
+    let books = shell.read("books");
+    let books = books.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let earned: i64 = books.map(|it| it["period"]["payment_fees"].as_i64().unwrap()).sum();
+    assert_eq!(total(shell, "payment_fees"), earned);
+
+    the_trader_collects_all_that_she_accepted(shell);
+    the_office_knows_its_token_key_batch_and_cursor(shell);
+    the_lost_phones_ids_come_back_from_its_diary(shell);
+    shell.sync_until("worker", |it| it["spendable"] == 1_004_000 + 600 + 900 + 12_550);
+    assert_eq!(shell.statuses("worker"), ["received"; 4]);
+    assert_nothing_is_lost_or_won(shell);
+    for name in ["buyer", "trader", "firm", "worker"] {
+        assert_eq!(shell.transfers(name), [("deposited".into(), 1_000_000)], "{name}");
+    }
+}
+
+#[test]
+fn a_market_that_0_7_0_stopped_goes_on() {
+    the_market_goes_on("0.7.0-stopped");
+}
+
+#[test]
+fn a_market_that_lost_power_under_0_7_0_goes_on() {
+    the_market_goes_on("0.7.0-power-cut");
+}
