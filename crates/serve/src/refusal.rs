@@ -109,6 +109,10 @@ impl Refusal {
         Err(Self { rows: faults, ..Self::new(code, message) })
     }
 
+    pub(crate) fn with_rows_of(self, other: Self) -> Self {
+        Self { rows: other.rows, ..self }
+    }
+
     pub(crate) fn code(&self) -> Code {
         self.code
     }

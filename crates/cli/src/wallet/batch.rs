@@ -11,7 +11,7 @@ use encoding_rs::Encoding;
 use serde::Serialize;
 use tallyfern_serve::batches::{self, Batch, Wishes};
 use tallyfern_serve::payments::Status;
-use tallyfern_serve::sheet::{self, DecimalMark};
+use tallyfern_serve::sheet::{self, DecimalMark, Stated};
 use tallyfern_serve::tokens::Token;
 use tallyfern_serve::{Key, Office, Refusal};
 use tallyfern_wallet::phone::text::quoted;
@@ -159,11 +159,9 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
         }
     };
     let (text, currency) = (text.to_owned(), printer.currency().cloned());
-    let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), decimal_mark));
+    let stated = Stated { mark: decimal_mark, total: printer.worth_if_any(&options.total)? };
+    let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), stated));
     let rows = online.phone.meanwhile(reading).await?.inspect_err(list_faults)?;
-    if let Some(total) = printer.worth_if_any(&options.total)? {
-        batches::check_total(&rows, total, printer.currency())?;
-    }
     let life = options.collect_within.map_or(Life::Usual, Life::CollectWithin);
     let wishes = Wishes { expiry: life.on(online.phone.directory())?.expiry(), resend, dry_run };
     online.hush();

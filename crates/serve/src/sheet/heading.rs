@@ -1,6 +1,7 @@
 //! The row that names a file's columns.
 
 use super::MAX_COLUMNS;
+use super::table::Cells;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Column {
@@ -31,6 +32,43 @@ impl Column {
     }
 }
 
+/// What a column's cells are like.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Content {
+    Text,
+    /// Such as a month's days or hours.
+    Count {
+        most: u16,
+    },
+    /// Sums of money, or numbers that name something.
+    Figures,
+    Unknown,
+}
+
+impl Content {
+    fn under(heading: &str) -> Self {
+        let of_word = |word: &String| match word.as_str() {
+            "name" | "surname" | "memo" | "note" | "notes" | "comment" | "comments" | "remarks"
+            | "description" | "details" | "reason" | "department" | "role" => Some((0, Self::Text)),
+            "gross" | "net" | "basic" | "rate" | "pay" | "wage" | "salary" | "bonus" | "tax"
+            | "advance" | "deductions" | "allowance" | "overtime" | "balance" | "id" | "no"
+            | "number" | "phone" => Some((1, Self::Figures)),
+            "days" => Some((2, Self::Count { most: 31 })),
+            "hours" | "hrs" | "shifts" | "trips" | "rides" | "deliveries" | "week" | "quantity"
+            | "qty" | "count" => Some((3, Self::Count { most: 744 })),
+            "year" => Some((4, Self::Figures)),
+            _ => None,
+        };
+        // "Rate per day" is a sum, and "days this week" are days.
+        let first = words(heading).iter().filter_map(of_word).min_by_key(|&(rank, _)| rank);
+        first.map_or(Self::Unknown, |(_, content)| content)
+    }
+
+    pub fn is_figures(&self) -> bool {
+        matches!(self, Self::Count { .. } | Self::Figures)
+    }
+}
+
 /// Where each column is. Any others are passed over.
 pub struct Heading {
     pub invoice: usize,
@@ -40,6 +78,9 @@ pub struct Heading {
     pub name: Option<usize>,
     /// As in "amount (KES)".
     pub named_unit: Option<String>,
+    /// Up to the last column that has a name.
+    pub contents: Vec<Content>,
+    /// With any empty cells at the end.
     pub width: usize,
 }
 
@@ -51,7 +92,8 @@ impl Heading {
     }
 
     /// The error continues "the heading".
-    pub fn read(cells: &[String]) -> Result<Self, String> {
+    pub fn read(row: &Cells) -> Result<Self, String> {
+        let cells = row.filled();
         if cells.len() > MAX_COLUMNS {
             return Err(format!("has over {MAX_COLUMNS} columns"));
         }
@@ -70,7 +112,8 @@ impl Heading {
             memo: find(Column::Memo)?,
             name: find(Column::Name)?,
             named_unit: words(&cells[amount]).into_iter().skip(1).next_back(),
-            width: cells.len(),
+            contents: cells.iter().map(|it| Content::under(it)).collect(),
+            width: row.width(),
         })
     }
 }

@@ -1,8 +1,10 @@
+mod slips;
+
 use super::*;
 
 /// Reads `text`, in which `@` stands for an invoice.
 fn rows(text: &str, mark: Option<DecimalMark>) -> Result<Vec<Row>, Refusal> {
-    read(&text.replace('@', INVOICE), "KES:2".parse().ok().as_ref(), mark)
+    read(&text.replace('@', INVOICE), "KES:2".parse().ok().as_ref(), Stated { mark, total: None })
 }
 
 fn amounts(text: &str) -> Vec<Amount> {
@@ -26,7 +28,7 @@ fn a_file_is_read_however_a_spreadsheet_has_saved_it() {
         "Invoice;Amount KES\r\n@;1.250,50\r\n@;25,00",
         "sep=;\r\nINVOICE;amount_kes;\r\n@;1\u{a0}250,5;\r\n;;\r\n@;25;\r\n;;\r\n",
         "Wages, week 1\n\namount\tcurrency\tinvoice\n1'250.50\tKES\t@\n25\tkes\t@\n",
-        "invoice,amount\r@,\"KES 1,250.50\"\r @ , 25.000 KES \r",
+        "invoice,amount\r@,\"KES 1,250.50\"\r @ , 25.0000 KES \r",
         "invoice,amount (units)\n@,\"125,050\"\n@,2500\n",
         "name,invoice,amount in KES\nTotal,@,1250.50\nB,@,25\nTotal:,,\"1,275.50\"\n",
         "request,amount (KES)\n@?amount=125050,1250.5\n@?amount=2500,25\n",

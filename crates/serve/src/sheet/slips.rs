@@ -1,0 +1,201 @@
+//! Rows in which a stray or a missing delimiter may have put another number under "amount".
+//!
+//! A stray delimiter makes its row no longer if the last cell is left out, so counting cells does
+//! not find it. A row is in doubt if it can be read in a second way, unless its cells fit their
+//! columns well enough to rule that out.
+
+use tallyfern_wire::currency::split_code;
+use tallyfern_wire::text::numeral;
+
+use super::heading::Content;
+use super::numbers::{Split, is_figure, is_phone_number};
+use super::table::Cells;
+use super::{DecimalMark, Sheet};
+use crate::Refusal;
+
+const SPLIT: &str = "a delimiter may have split its amount into two cells. Write the amount with \
+    its decimals and no comma, as in 1250.00, or put it in quotes";
+const PUSHED: &str = "a delimiter in a cell may have pushed its amount, or a part of it, into \
+    a later column. Put that cell in quotes";
+const PULLED: &str = "it has fewer cells than the heading, so another column's number may stand \
+    under \"amount\". Give it every cell, even an empty one";
+
+pub struct Slips<'a> {
+    sheet: &'a Sheet<'a>,
+    /// By the heading, or else by the rows.
+    contents: Vec<Content>,
+    /// Whether any row has a figure in each column.
+    has_figures: Vec<bool>,
+    /// The heading, or a row that cannot be split, shows that figures belong after the amount.
+    has_figures_next: bool,
+}
+
+impl<'a> Slips<'a> {
+    pub fn among(sheet: &'a Sheet<'a>, rows: &[Cells]) -> Self {
+        let (next, said) = (sheet.heading.amount + 1, &sheet.heading.contents);
+        let figures = |at| rows.iter().filter(|it| is_figure(it.get(at))).count();
+        let figures = Vec::from_iter((0..said.len()).map(figures));
+        let content = |(&said, &figures)| match said {
+            Content::Unknown if figures == rows.len() => Content::Figures,
+            Content::Text if figures == rows.len() && figures > 1 => Content::Figures,
+            _ => said,
+        };
+        let contents = Vec::from_iter(said.iter().zip(&figures).map(content));
+        let is_shown = contents.get(next).is_some_and(Content::is_figures)
+            && match rows {
+                [only] => sheet.split_of(only).is_none(),
+                // A habit repeats itself in every row, and a slip of the finger does not.
+                _ => {
+                    rows.iter().any(|it| sheet.split_of(it).is_none_or(|it| it == Split::Anywhere))
+                }
+            };
+        Self {
+            sheet,
+            has_figures_next: is_shown || said.get(next).is_some_and(Content::is_figures),
+            has_figures: figures.iter().map(|&it| it > 0).collect(),
+            contents,
+        }
+    }
+
+    pub fn check(&self, row: &Cells) -> Result<(), Refusal> {
+        let heading = &self.sheet.heading;
+        // A known cell in its place shows that those before it have not moved.
+        let is_pinned = heading.invoice > heading.amount
+            || heading.unit > Some(heading.amount) && !row.get(heading.unit).is_empty();
+        let cause = match () {
+            () if !is_pinned && self.may_be_pushed(row) => PUSHED,
+            () if self.may_be_split(row, is_pinned) => SPLIT,
+            () if !is_pinned && self.may_be_pulled(row) => PULLED,
+            () => return Ok(()),
+        };
+        Err(Refusal::invalid(format!("{cause}. If the row is right as it is, give --total")))
+    }
+
+    fn may_be_split(&self, row: &Cells, is_pinned: bool) -> bool {
+        let Some(split) = self.sheet.split_of(row) else { return false };
+        let (heading, next) = (&self.sheet.heading, self.sheet.heading.amount + 1);
+        let is_likely = match split {
+            Split::Thousands => true,
+            Split::Decimals => {
+                self.sheet.mark.which() == Some(DecimalMark::Comma)
+                    || heading.contents[next] == Content::Text
+                    || row.get(next).len() > 1 && row.get(next).starts_with('0')
+            }
+            Split::Anywhere => false,
+        };
+        let fits = self.has_figures_next && self.fits_from(row, next);
+        !fits || is_likely && !is_pinned
+    }
+
+    fn may_be_pushed(&self, row: &Cells) -> bool {
+        let heading = &self.sheet.heading;
+        let between = heading.invoice + 1..heading.amount;
+        let mut later = heading.amount + 1..row.filled().len();
+        let Some(rival) = later.find(|&at| self.sheet.may_be_amount(row.get(at))) else {
+            return false;
+        };
+        let may_run_on = |at: usize| match (row.get(at), row.get(at + 1)) {
+            (one, _) if row.is_quoted(one) => false,
+            (one, other) if is_figure(one) => {
+                let is_count = |at: usize| matches!(heading.contents[at], Content::Count { .. });
+                // `180,900,5` is a rate, a wage and its days, and not a wage of 5 at 180,900.
+                !(is_count(at) || is_count(rival) && row.get(rival).len() < other.len().min(3))
+                    && self.sheet.split(one, other).is_some_and(|it| it != Split::Anywhere)
+            }
+            // Only the headings could tell `Otieno,John,40,1250` from `Otieno,Sales,1250,40`.
+            (_, other) => {
+                !is_figure(other)
+                    && heading.contents[at + 1] != Content::Text
+                    && !heading.contents[rival].is_figures()
+            }
+        };
+        !between.is_empty()
+            && (!self.fits_from(row, between.start) || between.clone().any(may_run_on))
+    }
+
+    fn may_be_pulled(&self, row: &Cells) -> bool {
+        let missing = self.contents.len().saturating_sub(row.width());
+        let mut later = (self.sheet.heading.amount + 1..self.contents.len()).take(missing);
+        later.any(|at| self.contents[at].is_figures() || self.has_figures[at])
+    }
+
+    fn fits_from(&self, row: &Cells, first: usize) -> bool {
+        row.width() <= self.sheet.heading.width
+            && (first..row.filled().len()).all(|at| self.fits(row, at))
+    }
+
+    fn fits(&self, row: &Cells, at: usize) -> bool {
+        let cell = row.get(at);
+        match self.contents[at] {
+            _ if cell.is_empty() || at == self.sheet.heading.amount => true,
+            Content::Count { most } => {
+                cell.replace(',', ".").parse().is_ok_and(|it: f64| it <= most.into())
+            }
+            Content::Figures => is_figure(cell),
+            Content::Text => !is_figure(cell),
+            Content::Unknown => !self.has_figures[at],
+        }
+    }
+}
+
+impl Sheet<'_> {
+    /// How the amount and the next cell would make one number.
+    fn split_of(&self, row: &Cells) -> Option<Split> {
+        let (amount, next) = (row.get(self.heading.amount), row.get(self.heading.amount + 1));
+        let in_lakhs = format!("{next},{}", row.get(self.heading.amount + 2));
+        // `1,250 shillings` is likelier than a wage of 1 for "250 shillings".
+        let is_grouped = [next.trim_end_matches(char::is_alphabetic), &in_lakhs]
+            .iter()
+            .any(|rest| self.split(amount, rest) == Some(Split::Thousands));
+        match () {
+            () if row.is_quoted(amount) => None,
+            () if is_grouped => Some(Split::Thousands),
+            () => self.split(amount, next),
+        }
+    }
+
+    fn split(&self, one: &str, other: &str) -> Option<Split> {
+        let one = numeral(one);
+        let one = one.trim_start_matches(|it: char| it.is_ascii_alphabetic()).trim_start();
+        let decimals = self.currency.map_or(0, |it| it.decimals()).max(2);
+        let split = Split::between(one, self.without_sign(&numeral(other)), decimals)?;
+        Some(if self.delimiter == b',' { split } else { Split::Anywhere })
+    }
+
+    fn may_be_amount(&self, cell: &str) -> bool {
+        let cell = numeral(cell);
+        let number = self.without_sign(&cell);
+        let number =
+            if number.starts_with(char::is_alphabetic) && self.is_sign(split_code(number).1) {
+                split_code(number).0
+            } else {
+                number
+            };
+        DecimalMark::either_reads(number) && !is_phone_number(number)
+    }
+
+    /// `250` of `250/=` or `250 KES`.
+    fn without_sign<'t>(&self, cell: &'t str) -> &'t str {
+        let cell = cell.trim_end_matches(|it: char| !it.is_alphanumeric());
+        let number = cell.trim_end_matches(char::is_alphabetic);
+        let sign = &cell[number.len()..];
+        if self.is_sign(Some(sign)) { number.trim_end() } else { cell }
+    }
+
+    /// Such as `KES` or `Ksh`.
+    fn is_sign(&self, word: Option<&str>) -> bool {
+        let word = word.unwrap_or_default().to_ascii_uppercase();
+        word.eq_ignore_ascii_case(super::UNITS)
+            || self.currency.is_some_and(|it| word.starts_with(&it.code()[..1]))
+    }
+
+    /// A total that was typed with the same commas as its rows can agree with their wrong reading.
+    pub(super) fn is_whole(&self, total: &Cells) -> bool {
+        (0..=self.heading.amount).all(|at| {
+            total.is_quoted(total.get(at))
+                || self
+                    .split(total.get(at), total.get(at + 1))
+                    .is_none_or(|it| it == Split::Anywhere)
+        })
+    }
+}
