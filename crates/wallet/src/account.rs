@@ -35,7 +35,7 @@ use crate::records::home::{Home, Line, Next};
 use crate::records::mark::Marks;
 use crate::records::orders::Opening;
 
-pub(crate) const ACCOUNT_VERSION: u8 = 7;
+pub(crate) const ACCOUNT_VERSION: u8 = 8;
 
 /// Defines `Account` for reading and `Parts::encode_account` for writing, so that they cannot differ.
 macro_rules! layout {

@@ -1,4 +1,4 @@
-//! Reads what releases up to 0.6.2 stored, into today's types.
+//! Reads what earlier releases stored, into today's types.
 //!
 //! Stored values have no field names, so a reader must know which fields the writer had. A field
 //! that differs from 0.6.2's says so where it is declared, at any depth and in any position:
@@ -21,7 +21,10 @@
 //! assert_eq!(codec::decode(&[0, 200]), Ok(coin));
 //! ```
 //!
-//! The variants that 0.6.2 stored must keep their places in their enums.
+//! A field that differs from 0.7.0's uses [`added_since_0_7`] or [`DroppedSince07`] in the same way.
+//! Each format that holds it must then be read with [`decode_raised`].
+//!
+//! The variants that a release has stored must keep their places in their enums.
 
 use std::cell::Cell;
 use std::marker::PhantomData;
@@ -31,28 +34,55 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, DecodeError};
 
-thread_local! {
-    /// Serde passes no context down to a field. This is set only within `in_old_layout`.
-    static IS_OLD_LAYOUT: Cell<bool> = const { Cell::new(false) };
+/// Oldest first.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Layout {
+    Of062,
+    Of070,
+    Current,
 }
 
-fn in_old_layout<T>(work: impl FnOnce() -> T) -> T {
-    struct Reset(bool);
-    impl Drop for Reset {
-        fn drop(&mut self) {
-            IS_OLD_LAYOUT.set(self.0);
+thread_local! {
+    /// Serde passes no context down to a field. This is old only within `Layout::apply`.
+    static LAYOUT: Cell<Layout> = const { Cell::new(Layout::Current) };
+}
+
+impl Layout {
+    fn apply<T>(self, work: impl FnOnce() -> T) -> T {
+        struct Reset(Layout);
+        impl Drop for Reset {
+            fn drop(&mut self) {
+                LAYOUT.set(self.0);
+            }
         }
+        let _reset = Reset(LAYOUT.replace(self));
+        work()
     }
-    let _reset = Reset(IS_OLD_LAYOUT.replace(true));
-    work()
+
+    /// Whether the data at hand has this layout or an older one.
+    fn applies(self) -> bool {
+        LAYOUT.get() <= self
+    }
 }
 
 /// Reads a value in 0.6.2's layout.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    in_old_layout(|| codec::decode(bytes))
+    Layout::Of062.apply(|| codec::decode(bytes))
 }
 
-/// Reads a value of the `current` version, or of the one before, which must be 0.6.2's.
+/// Reads a value of the `current` version, or of the two before, which must be 0.7.0's and 0.6.2's.
+pub fn decode_raised<T: DeserializeOwned>(current: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes {
+        [version, fields @ ..] if *version == current - 2 => decode(fields),
+        [version, fields @ ..] if *version == current - 1 => {
+            Layout::Of070.apply(|| codec::decode(fields))
+        }
+        _ => codec::decode_versioned(current, bytes),
+    }
+}
+
+/// Reads a value of the `current` version, which must be 0.7.0's, or of the one before,
+/// which must be 0.6.2's.
 pub fn decode_versioned<T: DeserializeOwned>(current: u8, bytes: &[u8]) -> Result<T, DecodeError> {
     match bytes {
         [version, fields @ ..] if *version == current - 1 => decode(fields),
@@ -62,50 +92,63 @@ pub fn decode_versioned<T: DeserializeOwned>(current: u8, bytes: &[u8]) -> Resul
 
 /// Writes a value without its added fields, as an old signature covers it.
 pub fn encode_versioned<T: Serialize>(version: u8, value: &T) -> Vec<u8> {
-    in_old_layout(|| codec::encode_versioned(version, value))
+    Layout::Of062.apply(|| codec::encode_versioned(version, value))
 }
 
-/// For a field that 0.6.2 lacked. Old data gives it its default.
-pub mod added {
-    use super::{Deserialize, Deserializer, IS_OLD_LAYOUT, Serialize, Serializer};
+/// Defines how a field says that it is new, or gone, since a release.
+macro_rules! changes_since {
+    ($release:literal, $layout:expr, $added:ident, $Dropped:ident) => {
+        #[doc = concat!("For a field that ", $release, " lacked. Old data gives it its default.")]
+        pub mod $added {
+            use super::{Deserialize, Deserializer, Layout, Serialize, Serializer};
 
-    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
-        if IS_OLD_LAYOUT.get() { to.serialize_unit() } else { value.serialize(to) }
-    }
+            pub fn serialize<T, S>(value: &T, to: S) -> Result<S::Ok, S::Error>
+            where
+                T: Serialize,
+                S: Serializer,
+            {
+                if $layout.applies() { to.serialize_unit() } else { value.serialize(to) }
+            }
 
-    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
-    where
-        T: Default + Deserialize<'de>,
-        D: Deserializer<'de>,
-    {
-        if IS_OLD_LAYOUT.get() { Ok(T::default()) } else { T::deserialize(from) }
-    }
-}
-
-/// Stands where 0.6.2 stored an `Old`, which is read and thrown away. It takes no bytes now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Dropped<Old>(PhantomData<Old>);
-
-impl<Old> Default for Dropped<Old> {
-    fn default() -> Self {
-        Self(PhantomData)
-    }
-}
-
-impl<Old> Serialize for Dropped<Old> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_unit()
-    }
-}
-
-impl<'de, Old: Deserialize<'de>> Deserialize<'de> for Dropped<Old> {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if IS_OLD_LAYOUT.get() {
-            Old::deserialize(from)?;
+            pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+            where
+                T: Default + Deserialize<'de>,
+                D: Deserializer<'de>,
+            {
+                if $layout.applies() { Ok(T::default()) } else { T::deserialize(from) }
+            }
         }
-        Ok(Self::default())
-    }
+
+        #[doc = concat!("Stands where ", $release, " stored an `Old`, which is read and thrown away.")]
+        /// It takes no bytes now.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct $Dropped<Old>(PhantomData<Old>);
+
+        impl<Old> Default for $Dropped<Old> {
+            fn default() -> Self {
+                Self(PhantomData)
+            }
+        }
+
+        impl<Old> Serialize for $Dropped<Old> {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                to.serialize_unit()
+            }
+        }
+
+        impl<'de, Old: Deserialize<'de>> Deserialize<'de> for $Dropped<Old> {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if $layout.applies() {
+                    Old::deserialize(from)?;
+                }
+                Ok(Self::default())
+            }
+        }
+    };
 }
+
+changes_since!("0.6.2", Layout::Of062, added, Dropped);
+changes_since!("0.7.0", Layout::Of070, added_since_0_7, DroppedSince07);
 
 #[cfg(test)]
 mod tests {
@@ -118,6 +161,29 @@ mod tests {
             new: u8,
             old: u8,
         },
+    }
+
+    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    struct Changing {
+        #[serde(with = "added_since_0_7")]
+        newest: u8,
+        #[serde(with = "added")]
+        newer: u8,
+        gone: DroppedSince07<u8>,
+        #[serde(with = "added")]
+        brief: DroppedSince07<u8>,
+        old: u8,
+    }
+
+    #[test]
+    fn a_raised_format_reads_the_layouts_of_both_earlier_releases() {
+        let value = |newest, newer| Changing { newest, newer, old: 7, ..Changing::default() };
+        assert_eq!(decode_raised(3, &[1, 9, 7]), Ok(value(0, 0)));
+        assert_eq!(decode_raised(3, &[2, 5, 9, 9, 7]), Ok(value(0, 5)));
+        assert_eq!(decode_raised(3, &[3, 4, 5, 7]), Ok(value(4, 5)));
+        assert_eq!(codec::encode_versioned(3, &value(4, 5)), [3, 4, 5, 7]);
+        let refusal = DecodeError::Version { found: 4, supported: 3 };
+        assert_eq!(decode_raised::<Changing>(3, &[4, 0]), Err(refusal));
     }
 
     #[test]

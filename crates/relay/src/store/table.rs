@@ -11,7 +11,7 @@ use super::prefix::Prefix;
 use super::{AnyTable, LoadError};
 
 /// The first byte of every stored value.
-const RECORD_VERSION: u8 = 2;
+const RECORD_VERSION: u8 = 3;
 
 pub(crate) struct Table<K, V> {
     prefix: Prefix,
@@ -99,7 +99,7 @@ pub(crate) fn read_one<V: DeserializeOwned>(
 }
 
 pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
-    Ok(upgrade::decode_versioned(RECORD_VERSION, value)?)
+    Ok(upgrade::decode_raised(RECORD_VERSION, value)?)
 }
 
 pub(crate) fn write_one(

@@ -8,7 +8,7 @@ use crate::invariants::{Broken, holds};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::Outgoing;
 
-const PAYMENT_VERSION: u8 = 4;
+const PAYMENT_VERSION: u8 = 5;
 /// The field that version 2 added at the end of both directions, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// The one that version 3 added at the end of an incoming payment.
@@ -80,7 +80,7 @@ impl Payment {
         match bytes {
             [1, fields @ ..] => Self::decode_version_2(&[fields, &ADDED_SINCE_VERSION_1].concat()),
             [2, fields @ ..] => Self::decode_version_2(fields),
-            _ => upgrade::decode_versioned(PAYMENT_VERSION, bytes),
+            _ => upgrade::decode_raised(PAYMENT_VERSION, bytes),
         }
     }
 
