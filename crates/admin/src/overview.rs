@@ -202,6 +202,12 @@ impl RelayView {
         !self.listed_as().map_or(self.has_ended, |it| it.has_ended())
     }
 
+    /// A retired relay may still hold some.
+    pub(crate) fn carries_payments(&self) -> bool {
+        let remains = self.leader_status().and_then(|it| it.remains);
+        self.should_serve() || remains.is_none_or(|it| it.payments > 0)
+    }
+
     /// Its leader's worst.
     pub fn outage(&self) -> Option<Outage> {
         self.replicas[self.leader?].replica()?.outages().next()

@@ -39,12 +39,12 @@ impl Places {
         self.sites.iter().map(|(name, nodes)| SiteView::new(name, nodes, overview)).collect()
     }
 
-    /// Those in which no node answers, in words and with their nodes.
+    /// Those in which no node answers, by name and with their nodes.
     pub(crate) fn silent_sites<'a>(
         &'a self,
         overview: &'a Overview,
     ) -> impl Iterator<Item = (String, &'a BTreeSet<String>)> {
-        silent(&self.sites, overview).map(|(name, nodes)| (format!("site {name}"), nodes))
+        silent(&self.sites, overview).map(|(name, nodes)| (name.clone(), nodes))
     }
 
     pub(crate) fn silent_hosts<'a>(
@@ -54,7 +54,7 @@ impl Places {
         silent(&self.hosts, overview).map(|(name, nodes)| {
             let site = self.sites.iter().find(|(_, all)| all.is_superset(nodes));
             let site = site.map(|(site, _)| format!(" in site {site}")).unwrap_or_default();
-            (format!("host {name}{site}"), nodes)
+            (format!("{name}{site}"), nodes)
         })
     }
 

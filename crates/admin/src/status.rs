@@ -81,6 +81,9 @@ pub struct TowerStatus {
     pub height: Height,
     /// It had the chain's tip a moment ago. If not, it acknowledges nothing.
     pub is_fresh: bool,
+    /// The chain never had a block that this node has read, so the node waits.
+    #[serde(default)]
+    pub chain_lacks_blocks: bool,
     /// Its disk has room, takes writes, and does not hang.
     pub is_writable: bool,
     /// It has caught up with every mate since it started.
@@ -137,6 +140,9 @@ pub struct RelayStatus {
     /// It leads, and serves nobody until it has had the chain's tip.
     #[serde(default)]
     pub awaits_chain: bool,
+    /// The chain never had a block that this node has read, so the node waits.
+    #[serde(default)]
+    pub chain_lacks_blocks: bool,
     /// Until a phone that has summoned the relay can take its whole channel, if that is still open.
     #[serde(default)]
     pub summons_blocks_left: Option<Height>,
@@ -335,6 +341,15 @@ impl Status {
             Role::Chain(chain) => chain.height,
             Role::Tower(tower) => tower.height,
             Role::Relay(relay) => relay.height,
+        }
+    }
+
+    pub fn chain_lacks_blocks(&self) -> bool {
+        match &self.role {
+            Role::Chain(_) => false,
+            Role::Tower(tower) => tower.chain_lacks_blocks,
+            // A follower reads the chain only now and then, so its word may be old.
+            Role::Relay(relay) => relay.chain_lacks_blocks && relay.outages().next().is_some(),
         }
     }
 

@@ -56,6 +56,14 @@ pub enum Rejection {
 pub struct Refusal(pub String);
 
 impl Refusal {
+    /// A chain remembers even the blocks that a reorg undoes, so this one has empty or old disks.
+    pub fn unknown_block() -> Self {
+        Self(
+            "the chain lacks blocks that this node has read; put the chain's latest disks back"
+                .into(),
+        )
+    }
+
     pub fn unless_within(what: &str, value: u64, limit: u64) -> Result<(), Self> {
         if (1..=limit).contains(&value) {
             return Ok(());

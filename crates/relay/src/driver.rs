@@ -88,10 +88,10 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
     let address =
         switchboard.listen_for_phones(&config.listen, settings.own_keys(), limits_for).await?;
     let (replica, replica_events) = Replica::start(config.replica_config(&settings)).await?;
-    let desk = Desk::open(&config, &settings, &replica).await?;
+    let chain = ChainClient::new(&settings.directory.chain);
+    let desk = Desk::open(&config, &settings, &replica, chain.clone()).await?;
     tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");
 
-    let chain = ChainClient::new(&settings.directory.chain);
     let (broadcasts, queued) = mpsc::channel(MAX_QUEUED_BROADCASTS);
     let (fee_rate_sender, fee_rate) = watch::channel(USUAL_FEE_RATE);
     let (refusal_sender, refusals) = mpsc::channel(MAX_QUEUED_REFUSALS);

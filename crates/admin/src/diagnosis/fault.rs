@@ -6,6 +6,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
+    ChainLacksBlocks,
     SiteDown,
     HostDown,
     ChainDown,
@@ -13,10 +14,12 @@ pub enum Fault {
     MissedPenalty,
     OldDisks,
     RecordsLost,
-    NodeDown,
+    NeededNodeDown,
     NodeUnwell,
     RelayDown,
     GroupDown,
+    NodeDown,
+    EndedRelayDown,
     Summons,
     LinkDown,
     ChainFilling,
@@ -31,6 +34,8 @@ pub enum Fault {
     WithoutChain,
 }
 
+const START_REPLICAS: &str = "Start its replicas with their own disks. Never empty two of them: the third cannot bring the relay back alone.";
+
 impl Fault {
     /// Whether users wait, or money is at risk, now.
     pub(super) fn is_urgent(self) -> bool {
@@ -39,20 +44,47 @@ impl Fault {
         risks_money
             || matches!(
                 self,
-                ChainDown | OldDisks | RelayDown | GroupDown | LinkDown | PhonesWaiting
+                ChainLacksBlocks
+                    | NeededNodeDown
+                    | ChainDown
+                    | OldDisks
+                    | RelayDown
+                    | GroupDown
+                    | LinkDown
+                    | PhonesWaiting
             )
     }
 
-    /// Its effect, and the next step.
-    pub(super) fn advice(self) -> (&'static str, &'static str) {
+    /// The command for the last step of its advice, if that is about one site or relay.
+    pub(super) fn command(self, name: &str, is_deployed: bool) -> Option<String> {
+        match (self, is_deployed) {
+            (Self::SiteDown, _) => Some(format!("deploy replace-site {name}")),
+            (Self::OldDisks, true) => Some(format!("deploy abandon {name} --key ~/signing.key")),
+            (Self::OldDisks, false) => Some(format!("relays abandon {name}")),
+            (Self::ShortOfFunds, true) => Some(format!("deploy fund {name} 1000000000")),
+            _ => None,
+        }
+    }
+
+    /// Its effect, and the next step. `lacks_quorum` is about any relay or group, and the chain.
+    #[expect(clippy::too_many_lines, reason = "it is one table")]
+    pub(super) fn advice(self, lacks_quorum: bool) -> (&'static str, &'static str) {
         match self {
+            Self::ChainLacksBlocks => (
+                "The chain has started with empty or old disks. Nodes do not follow it, and pay nobody.",
+                "Stop the chain, put its latest disks back, and start it. Change no other node's disk.",
+            ),
+            Self::SiteDown | Self::HostDown if lacks_quorum => (
+                "The rest do not carry its load: what has too few nodes left is listed below.",
+                "Check its power and network, and bring it back with its disks. Never empty two nodes of one relay or group.",
+            ),
             Self::SiteDown => (
                 "The other sites carry its load, and can lose nothing more.",
-                "Check its power and network. If it is gone, run `tallyfern deploy replace-site`.",
+                "Check its power and network. If it is gone and all other sites are sound, point its names at new machines, and replace it.",
             ),
             Self::HostDown => (
                 "Each relay and group with a node there can lose nothing more.",
-                "Check the machine. If it is gone, set up an empty one under its name, and run `tallyfern deploy apply`.",
+                "Check the machine. If it is gone and all other hosts are sound, set up an empty one under its name, and run `tallyfern deploy apply`.",
             ),
             Self::ChainDown => (
                 "Nobody is paid while relays lack the chain. No money is lost.",
@@ -72,7 +104,7 @@ impl Fault {
             ),
             Self::OldDisks => (
                 "Its phones can neither pay nor be paid.",
-                "Put its latest disks back. If they are gone, run `tallyfern deploy abandon`.",
+                "Put its latest disks back. If they are gone, abandon it.",
             ),
             Self::RecordsLost => (
                 "Old states of that group's channels are unguarded.",
@@ -80,16 +112,20 @@ impl Fault {
             ),
             Self::NodeDown => (
                 "The rest of its relay or group does its work.",
-                "Read its log, and start or replace it.",
+                "Read its log, and start it. Empty its disk only while all others of its relay or group are sound.",
             ),
+            Self::NeededNodeDown => (
+                "Its relay or group has too few nodes left to work.",
+                "Read its log, and start it with its own disk. Never empty two of one relay or group: what only those two have would be lost.",
+            ),
+            Self::EndedRelayDown => {
+                ("Its closes, and any payments that it still holds, wait.", START_REPLICAS)
+            }
             Self::NodeUnwell => (
                 "It cannot stand in for another node.",
                 "A node that catches up needs only time. Otherwise check its log, disk, load and links.",
             ),
-            Self::RelayDown => (
-                "Its phones can neither pay nor be paid. No money is lost.",
-                "Bring all of its replicas up. Replace one that is gone with an empty one.",
-            ),
+            Self::RelayDown => ("Its phones can neither pay nor be paid.", START_REPLICAS),
             Self::GroupDown => (
                 "Its phones turn to another group, and are not paid if none works.",
                 "Bring its towers back, and give them room if they are full.",
@@ -127,7 +163,7 @@ impl Fault {
                 "Give that group's towers larger disks, or add a group.",
             ),
             Self::NoSlack => (
-                "Users notice nothing, but one more failure would stop payments.",
+                "One more failure among these would stop their payments.",
                 "Restart no other node of these. Bring back the node or link that is missing.",
             ),
             Self::OutOfDate => (

@@ -20,6 +20,10 @@ pub struct Diagnosis {
     pub detours: Vec<String>,
     /// Why each leader that was handed the lead has it.
     pub moves: Vec<String>,
+    #[serde(skip)]
+    lacks_quorum: bool,
+    #[serde(skip)]
+    is_deployed: bool,
 }
 
 /// All problems of one kind.
@@ -30,12 +34,19 @@ pub struct Finding {
     pub is_urgent: bool,
     pub problems: Vec<String>,
     pub effect: &'static str,
-    pub action: &'static str,
+    pub action: String,
 }
 
 impl Diagnosis {
     pub(crate) fn of(overview: &Overview, places: &Places) -> Self {
-        let mut diagnosis = Self { service: Service::of(overview), ..Self::default() };
+        let relays = overview.relays.iter().map(|it| it.slack);
+        let slacks = relays.chain(overview.groups.iter().map(|it| it.slack));
+        let mut diagnosis = Self {
+            service: Service::of(overview),
+            lacks_quorum: slacks.chain([overview.chain_slack]).any(|slack| slack < 0),
+            is_deployed: overview.reports().any(|it| it.host.is_some()),
+            ..Self::default()
+        };
         for relay in &overview.relays {
             let Some((place, leader)) = relay.leader.zip(relay.leader_status()) else { continue };
             let named = |words: &String| format!("{} {words}", relay.replicas[place].node);
@@ -50,14 +61,29 @@ impl Diagnosis {
     pub fn add(&mut self, fault: Fault, problem: String) {
         let place = self.findings.binary_search_by_key(&fault, |it| it.fault);
         let place = place.unwrap_or_else(|place| {
-            let ((effect, action), is_urgent) = (fault.advice(), fault.is_urgent());
-            let finding = Finding { fault, is_urgent, problems: Vec::new(), effect, action };
+            let ((effect, action), is_urgent) =
+                (fault.advice(self.lacks_quorum), fault.is_urgent());
+            let finding =
+                Finding { fault, is_urgent, problems: Vec::new(), effect, action: action.into() };
             self.findings.insert(place, finding);
             place
         });
         let problems = &mut self.findings[place].problems;
         if !problems.contains(&problem) {
             problems.push(problem);
+        }
+    }
+
+    /// The first problem of its kind gives its site or relay to the advice's command.
+    fn add_about(&mut self, name: &str, fault: Fault, problem: String) {
+        self.add(fault, problem);
+        // That command empties the site's nodes.
+        let is_safe = fault != Fault::SiteDown || !self.lacks_quorum;
+        let first = self.findings.iter_mut().find(|it| it.fault == fault && it.problems.len() == 1);
+        if let Some((finding, command)) = first.zip(fault.command(name, self.is_deployed))
+            && is_safe
+        {
+            finding.action += &format!(" For that, run `tallyfern {command}`.");
         }
     }
 

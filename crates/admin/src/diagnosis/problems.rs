@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use super::{Diagnosis, Fault};
 use crate::quorum::Quorum;
-use crate::{GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, TowerStatus};
+use crate::{
+    GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, Status, TowerStatus,
+};
 
 pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) {
     of_nodes(overview, places, found);
@@ -19,10 +21,17 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
-    overview.chain_slack < 0
+    overview.chain_slack < 0 || waiting_for_blocks(overview).next().is_some()
+}
+
+fn waiting_for_blocks(overview: &Overview) -> impl Iterator<Item = &Report> {
+    overview.reports().filter(|it| it.status.as_ref().is_some_and(Status::chain_lacks_blocks))
 }
 
 fn of_chain(overview: &Overview, found: &mut Diagnosis) {
+    if let Some(Report { node, .. }) = waiting_for_blocks(overview).next() {
+        found.add(Fault::ChainLacksBlocks, format!("the chain lacks blocks that {node} has read"));
+    }
     let chain = overview.chain.chain();
     let percent =
         chain.and_then(|it| it.used_slots.saturating_mul(100).checked_div(it.block_slots));
@@ -41,7 +50,8 @@ fn of_chain(overview: &Overview, found: &mut Diagnosis) {
         _ => {}
     }
     if let Some(Report { node, .. }) = Quorum(&overview.chain_replicas).away() {
-        found.add(Fault::NoSlack, format!("the chain {}", has_marked(node)));
+        let fault = if overview.chain_slack < 0 { Fault::ChainDown } else { Fault::NoSlack };
+        found.add(fault, format!("the chain {}", has_marked(node)));
     }
 }
 
@@ -56,18 +66,34 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
     let mut silent = Vec::<(Fault, &BTreeSet<String>)>::new();
     for (fault, (name, nodes)) in sites.chain(hosts) {
         if !silent.iter().any(|(_, wider)| wider.is_superset(nodes)) {
-            found.add(fault, format!("{name} is down or cut off: none of its nodes answers"));
+            let kind = if fault == Fault::SiteDown { "site" } else { "host" };
+            found.add_about(
+                &name,
+                fault,
+                format!("{kind} {name} is down or cut off: none of its nodes answers"),
+            );
             silent.push((fault, nodes));
         }
     }
     for report in overview.reports() {
         let place = silent.iter().find(|(_, nodes)| nodes.contains(&report.node));
-        let is_of_chain = overview.chain_replicas.iter().any(|it| it.node == report.node);
+        let is_among = |family: &[Report]| family.iter().any(|it| it.node == report.node);
+        let is_of_chain = is_among(&overview.chain_replicas);
+        let stopped_relay =
+            overview.relays.iter().find(|it| it.slack < 0 && is_among(&it.replicas));
+        let is_needed = stopped_relay.is_some()
+            || overview.groups.iter().any(|it| it.slack < 0 && is_among(&it.towers));
         for problem in report.problems() {
             let fault = match place {
                 _ if is_of_chain && (is_chain_down(overview) || report.leads()) => Fault::ChainDown,
                 Some(&(fault, _)) => fault,
+                None if stopped_relay.is_some_and(|it| !it.should_serve()) => Fault::EndedRelayDown,
+                None if report.status.is_none() && is_needed => Fault::NeededNodeDown,
                 None if report.status.is_none() => Fault::NodeDown,
+                // It cannot know a leader, however sound it is.
+                None if stopped_relay.is_some_and(|it| !Quorum(&it.replicas).can_elect()) => {
+                    Fault::RelayDown
+                }
                 None if is_chain_down(overview) && problem.contains(Outage::NoChain.problem()) => {
                     Fault::WithoutChain
                 }
@@ -79,15 +105,21 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
 }
 
 fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
-    let mut add = |fault, problem: &str| found.add(fault, format!("{} {problem}", relay.id));
+    let name = relay.id.to_string();
+    let mut add = |fault, problem: &str| found.add_about(&name, fault, format!("{name} {problem}"));
+    let down = if relay.should_serve() { Fault::RelayDown } else { Fault::EndedRelayDown };
+    let awaits_chain = relay.replicas.iter().filter_map(Report::replica).any(|it| it.awaits_chain);
     match relay.leader_status() {
-        None if relay.should_serve() => add(Fault::RelayDown, "has no leader that answers"),
-        None => add(Fault::NodeDown, "has no leader that answers, so its closes wait"),
+        None if awaits_chain && is_chain_down(overview) => {
+            add(Fault::WithoutChain, "has no leader that answers")
+        }
+        None if relay.should_serve() => add(down, "has no leader that answers"),
+        None => add(down, "has no leader that answers, so its closes wait"),
         Some(leader) if leader.old_disks.is_none() => of_leader(leader, relay, overview, &mut add),
         Some(_) => {}
     }
-    if let Some(Report { node, .. }) = relay.away() {
-        add(Fault::NoSlack, &has_marked(node));
+    if let Some(Report { node, .. }) = relay.away().filter(|_| relay.carries_payments()) {
+        add(if relay.slack < 0 { down } else { Fault::NoSlack }, &has_marked(node));
     }
     let replicas = relay.replicas.iter().filter_map(Report::replica);
     if let Some(blocks) = replicas.filter_map(|it| it.summons_blocks_left).min() {
@@ -112,7 +144,8 @@ fn of_leader(
         add(Fault::NoPushes, &format!("cannot post to its push gateway ({cause})"));
     }
     let funds = leader.liquidity;
-    let has_no_slack = relay.slack < 1 && relay.replicas.len() > 1;
+    let has_no_slack = relay.slack == 0 && relay.replicas.len() > 1 && relay.carries_payments();
+    let pays_fees = relay.should_serve() || leader.channels > 0;
     let checks = [
         (leader.reaches_no_group, no_towers(overview), Outage::NoTowers.problem()),
         (relay.slack < 0, Fault::RelayDown, "has too few sound replicas"),
@@ -123,7 +156,11 @@ fn of_leader(
             Fault::PastLossBound,
             "has lost too much today, and takes no new phones",
         ),
-        (funds.coins / 2 < funds.fee_reserve, Fault::ShortOfFunds, "has little left for fees"),
+        (
+            pays_fees && funds.coins / 2 < funds.fee_reserve,
+            Fault::ShortOfFunds,
+            "has little left for fees",
+        ),
         (
             leader.has_overdue_lock,
             Fault::LinkDown,

@@ -16,7 +16,8 @@ pub enum Paid {
     Everybody,
     NotEverybody,
     Nobody,
-    /// No replica answers, which may be the fault of the machine that asks.
+    /// No replica answers, which may be the fault of the machine that asks. Or the relays have yet
+    /// to notice that the chain or the towers have no quorum.
     #[default]
     Unknown,
 }
@@ -30,6 +31,9 @@ pub struct Service {
     pub apart: BTreeSet<(RelayId, RelayId)>,
     /// At the relays where many do.
     pub waiting: Waiting,
+    /// What has no quorum, though the relays say that they serve.
+    #[serde(skip)]
+    doubted: Option<&'static str>,
 }
 
 impl Service {
@@ -49,16 +53,21 @@ impl Service {
             phones: sum.phones.saturating_add(more.phones),
             payments: sum.payments.saturating_add(more.payments),
         });
+        let mut groups = overview.groups.iter().filter(|it| !it.is_joining()).peekable();
+        let no_towers = groups.peek().is_some() && groups.all(|it| it.slack < 0);
+        let lost = (overview.chain_slack < 0).then_some("the chain's replicas");
+        let mut doubted = None;
         let paid = if overview.reports().all(|report| report.replica().is_none()) {
             Paid::Unknown
         } else if serving().next().is_none() {
             Paid::Nobody
         } else if stopped.is_empty() && apart.is_empty() && waiting.phones == 0 {
-            Paid::Everybody
+            doubted = lost.or(no_towers.then_some("the towers"));
+            if doubted.is_some() { Paid::Unknown } else { Paid::Everybody }
         } else {
             Paid::NotEverybody
         };
-        Self { paid, stopped, apart, waiting }
+        Self { paid, stopped, apart, waiting, doubted }
     }
 
     fn sufferers(&self) -> Vec<String> {
@@ -99,9 +108,14 @@ impl fmt::Display for Service {
                 write!(f, "Some users are not being paid: {}.", self.sufferers().join("; "))
             }
             Paid::Nobody => f.write_str("Nobody is being paid."),
-            Paid::Unknown => {
-                f.write_str("No relay answers this machine, so it cannot tell who is being paid.")
-            }
+            Paid::Unknown => match self.doubted {
+                Some(nodes) => {
+                    write!(f, "Users may not be paid: too few of {nodes} answer and are sound.")
+                }
+                None => f.write_str(
+                    "No relay answers this machine, so it cannot tell who is being paid.",
+                ),
+            },
         }
     }
 }

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bitcoin::{BlockHash, Transaction, consensus};
@@ -13,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::replicas::{Answer, Flight, Line, Replicas};
-use super::{ChainClient, Greeting, Progress, check_height};
+use super::{ChainClient, Greeting, Pool, Progress, check_height};
 use crate::protocol::{Page, Part, Position, Request, TIP_WAIT, invalid};
 use crate::{Block, ChainEvent, Cursor, Refusal};
 
@@ -79,26 +80,32 @@ pub(super) fn spawn(
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
-            () = follower.run(&chain.0.replicas) => {}
+            () = follower.run(&chain.0) => {}
         }
     });
     receiver
 }
 
 impl Follower {
-    async fn run(mut self, replicas: &Replicas) {
+    async fn run(mut self, pool: &Pool) {
         loop {
-            let Err(error) = self.read_pages(replicas).await;
+            let Err(error) = self.read_pages(pool).await;
+            let refusal = error.get_ref().and_then(|it| it.downcast_ref());
+            if refusal == Some(&Refusal::unknown_block()) && !pool.lacks_blocks.swap(true, Relaxed)
+            {
+                tracing::error!("{error}");
+            }
             if !self.lost {
-                tracing::warn!(address = replicas.addresses(), %error, "lost the chain; reconnecting");
+                tracing::warn!(address = pool.replicas.addresses(), %error, "lost the chain; reconnecting");
                 self.tell(ChainEvent::Lost).await;
             }
             sleep(RECONNECT_DELAY).await;
         }
     }
 
-    async fn read_pages(&mut self, replicas: &Replicas) -> io::Result<Infallible> {
-        let mut reader = Reader { replicas, link: None, slow_pages: self.slow_pages };
+    async fn read_pages(&mut self, pool: &Pool) -> io::Result<Infallible> {
+        let mut reader =
+            Reader { replicas: &pool.replicas, link: None, slow_pages: self.slow_pages };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
         let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
@@ -116,6 +123,7 @@ impl Follower {
             let partial = self.partial.as_ref().map(|(hash, txs)| (*hash, txs.len() as u32));
             let position = Position { after: cursor, partial };
             let (page, took) = reader.ask(&Request::Blocks(position)).await?;
+            pool.lacks_blocks.store(false, Relaxed);
             tip_age = matches!(page, Page::Parts { at_tip: true, .. }).then_some(took);
             match page {
                 Page::Rewind { to } => {
@@ -189,7 +197,7 @@ impl Reader<'_> {
         self.link = Some(answer.line);
         let value =
             codec::decode_padded::<Result<T, Refusal>>(&answer.frames[0]).map_err(invalid)?;
-        Ok((value.map_err(invalid)?, answer.took))
+        Ok((value.map_err(io::Error::other)?, answer.took))
     }
 
     async fn await_slowly(&self, link: Option<Line>, frames: &[Vec<u8>]) -> io::Result<Answer> {

@@ -8,7 +8,7 @@ mod replicas;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
@@ -66,6 +66,7 @@ struct Pool {
     greeting: Greeting,
     idle: Mutex<Vec<Line>>,
     links: Semaphore,
+    lacks_blocks: AtomicBool,
 }
 
 impl ChainClient {
@@ -92,11 +93,18 @@ impl ChainClient {
             greeting,
             idle: Mutex::default(),
             links,
+            lacks_blocks: AtomicBool::new(false),
         }))
     }
 
     pub fn addresses(&self) -> &str {
         self.0.replicas.addresses()
+    }
+
+    /// Whether the chain has last told a follower of this client that it never had that follower's
+    /// last block. The follower then waits, as for a lost link.
+    pub fn lacks_blocks(&self) -> bool {
+        self.0.lacks_blocks.load(Relaxed)
     }
 
     pub async fn tip(&self) -> Result<Cursor, ChainError> {

@@ -16,6 +16,7 @@ use crate::trend::Trend;
 
 /// Of each kind.
 const LISTED: usize = 3;
+const LISTED_IF_URGENT: usize = 12;
 
 pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
     let cases = breaches::Cases::of(overview, cheats);
@@ -88,19 +89,19 @@ fn problems(diagnosis: &Diagnosis, tone: Tone) -> Markup {
     } } }
 }
 
-fn first_few(lines: &[String]) -> Markup {
-    let unlisted = lines.len().saturating_sub(LISTED);
+fn first_few(lines: &[String], listed: usize) -> Markup {
+    let unlisted = lines.len().saturating_sub(listed);
     html! { ul {
-        @for line in lines.iter().take(LISTED) { li { (line) } }
+        @for line in lines.iter().take(listed) { li { (line) } }
         @if unlisted > 0 {
             li.note { "and " (unlisted) " more, which " code { "tallyfern status" } " lists" }
         }
     } }
 }
 
-fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
+fn finding(Finding { problems, effect, action, is_urgent, .. }: &Finding) -> Markup {
     html! { li {
-        (first_few(problems))
+        (first_few(problems, if *is_urgent { LISTED_IF_URGENT } else { LISTED }))
         div {
             p { (effect) }
             p { strong { "To do: " } @for (at, part) in action.split('`').enumerate() {
@@ -113,7 +114,7 @@ fn finding(Finding { problems, effect, action, .. }: &Finding) -> Markup {
 fn notes(title: &str, notes: &[String]) -> Markup {
     html! { @if !notes.is_empty() { section {
         h2 { (title) }
-        (first_few(notes))
+        (first_few(notes, LISTED))
     } } }
 }
 

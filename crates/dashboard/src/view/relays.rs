@@ -40,7 +40,10 @@ pub fn section(overview: &Overview, trend: &Trend) -> Markup {
             td { @for (at, report) in relay.replicas.iter().enumerate() {
                 (chip(at, report, relay.leader == Some(at)))
             } }
-            td.(tone) { (state) }
+            td.(tone) {
+                @if relay.listed_as() == Some(Listing::Draining) && tone != Tone::Plain { "draining, " }
+                (state)
+            }
             @match relay.leader_status() {
                 Some(leader) => (figures(leader, &trend.of(relay.id))),
                 None => td colspan=(COLUMNS.len() - 3) {},
@@ -91,10 +94,11 @@ fn figures(leader: &LeaderStatus, lately: &Work) -> Markup {
     let held: Tally = leader.held.iter().map(|band| band.payments).sum();
     let (wait_tone, p99) = quantile(&lately.wake_to_paid, 0.99);
     let is_short = funds.is_short && leader.remains.is_none();
+    let trunks: u64 = leader.peers.iter().map(|peer| peer.open_trunks).sum();
     let used = share(funds.owed, funds.trunk_spare);
     html! {
         td { (grouped(leader.phones_online)) }
-        td { (grouped(leader.channels.saturating_sub(leader.closing_channels))) }
+        td { (grouped(leader.channels.saturating_sub(leader.closing_channels + trunks))) }
         td { (grouped(held.count)) }
         td.(wait_tone) { (p99) }
         td.(Tone::bad_if(is_short)) { @if is_short { "short: " } (amount(funds.coins)) }

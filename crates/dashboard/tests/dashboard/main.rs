@@ -1,5 +1,6 @@
 //! The dashboard over stand-in nodes with real admin interfaces.
 
+mod advice;
 mod browser;
 mod diagnosis;
 mod health;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tallyfern_admin::{self as admin, Books, LeaderStatus, RelayStatus, Role, Source, Trace};
+use tallyfern_chain::ChainClient;
 use tallyfern_replica::{Observer, Replica};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
@@ -44,7 +45,12 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    pub async fn open(config: &Config, settings: &Settings, replica: &Replica) -> Result<Self> {
+    pub async fn open(
+        config: &Config,
+        settings: &Settings,
+        replica: &Replica,
+        chain: ChainClient,
+    ) -> Result<Self> {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
         let summons_blocks_left = watch::Sender::new(None);
         let clerk = Clerk {
@@ -52,6 +58,7 @@ impl Desk {
             replica: config.replica,
             replicas: config.raft_addresses.len(),
             observer: replica.observer(),
+            chain,
             questions: asked,
             summons_blocks_left: summons_blocks_left.subscribe(),
             auditor: Auditor::default(),
@@ -133,6 +140,8 @@ struct Clerk {
     replica: usize,
     replicas: usize,
     observer: Observer,
+    /// The client with which the driver follows the chain.
+    chain: ChainClient,
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
     auditor: Auditor,
@@ -171,6 +180,7 @@ impl Source for Clerk {
             is_ready: standing.is_ready,
             replica_away: standing.away,
             awaits_chain: standing.in_step > 0 && leader.is_none(),
+            chain_lacks_blocks: self.chain.lacks_blocks(),
             summons_blocks_left,
             leader: leader
                 .map(|it| LeaderStatus { replicas_in_step: standing.in_step, ..it }.into()),

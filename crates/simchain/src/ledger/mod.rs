@@ -172,14 +172,16 @@ impl<S: Store> Ledger<S> {
     }
 
     /// What a follower at `cursor` would hear: a rewind if need be, each block, then `AtTip`.
+    /// If this chain never had that block, it is only `Lost`.
     pub fn events_after(&self, cursor: Cursor) -> impl Iterator<Item = ChainEvent> {
         let history = self.history();
         let to = history.fork_point(cursor);
-        let first = history.block_after(to);
+        let first = to.and_then(|to| history.block_after(to));
         let blocks = std::iter::successors(first, move |block| history.block_after(block.cursor()));
-        let rewound = (to != cursor).then_some(ChainEvent::Rewound { to });
+        let rewound = to.filter(|&to| to != cursor).map(|to| ChainEvent::Rewound { to });
         let connected = blocks.map(|block| ChainEvent::Connected(Arc::new(block)));
-        rewound.into_iter().chain(connected).chain([ChainEvent::AtTip { height: self.height() }])
+        let last = to.map_or(ChainEvent::Lost, |_| ChainEvent::AtTip { height: self.height() });
+        rewound.into_iter().chain(connected).chain([last])
     }
 
     pub fn output(&self, outpoint: OutPoint) -> OutputStatus {

@@ -142,12 +142,12 @@ impl<'a, R: Read> History<'a, R> {
         self.record(&header_key(height)).map(|header: Header| Cursor { height, hash: header.hash })
     }
 
-    /// The newest block of this chain that `cursor` is, or descends from.
-    pub fn fork_point(&self, mut cursor: Cursor) -> Cursor {
+    /// The last block that `cursor`'s branch shares with this one. `None` if it never had that block.
+    pub fn fork_point(&self, mut cursor: Cursor) -> Option<Cursor> {
         while self.cursor_at(cursor.height) != Some(cursor) {
-            cursor = self.record(&undone_key(cursor.hash)).unwrap_or_else(Cursor::genesis);
+            cursor = self.record(&undone_key(cursor.hash))?;
         }
-        cursor
+        Some(cursor)
     }
 
     pub fn headers_after(&self, height: Height) -> impl Iterator<Item = Header> + use<'a, R> {

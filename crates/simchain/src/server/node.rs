@@ -310,7 +310,7 @@ impl Node {
         timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
         self.confirm_lead().await?;
         let Published { tip, view } = news.borrow().clone();
-        let read = || self.read(view, move |view| ok(page(view, tip, position)));
+        let read = || self.read(view, move |view| encode(page(view, tip, position)));
         self.pages.slot(position, tip).get_or_try_init(read).await.cloned()
     }
 

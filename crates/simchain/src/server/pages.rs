@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use serde_bytes::ByteBuf;
-use tallyfern_chain::Cursor;
 use tallyfern_chain::protocol::{BATCH_BYTES, Page, Part, Position};
+use tallyfern_chain::{Cursor, Refusal};
 use tokio::sync::OnceCell;
 
 use crate::Read;
@@ -16,11 +16,11 @@ const PART_BYTES: usize = 48;
 /// Enough for followers that are spread over one very large block.
 const CACHED_PAGES: usize = 64;
 
-pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Page {
+pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Result<Page, Refusal> {
     let history = History(store);
-    let to = history.fork_point(position.after);
+    let to = history.fork_point(position.after).ok_or_else(Refusal::unknown_block)?;
     if to != position.after {
-        return Page::Rewind { to };
+        return Ok(Page::Rewind { to });
     }
     let (mut parts, mut bytes, mut height) = (Vec::new(), 0, to.height);
     for header in history.headers_after(to.height) {
@@ -42,7 +42,7 @@ pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Page {
             break;
         }
     }
-    Page::Parts { parts, at_tip: height == tip.height }
+    Ok(Page::Parts { parts, at_tip: height == tip.height })
 }
 
 type Slot = Arc<OnceCell<Arc<Vec<u8>>>>;
@@ -80,7 +80,8 @@ mod tests {
         let hash = ledger.mine(1).hash;
         let read = |ledger: &Ledger, partial| {
             let position = Position { after: Cursor::genesis(), partial };
-            let Page::Parts { parts, at_tip } = page(ledger.store(), ledger.tip(), position) else {
+            let Ok(Page::Parts { parts, at_tip }) = page(ledger.store(), ledger.tip(), position)
+            else {
                 panic!("genesis is on every branch");
             };
             (parts[0].first_tx, parts[0].txs.len(), at_tip)

@@ -123,8 +123,7 @@ fn a_follower_is_rewound_to_the_fork_across_several_reorgs() {
     assert_eq!(ledger.events_after(old).collect::<Vec<_>>(), expected);
 
     let foreign = Cursor { height: u32::MAX, ..fork };
-    let rewound = ChainEvent::Rewound { to: Cursor::genesis() };
-    assert_eq!(ledger.events_after(foreign).next(), Some(rewound));
+    assert_eq!(Vec::from_iter(ledger.events_after(foreign)), [ChainEvent::Lost]);
     assert!(ledger.reorg(6).unwrap_err().0.contains("from 1 to 5"));
 }
 

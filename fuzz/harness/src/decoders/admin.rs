@@ -125,6 +125,7 @@ fn roles() -> [Role; 3] {
         replica: None,
     };
     let tower = TowerStatus {
+        chain_lacks_blocks: false,
         days_left: Some(400),
         id: TowerId(0),
         group: GroupId(0),
@@ -162,6 +163,7 @@ fn roles() -> [Role; 3] {
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
+        chain_lacks_blocks: false,
         summons_blocks_left: None,
         id: RelayId(0),
         replica: 0,

@@ -1,0 +1,96 @@
+//! Each stated effect is true of the whole network, and no advice destroys data.
+
+use tallyfern_admin::{Fault, Paid, Peer, Remains, Role};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::RelayStatus as Listing;
+
+use crate::health::page_of;
+use crate::nodes::Nodes;
+
+/// Its first replica is left alone, and so stops leading.
+fn stop_two_replicas(nodes: &mut Nodes, relay: &str) {
+    [1, 2].into_iter().for_each(|at| nodes.stop(&format!("{relay}.{at}")));
+    nodes.edit(&format!("{relay}.0"), |role| {
+        let Role::Relay(replica) = role else { unreachable!() };
+        (replica.leader, replica.is_ready) = (None, false);
+    });
+}
+
+fn list_without_slack(nodes: &mut Nodes, listing: Listing) {
+    nodes.stop("relay-1.2");
+    for name in ["relay-1.0", "relay-1.1"] {
+        nodes.edit(name, |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            replica.listed_as = listing;
+        });
+    }
+    nodes.edit_leader("relay-1.0", |it| {
+        (it.replicas_in_step, it.remains) = (2, Some(Remains::default()))
+    });
+}
+
+#[test]
+fn with_two_replicas_down_no_advice_is_to_empty_them() {
+    let mut nodes = Nodes::start(1, 1).in_sites();
+    stop_two_replicas(&mut nodes, "relay-0");
+    for towers in [&[][..], &["tower-1", "tower-2"]] {
+        towers.iter().for_each(|tower| nodes.stop(tower));
+        let page = page_of(&nodes);
+        assert!(page.contains("Never empty two"), "{page}");
+        for wrong in
+            ["an empty one", "replace-site", "No money is lost", "does its work", "sites carry"]
+        {
+            assert!(!page.contains(wrong), "{wrong}: {page}");
+        }
+    }
+}
+
+#[test]
+fn what_stops_payments_comes_first_and_the_last_sound_replica_is_not_blamed() {
+    let mut nodes = Nodes::start(2, 1);
+    ["tower-0", "relay-0.2"].into_iter().for_each(|node| nodes.stop(node));
+    stop_two_replicas(&mut nodes, "relay-1");
+    let (diagnosis, page) = (nodes.diagnosis(), page_of(&nodes));
+    assert!(nodes.problems()[0].starts_with("relay-1.1 does not answer"));
+    assert!(page.contains("relay-1.2 does not answer") && !page.contains("Users notice nothing"));
+    assert!(diagnosis.findings().iter().all(|it| it.fault != Fault::NodeUnwell));
+}
+
+#[test]
+fn users_are_not_said_to_be_paid_beside_a_lost_quorum() {
+    for silent in [&["chain"][..], &["tower-0", "tower-1"]] {
+        let mut nodes = Nodes::start(1, 1);
+        silent.iter().for_each(|node| nodes.stop(node));
+        assert_eq!(nodes.diagnosis().service.paid, Paid::Unknown);
+    }
+}
+
+#[test]
+fn a_command_names_its_site_or_relay() {
+    let mut nodes = Nodes::start(1, 1).in_sites();
+    ["relay-0.1", "tower-1"].into_iter().for_each(|node| nodes.stop(node));
+    nodes.edit_leader("relay-0.0", |it| it.liquidity.is_short = true);
+    let page = page_of(&nodes);
+    for command in ["deploy replace-site north<", "deploy fund relay-0 1000000000<"] {
+        assert!(page.contains(command), "{page}");
+    }
+}
+
+#[test]
+fn a_retired_relay_that_holds_nothing_can_stop_no_payment() {
+    let mut nodes = Nodes::start(2, 1);
+    list_without_slack(&mut nodes, Listing::Retired);
+    assert!(nodes.diagnosis().findings().iter().map(|it| it.fault).eq([Fault::NodeDown]));
+}
+
+#[test]
+fn a_relays_row_says_that_it_drains_and_counts_no_trunk_as_a_channel() {
+    let mut nodes = Nodes::start(2, 1);
+    list_without_slack(&mut nodes, Listing::Draining);
+    let relay = RelayId(0);
+    let peer =
+        Peer { relay, is_linked: true, should_serve: true, open_trunks: 2, spare: 0, owed: 0 };
+    nodes.edit_leader("relay-1.0", |it| (it.channels, it.peers) = (7779, vec![peer]));
+    let page = page_of(&nodes);
+    assert!(page.contains("draining, no slack") && page.contains("<td>7,777</td>"), "{page}");
+}
