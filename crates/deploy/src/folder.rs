@@ -218,7 +218,9 @@ pub(crate) fn config(
                     index: index.into(),
                     addresses: all.map(|peer| route(&plan.reach_public(peer))),
                     raft_addresses: all.map(raft),
-                    key: shape.secret.derive("chain replicas", &[]),
+                    key: plan
+                        .chain_key
+                        .unwrap_or_else(|| shape.secret.derive("chain replicas", &[])),
                 }
             }),
             admin,

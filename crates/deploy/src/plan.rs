@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_wire::config::read_toml;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 
 use crate::Node;
@@ -28,6 +29,9 @@ pub struct Plan {
     /// Oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<Change>,
+    /// Drawn when the chain's only replica gets mates, so that disks which are left from an earlier
+    /// try cannot join it. `None` means one that comes from the shape's secret.
+    pub chain_key: Option<Secret>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,12 +57,12 @@ impl Plan {
             let control = matches!(node, Node::Chain(Some(_))).then(&mut any).transpose()?;
             addresses.push(Addresses { host: None, public: any()?, private, control, admin: None });
         }
-        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new(), chain_key: None })
     }
 
     pub fn for_hosts(shape: Shape, hosts: &Hosts) -> anyhow::Result<Self> {
         let addresses = hosts.place(&shape)?;
-        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new(), chain_key: None })
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {

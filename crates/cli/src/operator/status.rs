@@ -76,7 +76,11 @@ fn page(overview: &Overview) -> String {
         let stage = format!("{listed_as:?}").to_lowercase();
         let left = winding::known_remains(relay.leader_status()?, listed_as)?;
         let left = winding::describe(Some(left));
-        Some(format!("{} is {stage}, and {left}.", relay.id))
+        let coins = match relay.leader_status()?.liquidity.coins {
+            0 => String::new(),
+            coins => format!(", apart from {} in coins", money(coins)),
+        };
+        Some(format!("{} is {stage}, and {left}{coins}.", relay.id))
     });
     let set_aside = overview.reports().filter_map(|report| {
         let stores = report.status.as_ref().map(|it| it.damaged_stores).filter(|&it| it > 0)?;

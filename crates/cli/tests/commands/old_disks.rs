@@ -117,12 +117,16 @@ async fn a_relay_with_three_old_disks_halts_and_is_abandoned_at_no_users_cost() 
     });
     for round in 0.. {
         sync();
-        if has_all(shell.balance("alice")) && shell.feed("deploy remove relay-0", "").is_ok() {
+        let has_only_coins =
+            || shell.feed("deploy remove relay-0", "").unwrap_err().contains("to withdraw");
+        if has_all(shell.balance("alice")) && has_only_coins() {
             break;
         }
         assert!(round < 60, "{}\n{:?}", shell.balance("alice"), shell.feed("status", ""));
         control.mine(100).await.unwrap();
     }
+    shell.ok(&format!("deploy withdraw relay-0 all {} --id b --key signing.key", month::bank()));
+    shell.ok("deploy remove relay-0");
     let statuses = shell.statuses("alice");
     let count = |status| statuses.iter().filter(|it| *it == status).count();
     assert_eq!(["delivered", "refunded", "received"].map(count), [1, 1, 1], "{statuses:?}");

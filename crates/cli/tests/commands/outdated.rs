@@ -60,7 +60,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     // As 0.2.0 wrote it.
-    let text = shell.read(STATE).replacen("version = 3", "version = 1", 1);
+    let text = shell.read(STATE).replacen("version = 4", "version = 1", 1);
     let lines = Vec::from_iter(
         text.lines().filter(|line| !line.starts_with("edits") && !line.starts_with("[settings")),
     );

@@ -119,5 +119,5 @@ fn a_unit_waits_for_its_own_disk_and_may_bind_a_low_port_only_if_it_has_one() {
     assert!(chain.contains("\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n"), "{chain}");
     assert!(!tower.contains("CAP_"), "{tower}");
     assert!(tower.contains("\nRequiresMountsFor=/opt/tallyfern/data/tower-0\n"), "{tower}");
-    assert!(tower.contains("/chain -/opt/tallyfern/data/tower-0\n"), "{tower}");
+    assert!(tower.contains("\nReadWritePaths=-/opt/tallyfern/data/tower-0\n"), "{tower}");
 }

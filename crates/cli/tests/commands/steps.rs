@@ -81,14 +81,22 @@ fn a_host_is_not_forgotten_while_a_tower_that_has_moved_still_runs_there() {
 }
 
 #[test]
-fn stopping_everything_stops_a_relay_that_was_removed_since_the_last_apply() {
+fn a_relay_is_removed_only_without_coins_and_is_then_stopped_with_everything() {
     let shell = Rehearsal::start(QUICK);
     let process = process_of(&shell, "relay-1.0");
     for step in ["drain", "retire"] {
         eventually(|| shell.feed(&format!("deploy {step} relay-1 --key signing.key"), ""));
         shell.ok("deploy apply");
     }
-    eventually(|| shell.feed("deploy remove relay-1", ""));
+    eventually(|| match shell.feed("deploy remove relay-1", "").expect_err("it has its coins") {
+        said if said.contains("to withdraw") => Ok(()),
+        said => Err(said),
+    });
+    assert!(shell.feed("status", "").unwrap_or_else(|it| it).contains("nothing left, apart from"));
+    let bank = crate::month::bank();
+    shell.ok(&format!("deploy withdraw relay-1 all {bank} --id last --key signing.key"));
+    eventually(|| shell.feed("status", ""));
+    shell.ok("deploy remove relay-1");
     let said = shell.ok("deploy stop --force");
     assert!(said.contains("Stopping relay-1.0"), "{said}");
     assert_all_end(&[process]);

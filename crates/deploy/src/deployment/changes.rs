@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use tallyfern_admin::{Overview, Report};
-use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::crypto::{Secret, SignKey};
 use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
@@ -124,6 +124,7 @@ impl Deployment {
             hosts.push(self.choose_host(wanted.get(place), &hosts, &[], "the chain")?);
         }
         self.state.plan.shape.chain_replicas = 3;
+        self.state.plan.chain_key = Some(Secret::random());
         for (node, host) in self.shape().chain_nodes().zip(hosts).skip(1) {
             self.insert(node, &host)?;
         }

@@ -18,6 +18,8 @@ use crate::process::{remove, role};
 
 /// The file in a host's folder that says which host it is for.
 pub(super) const HOST_NAME: &str = "host-name";
+/// The folders that every host is sent, with a file in each for each node that needs one.
+pub(super) const HOST_FOLDERS: [&str; 3] = ["config", "secrets", "systemd"];
 /// Only a unit with a capability can listen on a lower port.
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
@@ -91,7 +93,7 @@ impl Deployment {
 
     fn write_host(&self, host: &str, signed_directory: &str, sealed: &str) -> anyhow::Result<()> {
         let folder = self.host_folder(host);
-        ["config", "systemd"].iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
+        HOST_FOLDERS.iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
         replace_file(&folder.0.join(EVIDENCE[1]), sealed, SECRET)?;
         replace_file(&folder.0.join(HOST_NAME), &format!("{host}\n"), PUBLIC)?;
         self.remove_unknown_nodes(&folder)?;
@@ -142,7 +144,8 @@ impl Deployment {
             FIRST_UNPRIVILEGED_PORT.. => "",
             _ => "CAP_NET_BIND_SERVICE",
         };
-        // Only root can read that file, so no node can read another's.
+        // Processes of one user can read each other's credentials, so each node has its own.
+        let user = format!("tallyfern-{node}").replace('.', "-");
         let credential = node.server().map_or(String::new(), |_| {
             format!("LoadCredential={node}.secrets:{root}/{}\n", secrets_name(node))
         });
@@ -156,15 +159,17 @@ RequiresMountsFor={disk}
 StartLimitIntervalSec=0
 
 [Service]
-User=tallyfern
+User={user}
+# A disk that was put back has another owner. A node must also start on one that takes no writes.
+ExecStartPre=-+/bin/sh -c 'mkdir -p {disk}; chmod 700 {disk}/; chown -R {user} {disk}/'
 ExecStart={root}/bin/tallyfern {role} --config {root}/config/{node}.toml --log-format json
 {credential}Restart=always
 RestartSec=1
 LimitNOFILE=65536
 LimitCORE=0
 UMask=0077
-# Its own disk may be a link to another file system.
-ReadWritePaths={root}/data {root}/chain -{disk}
+# With the folder above listed too, systemd would not follow a link to another file system.
+ReadWritePaths=-{disk}
 ProtectSystem=strict
 ProtectHome=yes
 PrivateTmp=yes

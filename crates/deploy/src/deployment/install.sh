@@ -4,17 +4,24 @@ set -eu
 umask 022
 units=/etc/systemd/system
 cd "$root"
-id tallyfern >/dev/null 2>&1 || useradd --system --no-create-home --shell /usr/sbin/nologin tallyfern
-chown -R tallyfern incoming/config
+for unit in incoming/systemd/*.service; do
+    [ -e "$unit" ] || continue
+    node=${unit#incoming/systemd/tallyfern-}
+    user=$(sed -n 's/^User=//p' "$unit")
+    id "$user" >/dev/null 2>&1 ||
+        useradd --system --user-group --no-create-home --shell /usr/sbin/nologin "$user"
+    chown "$user" "incoming/config/${node%.service}.toml"
+done
 # Each file is synced before it gets its name, so a power cut leaves the old one or the new.
 find bin/next incoming -type f | while read -r file; do sync "$file"; done
 mv incoming/deployment.sealed incoming/host-name .
 
 mkdir -p config secrets systemd data chain
-chown tallyfern data chain
-# A disk that was put back has another owner. A running node's files come and go, which is no failure.
-chown -fR tallyfern data/ data/*/ chain/ || true
-chmod 700 secrets data chain
+# No node may write `data` itself, or it could plant a link there. Each unit takes its own disk.
+chown root data
+chmod 700 secrets chain data
+find data/ -mindepth 1 -maxdepth 1 -type d -perm /077 -exec chmod 700 {} +
+chmod 755 data
 
 for unit in systemd/*.service; do
     [ -e "$unit" ] && [ ! -e "incoming/$unit" ] || continue
@@ -27,7 +34,7 @@ done
 
 mv bin/next bin/tallyfern
 # A node must have every key that the directory lists for it.
-[ ! -d incoming/secrets ] || find incoming/secrets -type f -exec mv {} secrets \;
+find incoming/secrets -type f -exec mv {} secrets \;
 sync secrets
 chmod 644 incoming/directory.toml
 mv incoming/directory.toml .
@@ -40,7 +47,8 @@ for unit in incoming/systemd/*.service; do
     # systemd follows no link when it looks for the mounts to wait for.
     disk=$(sed -n 's/^RequiresMountsFor=//p' "$unit")
     if real=$(realpath "$disk" 2>/dev/null) && [ "$real" != "$disk" ]; then
-        printf '\n[Unit]\nRequiresMountsFor="%s"\n' "$real" >>"$units/tallyfern.next"
+        printf '\n[Unit]\nRequiresMountsFor="%s"\n[Service]\nReadWritePaths="-%s"\n' \
+            "$real" "$real" >>"$units/tallyfern.next"
     fi
     sync "$units/tallyfern.next"
     mv "$units/tallyfern.next" "$units/tallyfern-$node"

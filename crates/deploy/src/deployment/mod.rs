@@ -49,8 +49,8 @@ use super::plan::Plan;
 use super::{Folder, Shape, Stage};
 use crate::Node;
 
-/// Version 2 has no `settings` and no sites, and version 1 no `edits` either.
-const VERSION: u8 = 3;
+/// Version 3 has no `chain_key`, version 2 no `settings` and no sites, and version 1 no `edits`.
+const VERSION: u8 = 4;
 const STATE_FILE: &str = "deployment.toml";
 
 /// What is chosen once, besides the shape.

@@ -7,6 +7,7 @@ use tallyfern_admin::{Books, DAY_SECONDS, Patience};
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
+use tallyfern_wire::currency::shown;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::directory::{Directory, FeeRate};
 use tallyfern_wire::treasury::{HonouredFee, WithdrawalOrder};
@@ -170,8 +171,7 @@ impl Deployment {
         );
         let (books, is_coin_unspent) = self.current_books(relay).await?;
         let amount = wish.amount.unwrap_or(books.withdrawable);
-        let most =
-            tallyfern_wire::currency::shown(books.withdrawable, self.shape().currency.as_ref());
+        let most = shown(books.withdrawable, self.shape().currency.as_ref());
         ensure!(
             (1..=books.withdrawable).contains(&amount),
             "{relay} can spare {most}; it keeps the rest for its channels, held payments and fees"
@@ -200,6 +200,29 @@ impl Deployment {
         };
         ensure!(is_coin_unspent, "{relay} stays behind the chain; `tallyfern status` says why");
         Ok(WithdrawalOrder { relay, amount, to, coin: coin.outpoint })
+    }
+
+    /// Nothing can be withdrawn from a relay once it is removed.
+    pub async fn check_has_no_money(&self, relay: RelayId) -> anyhow::Result<()> {
+        let height = self.height().await?;
+        let books = self.network().books(relay, height).await?;
+        ensure!(
+            books.height >= height,
+            "{relay} stays behind the chain; `tallyfern status` says why"
+        );
+        ensure!(
+            books.withdrawable == 0,
+            "{relay} still has {} to withdraw. Take it with `tallyfern deploy withdraw {relay} all \
+             ADDRESS --id NAME --key FILE`. It must run until nothing is left",
+            shown(books.withdrawable, self.shape().currency.as_ref())
+        );
+        // Only the relay offers that transaction again if a reorg undoes it.
+        if let Some(Withdrawal { id, order, .. }) = self.state.money.latest(relay)
+            && let OutputStatus::Spent(spend) = self.status_of(order.coin).await?
+        {
+            ensure!(is_final(spend.height, height), "withdrawal {id} is not final yet");
+        }
+        Ok(())
     }
 
     /// And whether the chain still has the coin that they name, which a newer block can have spent.

@@ -117,6 +117,10 @@ impl Deployment {
         self.adopt_settings(shell)?;
         let mut signer = None;
         for Found { host, state, .. } in on_hosts {
+            // The chain's data is bound to the key that its first replica was given.
+            if host == self.host(self.shape().first_node()) && state.plan.chain_key.is_some() {
+                self.state.plan.chain_key = state.plan.chain_key;
+            }
             if let Some(key) = key.filter(|_| is_rival(&self.state, &state)) {
                 signer = Some(self.signing_key(key)?);
                 self.state.absorb(&state);

@@ -9,9 +9,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use tallyfern_wire::config::read_toml;
+use tallyfern_wire::secrets::ServerSecrets;
 
 use super::files::unit_name;
 use super::node_config::NodeConfig;
+use crate::folder::secrets_name;
 use crate::{Folder, Node};
 
 /// A node's unit hides these folders from it, or a reboot empties them.
@@ -37,6 +39,10 @@ pub async fn check_host(root: &Path, running: &[String]) -> Result<()> {
         for address in config.addresses() {
             check_address(&address, is_running).await.with_context(|| node.to_string())?;
         }
+        if node.server().is_some() {
+            ServerSecrets::load(Some(&root.join("incoming").join(secrets_name(node))), None)?;
+        }
+        check_is_not_planted(&folder.data(node))?;
         let disk = writable(&folder.data(node)).with_context(|| format!("the disk of {node}"))?;
         if let NodeConfig::Tower(config) = config {
             towers.entry(disk.metadata()?.dev()).or_default().push((config, disk));
@@ -66,6 +72,17 @@ async fn check_address(address: &str, is_running: bool) -> Result<()> {
     }
 }
 
+/// A unit gives its node all that its disk leads to. Up to 0.7.0 nodes could make links in `data`.
+fn check_is_not_planted(disk: &Path) -> Result<()> {
+    let installer = rustix::process::geteuid().as_raw();
+    ensure!(
+        !disk.symlink_metadata().is_ok_and(|it| it.is_symlink() && it.uid() != installer),
+        "{0} is a link that root does not own. If it leads to that node's disk, run `chown -h root {0}`",
+        disk.display()
+    );
+    Ok(())
+}
+
 /// Gives the folder that `path` leads to, or else the one that it will be made in.
 fn reachable(path: &Path) -> Result<PathBuf> {
     let existing = path.ancestors().find(|it| it.symlink_metadata().is_ok()).unwrap_or(path);
@@ -77,13 +94,13 @@ fn reachable(path: &Path) -> Result<PathBuf> {
     if real != existing {
         check_is_usable(&real).with_context(|| format!("{} is a link", existing.display()))?;
     }
-    // The install gives the folder itself to the nodes' user, but none above it.
+    // A unit gives the folder itself to its node's user, but none above it.
     for above in real.ancestors().skip(1) {
         let it = above.metadata()?;
         let is_closed = it.uid() == 0 && it.gid() == 0 && it.mode() & 0o001 == 0;
         ensure!(
             !is_closed || path.parent().is_some_and(|own| own.ends_with("data") && own == above),
-            "the user tallyfern cannot enter {}",
+            "the nodes' users cannot enter {}",
             above.display()
         );
     }

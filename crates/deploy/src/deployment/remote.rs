@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 
-use super::files::{HOST_NAME, unit_name};
+use super::files::{HOST_FOLDERS, HOST_NAME, unit_name};
 use super::outdated::EVIDENCE;
 use crate::Folder;
 use crate::Node;
@@ -30,7 +30,7 @@ impl Shell {
             binary.into(),
         )?;
         let mut tar = Command::new("tar");
-        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args([HOST_NAME, "config", "systemd"]);
+        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(HOST_FOLDERS).arg(HOST_NAME);
         let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
         let script = format!("root={root}\n{}", include_str!("stage.sh"));
         let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
@@ -51,20 +51,8 @@ impl Shell {
         self.run(host, &script, Stdio::null()).map(drop)
     }
 
-    pub(super) fn systemctl(
-        &self,
-        host: &str,
-        root: &str,
-        verb: &str,
-        node: Node,
-    ) -> anyhow::Result<()> {
-        let mut script = format!("systemctl {verb} {}", unit_name(node));
-        if verb != "stop" {
-            // A disk that was put back has another owner.
-            let disk = Folder(root.into()).data(node);
-            script = format!("chown -fR tallyfern {}/; {script}", disk.display());
-        }
-        self.run(host, &script, Stdio::null()).map(drop)
+    pub(super) fn systemctl(&self, host: &str, verb: &str, node: Node) -> anyhow::Result<()> {
+        self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null()).map(drop)
     }
 
     /// The names of the host's units. They do not name their network, so another's are an error.

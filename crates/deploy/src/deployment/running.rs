@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Context;
 use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::{ChainClient, ChainError};
+use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
-use tallyfern_wire::{Amount, RelayId};
 
 use super::files::unit_name;
 use super::{Deployment, Machine, Shell, rehearsal};
@@ -242,10 +242,11 @@ impl Operation<'_> {
         if overview.chain.status.is_some() || shape.chain_nodes().any(|it| self.has_data(it)) {
             return Ok(());
         }
-        // They start only after the chain has.
+        // Nodes start only after the chain has, and the directory is published after them.
         let has_run =
             overview.reports().any(|it| it.status.as_ref().is_some_and(|it| it.height() > 0))
-                || shape.replicas_of(RelayId(0)).any(|it| self.has_data(it));
+                || self.deployment.folder.directory().exists()
+                || shape.nodes().into_iter().any(|it| !it.is_chain() && self.has_data(it));
         let hosts = Vec::from_iter(shape.chain_nodes().map(|it| self.deployment.host(it)));
         anyhow::ensure!(
             !has_run,
@@ -386,7 +387,7 @@ impl Operation<'_> {
     fn control_on(&self, host: &str, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         (self.tell)(format!("{doing} {node} on {host}"));
         if !self.deployment.state.hosting.is_rehearsal {
-            return self.shell.systemctl(host, self.deployment.root(), verb, node);
+            return self.shell.systemctl(host, verb, node);
         }
         let folder = self.deployment.host_folder(host);
         if verb != "start" {

@@ -161,8 +161,8 @@ impl Deployment {
         let planned: Table = self.planned_config(node)?.parse()?;
         let config = text.parse::<Table>().ok().filter(|it| !it.is_empty());
         Ok(config.map(|mut config| {
-            // Configs from before 0.7.0 have it, and it is no setting.
-            config.remove("seed");
+            // Releases before 0.7.0 wrote these themselves, so they are no settings.
+            config.retain(|key, _| !["seed", "block_txs"].contains(&key));
             config.retain(|key, value| {
                 planned.get(key).is_none_or(|usual| key == PLANNED_SETTING && usual != value)
             });

@@ -283,6 +283,9 @@ fn step(
         (RelayId(relay), key.map(|key| deployment.signing_key(&key.path)).transpose()?);
     if deployment.check_step(relay, stage)? && !force {
         winding::check_step(&deployment.network(), relay, deployment.stage(relay), stage)?;
+        if stage == Stage::Stopped {
+            block_on(deployment.check_has_no_money(relay))?;
+        }
     }
     deployment.step(relay, stage, key.as_ref())?;
     Ok(format!("{relay} is now listed as {}.", winding::name(deployment.stage(relay))))
