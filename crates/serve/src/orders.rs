@@ -141,8 +141,10 @@ pub fn page(
 /// The order that a payment has come in for, and its state now. A damaged row gives none.
 pub(crate) fn paid_by(store: &Store, hash: PaymentHash) -> Option<(Key, OrderState)> {
     let entry = store.payment(hash.reference()).ok()??;
-    let order = entry.payment.incoming()?.bill()?.order();
-    Some((order.into(), store.sale(order).ok()??.report.state.into()))
+    let bill = entry.payment.incoming()?.bill()?;
+    // A restored wallet can have given the key to another order since.
+    let sale = store.sale(bill.order()).ok()?.filter(|it| it.report.bill == *bill)?;
+    Some((bill.order().into(), sale.report.state.into()))
 }
 
 #[derive(Deserialize, ToSchema)]

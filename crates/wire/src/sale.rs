@@ -69,7 +69,7 @@ impl fmt::Display for OrderName {
 
 /// The terms of one order. They go out in its request and come back in its payment, so a payee
 /// that has only its words still knows them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Bill {
     order: OrderName,
     amount: Amount,

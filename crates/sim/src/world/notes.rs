@@ -1,9 +1,8 @@
 //! Sales with both phones offline.
 
 use tallyfern_wallet::{AcceptError, Accepted, Expiry, Order, PurseError, PurseWish, Span};
-use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::purse::SealedTender;
-use tallyfern_wire::{Amount, Height, RelayId};
+use tallyfern_wire::{Amount, Height};
 
 use super::World;
 use crate::Party;
@@ -20,7 +19,7 @@ impl World {
         payee: Option<usize>,
     ) -> Result<(), PurseError> {
         self.env.trace(Party::Phone(phone), format_args!("keeps {amount} in notes for {payee:?}"));
-        let payee = payee.map(|it| self.printed_invoice(it).payee);
+        let payee = payee.map(|it| self.invoice_for(it, None).payee);
         let wish = PurseWish { amount, sales: 2, step: 1, blocks, payee };
         self.with_wallet(phone, |wallet| wallet.keep_purse(wish))
     }
@@ -38,12 +37,27 @@ impl World {
         to: usize,
         amount: Amount,
     ) -> Result<SealedTender, PurseError> {
-        let (order, now_ms) = (self.sale(to, amount), self.phones[from].clock_ms(&self.env));
+        self.tender(history::Order { from, to, amount, sale: None })
+    }
+
+    /// For the order of `to` that has this number and price.
+    pub fn pay_order_from_purse(
+        &mut self,
+        (from, to): (usize, usize),
+        (number, price): (u64, Amount),
+    ) -> Result<SealedTender, PurseError> {
+        let sale = Some(history::Sale { number, price });
+        self.tender(history::Order { from, to, amount: price, sale })
+    }
+
+    fn tender(&mut self, asked: history::Order) -> Result<SealedTender, PurseError> {
+        let from = asked.from;
+        let (order, now_ms) = (self.sale(asked), self.phones[from].clock_ms(&self.env));
         let id = order.id;
         let paid = self.with_wallet(from, |wallet| wallet.pay_from_purse(now_ms, order))?;
         // A phone that crashes before it has stored the sale shows no code.
         self.wallet(from).paid_in_notes(id).ok_or(PurseError::Empty)?;
-        self.note_tender((from, to), &paid.code, &paid.ids, false);
+        self.note_tender(asked, &paid.code, &paid.ids, false);
         Ok(paid.code)
     }
 
@@ -54,11 +68,12 @@ impl World {
         to: usize,
         amount: Amount,
     ) -> Result<SealedTender, PurseError> {
-        let (order, now_ms) = (self.sale(to, amount), self.phones[from].clock_ms(&self.env));
+        let asked = history::Order { from, to, amount, sale: None };
+        let (order, now_ms) = (self.sale(asked), self.phones[from].clock_ms(&self.env));
         let setup = phone_setup(&mut self.env, from);
         let mut copy = self.env.phone_stores[from].restore(setup, self.phones[from].keystore);
         let paid = copy.pay_from_purse(now_ms, order)?;
-        self.note_tender((from, to), &paid.code, &paid.ids, true);
+        self.note_tender(asked, &paid.code, &paid.ids, true);
         Ok(paid.code)
     }
 
@@ -71,17 +86,8 @@ impl World {
         self.phones[phone].accept_notes(&mut self.env, code, Some(Span::from_seconds(1)))
     }
 
-    fn printed_invoice(&self, phone: usize) -> Invoice {
-        let shape = &self.env.shape;
-        Invoice::new(
-            &self.env.directory,
-            RelayId(shape.relay_of(phone)),
-            &shape.seed_of(Party::Phone(phone)),
-        )
-    }
-
-    fn sale(&mut self, to: usize, amount: Amount) -> Order {
-        let (id, invoice) = (self.next_order, self.printed_invoice(to));
+    fn sale(&mut self, history::Order { to, amount, sale, .. }: history::Order) -> Order {
+        let (id, invoice) = (self.next_order, self.invoice_for(to, sale));
         self.next_order += 1;
         Order { id, invoice, amount, memo: format!("sale {id}"), expiry: Expiry::At(0) }
     }
@@ -89,7 +95,7 @@ impl World {
     /// Each note is an order of its own.
     fn note_tender(
         &mut self,
-        (from, to): (usize, usize),
+        history::Order { from, to, sale, .. }: history::Order,
         code: &SealedTender,
         ids: &[u64],
         is_forgotten: bool,
@@ -100,7 +106,7 @@ impl World {
         let (from, history) = (from % self.env.shape.phones, &mut self.env.history);
         for (note, &id) in tender.notes.iter().rev().zip(ids) {
             let (hash, amount) = (note.secret.hash(), note.amount);
-            history.orders.insert(id, history::Order { from, to, amount, sale: None });
+            history.orders.insert(id, history::Order { from, to, amount, sale });
             history.routes.entry(hash).or_insert([tender.purse.relay.0, tender.payee_relay.0]);
             let memo = tender.words.memo.clone();
             history.notes.entry(hash).or_default().push(TenderedNote { id, memo, is_forgotten });

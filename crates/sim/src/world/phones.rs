@@ -94,15 +94,19 @@ impl World {
         )
     }
 
+    /// The one that `phone` printed at the start, with the bill of `sale`.
+    pub(super) fn invoice_for(&self, phone: usize, sale: Option<history::Sale>) -> Invoice {
+        let (shape, directory) = (&self.env.shape, &self.env.directory);
+        let seed = shape.seed_of(Party::Phone(phone));
+        let invoice = Invoice::new(directory, RelayId(shape.relay_of(phone)), &seed);
+        let Some(history::Sale { number, price }) = sale else { return invoice };
+        let name = number.to_string().parse().expect("digits make a name");
+        invoice.with_bill(&seed, Bill::new(&seed.payment_key(), name, price, None))
+    }
+
     fn place(&mut self, asked: history::Order, expiry: Expiry) -> Result<u64, PayError> {
         let history::Order { from, to, amount, sale } = asked;
-        let (shape, id) = (&self.env.shape, self.next_order);
-        let seed = shape.seed_of(Party::Phone(to));
-        let mut invoice = Invoice::new(&self.env.directory, RelayId(shape.relay_of(to)), &seed);
-        if let Some(history::Sale { number, price }) = sale {
-            let name = number.to_string().parse().expect("digits make a name");
-            invoice = invoice.with_bill(&seed, Bill::new(&seed.payment_key(), name, price, None));
-        }
+        let (id, invoice) = (self.next_order, self.invoice_for(to, sale));
         self.next_order += 1;
         self.env.trace(Party::Phone(from), format_args!("pays phone-{to}: id {id}, {expiry:?}"));
         let order = Order { id, invoice, amount, memo: id.to_string(), expiry };

@@ -212,3 +212,63 @@ fn a_part_and_a_whole_payment_in_one_wake_hold_no_other_payment_up() {
     world.finish();
     assert_eq!(shown!(world, FAR, Declined), 1);
 }
+
+/// Both buyers have paid one order from purses of different sizes, and have synced.
+fn two_sales_in_notes(price: Amount) -> World {
+    let mut world = world();
+    for (buyer, purse) in [(FAR, 5000), (NEAR, 10_000)] {
+        world.keep_purse(buyer, purse, 200, None).unwrap();
+        visit(&mut world, buyer);
+        world.pay_order_from_purse((buyer, TRADER), (17, price)).unwrap();
+        visit(&mut world, buyer);
+    }
+    world
+}
+
+#[test]
+fn an_order_takes_one_buyers_notes_and_none_of_anothers_wherever_the_wake_is_cut() {
+    for (frames, price) in (1..12).zip((2500..).step_by(211)) {
+        let mut world = two_sales_in_notes(price);
+        world.cut_after(TRADER, frames);
+        world.wake(TRADER);
+        world.run_for(3000);
+        world.restart_phone(TRADER);
+        visit(&mut world, TRADER);
+        world.run_for(2000);
+        [FAR, NEAR].into_iter().for_each(|buyer| visit(&mut world, buyer));
+        assert_eq!(world.wallet(TRADER).holdings().total(), BALANCE + price);
+        let has_paid = [FAR, NEAR].map(|it| world.wallet(it).holdings().total() < BALANCE);
+        assert_ne!(has_paid[0], has_paid[1], "{price}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_sale_that_lacks_a_note_is_left_alone_and_holds_nothing_up() {
+    let mut world = world();
+    world.keep_purse(FAR, 5000, 200, None).unwrap();
+    visit(&mut world, FAR);
+    let largest = *world.wallet(FAR).purses()[0].notes.last().unwrap();
+    world.with_wallet(NEAR, |wallet| wallet.set_note_cap(largest)).unwrap();
+    let code = world.pay_and_forget(FAR, NEAR, largest).unwrap();
+    world.accept_notes(NEAR, &code).unwrap();
+    let price = largest + 100;
+    world.pay_order_from_purse((FAR, TRADER), (17, price)).unwrap();
+    [NEAR, FAR, TRADER].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.pay_order((NEAR, TRADER), (17, price), price, LONG).unwrap();
+    [NEAR, TRADER].into_iter().for_each(|phone| visit(&mut world, phone));
+    assert_eq!(world.wallet(TRADER).holdings().total(), BALANCE + price);
+    world.finish();
+}
+
+#[test]
+fn two_orders_with_one_name_are_each_paid() {
+    let mut world = world();
+    let id = buy(&mut world, FAR, AMOUNT);
+    let ticket = world.ticket(FAR, id).unwrap();
+    assert_eq!(accept(&mut world, &ticket), None);
+    world.pay_order((NEAR, TRADER), (17, 3 * AMOUNT), 3 * AMOUNT, LONG).unwrap();
+    [NEAR, TRADER].into_iter().for_each(|phone| visit(&mut world, phone));
+    assert_eq!(world.wallet(TRADER).holdings().total(), BALANCE + 4 * AMOUNT);
+    world.finish();
+}

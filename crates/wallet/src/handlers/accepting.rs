@@ -111,9 +111,8 @@ impl AcceptingHandler<'_> {
             if self.accepted.may_have_declined(signed_at) {
                 return Err(AcceptError::MayBeDeclined.into());
             }
-            let order = bill.order();
             let is_own = |hash| sale.iter().any(|(face, _)| face.hash == hash);
-            self.takings().of(order, towards(order)?).check_room(bill.amount(), is_own)?;
+            self.takings().of(bill, towards(bill.order())?).check_room(is_own)?;
         }
         Ok(())
     }

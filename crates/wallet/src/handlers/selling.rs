@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::sale::{Bill, OrderName};
 
 use crate::borrows::SellingHandler;
 use crate::parts::payee::contests::{Bid, Headway, Ruling};
@@ -20,19 +20,24 @@ impl SellingHandler<'_> {
         let (mut leaders, mut regrets_release) = (Vec::new(), false);
         let bids = self.bids();
         let mut unstored = self.payments_in_memory(&bids);
-        for (order, bids) in bids {
-            let payments =
-                stored(&order)?.into_iter().chain(unstored.remove(&order).into_iter().flatten());
-            let ruled = self.contests.rule(&self.takings().of(&order, payments), bids);
+        let has_more = self.link.session().is_some_and(|it| it.inbox.has_more());
+        for (bill, bids) in bids {
+            let unstored = unstored.remove(&bill).into_iter().flatten();
+            let takings =
+                self.takings().of(&bill, stored(bill.order())?.into_iter().chain(unstored));
+            let ruled = self.contests.rule(&takings, bids, has_more);
             let is_contested = ruled.iter().any(|(_, ruling)| *ruling == Ruling::Wait);
-            for (Bid { face, headway, .. }, ruling) in ruled {
+            for (Bid { face, sale, headway }, ruling) in ruled {
                 // Its payer may have sealed another slip into the letter than into the proof.
                 let ruling = self.accepted.get(&face.hash).map_or(ruling, |_| Ruling::Take);
-                let leads = is_contested && ruling == Ruling::Take && headway == Headway::Released;
+                let leads = is_contested
+                    && ruling == Ruling::Take
+                    && headway == Headway::Released
+                    && !takings.has_begun(sale);
                 regrets_release |= ruling == Ruling::Wait && headway == Headway::Released;
                 leaders.extend(leads.then_some(face.hash));
                 if ruling == Ruling::Take || headway == Headway::Locked {
-                    self.accepted.note_release(&order, face);
+                    self.accepted.note_release(&bill, face);
                 }
                 let refusal = self.link.talk().inbox.follow(face.hash, ruling);
                 refusal.iter().for_each(|refusal| self.link.say(refusal));
@@ -46,7 +51,7 @@ impl SellingHandler<'_> {
         Ok(())
     }
 
-    fn bids(&self) -> BTreeMap<OrderName, Vec<Bid>> {
+    fn bids(&self) -> BTreeMap<Bill, Vec<Bid>> {
         let Some(session) = self.link.session().filter(|it| it.inbox.has_bids()) else {
             return BTreeMap::new();
         };
@@ -54,16 +59,13 @@ impl SellingHandler<'_> {
         session.inbox.bids(&states.iter().flat_map(|it| it.claimed_hashes().copied()).collect())
     }
 
-    fn payments_in_memory<T>(
-        &self,
-        orders: &BTreeMap<OrderName, T>,
-    ) -> BTreeMap<OrderName, Vec<Incoming>> {
+    fn payments_in_memory<T>(&self, orders: &BTreeMap<Bill, T>) -> BTreeMap<Bill, Vec<Incoming>> {
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for got in
             self.incoming.finished().chain(self.incoming.iter()).take_while(|_| !orders.is_empty())
         {
-            if let Some(bill) = got.bill().filter(|bill| orders.contains_key(bill.order())) {
-                found.entry(bill.order().clone()).or_default().push(got.clone());
+            if let Some(bill) = got.bill().filter(|bill| orders.contains_key(bill)) {
+                found.entry(bill.clone()).or_default().push(got.clone());
             }
         }
         found

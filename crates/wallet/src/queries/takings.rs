@@ -2,7 +2,7 @@
 
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::deadlines::is_final;
-use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::sale::Bill;
 
 use crate::borrows::TakingsQuery;
 use crate::parts::payee::contests::Takings;
@@ -10,10 +10,11 @@ use crate::records::home::Home;
 use crate::records::incoming::Incoming;
 
 impl TakingsQuery<'_> {
-    pub fn of(&self, order: &OrderName, payments: impl IntoIterator<Item = Incoming>) -> Takings {
-        let mut released = Vec::from_iter(self.accepted.released_for(order));
-        released.retain(|it| self.channels.homes().any(|home| self.may_open(home, &it.hash)));
-        Takings::of(order, payments, self.accepted.iter(), released)
+    pub fn of(&self, bill: &Bill, payments: impl IntoIterator<Item = Incoming>) -> Takings {
+        let released = Vec::from_iter(self.accepted.released_for(bill));
+        let mut locked = released.clone();
+        locked.retain(|it| self.channels.homes().any(|home| self.may_open(home, &it.hash)));
+        Takings::of(bill, payments, self.accepted.iter(), (released, locked))
     }
 
     /// A close opens all of a state's locks or none, so it cannot leave a second payment out.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
 use tallyfern_wire::purse::TenderError;
-use tallyfern_wire::sale::{OrderName, Slip};
+use tallyfern_wire::sale::{Bill, Slip};
 use tallyfern_wire::{Amount, RelayId};
 
 use crate::records::custody::ReadOnly;
@@ -111,7 +111,7 @@ impl Accepted {
         sales
     }
 
-    pub fn is_for(&self, order: &OrderName) -> bool {
-        self.slip.bill().is_some_and(|bill| bill.order() == order)
+    pub fn is_for(&self, bill: &Bill) -> bool {
+        self.slip.bill() == Some(bill)
     }
 }

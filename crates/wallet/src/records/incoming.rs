@@ -57,13 +57,16 @@ pub(crate) fn counted_bill(face: Face, slip: &Slip) -> Option<&Bill> {
     slip.bill().filter(|bill| is_note || face.amount >= bill.amount().div_ceil(MOST_PARTS))
 }
 
+/// Names a payment's sale. Anybody can call a payment a part of another's sale, so the payer counts too.
+pub(crate) fn sale_hash(face: Face, slip: &Slip) -> PaymentHash {
+    let details = slip.details();
+    let of_notes = |sale| digest("sale in notes", &[&codec::encode(&(sale, details.return_to))]);
+    details.part_of.map(of_notes).map_or(face.hash, PaymentHash)
+}
+
 impl Incoming {
-    /// Names its sale. Anybody can call a payment a part of another's sale, so the payer counts too.
     pub(crate) fn sale_hash(&self) -> PaymentHash {
-        let details = self.slip.details();
-        let of_notes =
-            |sale| digest("sale in notes", &[&codec::encode(&(sale, details.return_to))]);
-        details.part_of.map(of_notes).map_or(self.face.hash, PaymentHash)
+        sale_hash(self.face, &self.slip)
     }
 
     pub(crate) fn is_received(&self) -> bool {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::sale::OrderName;
-use tallyfern_wire::{Amount, Height, PaymentHash};
+use tallyfern_wire::sale::{Bill, OrderName};
+use tallyfern_wire::{Amount, Height, PaymentHash, upgrade};
 
 use crate::io::Event;
 use crate::parts::payee::IncomingPayments;
@@ -22,7 +22,16 @@ pub(crate) struct AcceptedRecord {
     order_missed_at: Option<Height>,
     /// The letters for orders that have been let through and not yet claimed. A later session may
     /// sign a lock for one before it is shown the letter again.
-    released: BTreeMap<PaymentHash, (OrderName, Face)>,
+    released: BTreeMap<PaymentHash, Released>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Released {
+    order: OrderName,
+    face: Face,
+    /// 0.7.0 kept only the name.
+    #[serde(with = "upgrade::added_since_0_7")]
+    bill: Option<Bill>,
 }
 
 pub(crate) type AcceptedPayments = Stored<AcceptedRecord>;
@@ -40,19 +49,23 @@ impl AcceptedPayments {
         self.payments.is_empty()
     }
 
-    pub fn note_release(&mut self, order: &OrderName, face: Face) {
+    pub fn note_release(&mut self, bill: &Bill, face: Face) {
         if self.released.len() < MAX_ACCEPTED && !self.released.contains_key(&face.hash) {
-            self.edit().released.insert(face.hash, (order.clone(), face));
+            let (order, bill) = (bill.order().clone(), Some(bill.clone()));
+            self.edit().released.insert(face.hash, Released { order, face, bill });
         }
     }
 
-    pub fn released_for(&self, order: &OrderName) -> impl Iterator<Item = Face> {
-        self.released.values().filter(move |(its, _)| its == order).map(|(_, face)| *face)
+    pub fn released_for(&self, bill: &Bill) -> impl Iterator<Item = Face> {
+        let is_for = move |it: &&Released| {
+            it.order == *bill.order() && it.bill.as_ref().is_none_or(|its| its == bill)
+        };
+        self.released.values().filter(is_for).map(|it| it.face)
     }
 
     pub fn forget_releases(&mut self, is_over: impl Fn(Face) -> bool) {
-        if self.released.values().any(|(_, face)| is_over(*face)) {
-            self.edit().released.retain(|_, (_, face)| !is_over(*face));
+        if self.released.values().any(|it| is_over(it.face)) {
+            self.edit().released.retain(|_, it| !is_over(it.face));
         }
     }
 

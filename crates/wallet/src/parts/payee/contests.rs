@@ -1,9 +1,9 @@
 //! Choosing among the letters that are for one order, so that it is paid at most once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::records::accepted::{AcceptError, Accepted};
@@ -11,9 +11,16 @@ use crate::records::incoming::{Incoming, IncomingStage};
 
 /// What an order has had already.
 pub(crate) struct Takings {
+    asked: Amount,
     received: Amount,
     /// Claimed. It may still lapse.
     pending: Amount,
+    /// The sales that something is received or pending of.
+    sales: BTreeSet<PaymentHash>,
+    /// A sale in notes has been collected in part.
+    has_part_of_notes: bool,
+    /// Other notes of that sale have been released, and may still come.
+    awaits_notes: bool,
     /// In claim locks that the payee has signed and not opened.
     locked: Vec<Face>,
     /// The payments that the payee has accepted on their proof.
@@ -25,14 +32,20 @@ pub(crate) struct Takings {
 }
 
 impl Takings {
-    /// Among the order's `payments`, a later record of one replaces an earlier.
+    /// Among the `payments`, a later record of one replaces an earlier. A restored wallet can have
+    /// given one name to two orders, so only those for this very bill count.
     pub fn of<'a>(
-        order: &OrderName,
+        bill: &Bill,
         payments: impl IntoIterator<Item = Incoming>,
         accepted: impl Iterator<Item = &'a Accepted>,
-        mut locked: Vec<Face>,
+        (released, mut locked): (Vec<Face>, Vec<Face>),
     ) -> Self {
-        let latest = BTreeMap::from_iter(payments.into_iter().map(|got| (got.face.hash, got)));
+        let payments = payments.into_iter().filter(|got| got.bill() == Some(bill));
+        let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
+        let begun =
+            latest.values().filter(|it| it.is_received() || it.stage == IncomingStage::Pending);
+        let notes = begun.clone().filter(|got| got.slip.details().part_of.is_some());
+        let expiries_of_notes = BTreeSet::from_iter(notes.map(|got| got.face.expiry));
         let sum = |stage| {
             let amounts =
                 latest.values().filter(|got| got.stage == stage).map(|got| got.face.amount);
@@ -40,10 +53,14 @@ impl Takings {
         };
         let collected =
             latest.values().filter(|got| got.is_received()).map(|got| got.face.hash).collect();
-        let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(order)));
+        let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(bill)));
         locked
             .retain(|it| latest.get(&it.hash).is_none_or(|got| got.stage == IncomingStage::Lapsed));
         Self {
+            asked: bill.amount(),
+            sales: begun.map(Incoming::sale_hash).collect(),
+            has_part_of_notes: !expiries_of_notes.is_empty(),
+            awaits_notes: released.iter().any(|it| expiries_of_notes.contains(&it.expiry)),
             locked,
             received: sum(IncomingStage::Received),
             pending: sum(IncomingStage::Pending),
@@ -53,22 +70,24 @@ impl Takings {
         }
     }
 
+    pub fn has_begun(&self, sale: PaymentHash) -> bool {
+        self.sales.contains(&sale)
+    }
+
     fn locked_beside(&self, is_own: impl Fn(PaymentHash) -> bool) -> Amount {
         let others = self.locked.iter().filter(|it| !is_own(it.hash));
         others.map(|it| it.amount).fold(0, Amount::saturating_add)
     }
 
-    /// Whether an order for `asked` may have a further sale accepted, whose payments are `is_own`.
-    pub fn check_room(
-        &self,
-        asked: Amount,
-        is_own: impl Fn(PaymentHash) -> bool,
-    ) -> Result<(), AcceptError> {
+    /// Whether the order may have a further sale accepted, whose payments are `is_own`.
+    pub fn check_room(&self, is_own: impl Fn(PaymentHash) -> bool) -> Result<(), AcceptError> {
         if self.is_unconfirmed {
             Err(AcceptError::OrderFunded)
-        } else if !self.accepted.is_empty() || self.received.saturating_add(self.pending) >= asked {
+        } else if !self.accepted.is_empty()
+            || self.received.saturating_add(self.pending) >= self.asked
+        {
             Err(AcceptError::OrderPaid)
-        } else if self.locked_beside(is_own) >= asked - self.received - self.pending {
+        } else if self.locked_beside(is_own) > 0 || self.awaits_notes {
             Err(AcceptError::OrderUnderWay)
         } else {
             Ok(())
@@ -89,8 +108,8 @@ pub(crate) enum Headway {
 #[derive(Clone, Copy)]
 pub(crate) struct Bid {
     pub face: Face,
-    /// The order's amount.
-    pub asked: Amount,
+    /// Its own hash, unless it is a note.
+    pub sale: PaymentHash,
     pub headway: Headway,
 }
 
@@ -99,6 +118,8 @@ pub(crate) enum Ruling {
     Take,
     /// Others that are under way leave no room for it, and may yet fail.
     Wait,
+    /// It is a note, and its sale's others have not come. They may never, so no sync waits for it.
+    Incomplete,
     Decline,
 }
 
@@ -115,32 +136,59 @@ pub(crate) struct Contests {
 const MAX_PASSED_OVER: usize = 4096;
 
 impl Contests {
-    /// `bids` are all the letters for one order.
-    pub fn rule(&self, takings: &Takings, mut bids: Vec<Bid>) -> Vec<(Bid, Ruling)> {
-        bids.sort_by_key(|Bid { face, headway, .. }| {
-            let passed_over_ms = self.passed_over_ms.get(&face.hash);
-            (*headway, passed_over_ms, std::cmp::Reverse(face.amount), face.expiry)
+    /// `bids` are all the letters for one order, and `has_more` tells whether the relay has
+    /// others to show. The notes of one sale get one ruling.
+    pub fn rule(
+        &self,
+        takings: &Takings,
+        mut bids: Vec<Bid>,
+        has_more: bool,
+    ) -> Vec<(Bid, Ruling)> {
+        bids.sort_by_key(|it| it.sale);
+        let mut sales = Vec::from_iter(bids.chunk_by(|one, other| one.sale == other.sale));
+        let amount =
+            |sale: &[Bid]| sale.iter().map(|it| it.face.amount).fold(0, u64::saturating_add);
+        let headway = |sale: &[Bid]| sale.iter().map(|it| it.headway).min();
+        let is_new = |sale: &[Bid]| !takings.has_begun(sale[0].sale);
+        sales.sort_by_cached_key(|sale| {
+            let passed_over = sale.iter().filter_map(|it| self.passed_over_ms.get(&it.face.hash));
+            let size = (std::cmp::Reverse(amount(sale)), sale[0].face.expiry);
+            (is_new(sale), headway(sale), passed_over.max(), size)
         });
         let is_bid = |hash| bids.iter().any(|it| it.face.hash == hash);
         let mut under_way = takings.pending.saturating_add(takings.locked_beside(is_bid));
-        // Parts go together only if all are needed, so that none has to wait once it is released.
-        let fits = |bid: Bid, under_way: Amount| {
-            under_way == 0
-                || under_way.saturating_add(bid.face.amount) <= bid.asked - takings.received
+        let awaits_notes = takings.awaits_notes || takings.has_part_of_notes && has_more;
+        let mut rule = |sale: &[Bid]| {
+            let (amount, is_in_notes) = (amount(sale), sale[0].sale != sale[0].face.hash);
+            let is_untouched = is_new(sale) && headway(sale) == Some(Headway::Shown);
+            let ruling = match () {
+                () if takings.is_unconfirmed => Ruling::Wait,
+                () if !takings.accepted.is_empty() || takings.received >= takings.asked => {
+                    Ruling::Decline
+                }
+                () if !is_new(sale) => Ruling::Take,
+                // A relay may show no further letter until these are claimed.
+                () if is_in_notes && is_untouched && amount < takings.asked && !has_more => {
+                    Ruling::Incomplete
+                }
+                () if awaits_notes => Ruling::Wait,
+                () if under_way == 0 => Ruling::Take,
+                () if is_in_notes => Ruling::Wait,
+                // Parts go together only if all are needed, so that none has to wait once it is released.
+                () if under_way.saturating_add(amount) > takings.asked - takings.received => {
+                    Ruling::Wait
+                }
+                () => Ruling::Take,
+            };
+            under_way = under_way.saturating_add(if ruling == Ruling::Take { amount } else { 0 });
+            ruling
         };
-        let rule = |bid: Bid| match takings.accepted.first() {
-            _ if takings.collected.contains(&bid.face.hash) => (bid, Ruling::Take),
-            Some(_) if takings.accepted.contains(&bid.face.hash) => (bid, Ruling::Take),
-            Some(_) if takings.is_unconfirmed => (bid, Ruling::Wait),
-            Some(_) => (bid, Ruling::Decline),
-            None if takings.received >= bid.asked => (bid, Ruling::Decline),
-            None if !fits(bid, under_way) => (bid, Ruling::Wait),
-            None => {
-                under_way = under_way.saturating_add(bid.face.amount);
-                (bid, Ruling::Take)
-            }
-        };
-        bids.into_iter().map(rule).collect()
+        let is_sure = |hash| takings.collected.contains(hash) || takings.accepted.contains(hash);
+        let ruled =
+            sales.into_iter().flat_map(|sale| sale.iter().zip(std::iter::repeat(rule(sale))));
+        ruled
+            .map(|(bid, it)| (*bid, if is_sure(&bid.face.hash) { Ruling::Take } else { it }))
+            .collect()
     }
 
     /// `leaders` are released, and keep others waiting. Gives since when the first has.
@@ -166,26 +214,53 @@ mod tests {
 
     /// For an order of 100, in the order given.
     fn rulings(takings: Takings, bids: &[(Amount, Headway)]) -> Vec<Ruling> {
-        let bid = |(at, &(amount, headway))| {
+        let bids = (0..).zip(bids).map(|(at, &(amount, headway))| (at, amount, headway));
+        rulings_by_sale(&takings, &Vec::from_iter(bids), false)
+    }
+
+    fn rulings_by_sale(
+        takings: &Takings,
+        bids: &[(u8, Amount, Headway)],
+        more: bool,
+    ) -> Vec<Ruling> {
+        let bid = |(at, &(sale, amount, headway))| {
             let face = Face { hash: PaymentHash([at; 32]), amount, expiry: at.into() };
-            Bid { face, asked: 100, headway }
+            Bid { face, sale: PaymentHash([sale; 32]), headway }
         };
-        let mut ruled = Contests::default().rule(&takings, (0..).zip(bids).map(bid).collect());
+        let mut ruled = Contests::default().rule(takings, (0..).zip(bids).map(bid).collect(), more);
         ruled.sort_by_key(|(bid, _)| bid.face.hash);
         ruled.into_iter().map(|(_, ruling)| ruling).collect()
+    }
+
+    fn had(received: Amount, pending: Amount) -> Takings {
+        let key = tallyfern_wire::crypto::Secret([1; 32]).payment_key();
+        let bill = Bill::new(&key, "17".parse().unwrap(), 100, None);
+        Takings { received, pending, ..Takings::of(&bill, [], [].iter(), Default::default()) }
+    }
+
+    #[test]
+    fn the_notes_of_two_sales_never_mix() {
+        let ([ann, ben], shown) = ([200, 201], Headway::Shown);
+        let both = [(ann, 60, shown), (ann, 40, shown), (ben, 70, shown), (ben, 30, shown)];
+        assert_eq!(rulings_by_sale(&had(0, 0), &both, false), [Take, Take, Wait, Wait]);
+        assert_eq!(
+            rulings_by_sale(&had(0, 0), &both[1..], false),
+            [Ruling::Incomplete, Take, Take]
+        );
+        assert_eq!(rulings_by_sale(&had(0, 0), &[both[1], both[3]], true), [Take, Wait]);
+        let sales = [PaymentHash([ann; 32])].into();
+        let begun = Takings { sales, has_part_of_notes: true, ..had(60, 0) };
+        assert_eq!(rulings_by_sale(&begun, &both[1..], false), [Take, Wait, Wait]);
+        assert_eq!(rulings_by_sale(&begun, &both[2..], true), [Wait, Wait]);
+        assert_eq!(rulings_by_sale(&begun, &both[2..], false), [Take, Take], "the rest has failed");
+        let awaited = Takings { awaits_notes: true, ..begun };
+        assert_eq!(rulings_by_sale(&awaited, &both[2..], false), [Wait, Wait]);
+        assert_eq!(awaited.check_room(|_| false), Err(AcceptError::OrderUnderWay));
     }
 
     #[test]
     fn only_money_that_is_received_in_full_or_a_ticket_declines_a_payment() {
         let whole = [(100, Headway::Shown); 2];
-        let had = |received, pending| Takings {
-            received,
-            pending,
-            locked: Vec::new(),
-            accepted: Vec::new(),
-            is_unconfirmed: false,
-            collected: Vec::new(),
-        };
         assert_eq!(rulings(had(0, 0), &whole), [Take, Wait]);
         assert_eq!(rulings(had(99, 0), &whole), [Take, Wait]);
         assert_eq!(rulings(had(0, 100), &whole), [Wait, Wait]);

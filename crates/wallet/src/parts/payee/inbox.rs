@@ -8,13 +8,13 @@ use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay};
-use tallyfern_wire::sale::{Bill, OrderName};
+use tallyfern_wire::sale::Bill;
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
 use crate::parts::payee::contests::{Bid, Headway, Ruling};
 use crate::records::accepted::Accepted;
-use crate::records::incoming::counted_bill;
+use crate::records::incoming::{counted_bill, sale_hash};
 
 const MAX_LETTERS: usize = 2 * MAX_ANNOUNCED_LETTERS;
 
@@ -50,6 +50,8 @@ pub(crate) struct Inbox {
     unreleased: Vec<PaymentHash>,
     /// Other payments for their orders are under way. They are neither released nor claimed.
     waiting: BTreeSet<PaymentHash>,
+    /// Those of them that are [`Ruling::Incomplete`].
+    incomplete: BTreeSet<PaymentHash>,
     /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
     early: BTreeMap<PaymentHash, Letter>,
     /// Those of this turn, for `Wallet::decline_repeats`.
@@ -60,8 +62,9 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    /// Whether no letter is left that could be collected.
     pub fn is_empty(&self) -> bool {
-        self.letters.is_empty()
+        self.letters.len() == self.incomplete.len()
     }
 
     pub fn face(&self, hash: &PaymentHash) -> Option<Face> {
@@ -78,7 +81,7 @@ impl Inbox {
     }
 
     /// The letters that are for orders. `locked` are in claim locks.
-    pub fn bids(&self, locked: &BTreeSet<PaymentHash>) -> BTreeMap<OrderName, Vec<Bid>> {
+    pub fn bids(&self, locked: &BTreeSet<PaymentHash>) -> BTreeMap<Bill, Vec<Bid>> {
         let (unreleased, mut bids) =
             (BTreeSet::from_iter(&self.unreleased), BTreeMap::<_, Vec<_>>::new());
         for (hash, letter) in &self.letters {
@@ -88,17 +91,20 @@ impl Inbox {
                 (false, false) => Headway::Released,
                 (false, true) => Headway::Shown,
             };
-            let bid = Bid { face: letter.face, asked: bill.amount(), headway };
-            bids.entry(bill.order().clone()).or_default().push(bid);
+            let bid =
+                Bid { face: letter.face, sale: sale_hash(letter.face, &letter.note.slip), headway };
+            bids.entry(bill.clone()).or_default().push(bid);
         }
         bids
     }
 
     #[must_use]
     pub fn follow(&mut self, hash: PaymentHash, ruling: Ruling) -> Option<ToRelay> {
+        self.incomplete.remove(&hash);
         match ruling {
             Ruling::Take => self.waiting.remove(&hash),
             Ruling::Wait => self.waiting.insert(hash),
+            Ruling::Incomplete => self.waiting.insert(hash) | self.incomplete.insert(hash),
             // R30: it must stay held, as its payer could still buy something else with its code.
             Ruling::Decline if self.letters.get(&hash)?.has_loose_bill => {
                 return self.decline(hash);
@@ -199,6 +205,7 @@ impl Inbox {
     pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
         self.unreleased.retain(|it| it != hash);
         self.waiting.remove(hash);
+        self.incomplete.remove(hash);
         self.letters.remove(hash)
     }
 

@@ -139,13 +139,14 @@ impl Store {
         accepted: &[Accepted],
     ) -> Result<Sale, Error> {
         let mut lines = self.about(&Topic::Sale(kept.bill.order()))?;
+        lines.retain(|it| it.payment.incoming().and_then(Incoming::bill) == Some(&kept.bill));
         let mut sales = std::collections::BTreeSet::new();
         for got in
             incoming(&lines).iter().filter(|it| it.is_received() && sales.insert(it.sale_hash()))
         {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
-        let accepted = accepted.iter().find(|it| it.is_for(kept.bill.order()));
+        let accepted = accepted.iter().find(|it| it.is_for(&kept.bill));
         let report = OrderReport::new(kept.bill, lines, accepted, Clock::now().unix_ms());
         Ok(Sale {
             number,
@@ -206,7 +207,7 @@ impl Phone {
                     && !sent.has_failed()
             };
             let earlier = stored.iter().chain(self.wallet.parts.outgoing.iter()).find(has_paid);
-            let beside = ids.insert((invoice.payee.payment_key, order.clone()), *id);
+            let beside = ids.insert((invoice.payee.payment_key, bill), *id);
             if let Some(id) = earlier.map(|sent| sent.id).or(beside) {
                 return Err(SaleError::PaidAlready { order, id }.into());
             }
