@@ -14,6 +14,7 @@ mod log;
 mod opening;
 mod remains;
 mod scrub;
+mod spoiled;
 mod store;
 mod syncs;
 mod tables;

@@ -23,6 +23,7 @@ const MAX_CONTENTS_BYTES: u64 = 4096;
 /// The kind of a checksum.
 const XXH3: u8 = 0;
 
+#[derive(Clone)]
 pub(crate) struct Listed {
     path: PathBuf,
     checksum: u128,
@@ -30,6 +31,14 @@ pub(crate) struct Listed {
 }
 
 impl Listed {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn first_sequence(&self) -> u64 {
+        self.first_sequence
+    }
+
     pub fn check_end(&self) -> Result<(), Fault> {
         let contents = File::open(&self.path).and_then(|it| read_contents(&it));
         contents.map(drop).map_err(|cause| unreadable(&self.path, cause))

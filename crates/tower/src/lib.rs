@@ -18,7 +18,7 @@ mod store;
 mod tower;
 mod watch;
 
-pub use archive::{Contents, Copies, Page, Quotas, ShelfName, Summary, Writer};
+pub use archive::{Contents, Copies, Page, Quotas, Salvaged, ShelfName, Summary, Writer};
 pub use config::Config;
 pub use driver::{Server, run};
 pub use io::{Input, Output};

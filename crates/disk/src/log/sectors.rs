@@ -41,6 +41,10 @@ impl<'a> Sector<'a> {
         bytes.as_chunks().0.iter().map(Self::read)
     }
 
+    pub fn room(&self) -> &'a [u8] {
+        if let Self::Of { room, .. } = self { room } else { &[] }
+    }
+
     pub fn number(&self) -> Option<u64> {
         if let Self::Of { number, .. } = self { Some(*number) } else { None }
     }

@@ -1,6 +1,7 @@
 //! Where everything lies in the store.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use tallyfern_wire::crypto::{DhPublic, VerifyKey};
 use tallyfern_wire::diary::{DiaryName, PageId};
@@ -66,10 +67,6 @@ pub(super) fn shelves_of(section: u8, tag: &Tag) -> Range<Vec<u8>> {
     prefix.clone()..end_of(&prefix)
 }
 
-pub(crate) fn shelves_from(section: u8, tag: &Tag) -> Range<Vec<u8>> {
-    shelves_of(section, tag).start..end_of(&[section])
-}
-
 /// `None` if the whole section comes before `name`.
 pub(crate) fn shelves_after(section: u8, name: Option<&ShelfName>) -> Option<Range<Vec<u8>>> {
     let after = name.map(|name| [shelf(name), vec![0]].concat()).unwrap_or_default();
@@ -112,6 +109,17 @@ pub(super) fn records_from(shelf_id: u64, kind: RecordKind, from: StateNumber) -
     places_from(prefix_of(kind), shelf_id, from)
 }
 
+/// Of the shelves from this id on.
+pub(super) fn records_since(shelf_id: u64, kind: RecordKind) -> Range<Vec<u8>> {
+    record(shelf_id.min(SPANS), kind, 0)..record(SPANS, kind, 0)
+}
+
+/// In the key of a record or a ticket.
+pub(super) fn shelf_id(key: &[u8]) -> Result<u64> {
+    let id = field::<5>(key, 1)?.into_iter().fold(0, |id, byte| id << 8 | u64::from(byte));
+    check_shelf_id(id).map(|()| id)
+}
+
 pub(super) fn span(shelf_id: u64, last: StateNumber) -> Vec<u8> {
     place(PENALTY, SPANS | shelf_id, last)
 }
@@ -144,6 +152,10 @@ pub(super) fn ticket(shelf_id: u64) -> Vec<u8> {
     place(TICKET, shelf_id, 0)
 }
 
+pub(super) fn all_tickets() -> Range<Vec<u8>> {
+    vec![TICKET]..end_of(&[TICKET])
+}
+
 /// All that a shelf has for the states from `from` on, each record before its stamp.
 pub(super) fn contents_from(shelf_id: u64, from: StateNumber) -> [Range<Vec<u8>>; 4] {
     let of = |prefix| places_from(prefix, shelf_id, from);
@@ -164,7 +176,12 @@ pub(super) fn diaries_after(key: Option<DiaryName>) -> Range<Vec<u8>> {
 
 pub(super) fn diary_page(key: &DiaryName, PageId { volume, number }: PageId) -> Vec<u8> {
     let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
-    [&[BULK_PREFIX][..], &DIARY_PAGES, &key.0[..16], &volume, &number].concat()
+    [&diary_pages(key).start[..], &volume, &number].concat()
+}
+
+pub(super) fn diary_pages(key: &DiaryName) -> Range<Vec<u8>> {
+    let prefix = [&[BULK_PREFIX][..], &DIARY_PAGES, &key.0[..16]].concat();
+    prefix.clone()..end_of(&prefix)
 }
 
 pub(super) fn edition(relay: RelayId) -> Vec<u8> {
@@ -193,6 +210,32 @@ pub(super) fn overflow(number: u64) -> Vec<u8> {
 
 pub(super) fn all_overflow() -> Range<Vec<u8>> {
     vec![OVERFLOW]..end_of(&[OVERFLOW])
+}
+
+/// Whether it has the first byte and the length of one of the keys above.
+pub(crate) fn is_key(key: &[u8]) -> bool {
+    static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+        let (tag, name) = (Tag([0; 16]), DiaryName([0; 32]));
+        let writers = [
+            Writer::Uploader(DhPublic([0; 32])),
+            Writer::Stamp(VerifyKey([0; 32])),
+            Writer::Mate(TowerId(0), [0; 16]),
+        ];
+        let shelves = writers.map(|writer| ShelfName { tag, writer });
+        let places = [TICKET, CLAIM_STAMP, PENALTY, CLAIM, KEYLESS_RUN].map(|it| place(it, 0, 0));
+        let others = [
+            TOTALS.to_vec(),
+            keyless(&shelves[1]),
+            diary(&name),
+            diary_page(&name, PageId::default()),
+            edition(RelayId(0)),
+            spent(&tag),
+            closing(0, &tag),
+            overflow(0),
+        ];
+        shelves.iter().map(shelf).chain(places).chain(others).collect()
+    });
+    SAMPLES.iter().any(|sample| sample.len() == key.len() && sample[0] == key[0])
 }
 
 /// Above every key that begins with `prefix`.

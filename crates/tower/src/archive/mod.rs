@@ -2,6 +2,7 @@
 
 mod closings;
 mod copies;
+mod damaged;
 mod diaries;
 mod editions;
 mod growth;
@@ -18,6 +19,8 @@ use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
+pub use damaged::Salvaged;
+pub(crate) use damaged::{Damaged, Taker};
 pub use diaries::Contents;
 pub(crate) use diaries::Origin;
 use growth::Growth;
@@ -90,6 +93,33 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    fn empty() -> Self {
+        Self {
+            cursor: Cursor::genesis(),
+            next_shelf_id: 0,
+            records: 0,
+            records_added: 0,
+            bytes: 0,
+            relay_bytes: BTreeMap::new(),
+            mate_bytes: BTreeMap::new(),
+            diary_bytes: BTreeMap::new(),
+            was_refilled: false,
+            records_since: Height::MAX,
+            is_sealed: false,
+            growth: Growth::default(),
+        }
+    }
+
+    fn read(store: &impl Store) -> Result<Self> {
+        let totals: Self = match store.get(keys::TOTALS)?.as_deref() {
+            Some([1, fields @ ..]) => upgrade::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            Some([2, fields @ ..]) => upgrade::decode(fields)?,
+            Some(bytes) => upgrade::decode_versioned(FORMAT_VERSION, bytes)?,
+            None => Self::empty(),
+        };
+        keys::check_shelf_id(totals.next_shelf_id).map(|()| totals)
+    }
+
     pub fn fullest_relay_bytes(&self) -> u64 {
         self.relay_bytes.values().copied().max().unwrap_or(0)
     }
@@ -127,32 +157,20 @@ pub(crate) struct Archive<S> {
     /// Likewise.
     pub grown_diaries: Vec<DiaryName>,
     /// Earlier stores, until all that can be read of them is in this one.
-    pub damaged: Vec<Arc<Self>>,
+    pub damaged: Vec<Arc<Damaged<S>>>,
 }
 
 impl<S: Store> Archive<S> {
     pub fn open(store: S, quotas: Quotas) -> Result<Self> {
-        let totals: Totals = match store.get(keys::TOTALS)?.as_deref() {
-            Some([1, fields @ ..]) => upgrade::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
-            Some([2, fields @ ..]) => upgrade::decode(fields)?,
-            Some(bytes) => upgrade::decode_versioned(FORMAT_VERSION, bytes)?,
-            None => Totals {
-                cursor: Cursor::genesis(),
-                next_shelf_id: 0,
-                records: 0,
-                records_added: 0,
-                bytes: 0,
-                relay_bytes: BTreeMap::new(),
-                mate_bytes: BTreeMap::new(),
-                diary_bytes: BTreeMap::new(),
-                was_refilled: false,
-                records_since: Height::MAX,
-                is_sealed: false,
-                growth: Growth::default(),
-            },
-        };
-        keys::check_shelf_id(totals.next_shelf_id)?;
-        let mut archive = Self {
+        let totals = Totals::read(&store)?;
+        let mut archive = Self::new(store, totals, quotas);
+        archive.load_keyless()?;
+        archive.clear_overflow()?;
+        Ok(archive)
+    }
+
+    fn new(store: S, totals: Totals, quotas: Quotas) -> Self {
+        Self {
             staged: Staged::new(store),
             totals,
             disk: DiskState::Sound,
@@ -164,10 +182,7 @@ impl<S: Store> Archive<S> {
             grown: Vec::new(),
             grown_diaries: Vec::new(),
             damaged: Vec::new(),
-        };
-        archive.load_keyless()?;
-        archive.clear_overflow()?;
-        Ok(archive)
+        }
     }
 
     /// The next batch to make durable, unless there is none or one is on its way.

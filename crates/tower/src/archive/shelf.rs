@@ -257,7 +257,7 @@ fn encode_shelf(name: &ShelfName, shelf: &Shelf) -> Vec<u8> {
     row
 }
 
-fn decode_shelf(name: &ShelfName, mut row: Vec<u8>) -> Result<Shelf> {
+pub(super) fn decode_shelf(name: &ShelfName, mut row: Vec<u8>) -> Result<Shelf> {
     if let Writer::Uploader(_) = name.writer {
         row.extend(ADDED_SINCE_VERSION_1);
     }

@@ -232,10 +232,9 @@ fn begin_opening(settings: &Settings, data_dir: &Path, known_damaged: bool) -> J
                 outcome => return outcome,
             }
         }
-        if let Err(error) = upkeep::probe(&folder) {
-            // Each read that meets the damage leads here again.
-            thread::sleep(RETRY_PAUSE);
-            return open_to_read(&settings, &folder, error.into());
+        if let Err(refusal) = upkeep::probe(&folder) {
+            tracing::error!(%refusal, "no new store can be made: refusing uploads, still watching");
+            return only_watch(&settings, DiskStore::Empty);
         }
         salvage::set_aside(&folder)?;
         attempt()
@@ -245,7 +244,11 @@ fn begin_opening(settings: &Settings, data_dir: &Path, known_damaged: bool) -> J
 /// If it fails, the error is the disk's `refusal` to write.
 fn open_to_read(settings: &Settings, data_dir: &Path, refusal: StoreError) -> Opened {
     let store = DiskStore::open_unchecked(&store_folder(data_dir));
-    let Ok(opened) = store.and_then(|it| only_watch(settings, it)) else { return Err(refusal) };
+    let opened = match store.and_then(|it| only_watch(settings, it)) {
+        Ok(opened) => opened,
+        Err(error) if error.is_damage() => only_watch(settings, DiskStore::Empty)?,
+        Err(_) => return Err(refusal),
+    };
     tracing::error!(%refusal, "the disk refuses writes: refusing uploads, still watching");
     Ok(opened)
 }

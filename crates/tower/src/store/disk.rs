@@ -12,6 +12,7 @@ use tallyfern_disk::{Batch, Fault, LoggedStore, Remains, Scrub, Tables, has_jour
 use tallyfern_wire::codec::DecodeError;
 
 use super::{Entries, Result, Store, StoreError, Writes};
+use crate::archive::keys::is_key;
 
 /// Keys that begin with this byte go to the large keyspace.
 pub(crate) const BULK_PREFIX: u8 = b'P';
@@ -38,6 +39,8 @@ pub(crate) enum DiskStore {
     Opened(Arc<LoggedStore>),
     /// It takes no writes, and needs no chores.
     Remains(Arc<Remains>),
+    /// Likewise. It stands in for a damaged store that cannot be set aside.
+    Empty,
 }
 
 impl DiskStore {
@@ -56,27 +59,34 @@ impl DiskStore {
         Ok(Self::Opened(store.into()))
     }
 
-    /// For reading a store that cannot be written, or what is left of a damaged one.
+    /// For reading a store that cannot be written.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
-        Self::open_or_read(folder, false)
-    }
-
-    /// As `open_unchecked`, but it has all that can ever be read.
-    pub fn open_to_salvage(folder: &Path) -> Result<Self> {
-        // Only fjall reads the journals of releases before 0.4.0.
-        Self::open_or_read(folder, has_journals(folder)?)
-    }
-
-    fn open_or_read(folder: &Path, needs_fjall: bool) -> Result<Self> {
         match open_tables(folder) {
             Ok(tables) => Ok(Self::Opened(LoggedStore::open_damaged(tables)?.into())),
             Err(error) if error.is_shortage() => Err(error),
-            Err(error @ StoreError::Io(_)) if needs_fjall => Err(error),
             Err(_) => {
                 let remains = Remains::open(folder, CACHE_BYTES, &KEYSPACES, index_of)?;
                 Ok(Self::Remains(remains.into()))
             }
         }
+    }
+
+    /// As `open_past_damage`, but it has all that can ever be read.
+    pub fn open_to_salvage(folder: &Path) -> Result<Self> {
+        // Only fjall reads the journals of releases before 0.4.0.
+        if has_journals(folder)?
+            && let Err(error) = open_tables(folder).and_then(|it| Ok(it.save_journals()?))
+            && !error.is_damage()
+        {
+            return Err(error);
+        }
+        Self::open_past_damage(folder)
+    }
+
+    /// No read fails for damage, and any row may be missing or old.
+    pub fn open_past_damage(folder: &Path) -> Result<Self> {
+        let remains = Remains::open_past_damage(folder, CACHE_BYTES, &KEYSPACES, index_of, is_key)?;
+        Ok(Self::Remains(remains.into()))
     }
 
     /// While this process's `open` has yet to return. That changes no table.
@@ -125,7 +135,9 @@ impl DiskStore {
     fn opened(&self) -> Result<&LoggedStore> {
         match self {
             Self::Opened(store) => Ok(store),
-            Self::Remains(_) => Err(io::Error::other("the store can only be read").into()),
+            Self::Remains(_) | Self::Empty => {
+                Err(io::Error::other("the store can only be read").into())
+            }
         }
     }
 }
@@ -162,6 +174,7 @@ impl Store for DiskStore {
         let value = match self {
             Self::Opened(store) => store.get(key),
             Self::Remains(remains) => remains.get(key),
+            Self::Empty => Ok(None),
         };
         Ok(value?.map(|value| value.to_vec()))
     }
@@ -170,6 +183,7 @@ impl Store for DiskStore {
         let pairs = match self {
             Self::Opened(store) => store.view().range(keys),
             Self::Remains(remains) => remains.range(keys),
+            Self::Empty => Box::new(std::iter::empty()),
         };
         Box::new(pairs.map(|entry| {
             let (key, value) = entry?;

@@ -30,9 +30,6 @@ pub(super) fn find_cases<S: Store>(
     let find = |closing: &Closing| {
         let Some(commitment) = &closing.commitment else { return Ok(None) };
         let mut records = records_for(archive, &closing.tag, commitment)?;
-        for damaged in &archive.damaged {
-            records.extend(records_for(damaged, &closing.tag, commitment).unwrap_or_default());
-        }
         // Penalties first: one takes the claim locks too, and shows no preimages.
         records.sort_by_key(|record| record.kind);
         let mut case = records.iter().find_map(|record| open(closing, record, penalty_window));
@@ -61,7 +58,7 @@ pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> O
     Some(Case::new(closing.height, remedy, record.bytes.len() > LARGE_RECORD_BYTES, penalty_window))
 }
 
-/// The phone's own (R14), and all that have no stamp.
+/// The phone's own (R14), all that have no stamp, and any that damaged stores have.
 fn records_for<S: Store>(
     archive: &Archive<S>,
     tag: &Tag,
@@ -76,5 +73,6 @@ fn records_for<S: Store>(
         records.extend(archive.record(&shelf, RecordKind::Penalty, state)?);
         records.extend(archive.record(&shelf, CLAIMS, state)?);
     }
+    records.extend(archive.damaged.iter().flat_map(|it| it.records_for(tag, name, state)));
     Ok(records)
 }

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_tower::{Copies, FromMate, MemoryStore, Page, Quotas, ShelfName, Writer};
+use tallyfern_tower::{Copies, FromMate, MemoryStore, Quotas, Salvaged, ShelfName, Writer};
 use tallyfern_wire::envelope::Finding::{Denied, Good};
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::stamp::{Claim, RecordHash, Run};
@@ -23,8 +23,8 @@ fn plant(rig: &mut Rig, channel: &Channel, record: Record) {
 /// As a tower of 0.2.0 stored them.
 fn store_unstamped(rig: &mut Rig, tower: usize, phone: &Uploader, items: Vec<Record>) {
     let name = ShelfName { tag: phone.ticket.tag, writer: Writer::Uploader(phone.ticket.uploader) };
-    let copies = Copies::Unstamped(RelayId(0), Page { items, resume: None });
-    rig.nodes[tower].tower.as_mut().unwrap().salvage(&name, &copies).unwrap();
+    let records = Salvaged::Records(name, RelayId(0), items);
+    rig.nodes[tower].tower.as_mut().unwrap().salvage(&records).unwrap();
     rig.settle();
 }
 
