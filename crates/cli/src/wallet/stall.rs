@@ -8,7 +8,7 @@ use serde::Serialize;
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
-use tallyfern_wire::purse::SealedTender;
+use tallyfern_wire::purse::{SealedTender, TenderError};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::line::{Id, Line, with_memo};
@@ -186,7 +186,9 @@ impl Accept {
         let answer = phone.accept(code, self.collect_within);
         let refusal = match answer {
             Err(Error::Accept(
-                AcceptError::AcceptedBefore { .. } | AcceptError::Collected | AcceptError::Notes(_),
+                AcceptError::AcceptedBefore { .. }
+                | AcceptError::Collected
+                | AcceptError::Notes(TenderError::NotMine | TenderError::Malformed),
             )) => "not accepted",
             _ if !SealedTender::is_in(code) => "not accepted",
             _ => "not accepted, so the buyer must `cancel` it before his next sync sends it",

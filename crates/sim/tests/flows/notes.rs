@@ -347,3 +347,24 @@ fn no_server_is_sent_a_notes_secret_or_its_preimage_before_the_claim() {
     world.finish();
     assert!(!notes.iter().any(|it| was_sent(&it.secret.0)) && !was_sent(b"sale 0"));
 }
+
+#[test]
+fn a_sale_is_paid_though_the_buyers_relay_is_retired_before_anybody_submits_it() {
+    for submitter in [TRADER, BUYER] {
+        let mut world = market(Some(TRADER));
+        let code = world.pay_from_purse(BUYER, TRADER, PRICE).unwrap();
+        if submitter == TRADER {
+            world.accept_notes(TRADER, &code).unwrap();
+        }
+        world.set_status(0, RelayStatus::Retired);
+        world.kill_relay(0);
+        world.wake(TRADER);
+        world.run_for(5000);
+        world.sleep(TRADER);
+        world.start_relay(0);
+        world.run_for(5000);
+        [submitter, TRADER].into_iter().for_each(|phone| sync(&mut world, phone));
+        assert_eq!(gain(&world, TRADER), PRICE, "{submitter}");
+        world.finish();
+    }
+}

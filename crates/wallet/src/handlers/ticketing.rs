@@ -39,7 +39,8 @@ impl TicketingHandler<'_> {
         let (Sealing { ephemeral, secret, .. }, invoice_relay) =
             (sent.sealing()?, sent.payee?.relay);
         let (amount, expiry) = (sent.face.amount, sent.face.expiry);
-        let terms = TicketTerms { ephemeral, amount, expiry, invoice_relay, promise };
+        let relay_key = sent.handling.relay_key();
+        let terms = TicketTerms { ephemeral, amount, expiry, invoice_relay, promise, relay_key };
         let ticket = PaymentTicket::seal(&secret, &terms, &self.payments().note_of(sent));
         self.outgoing.keep_ticket(&hash, ticket);
         Some(())

@@ -1,5 +1,6 @@
 //! Which notes the wallet has, lacks and must ask its relay about.
 
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::purse::Assignment;
 use tallyfern_wire::{Amount, PaymentHash};
@@ -83,8 +84,10 @@ impl<'a> PurseQuery<'a> {
 
     /// Those that the relay must hear of: as their buyer once, and as their payee until the letters come.
     pub fn assignments(&self) -> impl Iterator<Item = &'a Assignment> {
+        let status = |it: &Assignment| self.directory.status(it.relay);
         let is_due = move |it: &&Taking| {
-            !it.is_answered || it.assignment.hashes().any(|hash| self.is_awaited(hash))
+            it.assignment.hashes().any(|hash| self.is_awaited(hash))
+                || !(it.is_answered || status(&it.assignment).has_ended())
         };
         let taken = self.till.takings.iter().filter(is_due).map(|it| &it.assignment);
         let sold = self
@@ -93,7 +96,8 @@ impl<'a> PurseQuery<'a> {
             .iter()
             .filter(|it| matches!(it.stage, Submission::Due | Submission::Sent));
         let all = taken.chain(sold.map(|it| &it.assignment));
-        all.filter(|it| !self.directory.status(it.relay).has_ended())
+        // A retired relay runs on for as long as it holds any note.
+        all.filter(move |it| status(it) != RelayStatus::Abandoned)
     }
 
     pub fn asks(&self) -> Vec<Ask> {

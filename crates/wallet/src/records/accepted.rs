@@ -42,6 +42,11 @@ pub enum AcceptError {
          this wallet's cap of {cap}"
     )]
     OverCap { amount: Amount, unconfirmed: Amount, cap: Amount },
+    #[error(
+        "these notes are funded, but the two phones know different keys of this wallet's relay. \
+         Until both have synced the notes count as open, and they are over this wallet's cap"
+    )]
+    OtherKey,
     #[error("these notes are from a purse that has spent notes twice")]
     KnownCheat,
     #[error("this payment was accepted {ago} ago, and counts only once")]

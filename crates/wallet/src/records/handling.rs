@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::upgrade;
 
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -24,6 +26,9 @@ pub(crate) struct Handling {
     called_off: Option<Rejection>,
     wants_ticket: bool,
     ticket: Option<Box<PaymentTicket>>,
+    /// The link key that its last offer was sealed to. The directory can change before the ticket is made.
+    #[serde(with = "upgrade::added_since_0_7")]
+    relay_key: Option<DhPublic>,
 }
 
 impl Handling {
@@ -55,6 +60,14 @@ impl Handling {
     /// Why it is to end, unless it turns out to be saved.
     pub fn called_off(&self) -> Option<Rejection> {
         self.called_off
+    }
+
+    pub fn note_relay_key(&mut self, key: Option<DhPublic>) {
+        self.relay_key = key;
+    }
+
+    pub fn relay_key(&self) -> Option<DhPublic> {
+        self.relay_key
     }
 
     pub fn lacks_ticket(&self) -> bool {

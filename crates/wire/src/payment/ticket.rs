@@ -14,6 +14,7 @@ use crate::directory::Directory;
 use crate::envelope::ONLY_MESSAGE;
 use crate::forwarding::Bucket;
 use crate::phone::{Promise, Promised};
+use crate::sale::Slip;
 use crate::text::{NoCode, read_bytes, write_code};
 use crate::{Amount, Height, RelayId, codec};
 
@@ -37,6 +38,10 @@ pub struct TicketTerms {
     /// The relay that the invoice named.
     pub invoice_relay: RelayId,
     pub promise: Promise,
+    /// The link key that the notice is sealed to, which the payee's directory may not have. It
+    /// stands last, where 0.7.0 passes over it.
+    #[serde(skip)]
+    pub relay_key: Option<DhPublic>,
 }
 
 /// What a ticket has proved to its payee.
@@ -64,6 +69,11 @@ pub enum TicketError {
     UnknownRelay(RelayId),
     #[error("the ticket is false: no relay has signed for this payment")]
     Unsigned,
+    #[error(
+        "this wallet cannot check the ticket: it is false, or a relay has changed its key. If it is \
+         true, a sync collects the payment"
+    )]
+    Unchecked,
 }
 
 impl PaymentSecret {
@@ -75,7 +85,7 @@ impl PaymentSecret {
 impl PaymentTicket {
     /// A payment has one ticket, so give the same terms each time.
     pub fn seal(secret: &PaymentSecret, terms: &TicketTerms, note: &Note) -> Self {
-        let plain = [codec::encode(terms), note.encode()].concat();
+        let plain = codec::encode(&(terms, note, &note.slip, terms.relay_key));
         let sealed = secret.ticket_key().seal(ONLY_MESSAGE, &[], plain);
         Self { ephemeral: DhKey::new(terms.ephemeral).public(), sealed }
     }
@@ -87,8 +97,10 @@ impl PaymentTicket {
         let secret = PaymentSecret::new(shared, &self.ephemeral);
         let plain = secret.ticket_key().open(ONLY_MESSAGE, &[], &self.sealed);
         let plain = plain.ok_or(TicketError::OtherPayee)?;
-        let (TicketTerms { ephemeral, amount, expiry, invoice_relay, promise }, note) =
+        let (TicketTerms { ephemeral, amount, expiry, invoice_relay, promise, .. }, note) =
             postcard::take_from_bytes(&plain).or(Err(TicketError::Unsigned))?;
+        let named = codec::decode_padded::<(Note, Slip, Option<DhPublic>)>(note);
+        let named = named.ok().and_then(|(.., relay_key)| relay_key);
         let note = Note::decode(note, &key).ok_or(TicketError::Unsigned)?;
         directory.relay(promise.by()).ok_or(TicketError::UnknownRelay(promise.by()))?;
 
@@ -108,8 +120,10 @@ impl PaymentTicket {
         // A notice stays sealed to the relay that it went to first, which the payee may have left.
         let relays = directory.relay(promise.payee_relay()).into_iter().chain(&directory.relays);
         let replaced = directory.rotations.second_keys.iter().map(|it| it.link_key);
-        let mut keys = relays.map(|it| it.link_key).chain(replaced);
-        keys.find_map(is_promised).ok_or(TicketError::Unsigned)?;
+        // A promise is given only once the payee's relay has opened the notice, so any key may be named.
+        let mut keys = named.into_iter().chain(relays.map(|it| it.link_key)).chain(replaced);
+        let refusal = named.map_or(TicketError::Unchecked, |_| TicketError::Unsigned);
+        keys.find_map(is_promised).ok_or(refusal)?;
         Ok(ProvedTicket { face, note, invoice_relay, promise })
     }
 }

@@ -15,6 +15,7 @@ use crate::directory::Directory;
 use crate::invoice::Payee;
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
 use crate::payment::{Face, Note};
+use crate::rotation::{SecondKey, Server};
 use crate::sale::{Details, Slip};
 use crate::text::squeezed;
 use crate::{Amount, PaymentHash, RelayId, codec};
@@ -37,6 +38,9 @@ pub struct Tender {
     other_nodes: Vec<Node>,
     signature: Signature,
     pub words: SaleWords,
+    /// The link key that its notices are sealed to. A code of 0.7.0 ends before it.
+    #[serde(skip)]
+    relay_key: Option<DhPublic>,
 }
 
 /// Only the payee can open it, so a photograph gives nothing away.
@@ -56,6 +60,8 @@ pub struct TenderedNote {
 pub struct Funded {
     pub payments: Vec<(Face, Note)>,
     pub assignment: Assignment,
+    /// Whether the directory shows that the payee's relay can open the notices.
+    pub is_key_known: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,8 +75,8 @@ pub enum TenderError {
     #[error("these notes name {0}, which is not in this wallet's directory")]
     UnknownRelay(RelayId),
     #[error(
-        "these notes are not funded: their signatures do not match. They are forged or of another \
-         network, or one of the two phones has an old directory"
+        "this wallet cannot confirm these notes: their signatures do not match. They are forged or \
+         of another network, or the buyer's wallet needs an update"
     )]
     Unfunded,
 }
@@ -86,9 +92,19 @@ impl Tender {
     ) -> Result<(Self, Assignment), TenderError> {
         let places = Vec::from_iter(notes.iter().map(|it| usize::from(it.place)));
         let (other_nodes, signature) = (backing.other_nodes(row, &places), Signature([0; 64]));
-        let payee_relay = payee.relay;
-        let unsigned =
-            Self { purse, backing, payee_relay, is_bound, notes, other_nodes, signature, words };
+        let (payee_relay, relay_key) =
+            (payee.relay, directory.relay(payee.relay).map(|it| it.link_key));
+        let unsigned = Self {
+            purse,
+            backing,
+            payee_relay,
+            is_bound,
+            notes,
+            other_nodes,
+            signature,
+            words,
+            relay_key,
+        };
         let signed = Assignment::sign(key, purse.relay, unsigned.addresses(payee, directory)?);
         Ok((Self { signature: signed.signature, ..unsigned }, signed))
     }
@@ -113,11 +129,11 @@ impl Tender {
         let mut payee = *payee;
         payee.relay = self.payee_relay;
         let relay = directory.relay(payee.relay).ok_or(TenderError::UnknownRelay(payee.relay))?;
-        let words = &self.words_of_notes();
+        let (relay_key, words) = (self.relay_key.unwrap_or(relay.link_key), &self.words_of_notes());
         let in_notice = if self.is_bound { &SaleWords::default() } else { words };
         let address = |note: &TenderedNote| {
             let face = self.face(note);
-            let address = note.secret.address(&face, (&payee, &relay.link_key), in_notice)?;
+            let address = note.secret.address(&face, (&payee, &relay_key), in_notice)?;
             let rider = if self.is_bound { note.secret.rider(words) } else { Vec::new() };
             Some((face.hash, Some(NoteAddress { rider, ..address })))
         };
@@ -152,12 +168,21 @@ impl Tender {
         let payment = |it: &TenderedNote| {
             (self.face(it), it.secret.with_words(self.words_of_notes(), payment_key))
         };
-        Ok(Funded { payments: self.notes.iter().map(payment).collect(), assignment })
+        let payments = self.notes.iter().map(payment).collect();
+        Ok(Funded { payments, assignment, is_key_known: self.is_key_known(directory) })
+    }
+
+    fn is_key_known(&self, directory: &Directory) -> bool {
+        self.relay_key.is_none_or(|link_key| {
+            let second = SecondKey { server: Server::Relay(self.payee_relay), link_key };
+            directory.relay(self.payee_relay).is_some_and(|it| it.link_key == link_key)
+                || directory.rotations.second_keys.contains(&second)
+        })
     }
 
     /// `None` for a key of low order.
     pub fn seal(&self, payee: &Payee) -> Option<SealedTender> {
-        let plain = codec::encode(self);
+        let plain = codec::encode(&(self, self.relay_key));
         let ephemeral = DhKey::new(Secret(digest("tender ephemeral", &[&plain])));
         let key = sealing_key(ephemeral.agree(&payee.payment_key)?, &ephemeral.public());
         let sealed = key.seal(Nonce::default(), &[], plain);
@@ -179,7 +204,9 @@ impl SealedTender {
         };
         let key = payment_key.agree(&ephemeral).map(|shared| sealing_key(shared, &ephemeral));
         let plain = key.and_then(|key| key.open(Nonce::default(), &[], sealed));
-        codec::decode_padded(&plain.ok_or(TenderError::NotMine)?).or(Err(TenderError::Malformed))
+        let plain = plain.ok_or(TenderError::NotMine)?;
+        let (tender, rest) = postcard::take_from_bytes(&plain).or(Err(TenderError::Malformed))?;
+        Ok(Tender { relay_key: codec::decode_padded(rest).unwrap_or(None), ..tender })
     }
 }
 

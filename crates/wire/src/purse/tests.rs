@@ -67,7 +67,7 @@ fn any_notes_of_a_purse_are_funded_and_their_letters_open_for_the_payee_alone() 
 
 #[test]
 fn a_bound_notes_letter_has_its_sales_words_and_opens_whatever_its_rider_is() {
-    let Funded { mut payments, mut assignment } =
+    let Funded { mut payments, mut assignment, .. } =
         check(&tender(true, &[3], TRADER), TRADER).unwrap();
     let ((face, _), honest) = (payments.remove(0), assignment.notes.remove(0).1.unwrap());
     let (longest, slip) = ("x".repeat(MAX_MEMO_BYTES), crate::sale::tests::longest_slip());
@@ -113,11 +113,17 @@ fn a_bound_note_is_funded_only_for_its_payee() {
 }
 
 #[test]
-fn notes_that_are_sealed_to_a_replaced_key_are_refused() {
+fn notes_that_are_sealed_to_an_unknown_key_are_funded_and_say_so() {
     let mut later = network();
     later.relays[0].link_key = RIVAL.link_key().public();
-    let checked = tender(true, &[3], TRADER).check((&payee(TRADER), &TRADER.payment_key()), &later);
-    assert_eq!(checked, Err(TenderError::Unfunded));
+    for is_bound in [false, true] {
+        let code = tender(is_bound, &[3], TRADER).seal(&payee(TRADER)).unwrap();
+        let tender = code.open(&TRADER.payment_key()).unwrap();
+        assert!(check(&tender, TRADER).unwrap().is_key_known);
+        assert!(
+            !tender.check((&payee(TRADER), &TRADER.payment_key()), &later).unwrap().is_key_known
+        );
+    }
 }
 
 #[test]

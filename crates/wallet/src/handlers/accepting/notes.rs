@@ -22,16 +22,18 @@ impl AcceptingHandler<'_> {
         is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
-        let (tender, Funded { payments, assignment }) = self.check_tender(code)?;
+        let (tender, Funded { payments, assignment, is_key_known }) = self.check_tender(code)?;
         let signed = (tender.backing.height(), AcceptError::PurseBeforeRestore);
         let (mut notes, height) = self.judge(payments, signed, least, is_stored, towards)?;
         // Only the relay that a bound note names has reserved its hash.
-        let is_confirmed = tender.is_bound && tender.payee_relay == self.relays.relay;
+        let is_reserved = tender.is_bound && tender.payee_relay == self.relays.relay;
+        let is_confirmed = is_reserved && is_key_known;
         let amounts = Vec::from_iter(notes.iter().map(|it| it.face.amount));
         let amount: Amount = amounts.iter().sum();
         let (cap, unconfirmed) = (self.till.cap, self.accepted.awaited(self.incoming, false));
         if !is_confirmed && unconfirmed.saturating_add(amount) > cap {
-            return Err(AcceptError::OverCap { amount, unconfirmed, cap }.into());
+            let over_cap = AcceptError::OverCap { amount, unconfirmed, cap };
+            return Err(if is_reserved { AcceptError::OtherKey } else { over_cap }.into());
         }
         for note in &mut notes {
             note.is_confirmed = is_confirmed;

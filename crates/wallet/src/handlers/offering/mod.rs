@@ -153,15 +153,16 @@ impl OfferingHandler<'_> {
             return Err(Rejection::TooManyHolds);
         }
         let (payee_relay, bucket) = lookups.find(&payee);
-        self.outgoing.note_payees_relay(&hash, payee_relay);
+        let relay_key = self.directory.relay(payee_relay).map(|it| it.link_key);
+        self.outgoing.note_payees_relay(&hash, payee_relay, relay_key);
         let sent = self.outgoing.fix_expiry(&hash, height);
         let (face, fee) = (sent.face, sent.fee);
         let label = self.label(self.outgoing.get(&hash).expect("it has just been changed"));
-        let notice = self.directory.relay(payee_relay).and_then(|relay| {
+        let notice = relay_key.and_then(|relay_key| {
             Notice::seal(
                 &DhKey::new(ephemeral),
                 &secret,
-                (&relay.link_key, &payee.phone, &payee.identity_key),
+                (&relay_key, &payee.phone, &payee.identity_key),
                 &face,
                 &note,
             )

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use tallyfern_channel::State;
+use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::forwarding::{Bucket, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
@@ -147,8 +148,9 @@ impl OutgoingPayments {
     }
 
     /// An offer in a hello goes by the invoice alone, so that undoes nothing.
-    pub fn note_payees_relay(&mut self, hash: &PaymentHash, relay: RelayId) {
+    pub fn note_payees_relay(&mut self, hash: &PaymentHash, relay: RelayId, key: Option<DhPublic>) {
         let sent = self.selected(hash);
+        sent.handling.note_relay_key(key);
         let has_moved = sent.payee.is_some_and(|payee| payee.relay != relay);
         if let Some(sealing) = sent.sealing().filter(|_| has_moved) {
             sent.origin = Origin::Redirected(sealing, relay);

@@ -46,8 +46,9 @@ fn bent(
     let mut promised = Promised { face, release_hash, notice: &notice, spare, bucket };
     offer(&mut promised);
     let promise = Promise::sign(&directory, (ID, &signer.identity_key()), ID, expiry - 9, promised);
+    let relay_key = Some(*to.0);
     let mut terms =
-        TicketTerms { ephemeral: EPHEMERAL, amount, expiry, invoice_relay: ID, promise };
+        TicketTerms { ephemeral: EPHEMERAL, amount, expiry, invoice_relay: ID, promise, relay_key };
     tell(&mut terms);
     PaymentTicket::seal(&secret, &terms, note).to_string()
 }
@@ -100,4 +101,15 @@ fn a_ticket_for_a_payment_that_could_not_be_collected_as_shown_is_false() {
     codes.push(bent(tea, STRANGER, |_| {}, |_| {}));
     codes.push(honest(&note(&"x".repeat(MAX_MEMO_BYTES + 1))));
     codes.iter().for_each(|code| assert_eq!(check(code, TRADER), Err(TicketError::Unsigned)));
+}
+
+#[test]
+fn a_true_ticket_is_not_called_false_where_the_directory_has_another_link_key() {
+    let mut other = directory();
+    other.relays[0].link_key = STRANGER.link_key().public();
+    let check_there = |code: &str| code.parse::<PaymentTicket>().unwrap().check(&TRADER, &other);
+    assert_eq!(check_there(&honest(&note("tea"))).unwrap().note, note("tea"));
+    let keyless = bent(&note("tea"), RELAY, |_| {}, |it| it.relay_key = None);
+    assert_eq!(check_there(&keyless), Err(TicketError::Unchecked));
+    assert!(check(&keyless, TRADER).is_ok());
 }
