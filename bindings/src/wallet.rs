@@ -197,9 +197,9 @@ impl Wallet {
         Ok(self.reader()?.wallet_on(&*self.keystore)?.holdings())
     }
 
-    /// The payment that was made under `id`.
+    /// The payment that was made under `id`. A sale in notes has the amount and status of all its notes.
     fn payment(&self, id: u64) -> Result<Option<Payment>, WalletError> {
-        Ok(self.reader()?.order(id)?.map(Payment::from))
+        Ok(self.reader()?.payment_as_ordered(id)?.map(Payment::from))
     }
 
     /// Up to `limit` lines, newest first. For the next page, pass the last one's `number`.

@@ -313,11 +313,19 @@ pub(crate) fn put(
     // One of this round is in the outbox, and not yet stored.
     let unstored = || phone.wallet().outbox().any(|it| it == id).then(Time::now);
     if let Some(made) = stored.or_else(unstored) {
-        phone.queue(vec![order])?;
-        if Voucher::get(office, id)?.is_some_and(|it| it.expiry != expiry) {
-            let cause = "this key was used before, with another time to collect";
-            return Err(Refusal::new(Code::KeyTaken, cause));
+        match Voucher::get(office, id)? {
+            // This call sends the withheld notes, and so becomes the one that its key stands for.
+            Some(known) if phone.wallet().is_withheld(id) => {
+                office.put(id.to_le_bytes(), &Voucher { expiry, ..known })?;
+            }
+            Some(known) if known.expiry != expiry => {
+                phone.made(&order)?;
+                let cause = "this key was used before, with another time to collect";
+                return Err(Refusal::new(Code::KeyTaken, cause));
+            }
+            _ => {}
         }
+        phone.queue(vec![order])?;
         return voucher.put_if_lost(office, token, id, made).map(|()| false);
     }
     token.check_payment(total)?;
@@ -327,7 +335,10 @@ pub(crate) fn put(
 
 pub(crate) fn get(office: &Office, store: &Store, key: &Key) -> Result<Payment, Refusal> {
     let id = id(office, key);
-    Payment::of(office, store.order(id)?.ok_or_else(|| absence(store, OrderId::Payment(id)))?)
+    Payment::of(
+        office,
+        store.payment_as_ordered(id)?.ok_or_else(|| absence(store, OrderId::Payment(id)))?,
+    )
 }
 
 /// A caller who is told that there is no such order may well make it again.

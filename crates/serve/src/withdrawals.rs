@@ -35,7 +35,7 @@ pub fn put(
 ) -> Result<bool, Refusal> {
     let to: Address = new.address.parse().map_err(Refusal::invalid)?;
     let (id, amount) = (id(office, &key), new.amount.worth(phone.directory().currency.as_ref())?);
-    let is_new = phone.store().withdrawal(id)?.is_none();
+    let is_new = phone.withdrawal_terms(id)?.is_none();
     let voucher = Voucher { names: Names::of_key(key), expiry: None, total: amount + SPLICE_FEE };
     if is_new {
         token.check_payment(voucher.total)?;

@@ -177,7 +177,11 @@ impl<'a> Online<'a> {
 
     /// Until these payments have left the outbox.
     pub async fn until_sent(&mut self, ids: &BTreeSet<u64>) -> anyhow::Result<Result<(), String>> {
-        self.until_idle_or(is_synced, |it| !it.wallet().outbox().any(|id| ids.contains(&id))).await
+        let are_sent = |it: &Phone| {
+            !it.wallet().outbox().any(|id| ids.contains(&id))
+                && !ids.iter().any(|&id| it.wallet().is_unsubmitted(id))
+        };
+        self.until_idle_or(is_synced, are_sent).await
     }
 
     /// Prints events until `is_done`, or else gives the cause.

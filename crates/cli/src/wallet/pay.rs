@@ -1,8 +1,8 @@
 //! `pay`.
 
 use anyhow::{Context, bail};
+use tallyfern_wallet::Order;
 use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
-use tallyfern_wallet::{Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
 
@@ -33,6 +33,8 @@ pub async fn pay(
     online.refuse_read_only()?;
     let OwnId { id, is_taken } =
         online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
+    // A sale that was withheld is paid now, so it is no earlier payment.
+    let is_taken = is_taken && (options.from_purse || !online.phone.wallet().is_withheld(id));
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
         introduce(&invoice, online.phone.directory(), online.printer);
@@ -66,14 +68,15 @@ pub async fn see_through(
     is_offline: bool,
 ) -> anyhow::Result<()> {
     online.hear_of(Payments::One(id));
-    let sent = online.phone.sent(id)?.context("the payment cannot be found")?;
+    let status =
+        online.phone.store().payment_as_ordered(id)?.context("the payment cannot be found")?.status;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
-        let status = PaymentStatus::from(sent.stage).name();
+        let status = status.name();
         online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
     }
     let mut cause = "--offline was given".into();
-    if sent.stage == OutgoingStage::Queued && !is_offline {
+    if status == PaymentStatus::Queued && !is_offline {
         let synced = online.until_sent(&[id].into()).await?;
         online.phone.go_offline().await;
         online.refuse_read_only()?;
@@ -87,14 +90,20 @@ pub async fn see_through(
     if sent.as_ref().is_some_and(|it| it.is_declined()) {
         bail!("the payment has come back, as its payee has another payment for that order");
     }
-    match sent.map(|sent| sent.stage) {
-        Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
-        Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
-        Some(OutgoingStage::Refunded { .. }) => bail!(
+    let whole = online.phone.store().payment_as_ordered(id)?;
+    match whole.map_or((PaymentStatus::Elsewhere, None), |it| (it.status, it.reason)) {
+        (PaymentStatus::Queued, _) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
+        (PaymentStatus::Rejected | PaymentStatus::Cancelled, Some(reason)) => {
+            bail!("the payment was rejected: {reason}")
+        }
+        (PaymentStatus::Elsewhere, Some(reason)) => {
+            bail!("ask the payee about this payment: {reason}")
+        }
+        (PaymentStatus::Refunded, _) => bail!(
             "the payment was refunded, as its payee could not take it; pay again with a new id"
         ),
-        Some(OutgoingStage::Saved | OutgoingStage::Delivered { .. }) => {}
-        Some(OutgoingStage::Elsewhere) | None => bail!(
+        (PaymentStatus::Saved | PaymentStatus::Delivered, _) => {}
+        _ => bail!(
             "this wallet cannot tell whether the payment was made: ask the payee, and if it was \
              not, pay with a new --id"
         ),

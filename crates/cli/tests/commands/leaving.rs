@@ -10,7 +10,7 @@ use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell, eventually};
 
-fn address(shell: &Shell, wallet: &str) -> Address {
+pub fn address(shell: &Shell, wallet: &str) -> Address {
     shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
 }
 
@@ -300,8 +300,8 @@ async fn a_leave_that_is_called_off_before_it_has_signed_takes_no_later_coins() 
 
     shell.fails(&format!("wallet withdraw -w alice 9000 {to} --wait 90"), 1, "is not finished");
     let balance = shell.sync_until("alice", |it| it["status"] == "closed");
-    assert!(balance["on_chain"] == 50_000, "they have gone to the old address: {balance}");
-    assert_eq!(worth(&shell, to).await, 1_000_000 - SPLICE_FEE);
+    assert!(balance["on_chain"] == 1_050_000, "they have gone to the old address: {balance}");
+    assert_eq!(worth(&shell, to).await, 0);
 }
 
 #[tokio::test]
@@ -341,7 +341,7 @@ async fn a_deposit_that_an_app_finds_stays_out_of_a_leave_that_was_cut_short() {
     assert!(!phone.is_leaving());
 }
 
-fn open_phone(shell: &Shell, wallet: &str) -> Phone {
+pub fn open_phone(shell: &Shell, wallet: &str) -> Phone {
     let key = Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap());
     let marks = Arc::new(FolderKeystore::new(shell.path(MARKS)));
     Phone::open(&shell.wallet_file(wallet), &key, marks).unwrap()

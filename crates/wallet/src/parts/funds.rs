@@ -117,6 +117,21 @@ impl Funds {
         (record.wish, record.stays) = (Some(Wish::Leave { to }), false);
     }
 
+    /// Takes back a leave for which nothing is signed. A payout may be what cancels a funding, so it
+    /// still goes, to the wallet's `own` address.
+    pub fn stay(&mut self, own: VerifyKey, has_usable_channel: bool) {
+        match self.wish {
+            Some(Wish::Leave { .. }) if has_usable_channel => {
+                let record = self.edit();
+                (record.wish, record.stays) = (None, true);
+            }
+            Some(Wish::PayOut(all @ Payout { amount: None, coins: 0, .. })) => {
+                self.edit().wish = Some(Wish::PayOut(Payout { to: own, ..all }));
+            }
+            _ => {}
+        }
+    }
+
     pub fn on_spliced(&mut self, fee: Amount, withdrawn: Amount) {
         self.add_fees(fee);
         self.edit().wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));

@@ -55,10 +55,14 @@ impl Phone {
         self.finish_turn()
     }
 
-    /// Keeps a channel that was opened only to collect a payment for [`Self::leave`].
+    /// Undoes [`Self::leave`], but for what the wallet has signed away already.
     pub fn call_off_leave(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
-        self.set_exit(None)
+        self.set_exit(None)?;
+        let (own, parts) = (self.wallet.address().0, &mut self.wallet.parts);
+        let is_unsigned = parts.channels.usable_home().is_some_and(|it| it.farewell.is_none());
+        parts.funds.stay(own, is_unsigned);
+        self.store_queued()
     }
 
     /// Whether [`Self::leave`] has more to send, now or once a close has paid out.

@@ -3,8 +3,45 @@
 use tallyfern_wire::Amount;
 use tallyfern_wire::purse::SealedTender;
 
-use super::{Error, Phone};
+use super::{Error, PaymentStatus, PaymentSummary, Phone, Store};
 use crate::{Accepted, Order, OrderId, PaidInNotes, PurseError, PurseWish, Span};
+
+const UNSUBMITTED: &str = "its relay has yet to hear of the sale, from this wallet or its payee";
+const WITHHELD: &str =
+    "it is withheld. Its notes come back at their cutoff, unless its payee collects them";
+
+impl Store {
+    /// How the payment that was ordered under `id` stands. A sale in notes is one payment here.
+    pub fn payment_as_ordered(&self, id: u64) -> Result<Option<PaymentSummary>, Error> {
+        use PaymentStatus::{Delivered, Elsewhere, Queued, Saved};
+
+        let Some(entry) = self.order(id)? else { return Ok(None) };
+        let own = PaymentSummary::from(entry.clone());
+        let sent =
+            entry.payment.outgoing().filter(|_| own.sale.part_of == Some(own.hash.reference()));
+        let Some(amount) = sent.map(|it| it.price()) else { return Ok(Some(own)) };
+        let notes = Vec::from_iter(
+            self.notes_beside(&entry.payment)?.into_iter().map(PaymentSummary::from),
+        );
+        let sum = |status| -> Amount {
+            notes.iter().filter(|it| it.status == status).map(|it| it.amount).sum()
+        };
+        let wallet = (sum(Saved) > 0).then(|| self.wallet()).transpose()?;
+        let (status, reason) = match wallet {
+            Some(_) if sum(Delivered) > 0 => (Saved, None),
+            Some(wallet) if wallet.is_withheld(id) => (Queued, Some(WITHHELD.into())),
+            Some(wallet) if wallet.is_unsubmitted(id) => (Queued, Some(UNSUBMITTED.into())),
+            Some(_) => (Saved, None),
+            None if sum(own.status) >= amount => (own.status, own.reason.clone()),
+            None => {
+                (Elsewhere, Some(format!("only {} of it is known to be delivered", sum(Delivered))))
+            }
+        };
+        let (fee, change) =
+            (notes.iter().map(|it| it.fee).sum(), notes.iter().map(|it| it.change).sum());
+        Ok(Some(PaymentSummary { status, amount, fee, change, reason, ..own }))
+    }
+}
 
 impl Phone {
     /// See [`crate::Wallet::keep_purse`].

@@ -9,6 +9,7 @@ use tallyfern_wire::Amount;
 
 use super::{Error, Phone};
 use crate::records::address::Address;
+use crate::records::coins::{Payout, Wish};
 use crate::records::ids::OrderId;
 use crate::records::orders::{FundsError, Order};
 use crate::records::outgoing::Outgoing;
@@ -29,32 +30,47 @@ impl Phone {
         Ok(())
     }
 
-    /// Queues all that are no repeats, or none.
+    /// Queues all that are no repeats, or none. If one repeats a sale in notes that is withheld, those
+    /// notes are submitted after all, so that it is paid once even if its payee has kept their code.
     pub fn queue(&mut self, orders: Vec<Order>) -> Result<(), Error> {
         self.check_disk()?;
-        let (mut new, mut places) = (Vec::new(), BTreeMap::new());
+        let (mut unstored, mut places, mut repeats) = (Vec::new(), BTreeMap::new(), Vec::new());
         for order in orders {
-            if self.made(&order)?.is_none() {
-                if places.insert(order.id, new.len()).is_some() {
-                    return Err(Error::IdTaken(order.id));
-                }
-                new.push(order);
+            if self.made(&order)?.is_some() {
+                repeats.push(order.id);
+            } else if places.insert(order.id, unstored.len()).is_some() {
+                return Err(Error::IdTaken(order.id));
+            } else {
+                unstored.push(order);
             }
         }
         for sent in self.wallet.parts.outgoing.iter() {
-            places.get(&sent.id).map(|&at| check_is_repeat(sent, &new[at])).transpose()?;
+            places.remove(&sent.id).map(|at| check_is_repeat(sent, &unstored[at])).transpose()?;
         }
+        let new = Vec::from_iter(unstored.into_iter().filter(|it| places.contains_key(&it.id)));
         self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
         self.check_purchases(&new)?;
         self.wallet.parts.context.set_time(self.clock.unix_ms());
-        Ok(self.wallet.pay_all(new)?)
+        self.wallet.pay_all(new)?;
+        repeats.into_iter().for_each(|id| self.wallet.parts.purses.resume(id));
+        Ok(())
+    }
+
+    /// The amount and address of the withdrawal with this id, even if it is only queued.
+    pub fn withdrawal_terms(&self, id: u64) -> Result<Option<(Amount, Option<Address>)>, Error> {
+        Ok(match self.wallet.parts.funds.wish.filter(|_| self.queued_withdrawal == Some(id)) {
+            Some(
+                Wish::Withdraw { amount, to }
+                | Wish::PayOut(Payout { amount: Some(amount), to, .. }),
+            ) => Some((amount, Some(Address(to)))),
+            _ => self.store.withdrawal(id)?.map(|it| (it.amount.unsigned_abs(), it.address())),
+        })
     }
 
     /// As [`Self::withdraw_as`].
     pub fn queue_withdrawal(&mut self, id: u64, amount: Amount, to: Address) -> Result<(), Error> {
-        if let Some(known) = self.store.withdrawal(id)? {
-            let same = (known.amount.unsigned_abs(), known.address()) == (amount, Some(to));
-            return if same { Ok(()) } else { Err(Error::WithdrawalIdTaken(id)) };
+        if let Some(known) = self.withdrawal_terms(id)? {
+            return (known == (amount, Some(to))).then_some(()).ok_or(Error::WithdrawalIdTaken(id));
         }
         self.check_ids([OrderId::Withdrawal(id)])?;
         if self.wallet.awaited_withdrawal() > 0 {

@@ -5,7 +5,9 @@ use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::purse::SealedTender;
 
 use super::{Error, PaymentStatus, Phone, Store};
-use crate::{AcceptError, Accepted, Direction, Order, Outgoing, OutgoingStage, Span, Wishes};
+use crate::{
+    AcceptError, Accepted, Direction, Order, Outgoing, OutgoingStage, PurseError, Span, Wishes,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cancellation {
@@ -93,6 +95,9 @@ impl Phone {
         match self.store.known_order(id)?.stage {
             OutgoingStage::Rejected(_) => Ok(Cancellation::Cancelled),
             OutgoingStage::Queued => Ok(Cancellation::Cancelling),
+            _ if self.wallet.parts.purses.may_withhold(id) => {
+                Err(PurseError::OnlyWithheld(id).into())
+            }
             stage => Err(Error::TooLateToCancel(stage.into())),
         }
     }

@@ -124,6 +124,11 @@ pub enum PurseError {
     Empty,
     #[error("payment {0} was made before, and has no code to show any more")]
     Made(u64),
+    #[error(
+        "payment {0} is in notes, which its payee can still collect. It can be withheld, and not \
+         cancelled"
+    )]
+    OnlyWithheld(u64),
     #[error("the purse has only {0} in notes for this payee")]
     Short(Amount),
     #[error("the notes that are left cannot make this amount exactly. They are {0:?}")]

@@ -4,6 +4,7 @@ use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, PaymentHash};
 
+use crate::parts::purse::Submission;
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::custody::ReadOnly;
 use crate::records::incoming::Incoming;
@@ -53,6 +54,15 @@ impl Wallet {
     /// back at their cutoff unless she does. False if it may have been submitted already.
     pub fn withhold_sale(&mut self, id: u64) -> Result<bool, ReadOnly> {
         self.check_writer().map(|()| self.parts.purses.withhold(id))
+    }
+
+    pub fn is_withheld(&self, id: u64) -> bool {
+        self.parts.purses.sale(id).is_some_and(|it| it.stage == Submission::Withheld)
+    }
+
+    /// Whether it is a sale in notes that its relay is not known to have heard of.
+    pub fn is_unsubmitted(&self, id: u64) -> bool {
+        self.parts.purses.sale(id).is_some_and(|it| it.stage != Submission::Answered)
     }
 
     /// As [`Self::accept`]. It gives the whole sale, under the hash of its largest note.

@@ -7,6 +7,7 @@ mod names;
 mod notes;
 mod orders;
 mod rig;
+mod second_thoughts;
 mod statements;
 mod tickets;
 

@@ -137,16 +137,28 @@ impl Purses {
         }
     }
 
-    /// Tells whether this phone has never sent it.
+    /// Whether this phone has never sent it.
+    pub fn may_withhold(&self, id: u64) -> bool {
+        self.sale(id).is_some_and(|it| matches!(it.stage, Submission::Due | Submission::Withheld))
+    }
+
+    /// Tells whether it could.
     pub fn withhold(&mut self, id: u64) -> bool {
-        let unsent =
-            self.sale(id).filter(|it| matches!(it.stage, Submission::Due | Submission::Withheld));
-        let spend = unsent.map(|it| it.assignment.id());
+        let spend = self.sale(id).filter(|_| self.may_withhold(id)).map(|it| it.assignment.id());
         spend.inspect(|&it| self.note_submission(it, Submission::Withheld)).is_some()
     }
 
+    /// Undoes [`Self::withhold`].
+    pub fn resume(&mut self, id: u64) {
+        let withheld = self.sale(id).filter(|it| it.stage == Submission::Withheld);
+        withheld
+            .map(|it| it.assignment.id())
+            .inspect(|&it| self.note_submission(it, Submission::Due));
+    }
+
+    /// By the id of any of its notes.
     pub fn sale(&self, id: u64) -> Option<&Sale> {
-        self.sales.iter().find(|it| it.id == id)
+        self.sales.iter().find(|it| it.id == id || it.paid.ids.contains(&id))
     }
 
     pub fn keep_sales_with(&mut self, is_undecided: impl Fn(PaymentHash) -> bool) {

@@ -31,6 +31,11 @@ pub enum SaleError {
     #[error("nothing more was paid: this wallet has paid order {order} already, as payment {id}")]
     PaidAlready { order: OrderName, id: u64 },
     #[error(
+        "nothing was paid: order {order} has payment {id} already, in notes that are withheld. Pay \
+         it under that id or key to send them"
+    )]
+    Withheld { order: OrderName, id: u64 },
+    #[error(
         "nothing was paid: by this phone's clock, order {0} has expired. Ask for a new request"
     )]
     Expired(OrderName),
@@ -66,6 +71,7 @@ impl SaleError {
             self,
             Self::NameTaken(_)
                 | Self::PaidAlready { .. }
+                | Self::Withheld { .. }
                 | Self::NumberTaken(_)
                 | Self::RefundForgotten
         )
@@ -176,7 +182,14 @@ impl Store {
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
-        Ok(OrderReport::new(bill.clone(), lines, None, Clock::now().unix_ms()))
+        let note = outgoing(&lines).into_iter().find(|it| it.is_note() && it.is_undecided());
+        let mut report = OrderReport::new(bill.clone(), lines, None, Clock::now().unix_ms());
+        if let Some(note) = note.filter(|_| report.state == OrderState::Sent && report.paid == 0)
+            && self.wallet()?.is_withheld(note.id)
+        {
+            report.state = OrderState::Unpaid;
+        }
+        Ok(report)
     }
 
     /// For [`crate::Wallet::sort_order_payments`].
@@ -209,7 +222,10 @@ impl Phone {
             let earlier = stored.iter().chain(self.wallet.parts.outgoing.iter()).find(has_paid);
             let beside = ids.insert((invoice.payee.payment_key, bill), *id);
             if let Some(id) = earlier.map(|sent| sent.id).or(beside) {
-                return Err(SaleError::PaidAlready { order, id }.into());
+                return Err(match self.wallet.is_withheld(id) {
+                    true => SaleError::Withheld { order, id }.into(),
+                    false => SaleError::PaidAlready { order, id }.into(),
+                });
             }
             if *amount != bill.amount() {
                 let cause = RequestError::OtherAmount { asked: bill.amount(), given: *amount };

@@ -96,6 +96,16 @@ impl Store {
         Ok(found)
     }
 
+    /// All the notes of the sale that this one has paid for. Their lines are written together.
+    pub(in crate::phone) fn notes_beside(&self, note: &Payment) -> Result<Vec<Entry>, Error> {
+        let sale_of = |it: &Payment| it.outgoing()?.purchase.slip.details().part_of;
+        let reach = u64::from(MAX_FOUND);
+        let near = (note.number.saturating_sub(reach), note.number + reach);
+        let mut found = at(&self.path, || self.entries("WHERE number BETWEEN ? AND ?", near))?;
+        found.retain(|it| sale_of(&it.payment) == sale_of(note));
+        Ok(found)
+    }
+
     /// The payment with this reference, sent or received. Of one that has come again, the latest line.
     pub fn payment(&self, reference: Reference) -> Result<Option<Entry>, Error> {
         match self.about(&Topic::Received(reference))?.pop() {
