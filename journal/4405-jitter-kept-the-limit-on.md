@@ -4,7 +4,11 @@
 
 **Cause.** It took 300 ms of delay to set [the limit](3161-letting-phones-in-after-a-jam.md), but 25 ms or one turned-away caller kept it.
 
-**Fix.** A delay counts as a queue only beyond the jitter of the half minute before the jam. The limit also ends 20 s after the jam, whatever else holds.
-A network that is truly short then jams again. So a jam within a minute gets a limit four times as long, up to 320 s.
+**Fix.** A delay counts as a queue only beyond the jitter of the half minute before the jam.
+For jitter that is new, the two callers a second that pass during a queue double every 15 s once the jam is over. After two minutes the limit ends, whatever else holds.
 
-**Tests.** `neither_a_queue_nor_a_crowd_keeps_the_limit`, `a_jam_that_returns_at_once`, `jitter_from_before_a_limit_is_no_queue`.
+**Tried first:** an end 20 s after the jam, and a longer limit if the jam returned. In one run of `packet_budget.py` the network collapsed again, and 10,794 payments were overdue at the end. With 0.7.0, just after, none was.
+
+**Tests.** `neither_a_queue_nor_a_crowd_keeps_the_limit`, `jitter_from_before_a_limit_is_no_queue`.
+
+**Still open** (K46): callers that are turned away keep no place. `a_caller_that_was_turned_away_goes_before_newcomers` shows it.

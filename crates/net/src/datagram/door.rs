@@ -15,6 +15,8 @@ use crate::Switchboard;
 const LEAST_RATE: f64 = 20.0;
 /// And while it is not. Those who are in must finish first, or they turn to their towers as well.
 const TRICKLE: f64 = 2.0;
+/// It doubles this often once the jam is over, as a queue may be none of the callers' making.
+const TRICKLE_DOUBLES: Duration = Duration::from_secs(15);
 /// What a report of a queue leaves of the rate.
 const CUT: f64 = 0.85;
 /// In each second that it turns callers away, the rate grows by the first and by the second's share of
@@ -24,13 +26,8 @@ const GROWTH: (f64, f64) = (3.0, 0.02);
 const BURST: Duration = Duration::from_millis(300);
 /// The limit ends after this long with no queue and nobody turned away. All have asked again by then.
 const LIFTED_AFTER: Duration = Duration::from_secs(10);
-/// It ends this long after the jam in any case, so that whoever wakes 10 s after that is paid in time.
-const LONGEST: Duration = Duration::from_secs(20);
-/// A jam this soon after a limit shows that the network is still short. The next limit may then last
-/// `LONGER_BY` times as long, up to `LONGEST_REPEATED`.
-const RELAPSE: Duration = Duration::from_secs(60);
-const LONGER_BY: u32 = 4;
-const LONGEST_REPEATED: Duration = Duration::from_secs(320);
+/// It ends this long after the jam in any case. Much sooner, the backlog would jam the network again.
+const LONGEST: Duration = Duration::from_secs(120);
 
 /// What a server sees of the network. It reports that several times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +40,7 @@ pub enum Network {
 }
 
 #[derive(Default)]
-pub struct Door {
-    limit: Mutex<Option<Limit>>,
-    /// It ended at its last report.
-    last_limit: Mutex<Option<Limit>>,
-}
+pub struct Door(Mutex<Option<Limit>>);
 
 struct Limit {
     rate: f64,
@@ -55,8 +48,6 @@ struct Limit {
     free_at: Instant,
     reported_at: Instant,
     jammed_at: Instant,
-    /// For how long it may outlast the jam.
-    longest: Duration,
     queued_at: Instant,
     turned_away_at: Instant,
 }
@@ -75,7 +66,7 @@ impl Switchboard {
 
 impl Door {
     fn limit(&self) -> MutexGuard<'_, Option<Limit>> {
-        self.limit.lock().expect("no holder panics")
+        self.0.lock().expect("no holder panics")
     }
 
     pub fn is_limited(&self) -> bool {
@@ -101,27 +92,23 @@ impl Door {
 
     fn report(&self, network: Network, now: Instant) -> Option<u32> {
         let mut limit = self.limit();
-        let mut last = self.last_limit.lock().expect("no holder panics");
         if network == Network::Jammed {
-            let recent = last.take().filter(|it| now < it.reported_at + RELAPSE);
-            let longest = recent.map_or(LONGEST, |it| LONGEST_REPEATED.min(it.longest * LONGER_BY));
-            limit.get_or_insert(Limit::least(now, longest)).jammed_at = now;
+            limit.get_or_insert(Limit::least(now)).jammed_at = now;
         }
         limit.as_mut()?.adapt(network, now);
-        *last = limit.take_if(|it| now >= it.ends_at());
+        limit.take_if(|it| now >= it.ends_at());
         limit.as_ref().map(|it| it.rate_now() as u32)
     }
 }
 
 impl Limit {
-    fn least(now: Instant, longest: Duration) -> Self {
+    fn least(now: Instant) -> Self {
         Self {
             rate: LEAST_RATE,
             is_clear: false,
             free_at: now,
             reported_at: now,
             jammed_at: now,
-            longest,
             queued_at: now,
             turned_away_at: now,
         }
@@ -129,11 +116,13 @@ impl Limit {
 
     fn ends_at(&self) -> Instant {
         let unneeded_at = self.queued_at.max(self.turned_away_at) + LIFTED_AFTER;
-        unneeded_at.min(self.jammed_at + self.longest)
+        unneeded_at.min(self.jammed_at + LONGEST)
     }
 
     fn rate_now(&self) -> f64 {
-        if self.is_clear { self.rate } else { TRICKLE }
+        let doublings = (self.reported_at - self.jammed_at).div_duration_f64(TRICKLE_DOUBLES);
+        let trickle = TRICKLE * doublings.floor().exp2();
+        if self.is_clear { self.rate.max(trickle) } else { trickle }
     }
 
     fn adapt(&mut self, network: Network, now: Instant) {
@@ -177,23 +166,25 @@ mod tests {
     fn neither_a_queue_nor_a_crowd_keeps_the_limit_once_the_jam_is_over() {
         for network in [Network::Queueing, Network::Clear] {
             let (door, now) = (Door::default(), &mut Instant::now());
-            let_in(&door, now, 15, Network::Jammed);
-            let_in(&door, now, 21, network);
+            let_in(&door, now, 200, Network::Jammed);
+            let_in(&door, now, 60, network);
+            assert!(door.is_limited() && let_in(&door, now, 1, network)[1] >= 30, "{network:?}");
+            let_in(&door, now, 60, network);
             assert!(!door.is_limited(), "{network:?}");
         }
     }
 
+    /// A caller that is turned away asks again after 5 s, and newcomers ask all the time.
     #[test]
-    fn a_jam_that_returns_at_once_has_a_longer_limit_which_ends_too() {
+    #[should_panic(expected = "newcomers have passed it for 30 s")]
+    fn a_caller_that_was_turned_away_goes_before_newcomers() {
         let (door, now) = (Door::default(), &mut Instant::now());
-        for (calm, lasts) in [(0, 20), (5, 80), (5, 320), (5, 320), (61, 20)] {
-            let_in(&door, now, calm, Network::Queueing);
-            let_in(&door, now, 1, Network::Jammed);
-            let_in(&door, now, lasts - 1, Network::Queueing);
-            assert!(door.is_limited(), "{lasts}");
-            let_in(&door, now, 2, Network::Queueing);
-            assert!(!door.is_limited(), "{lasts}");
-        }
+        let_in(&door, now, 1, Network::Jammed);
+        let gets_in = (0..6).any(|_| {
+            let_in(&door, now, 5, Network::Clear);
+            door.lets_in(Urgency::Usual, *now)
+        });
+        assert!(gets_in, "newcomers have passed it for 30 s");
     }
 
     #[test]
