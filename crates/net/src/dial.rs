@@ -97,7 +97,7 @@ pub async fn called_off(connection: &Connection) -> CloseCause {
 
 pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
     let dial = Dial { limits: switchboard.fit_to_mesh(dial.limits), ..dial };
-    let (trials, mut better) = (Trials { switchboard: &switchboard, dial: &dial }, None);
+    let (mut trials, mut better) = (Trials::new(&switchboard, &dial), None);
     let mut last_way = Way::default();
     loop {
         let answered = match better.take() {
@@ -117,8 +117,8 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
         let stopwatch =
             switchboard.ferry().map(|_| session.time_with_pings(dial.limits.ping_every));
         let reroute = async {
-            if let Some(stopwatch) = stopwatch {
-                better = Some(trials.better_way(way, &stopwatch).await);
+            if let Some(stopwatch) = &stopwatch {
+                better = Some(trials.better_way(way, stopwatch).await);
                 connection.outbox.end(Ending::Fail(CloseCause::Rerouted));
             }
             pending().await
@@ -130,6 +130,9 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             () = reroute => {}
         }
         drop(connection);
+        if let Some(stopwatch) = &stopwatch {
+            better = trials.after_link((way, stopwatch), better).await;
+        }
         if better.is_none() {
             sleep(MIN_REDIAL_PAUSE).await;
         }

@@ -4,6 +4,7 @@
 //! it is reached itself.
 
 mod ferry;
+mod silences;
 mod stopwatch;
 mod trial;
 

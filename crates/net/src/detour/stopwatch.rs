@@ -69,6 +69,11 @@ impl Stopwatch {
         self.times().heard.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
+    /// Whether a ping seems lost, though the far end's own bytes may still come.
+    pub fn is_unanswered(&self) -> bool {
+        self.times().waited() > Some(3 * PING_EVERY)
+    }
+
     /// It takes two slow answers in a row, or one that is very late.
     pub fn is_slow(&self) -> bool {
         let times = self.times();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::silences::Silences;
 use super::{Stopwatch, Way};
 use crate::dial::{Answered, shake_hands};
 use crate::timers::next_beat;
@@ -28,11 +29,33 @@ pub const TRIAL_PLACES: usize = 8;
 
 /// For one kept link. With no ferry there is only one way, and no method returns.
 pub struct Trials<'a> {
-    pub switchboard: &'a Switchboard,
-    pub dial: &'a Dial,
+    switchboard: &'a Switchboard,
+    dial: &'a Dial,
+    silences: Silences,
 }
 
-impl Trials<'_> {
+impl<'a> Trials<'a> {
+    pub fn new(switchboard: &'a Switchboard, dial: &'a Dial) -> Self {
+        Self { switchboard, dial, silences: Silences::default() }
+    }
+
+    /// The link has ended. Gives what is to follow it, which is `better` unless that is shunned.
+    pub async fn after_link(
+        &mut self,
+        (way, stopwatch): (Way, &Stopwatch),
+        better: Option<Answered>,
+    ) -> Option<Answered> {
+        if self.is_silent(stopwatch) || (stopwatch.is_unanswered() && self.is_slow(stopwatch)) {
+            self.silences.note(way);
+        }
+        let next = better.as_ref().map_or(Way::default(), |it| it.way);
+        if self.is_shunned(next) { self.run(way).await.or(better) } else { better }
+    }
+
+    fn is_shunned(&self, way: Way) -> bool {
+        self.silences.shunned().contains(&way)
+    }
+
     /// For a link that is down.
     pub async fn any_way(&self) -> Answered {
         let mut pause = FIRST_PAUSE;
@@ -121,9 +144,15 @@ impl Trials<'_> {
         let (took, answered_at) = (began.elapsed(), Instant::now());
         // The server may have begun to accept just after it refused.
         attempts.push(attempt((None, false)));
-        while !best.way.is_direct() {
-            let grace = if best.way == present { ALIKE } else { LONGEST_GRACE.min(took + ALIKE) };
+        while !best.way.is_direct() || self.is_shunned(best.way) {
+            let grace = match best.way {
+                way if self.is_shunned(way) => LONGEST_GRACE,
+                way if way == present => ALIKE,
+                _ => LONGEST_GRACE.min(took + ALIKE),
+            };
             match timeout(grace.saturating_sub(answered_at.elapsed()), attempts.next()).await {
+                Ok(Some(Ok(next))) if self.is_shunned(next.way) => {}
+                Ok(Some(Ok(next))) if self.is_shunned(best.way) => best = next,
                 Ok(Some(Ok(next))) if next.way.is_direct() || next.way == present => best = next,
                 Ok(Some(_)) => {}
                 Ok(None) | Err(_) => break,

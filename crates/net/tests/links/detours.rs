@@ -177,6 +177,47 @@ async fn a_slow_link_leaves_through_a_follower_and_returns_once_its_own_path_is_
     assert_comes_up(&mut leader.node, Way::default()).await;
 }
 
+/// A connection carries nothing more to the server once its dialler has sent a large packet.
+async fn narrow_path_to(server: &str) -> String {
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), server.to_owned());
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut dialler, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(&server).await.unwrap();
+            tokio::spawn(async move {
+                let ((from_dialler, mut to_dialler), (mut from_server, mut to_server)) =
+                    (dialler.split(), server.split());
+                let mut passed = from_dialler.take(1400);
+                _ = tokio::join!(
+                    copy(&mut passed, &mut to_server),
+                    copy(&mut from_server, &mut to_dialler)
+                );
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_link_leaves_through_a_follower_if_its_own_path_drops_large_packets() {
+    let limits = Limits::towers();
+    let tower = Node::server(limits).await;
+    let path = narrow_path_to(&tower.address).await;
+    let [Member { node: leader, .. }, _] = &mut group(limits, GROUP_KEY, &tower.address).await;
+    echo(tower);
+    leader.board.keep_dialling(dial_to(&[&path], limits));
+    eventually(async {
+        loop {
+            match leader.next().await {
+                Event::Dialled { connection, .. } => leader.board.send(connection, vec![5; 3000]),
+                Event::Frame { bytes, .. } if bytes.len() == 3000 => return,
+                _ => {}
+            }
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_link_that_is_as_slow_every_way_is_kept() {
     let limits = Limits::towers();
