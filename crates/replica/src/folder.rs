@@ -80,11 +80,24 @@ pub(crate) fn is_to_go_on(data_dir: &Path) -> bool {
     data_dir.join(GO_ON).exists()
 }
 
-/// For a replica that has recovered.
+/// For a replica that has recovered. Marks that came back after a power cut would pass for lost stores.
 pub(crate) fn remove_marks(data_dir: &Path) -> io::Result<()> {
-    [GO_ON, REFILLING].iter().try_for_each(|name| remove_if_there(&data_dir.join(name)))
+    [GO_ON, REFILLING].iter().try_for_each(|name| remove_if_there(&data_dir.join(name)))?;
+    File::open(data_dir)?.sync_all()
 }
 
 fn remove_if_there(file: &Path) -> io::Result<()> {
     if file.exists() { fs::remove_file(file) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Linux refuses to sync this folder, which shows whether that is tried.
+    #[test]
+    fn marks_count_as_removed_only_once_their_folder_is_synced() {
+        let refusal = remove_marks(Path::new("/proc/self")).map_err(|it| it.kind());
+        assert_eq!(refusal, Err(io::ErrorKind::InvalidInput));
+    }
 }

@@ -64,9 +64,43 @@ impl Restart {
         );
         (self.drain_log)();
         let mut arguments = std::env::args_os();
-        let mut again = Command::new(arguments.next().unwrap_or_default());
+        // Its file may have been moved or replaced since it started.
+        let mut again = Command::new("/proc/self/exe");
+        again.arg0(arguments.next().unwrap_or_default());
         // A cause can quote damaged bytes, and no variable can hold a zero.
         again.args(arguments).env(CAUSE_VARIABLE, error.to_string().replace('\0', " "));
         Err(again.exec()).context("cannot start again")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, thread};
+
+    use tallyfern_wire::crypto::Secret;
+
+    use super::*;
+
+    /// The test runs itself under a name that leads nowhere, and that process starts again.
+    #[test]
+    fn a_damaged_replica_starts_again_though_its_program_has_moved() {
+        const FOLDER_VARIABLE: &str = "DAMAGED_FOLDER";
+        if env::var_os(CAUSE_VARIABLE).is_some() {
+            return println!("it has started again");
+        } else if let Some(folder) = env::var_os(FOLDER_VARIABLE) {
+            let (addresses, key) = (vec![String::new(); 3], Secret([0; 32]));
+            let config = replica::Config { index: 0, addresses, data_dir: folder.into(), key };
+            let restart = Restart { config, drain_log: || () };
+            return restart.if_damaged(&Error::Damaged("a table".into())).unwrap();
+        }
+        let (folder, mut moved) =
+            (tempfile::tempdir().unwrap(), Command::new(env::current_exe().unwrap()));
+        moved.arg0(folder.path().join("moved")).env(FOLDER_VARIABLE, folder.path());
+        moved.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
+        let output = moved.output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains("has started again"),
+            "{output:?}"
+        );
     }
 }

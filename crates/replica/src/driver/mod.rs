@@ -7,6 +7,7 @@ mod liaison;
 mod links;
 mod rereading;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -16,7 +17,8 @@ use tallyfern_net::Ferry;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 use tracing::Instrument;
 
 use crate::store::{DiskStore, Store};
@@ -189,7 +191,7 @@ async fn run(
 ) -> Result<(), Error> {
     let run = rand::random();
     let mut machine = Machine::new(config.identity(), store, run, Tuning::default())?;
-    let mut may_have_marks = machine.is_recovering();
+    let (mut may_have_marks, mut tidying) = (machine.is_recovering(), JoinSet::new());
     if folder::is_refilling(&config.data_dir) {
         machine.begin_refill();
     }
@@ -223,9 +225,7 @@ async fn run(
                         machine.go_on_from_third();
                     }
                 } else if std::mem::take(&mut may_have_marks) {
-                    // If they stay, `refilling` only makes the next start more careful, and `go-on`
-                    // goes with the store.
-                    let _ = folder::remove_marks(&config.data_dir);
+                    tidying.spawn(remove_marks(config.data_dir.clone()));
                 }
                 standing.send_replace(machine.standing());
                 links.dial_missing();
@@ -318,5 +318,13 @@ impl Disk {
             }
         };
         (Self { writes, results, damage }, writer)
+    }
+}
+
+/// Beside the replica's own work, which a slow disk must not hold up.
+async fn remove_marks(data_dir: PathBuf) {
+    let remove = |data_dir: PathBuf| spawn_blocking(move || folder::remove_marks(&data_dir));
+    while let Ok(Err(_)) = remove(data_dir.clone()).await {
+        sleep(TICK).await;
     }
 }
