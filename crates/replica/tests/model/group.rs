@@ -27,6 +27,8 @@ pub enum Rule {
     WordEndsAtReturn,
     /// A replica that has lost its store takes no such word from another that has.
     NoWordBetweenLostStores,
+    /// It goes by its own word only if the other has lost its store, or has less of the log.
+    OwnWordOnlyIfAhead,
     /// A recovering replica votes only for a log that holds what it has heard of.
     VotesByGoal,
     /// It stands only once it holds that log.
@@ -403,7 +405,10 @@ impl Group {
             _ => other.word(without),
         };
         let has_both = [peer, third].iter().all(|&it| recovery.answers[it].is_some_and(believes));
-        if has_both || away == Some(third) {
+        let is_ahead =
+            asker.log.end() > other.log.end() || without == Some(Rule::OwnWordOnlyIfAhead);
+        let own_away = asker.word(without).filter(|_| is_ahead && !asker.is_emptied);
+        if has_both || [away, own_away].contains(&Some(third)) {
             let answers = recovery.answers.into_iter().flatten();
             if recovery.goal.is_none() {
                 self.replicas[index].term =

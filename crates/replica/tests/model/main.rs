@@ -93,6 +93,7 @@ fn some_run_does_if_any_one_rule_is_taken_out() {
         (Rule::WordOnceCommitted, ConfirmedEntryReplaced, (2, 2, 1)),
         (Rule::WordEndsAtReturn, LeaderLacksConfirmedEntry, (3, 2, 1)),
         (Rule::NoWordBetweenLostStores, LeaderLacksConfirmedEntry, (2, 2, 2)),
+        (Rule::OwnWordOnlyIfAhead, LeaderLacksConfirmedEntry, (3, 2, 1)),
         (Rule::VotesByGoal, LeaderLacksConfirmedEntry, (2, 2, 1)),
         (Rule::CatchesUpBeforeStanding, LeaderLacksConfirmedEntry, (2, 2, 1)),
     ] {

@@ -71,6 +71,22 @@ fn a_pair_carries_on_through_restarts_and_lost_disks_and_takes_the_third_back() 
 }
 
 #[test]
+fn a_pair_that_restarts_together_recovers_though_one_disk_is_from_before_the_pair() {
+    for gone in 0..3 {
+        let (mut cluster, _) = serving(0);
+        let pair = [(gone + 1) % 3, (gone + 2) % 3];
+        let old = cluster.stores[pair[0]].backup();
+        kill(&mut cluster, gone);
+        cluster.run_for(5000);
+        pair.iter().for_each(|&it| cluster.crash(it));
+        cluster.stores[pair[0]] = Arc::new(old);
+        pair.iter().for_each(|&it| cluster.start(it));
+        assert!(cluster.reaches(5000, |it| pair.iter().all(|&one| it.has_recovered(one))));
+        assert!(commits_within(&mut cluster, 3000));
+    }
+}
+
+#[test]
 fn a_replica_that_has_ended_is_marked_within_a_second_and_a_silent_one_after_the_delay() {
     for (has_ended, least_ms, most_ms) in [(true, 0, 1000), (false, AWAY_MS - 200, AWAY_MS + 1000)]
     {
