@@ -83,7 +83,7 @@ impl ChainClient {
     /// For a network that loses packets, and large ones above all.
     pub fn on_phone(address: impl Into<String>) -> Self {
         let route = Route::Radio { overdue_after: PHONE_CONNECT_OVERDUE };
-        Self::by(address.into(), route, Greeting::First)
+        Self::by(address.into(), route, Greeting::Rides)
     }
 
     fn by(address: String, route: Route, greeting: Greeting) -> Self {

@@ -154,3 +154,13 @@ async fn a_chain_too_far_for_reads_to_catch_up_gives_no_tip() {
     let client = client_behind(&chain, Duration::from_millis(3600), 1000).await;
     assert_eq!(client.tip_within(Duration::from_secs(2)).await, None);
 }
+
+/// The dial and the greeting each take a round trip of 2.6 s.
+#[tokio::test]
+async fn a_phone_is_answered_though_its_link_takes_over_5_s_to_begin() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let one = proxy(&chain, Duration::from_millis(5200), Duration::ZERO, 1000).await;
+    let [one, three] = [one.clone(), [one.as_str(); 3].join(",")].map(ChainClient::on_phone);
+    tokio::try_join!(one.tip(), three.tip()).unwrap();
+}
