@@ -152,8 +152,10 @@ impl Page<'_> {
 
     fn payments(&mut self, leader: &LeaderStatus) -> fmt::Result {
         let bands = leader.held.iter().map(|band| (band.within_blocks, band.payments));
-        let held =
-            [("held_payments", "Undecided, by blocks to expiry."), ("held_value", "Their value.")];
+        let held = [
+            ("held_payments", "Undecided, by blocks to the cutoff."),
+            ("held_value", "Their value."),
+        ];
         self.tallies_by("within_blocks", held, bands)?;
         self.gauge_if(
             "lock_blocks_left",

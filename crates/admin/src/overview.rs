@@ -2,6 +2,7 @@
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId};
 
@@ -302,6 +303,10 @@ impl Overview {
     pub fn links_awaited_by(&self, node: &str) -> Vec<String> {
         let gaps = self.groups.iter().flat_map(|group| &group.gaps);
         gaps.flat_map(|gap| gap.problems(During::Restarts, |it| it == node)).collect()
+    }
+
+    pub fn currency(&self) -> Option<&Currency> {
+        self.relays.iter().find_map(|relay| relay.leader_status()?.currency.as_ref())
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &Report> {

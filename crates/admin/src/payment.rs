@@ -6,6 +6,9 @@ use tallyfern_wire::{Amount, Height, RelayId};
 /// One replica's answer. Only a leader has more than `ended`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
+    /// The relay may have receipts from before 0.7.0 that only another replica has.
+    #[serde(default)]
+    pub mates_may_know: bool,
     /// The leader's height. `None` from a replica that does not lead.
     pub height: Option<Height>,
     /// The payer is this relay's phone.

@@ -28,6 +28,8 @@ pub struct Findings {
     pub halted: BTreeSet<RelayId>,
     /// Replicas whose receipts could not be.
     pub silent: Vec<String>,
+    /// One of those may have receipts that its mates lack.
+    pub lacks_old_receipts: bool,
     /// If no relay knows it: those of the directory that have been stopped for good.
     pub stopped: BTreeSet<RelayId>,
     /// And those that should serve, but are missing from the list of nodes.
@@ -66,6 +68,8 @@ impl Network {
             if !answers.iter().flatten().any(|trace| trace.height.is_some()) {
                 findings.leaderless.push(*relay);
             }
+            findings.lacks_old_receipts |= answers.iter().any(Result::is_err)
+                && answers.iter().flatten().any(|trace| trace.mates_may_know);
             for ((name, _), answer) in replicas.iter().zip(answers) {
                 match answer {
                     Ok(trace) => findings.add(*relay, &trace),

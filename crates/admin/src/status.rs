@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId, directory};
@@ -177,6 +178,8 @@ pub struct LeaderStatus {
     /// Of those, the ones that have ended.
     #[serde(default)]
     pub closing_channels: u64,
+    #[serde(default)]
+    pub currency: Option<Currency>,
     /// In blocks, by its directory.
     #[serde(default)]
     pub penalty_window: u16,
@@ -221,6 +224,9 @@ pub struct LeaderStatus {
     pub breaches: Breaches,
     /// Old states of its own.
     pub own_breaches: Breaches,
+    /// The block that has the first of all those.
+    #[serde(default)]
+    pub first_own_breach: Option<Height>,
     /// While it is draining, retired or abandoned.
     pub remains: Option<Remains>,
     /// How it knows that all its disks are old. It then serves nobody.
@@ -232,6 +238,7 @@ pub struct LeaderStatus {
 }
 
 /// The phones that have long waited for their greeting, or for the payments that they woke to.
+/// One that has given up counts until it is paid, or its payment has ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiting {
     pub phones: u64,
@@ -280,7 +287,7 @@ impl std::iter::Sum for Tally {
     }
 }
 
-/// The payments that expire within so many blocks, and are in no earlier band.
+/// The payments whose cutoff is within so many blocks, and that are in no earlier band.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBand {
     pub within_blocks: Height,

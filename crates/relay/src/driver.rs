@@ -440,7 +440,7 @@ impl Driver {
             }
             let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
             term.relay.handle_all(self.now_ms(), inputs);
-            term.relay.set_date(std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()));
+            self.set_date(&mut term.relay);
             let polled_ms = self.now_ms();
             let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
@@ -462,6 +462,16 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn set_date(&self, relay: &mut Relay) {
+        let unix_seconds = std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs());
+        let entry = self.settings.directory.relay(self.settings.id);
+        let has_mates = entry.is_some_and(|it| it.addresses.len() > 1);
+        relay.set_date(
+            unix_seconds,
+            has_mates.then(|| self.replica.observer().standing().mates_days),
+        );
     }
 
     fn look(&self, term: &mut Term) {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_wire::directory::RelayStatus as Listing;
+
 use super::{Diagnosis, Fault};
 use crate::quorum::Quorum;
 use crate::{
@@ -129,7 +131,11 @@ fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
     if let Some(halt) = relay.old_disks() {
         found.add(Fault::OldDisks, halt);
     }
-    if relay.leader_status().is_some_and(|leader| !leader.own_breaches.latest.is_empty()) {
+    let takes_phones = relay.listed_as() == Some(Listing::Serving);
+    let has_cheated = |it: &LeaderStatus| {
+        !it.own_breaches.latest.is_empty() || (takes_phones && it.first_own_breach.is_some())
+    };
+    if relay.leader_status().is_some_and(has_cheated) {
         found.add_breach_by(relay.id);
     }
 }

@@ -114,6 +114,13 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         match block_on(network.books(relay, height)) {
             Ok(books) => {
                 statements.push(Statement::new(relay, &books, from, to));
+                if books.height < height {
+                    problems.push(format!(
+                        "the books of {relay} end at block {}, and the chain is at {height}",
+                        books.height
+                    ));
+                    code = code.max(1);
+                }
                 if !books.reconcile() {
                     let (difference, missing) =
                         (signed(books.difference()), signed(books.missing_on_chain));

@@ -33,7 +33,12 @@ pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<Exit
     say(if *json { serde_json::to_string(&findings)? } else { page(reference, &findings) })?;
     Ok(match findings.payer_relay {
         Some(_) => ExitCode::SUCCESS,
-        None if findings.leaderless.is_empty() && findings.unlisted.is_empty() => ExitCode::FAILURE,
+        None if !findings.lacks_old_receipts
+            && findings.leaderless.is_empty()
+            && findings.unlisted.is_empty() =>
+        {
+            ExitCode::FAILURE
+        }
         None => ExitCode::from(2),
     })
 }
@@ -68,7 +73,9 @@ fn page(reference: Reference, findings: &Findings) -> String {
         lines.extend(unlisted.map(|it| format!("{it} was not asked, and may have it.")));
         let stopped = findings.stopped.iter();
         lines.extend(stopped.map(|it| format!("{it} has been stopped, and may have had it.")));
-        if !findings.silent.is_empty() && !findings.leaderless.is_empty() {
+        if findings.lacks_old_receipts
+            || (!findings.silent.is_empty() && !findings.leaderless.is_empty())
+        {
             lines.push(format!(
                 "These did not answer, and may have its receipt: {}.",
                 harmless(&findings.silent.join(", "))

@@ -9,6 +9,7 @@ use tallyfern_admin::{
     Breach, Diagnosis, EXPIRY_BANDS, Finding, GroupView, Latencies, LeaderStatus, Overview,
     RelayView, Report, SiteView, Tally,
 };
+use tallyfern_wire::currency::shown;
 
 use super::{Target, block_on, headings, table, winding};
 use crate::terminal::{count, harmless, money, say};
@@ -78,7 +79,7 @@ fn page(overview: &Overview) -> String {
         let left = winding::describe(Some(left));
         let coins = match relay.leader_status()?.liquidity.coins {
             0 => String::new(),
-            coins => format!(", apart from {} in coins", money(coins)),
+            coins => format!(", apart from {} in coins", shown(coins, overview.currency())),
         };
         Some(format!("{} is {stage}, and {left}{coins}.", relay.id))
     });
@@ -136,8 +137,8 @@ fn relay_row(relay: &RelayView) -> Vec<String> {
         money(leader.mailbox_letters),
         money(leader.delivered.count),
         p99(&leader.wake_to_paid),
-        money(leader.liquidity.coins),
-        money(leader.liquidity.trunk_spare),
+        shown(leader.liquidity.coins, leader.currency.as_ref()),
+        shown(leader.liquidity.trunk_spare, leader.currency.as_ref()),
     ]
 }
 
@@ -167,10 +168,14 @@ fn held(overview: &Overview) -> String {
     let row = |(place, blocks): (usize, u32)| {
         let bands = leaders(overview).filter_map(|leader| leader.held.get(place));
         let Tally { count, amount } = bands.map(|band| band.payments).sum();
-        vec![format!("within {} blocks", money(blocks.into())), money(count), money(amount)]
+        vec![
+            format!("within {} blocks", money(blocks.into())),
+            money(count),
+            shown(amount, overview.currency()),
+        ]
     };
     let rows = EXPIRY_BANDS.into_iter().enumerate().map(row);
-    table([headings("HELD, EXPIRING|PAYMENTS|VALUE")].into_iter().chain(rows))
+    table([headings("HELD, CUTOFF|PAYMENTS|VALUE")].into_iter().chain(rows))
 }
 
 fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {
@@ -215,7 +220,12 @@ fn breaches(overview: &Overview) -> Option<String> {
     }
     let row = |it: &Breach| {
         let outcome = format!("{:?}", it.outcome).to_lowercase();
-        vec![it.tag.to_string(), it.height.to_string(), money(it.penalty), outcome]
+        vec![
+            it.tag.to_string(),
+            it.height.to_string(),
+            shown(it.penalty, overview.currency()),
+            outcome,
+        ]
     };
     let rows = latest.values().rev().take(LISTED_BREACHES).map(row);
     let head = headings("LATEST BREACHES|BLOCK|PENALTY|OUTCOME");

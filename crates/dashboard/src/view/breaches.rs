@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use maud::{Markup, html};
 use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Breaches, Overview, Report, Tally};
 use tallyfern_page::{Tone, count, grouped, table, tile};
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::{RelayId, Tag};
 
-use super::{amount, brief};
+use super::{amount, worth};
 use crate::cheats::Cheats;
 
 const LISTED: usize = 6;
@@ -21,6 +22,7 @@ pub struct Cases {
     latest: BTreeMap<Tag, Case>,
     /// The groups of which no tower answers.
     silent_groups: u64,
+    currency: Option<Currency>,
 }
 
 struct Case {
@@ -38,7 +40,7 @@ enum Cheat {
 
 impl Cases {
     pub fn of(overview: &Overview, cheats: &Cheats) -> Self {
-        let mut cases = Self::default();
+        let mut cases = Self { currency: overview.currency().cloned(), ..Self::default() };
         for group in &overview.groups {
             // The towers of a group have the same records, so only the best informed one counts.
             let all = group.towers.iter().filter_map(Report::tower).map(|tower| &tower.breaches);
@@ -86,7 +88,10 @@ impl Cases {
             return tile("Breaches penalized", Tone::Warning, "unknown", &detail);
         }
         let (tone, detail) = match (self.missed.count, self.open.count) {
-            (0, 0) => (Tone::Plain, format!("{} in penalties", brief(self.penalized.amount))),
+            (0, 0) => (
+                Tone::Plain,
+                format!("{} in penalties", worth(self.penalized.amount, self.currency.as_ref())),
+            ),
             (0, open) => (Tone::Warning, format!("{} under way", grouped(open))),
             (missed, _) => (Tone::Bad, format!("{} missed", grouped(missed))),
         };
@@ -107,7 +112,7 @@ impl Cases {
                 BreachOutcome::Penalized => td.good { "penalized" },
                 BreachOutcome::Missed => td.bad { "missed" },
             }
-            td { (amount(breach.penalty)) }
+            td { (amount(breach.penalty, self.currency.as_ref())) }
             td { (grouped(breach.height.into())) }
             td { @match cheat {
                 Cheat::Relay(relay) => (relay.to_string()),

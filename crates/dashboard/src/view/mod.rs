@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use maud::{Markup, PreEscaped, html};
 use tallyfern_admin::{Diagnosis, Finding, LeaderStatus, Overview, Paid, RelayView, SiteView};
 use tallyfern_page::{Tone, banner, count, document, grouped, table};
+use tallyfern_wire::currency::{Currency, shown};
 
 use crate::cheats::Cheats;
 use crate::trend::Trend;
@@ -145,8 +146,16 @@ fn leaders(overview: &Overview) -> impl Iterator<Item = &LeaderStatus> {
 }
 
 /// To three digits, with the whole number on hover.
-fn amount(amount: u64) -> Markup {
-    html! { span title=(grouped(amount)) { (brief(amount)) } }
+fn amount(amount: u64, currency: Option<&Currency>) -> Markup {
+    html! { span title=(shown(amount, currency)) { (worth(amount, currency)) } }
+}
+
+fn worth(amount: u64, currency: Option<&Currency>) -> String {
+    let Some(named) = currency else { return brief(amount) };
+    match amount / 10u64.pow(named.decimals().into()) {
+        ..1_000_000 => shown(amount, currency),
+        whole => format!("{} {}", brief(whole), named.code()),
+    }
 }
 
 fn brief(number: u64) -> String {

@@ -5,7 +5,7 @@ use tallyfern_admin::{EXPIRY_BANDS, Latencies, Overview, Tally};
 use tallyfern_page::{Plot, Series, Tone, count, grouped, rate, table, tile, wait};
 use tallyfern_wire::Height;
 
-use super::{amount, bar, brief, leaders, share};
+use super::{amount, bar, leaders, share, worth};
 use crate::trend::{MOMENT, SPAN, Step, Trend, Work};
 
 const LONGEST_BOUND_MS: u64 = Latencies::BOUNDS_MS[Latencies::BOUNDS_MS.len() - 1];
@@ -37,7 +37,11 @@ pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
     let delivered = format!("{} in {}", grouped(longer.delivered), span(length.as_secs_f64()));
     let held: Tally = leaders(overview).flat_map(|it| &it.held).map(|band| band.payments).sum();
     let is_whole = leaders(overview).count() == overview.relays.len();
-    let worth = format!("worth {}{}", brief(held.amount), if is_whole { "" } else { " or more" });
+    let worth = format!(
+        "worth {}{}",
+        worth(held.amount, overview.currency()),
+        if is_whole { "" } else { " or more" }
+    );
     html! {
         (tile("Wake to paid now, p99", tone, &p99, &wakes))
         (tile("Delivered a second now", Tone::Plain, &per_s, &delivered))
@@ -93,12 +97,12 @@ pub fn held(overview: &Overview) -> Markup {
             td title=(count(blocks, "block")) { (within(blocks)) }
             td.wide { (bar(share(held.count, most), if at == 0 { Tone::Warning } else { Tone::Good })) }
             td { (grouped(held.count)) }
-            td { (amount(held.amount)) }
+            td { (amount(held.amount, overview.currency())) }
         } }
     };
     let silent = overview.relays.len() - leaders(overview).count();
     html! { section #held {
-        h2 { "Held payments by time to expiry" }
+        h2 { "Held payments by time left to collect" }
         (table(&["within", "", "payments", "worth"], rows))
         @if silent > 0 { p.note { "Without " (count(silent as u64, "relay")) " that no leader answers for." } }
     } }

@@ -95,6 +95,7 @@ fn figures(leader: &LeaderStatus, lately: &Work) -> Markup {
     let (wait_tone, p99) = quantile(&lately.wake_to_paid, 0.99);
     let is_short = funds.is_short && leader.remains.is_none();
     let trunks: u64 = leader.peers.iter().map(|peer| peer.open_trunks).sum();
+    let amount = |sum| amount(sum, leader.currency.as_ref());
     let used = share(funds.owed, funds.trunk_spare);
     html! {
         td { (grouped(leader.phones_online)) }

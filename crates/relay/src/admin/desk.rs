@@ -204,6 +204,8 @@ impl Source for Clerk {
         let files = self.receipt_files.clone().lock_owned().await;
         let ended = spawn_blocking(move || files.find(reference)).await?;
         let ended = ended.context("cannot read the receipts from before 0.7.0")?;
-        Ok(Trace { ended: ended.map(|it| it.map_sums(|()| None)), ..trace })
+        let state = self.observer.applied();
+        let mates_may_know = spawn_blocking(move || Archive::begins_late(&state)).await??;
+        Ok(Trace { ended: ended.map(|it| it.map_sums(|()| None)), mates_may_know, ..trace })
     }
 }

@@ -8,6 +8,10 @@ use crate::parts::channels::drop_offered;
 impl PartingHandler<'_> {
     /// The connection has ended, whether or not its phone had been let in.
     pub fn end_session(&mut self, connection: ConnectionId) {
+        if let Some(session) = self.sessions.get(&connection) {
+            let caller = (connection, session.phone());
+            self.gauges.on_leaving(caller, session.letters().without_locks(), self.context.now_ms);
+        }
         self.gauges.on_gone(connection);
         self.pace.on_gone(connection, self.context.now_ms);
         let Some(mut session) = self.sessions.end(connection) else { return };

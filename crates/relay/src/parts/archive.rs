@@ -2,7 +2,7 @@
 //! leader loads it: only the list of its volumes is in memory.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::{DAY_SECONDS, Ended};
+use tallyfern_admin::{DAY_SECONDS, Day, Ended, Flows};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::{Height, Reference, codec};
 
@@ -114,6 +114,15 @@ impl Archive {
         if count < DELETIONS_PER_CALL {
             self.volumes.remove(&number);
         }
+    }
+
+    /// Whether it lacks some of the days that it should cover. It began with the books, and only a
+    /// relay that had run before then brought money forward.
+    pub fn begins_late(state: &StateView) -> Result<bool, LoadError> {
+        let days = Table::<Day, Flows>::load(state, Prefix::BooksByDay)?;
+        let today = days.iter().map(|(day, _)| *day).max().unwrap_or(0);
+        let mut kept = days.iter().filter(|(day, _)| u64::from(today - **day) <= KEPT_DAYS);
+        Ok(kept.any(|(_, flows)| flows.brought_forward != 0))
     }
 
     /// The latest, as a payment that was never saved can be offered again. `is_serving` tells that the

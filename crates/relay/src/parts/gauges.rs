@@ -3,17 +3,21 @@
 use std::collections::BTreeMap;
 
 use tallyfern_admin::{
-    Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies, LeaderStatus, Tally,
+    Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies, LeaderStatus, Tally, Waiting,
 };
 use tallyfern_channel::closing::{Resolution, Standing};
+use tallyfern_replica::StateView;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
-use tallyfern_wire::{Amount, ConnectionId, Height, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
 use crate::io::Receipt;
 use crate::parts::channels::Channels;
+use crate::store::{LoadError, Prefix, Table, stored};
 
-#[derive(Default)]
+/// More than a hundredth of the phones that a relay can have online.
+const MAX_LEFT_UNPAID: usize = 1024;
+
 pub(crate) struct Gauges {
     pub(super) saved: u64,
     pub(super) delivered: Tally,
@@ -26,7 +30,14 @@ pub(crate) struct Gauges {
     pub(super) own_breaches: BreachLog,
     /// For each summons that no commitment has answered, the first block that can have its exit.
     exits: BTreeMap<Tag, Height>,
+    /// The phones that have waited long for payments that they had released, and left without them.
+    /// Each with one of those, and their number.
+    left_unpaid: BTreeMap<PhoneId, (PaymentHash, usize)>,
+    /// Where an old state of its own first confirmed. This outlasts the channel's records.
+    first_own_breach: Table<(), Height>,
 }
+
+stored!(Gauges: first_own_breach);
 
 /// A phone that is yet to be greeted, or to get all that waited for it.
 struct Wake {
@@ -35,6 +46,23 @@ struct Wake {
 }
 
 impl Gauges {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self {
+            saved: 0,
+            delivered: Tally::default(),
+            refunded: Tally::default(),
+            refunded_in_doubt: Tally::default(),
+            wakes: BTreeMap::new(),
+            wake_to_paid: Latencies::default(),
+            wakes_unpaid: 0,
+            breaches: BreachLog::default(),
+            own_breaches: BreachLog::default(),
+            exits: BTreeMap::new(),
+            left_unpaid: BTreeMap::new(),
+            first_own_breach: Table::load(state, Prefix::FirstOwnBreach)?,
+        })
+    }
+
     pub fn on_saved(&mut self) {
         self.saved += 1;
     }
@@ -63,6 +91,39 @@ impl Gauges {
     pub fn on_gone(&mut self, connection: ConnectionId) {
         self.wakes_unpaid +=
             u64::from(self.wakes.remove(&connection).is_some_and(|it| it.owed > 0));
+    }
+
+    /// Before [`Self::on_gone`]. The phone has `released` those, and the relay has no lock for them.
+    pub fn on_leaving(
+        &mut self,
+        (connection, phone): (ConnectionId, PhoneId),
+        mut released: impl ExactSizeIterator<Item = PaymentHash>,
+        now_ms: u64,
+    ) {
+        let has_waited = |wake: &Wake| wake.at_ms + Waiting::AFTER_MS < now_ms;
+        if self.wakes.get(&connection).is_some_and(has_waited)
+            && let Some(hash) = released.next()
+        {
+            self.left_unpaid.insert(phone, (hash, 1 + released.len()));
+            if self.left_unpaid.len() > MAX_LEFT_UNPAID {
+                self.left_unpaid.pop_first();
+            }
+        }
+    }
+
+    pub fn left_unpaid(&self) -> impl Iterator<Item = (&PhoneId, &(PaymentHash, usize))> {
+        self.left_unpaid.iter()
+    }
+
+    pub fn on_decided(&mut self, payee: PhoneId, hash: PaymentHash) {
+        if self.left_unpaid.get(&payee).is_some_and(|it| it.0 == hash) {
+            self.left_unpaid.remove(&payee);
+        }
+    }
+
+    /// While that phone still lacks a payment that it woke to.
+    pub fn woke_ms(&self, connection: ConnectionId) -> Option<u64> {
+        self.wakes.get(&connection).filter(|wake| wake.owed > 0).map(|wake| wake.at_ms)
     }
 
     /// Until the nearest exit.
@@ -107,6 +168,7 @@ impl Gauges {
             wakes_unpaid: self.wakes_unpaid,
             breaches: self.breaches.summary(),
             own_breaches: self.own_breaches.summary(),
+            first_own_breach: self.first_own_breach.get(&()).copied(),
             ..LeaderStatus::default()
         }
     }
@@ -123,6 +185,9 @@ impl Gauges {
             return;
         };
         let is_own = channels.get(&tag).is_some_and(|it| it.channel.side() == published.by);
+        if is_own && self.first_own_breach.get(&()).is_none() {
+            self.first_own_breach.insert((), ending.height);
+        }
         let (log, penalty) = match is_own {
             true => (&mut self.own_breaches, resolution.penalty_suffered),
             false => (&mut self.breaches, resolution.penalty_taken),

@@ -131,7 +131,7 @@ pub(crate) struct Parts {
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, paging, indexer
+    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, gauges, paging, indexer
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -233,7 +233,7 @@ impl Parts {
             peers: Peers::new(settings.id, settings.directory.relays.len()),
             towers: Towers::new(settings.directory.towers.len(), now_ms),
             rollback: Rollback::load(state)?,
-            gauges: Gauges::default(),
+            gauges: Gauges::load(state)?,
             paging: Paging::load(state)?,
             indexer: indexed.indexer,
             settings,

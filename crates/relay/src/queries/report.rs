@@ -47,6 +47,11 @@ impl ReportQuery<'_> {
         let callers = self.pace.callers().filter(|&(_, since_ms)| is_long(since_ms));
         let greeted = self.gauges.wakes().filter(|&(at_ms, owed)| owed > 0 && is_long(at_ms));
         let owed = callers.map(|(phone, _)| self.mail.count_for(&phone));
+        let left = self.gauges.left_unpaid().filter(|(phone, (hash, _))| {
+            let woke_ms = self.sessions.connection_of(phone).and_then(|it| self.gauges.woke_ms(it));
+            !woke_ms.is_some_and(is_long) && self.mail.get(hash).is_some_and(Mail::is_waiting)
+        });
+        let owed = owed.chain(left.map(|(_, &(_, owed))| owed));
         owed.chain(greeted.map(|(_, owed)| owed)).fold(Waiting::default(), |sum, owed| Waiting {
             phones: sum.phones + 1,
             payments: sum.payments + owed as u64,
@@ -78,7 +83,8 @@ impl ReportQuery<'_> {
             closing_channels: self.channels.ended() as u64,
             penalty_window: self.settings.directory.penalty_window,
             old_channels_close_at: self.sunset.height(),
-            held: self.payments.held_bands(tip),
+            currency: self.settings.directory.currency.clone(),
+            held: self.payments.held_bands(tip + self.settings.margins().cutoff_blocks()),
             lock_blocks_left: first_expiry.map(|it| it.saturating_sub(tip)),
             has_overdue_lock: first_expiry
                 .is_some_and(|it| tip > self.settings.margins().claim_timeout(it)),
@@ -124,7 +130,7 @@ impl ReportQuery<'_> {
             other_relay: mail.origin,
             is_online: self.sessions.connection_of(&mail.payee).is_some(),
         });
-        Trace { height: Some(self.chain.height()), outgoing, incoming, ended: None }
+        Trace { height: Some(self.chain.height()), outgoing, incoming, ..Trace::default() }
     }
 }
 

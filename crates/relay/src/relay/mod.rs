@@ -51,9 +51,9 @@ impl Relay {
         self.parts.report().trace(reference)
     }
 
-    /// The books enter what follows under this time's day. Nothing else depends on it.
-    pub fn set_date(&mut self, unix_seconds: u64) {
-        self.parts.books.set_day((unix_seconds / DAY_SECONDS) as Day);
+    /// This replica's clock, and the dates of its mates if it has any. Only the books depend on them.
+    pub fn set_date(&mut self, unix_seconds: u64, mates: Option<[Option<Day>; 2]>) {
+        self.parts.books.set_day((unix_seconds / DAY_SECONDS) as Day, mates);
     }
 
     /// The last block that the relay has read.

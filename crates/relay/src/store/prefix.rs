@@ -8,6 +8,7 @@ pub enum Prefix {
     PayeesToSummon = b'#',
     NotesByExpiry = b'&',
     NoteCounts = b'(',
+    FirstOwnBreach = b'+',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     Doubts = b'D',

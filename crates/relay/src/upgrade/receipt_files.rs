@@ -1,11 +1,12 @@
 //! Support's receipts from before 0.7.0, which name no amount. Each replica wrote what it had committed
 //! as the leader to files of its own. They are read where they lie, as support asks every replica.
+//! `deploy` gives each replica copies of its mates' files.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use tallyfern_admin::Ended;
+use tallyfern_admin::{Ended, Ending};
 use tallyfern_wire::{Reference, codec};
 
 const VERSION: u8 = 1;
@@ -13,17 +14,21 @@ const VERSION: u8 = 1;
 const RECEIPT_BYTES: usize = 16;
 const READ_BYTES: usize = 1 << 16;
 
-/// The newer first. Each has at most 256 MiB.
-pub(crate) struct ReceiptFiles([PathBuf; 2]);
+/// Each has at most 256 MiB.
+pub(crate) struct ReceiptFiles(Vec<PathBuf>);
 
 impl ReceiptFiles {
     pub fn new(data_dir: &Path) -> Self {
-        Self(["receipts", "receipts.old"].map(|name| data_dir.join(name)))
+        let with_copies =
+            |name| ["", ".0", ".1", ".2"].map(|end| data_dir.join(format!("{name}{end}")));
+        Self(["receipts", "receipts.old"].map(with_copies).concat())
     }
 
     /// The latest, as a payment that was never saved can be offered again.
     pub fn find(&self, reference: Reference) -> io::Result<Option<Ended<()>>> {
-        self.0.iter().find_map(|path| last_in(path, reference).transpose()).transpose()
+        let found = self.0.iter().filter_map(|path| last_in(path, reference).transpose());
+        let rank = |it: &Ended<()>| (it.ending != Ending::NeverSaved, it.height);
+        Ok(found.collect::<io::Result<Vec<_>>>()?.into_iter().max_by_key(rank))
     }
 }
 
@@ -46,8 +51,6 @@ fn last_in(path: &Path, reference: Reference) -> io::Result<Option<Ended<()>>> {
 
 #[cfg(test)]
 mod tests {
-    use tallyfern_admin::Ending;
-
     use super::*;
 
     #[test]

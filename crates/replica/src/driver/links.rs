@@ -36,6 +36,8 @@ struct Peer {
     current: Option<ConnectionId>,
     /// Why there is no connection, so that each new cause is logged once.
     failure: Option<CloseCause>,
+    /// The last date that it was sent, and on which connection.
+    told: Option<(ConnectionId, u32)>,
 }
 
 struct Connection {
@@ -56,6 +58,11 @@ fn link_key(config: &Config, index: usize) -> DhKey {
     DhKey::new(config.key.derive("replica link key, version 4", &[&[index as u8]]))
 }
 
+/// By this machine's clock: the days since 1970, in UTC.
+fn today() -> u32 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |it| (it.as_secs() / 86_400) as u32)
+}
+
 impl Links {
     pub async fn listen(config: &Config) -> Result<(Self, Receiver<Event>), Error> {
         let (switchboard, events) = Switchboard::new();
@@ -71,7 +78,7 @@ impl Links {
             };
             peers.insert(
                 index,
-                Peer { dial, redial_at: Instant::now(), current: None, failure: None },
+                Peer { dial, redial_at: Instant::now(), current: None, failure: None, told: None },
             );
         }
         peers.remove(&config.index);
@@ -89,7 +96,21 @@ impl Links {
         self.switchboard.pass_tunnels_to(ferry);
     }
 
+    /// A date is a frame of four bytes, which no message is. 0.7.0 drops it as malformed.
+    fn tell_date(&mut self) {
+        let day = today();
+        for peer in self.peers.values_mut() {
+            if let Some(connection) = peer.current
+                && peer.told.replace((connection, day)) != Some((connection, day))
+            {
+                self.switchboard.send(connection, day.to_be_bytes().to_vec());
+            }
+        }
+    }
+
+    /// Also tells those that it has a link to of a new date.
     pub fn dial_missing(&mut self) {
+        self.tell_date();
         for (&index, peer) in &self.peers {
             let is_dialling = self.connections.values().any(|it| it.peer == index && it.is_dialled);
             if peer.current.is_none() && !is_dialling && peer.redial_at <= Instant::now() {
@@ -118,7 +139,10 @@ impl Links {
             }
             Event::Frame { connection, bytes } => match self.heard_on(connection) {
                 Some(peer) if bytes.is_empty() => machine.link_opened(peer),
-                Some(peer) => machine.receive(peer, &bytes)?,
+                Some(peer) => match bytes[..].try_into() {
+                    Ok(day) => machine.hear_day(peer, Some(u32::from_be_bytes(day))),
+                    Err(_) => machine.receive(peer, &bytes)?,
+                },
                 None => {}
             },
             Event::Closed { connection, cause } => {
@@ -130,6 +154,9 @@ impl Links {
                     let mut others = self.connections.iter();
                     let spare = others.rfind(|(_, it)| it.peer == closed.peer && it.is_proven);
                     peer.current = spare.map(|(&id, _)| id);
+                    if peer.current.is_none() {
+                        machine.hear_day(closed.peer, None);
+                    }
                     match cause {
                         CloseCause::PeerClosed => machine.link_closed(closed.peer),
                         _ => machine.link_failed(closed.peer),

@@ -34,9 +34,15 @@ pub struct Standing {
     pub inherited: Option<Move>,
     /// The replica that this one's log marks as away. The other two then need each other.
     pub away: Option<usize>,
+    /// By the clock of each other replica that it has a link to: the days since 1970, in UTC.
+    pub mates_days: [Option<u32>; 2],
 }
 
 impl Machine {
+    pub(crate) fn hear_day(&mut self, peer: usize, day: Option<u32>) {
+        self.peers[peer].day = day;
+    }
+
     pub fn standing(&self) -> Standing {
         let raft = &self.node.raft;
         let is_stuck = self.write_ticks() > MAX_WRITE_TICKS;
@@ -63,6 +69,7 @@ impl Machine {
             leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
             heir: raft.lead_transferee.map(|id| id as usize - 1),
             inherited: self.inherited().filter(|_| leads),
+            mates_days: [0, 1].map(|mate| self.peers[self.others().nth(mate)?].day),
             away: self.node.store().marks().uncounted(),
         }
     }

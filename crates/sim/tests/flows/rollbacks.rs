@@ -456,6 +456,23 @@ fn a_group_that_has_lost_all_its_records_is_noticed_across_a_change_of_leader() 
     }
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
     replace_leader(&mut world);
+    world.run_for(START_MS);
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "nothing was mended");
+}
+
+#[test]
+fn a_group_is_no_longer_reported_once_a_tower_has_its_disk_back() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    world.snapshot(Party::Tower(0));
+    wipe_towers(&mut world);
+    world.run_for(60_000);
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)]);
+    for (party, disk) in [(Party::Tower(0), Disk::Old), (Party::Replica(0, 0), Disk::Kept)] {
+        world.kill(party, Death::Crash);
+        world.start(party, disk);
+    }
+    world.run_for(60_000);
     assert_eq!(world.leader_status(0).groups_emptied, [], "the report cannot be cleared");
 }
 

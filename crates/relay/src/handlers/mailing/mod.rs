@@ -221,6 +221,7 @@ impl MailingHandler<'_> {
         }
         if let Some(mail) = self.mail.decide(origin, &hash, verdict) {
             let (payee, untold) = (mail.payee, mail.untold_verdict());
+            self.gauges.on_decided(payee, hash);
             if let Some(connection) = self.sessions.connection_of(&payee) {
                 self.gauges.on_verdict(connection, self.context.now_ms);
             }

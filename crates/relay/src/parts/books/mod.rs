@@ -3,6 +3,7 @@
 //! Each event is entered twice: as a flow, and in what the relay holds. It holds its coins, its
 //! share of each channel with that channel's [`Account`], and what each payment has yet to clear.
 
+mod calendar;
 mod stocktaking;
 
 use std::collections::BTreeSet;
@@ -48,16 +49,22 @@ impl Books {
         payments: &mut Payments,
         mail: &mut Mailboxes,
     ) -> Result<Self, LoadError> {
-        let days = Table::load(state, Prefix::BooksByDay)?;
+        let days: Table<Day, Flows> = Table::load(state, Prefix::BooksByDay)?;
+        let today = days.iter().map(|(day, _)| *day).max().unwrap_or(0);
         let accounts = Table::load(state, Prefix::BooksByChannel)?;
-        let mut books = Self { days, accounts, unposted: Flows::default(), today: 0 };
+        let mut books = Self { days, accounts, unposted: Flows::default(), today };
         if books.days.len() == 0 {
             books.open(state, payments, mail)?;
         }
         Ok(books)
     }
 
-    pub fn set_day(&mut self, today: Day) {
+    pub fn set_day(&mut self, own: Day, mates: Option<[Option<Day>; 2]>) {
+        let today = calendar::open_day(self.today, own, mates);
+        // A day's row closes the days before it for every later leader, even while it is empty.
+        if today > self.today && self.days.len() > 0 {
+            self.days.insert(today, Flows::default());
+        }
         self.today = today;
     }
 

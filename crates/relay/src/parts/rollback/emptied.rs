@@ -4,10 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{GroupId, Height, TowerId};
 
 use crate::store::{LoadError, Prefix, Table, stored};
+
+/// A phone renews its channel when it finds its records gone. One that is in use does so by then.
+const RENEWAL_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 
 pub(super) struct Emptied {
     /// A height by which each group was keeping records.
@@ -16,8 +20,8 @@ pub(super) struct Emptied {
     began_late: BTreeMap<TowerId, bool>,
     /// Their towers are being greeted again, as one may have refilled since it last did.
     suspected: BTreeSet<GroupId>,
-    /// Reported for as long as this leader leads.
-    groups: BTreeSet<GroupId>,
+    /// With the height of each loss. Every new leader finds them again.
+    groups: BTreeMap<GroupId, Height>,
 }
 
 stored!(Emptied: kept_by);
@@ -34,11 +38,13 @@ impl Emptied {
     }
 
     pub fn groups(&self) -> Vec<GroupId> {
-        self.groups.iter().copied().collect()
+        self.groups.keys().copied().collect()
     }
 
     pub fn note_keeping(&mut self, group: GroupId, height: Height) {
-        if self.kept_by.get(&group).is_none() {
+        let is_renewed = |&lost_at: &Height| height.saturating_sub(lost_at) > RENEWAL_BLOCKS;
+        if self.kept_by.get(&group).is_none() || self.groups.get(&group).is_some_and(is_renewed) {
+            self.groups.remove(&group);
             self.kept_by.insert(group, height);
         }
     }
@@ -56,7 +62,10 @@ impl Emptied {
         let members = || directory.group(group).map(|it| it.id);
         if !is_late {
             self.suspected.remove(&group);
-        } else if members().all(|it| self.began_late.get(&it) == Some(&true)) {
+            self.groups.remove(&group);
+        } else if !self.groups.contains_key(&group)
+            && members().all(|it| self.began_late.get(&it) == Some(&true))
+        {
             let mates = Vec::from_iter(members().filter(|&it| it != tower));
             if !mates.is_empty() && self.suspected.insert(group) {
                 mates.iter().for_each(|it| _ = self.began_late.remove(it));
@@ -65,8 +74,7 @@ impl Emptied {
             tracing::error!(%group, "all its towers have lost their disks, and so its records");
             members().for_each(|it| _ = self.began_late.remove(&it));
             self.suspected.remove(&group);
-            self.kept_by.remove(&group);
-            self.groups.insert(group);
+            self.groups.insert(group, records_since);
         }
         Vec::new()
     }

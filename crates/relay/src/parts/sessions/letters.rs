@@ -125,6 +125,11 @@ impl Letters {
         Some(*at_ms)
     }
 
+    /// Those that the phone has released, and that have no lock upstream.
+    pub fn without_locks(&self) -> impl ExactSizeIterator<Item = PaymentHash> {
+        self.attempts.keys().copied()
+    }
+
     pub fn look_again(&mut self) {
         (self.blocked, self.next_look_ms) = (None, 0);
     }
