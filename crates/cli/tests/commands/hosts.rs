@@ -200,3 +200,14 @@ fn a_unit_may_write_where_roots_link_leads_and_a_nodes_link_is_refused() {
     assert_eq!(disk.path().metadata().unwrap().uid(), machines.user_of(1, "chain.1"));
     drop(machines);
 }
+
+#[test]
+#[should_panic(expected = "the upgrade has moved its cutoff")]
+fn an_upgrade_leaves_a_held_payment_its_cutoff() {
+    let machines = Machines::of_0_6_2();
+    machines.deploy("apply");
+    let reference = machines.shell.payments("alice")[0]["reference"].clone();
+    let held = &machines.shell.json(&format!("payment {reference}"))[0]["outgoing"];
+    let [cutoff, expiry] = ["cutoff", "expiry"].map(|it| held[it].as_u64().unwrap());
+    assert_eq!(expiry - cutoff, 30, "the upgrade has moved its cutoff");
+}

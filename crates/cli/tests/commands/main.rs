@@ -3,6 +3,7 @@
 mod apple;
 mod bad_input;
 mod business;
+mod clocks;
 mod collecting;
 mod crashes;
 mod damage;
@@ -47,4 +48,6 @@ mod steps;
 mod summons;
 mod support;
 mod theft;
+mod unfinished;
+mod unwell;
 mod withdrawing;

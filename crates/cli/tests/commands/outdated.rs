@@ -276,3 +276,29 @@ fn a_fetch_settles_on_one_of_two_directories_that_hosts_have() {
         },
     );
 }
+
+#[test]
+fn a_fetch_merges_a_drain_with_any_other_change() {
+    for drainer in [0, 1] {
+        assert_hosts_that_have_parted_ways_are_brought_together(
+            "--key new.key",
+            |shell, data, number| {
+                if number == drainer {
+                    shell.ok(&format!("deploy drain 1 --key signing.key --data {data}"));
+                } else {
+                    let (old, new) = (shell.path("signing.key"), shell.path("new.key"));
+                    let mut deployment = Deployment::open(&shell.path(data)).unwrap();
+                    deployment.rotate_authority(&old, &new, false).unwrap();
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn an_outdated_copy_makes_no_new_authority() {
+    let shell = with_a_later_setting("");
+    let line = "deploy rotate authority --key signing.key --new-key new.key --data theirs";
+    shell.fails(&format!("{line} --ssh 'sh remote.sh'"), 1, "is outdated");
+    assert!(!shell.path("new.key").exists());
+}

@@ -2,13 +2,29 @@
 //!
 //! Nodes and phones may have acted on either, so neither gives way: a later directory has both.
 
-use tallyfern_wire::directory::{Directory, RelayEntry};
+use tallyfern_wire::codec;
+use tallyfern_wire::crypto::sha256;
+use tallyfern_wire::directory::{Directory, RelayEntry, RelayStatus};
 
 use super::State;
 
 impl State {
+    pub(super) fn listings_until_now(&self) -> Vec<u32> {
+        let mut directory = Directory { serial: 0, ..self.directory() };
+        directory.relays.iter_mut().for_each(|relay| relay.status = RelayStatus::Serving);
+        let [a, b, c, d, ..] = sha256(&codec::encode(&directory));
+        let mut listings = [&self.listings[..], &[u32::from_le_bytes([a, b, c, d])]].concat();
+        listings.dedup();
+        listings
+    }
+
     /// Whether all that `other` lists beyond this one is relays that have gone further.
     pub(super) fn can_absorb(&self, other: &Self) -> bool {
+        self.listings_until_now().starts_with(&other.listings_until_now()) || self.extends(other)
+    }
+
+    /// For two that have made the same change, or that parted before plans had `listings`.
+    fn extends(&self, other: &Self) -> bool {
         let (own, theirs) = (self.directory(), other.directory());
         let as_theirs = |(own, theirs): (&RelayEntry, &RelayEntry)| RelayEntry {
             status: theirs.status,

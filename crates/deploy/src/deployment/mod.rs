@@ -14,6 +14,7 @@ mod money;
 mod node_config;
 mod outdated;
 mod preflight;
+mod receipts;
 mod rehearsal;
 mod remote;
 mod replacing;
@@ -49,7 +50,8 @@ use super::plan::Plan;
 use super::{Folder, Shape, Stage};
 use crate::Node;
 
-/// Version 3 has no `chain_key`, version 2 no `settings` and no sites, and version 1 no `edits`.
+/// Version 3 has no `chain_key` or `listings`, version 2 no `settings` and no sites, and
+/// version 1 no `edits`.
 const VERSION: u8 = 4;
 const STATE_FILE: &str = "deployment.toml";
 
@@ -76,6 +78,9 @@ struct State {
     /// A random number for each change, so that two files which have parted ways can be told apart.
     #[serde(default)]
     edits: Vec<u32>,
+    /// Names each directory that it has had, oldest first. Winding a relay down makes no new one.
+    #[serde(default)]
+    listings: Vec<u32>,
     /// What `settings.toml` had at the last change. `None` if the plan does not know.
     settings: Option<Settings>,
     #[serde(default)]
@@ -142,6 +147,7 @@ impl Deployment {
             authority: authority.public(),
             tower_changes: 0,
             edits: Vec::new(),
+            listings: Vec::new(),
             settings: None,
             features: plan.feature_rules(),
             new_keys: NewKeys::default(),
@@ -174,7 +180,7 @@ impl Deployment {
             dir.display()
         );
         let (_lock, path) = (lock(dir)?, dir.join(STATE_FILE));
-        let state: State = read_toml(&path)?;
+        let mut state: State = read_toml(&path)?;
         ensure!(
             (1..=VERSION).contains(&state.version),
             "{}: version {} is not supported",
@@ -182,6 +188,7 @@ impl Deployment {
             state.version
         );
         state.check().with_context(|| path.display().to_string())?;
+        state.listings = state.listings_until_now();
         Ok(Self { folder: Folder(dir.into()), state: State { version: VERSION, ..state }, _lock })
     }
 

@@ -112,7 +112,9 @@ impl Deployment {
     ) -> anyhow::Result<bool> {
         self.check_is_running(relay)?;
         let old = self.directory().relays[usize::from(relay.0)].fee;
-        if old == rate {
+        let is_announced = |it: &HonouredFee| (it.relay, it.until) == (relay, ANNOUNCED);
+        // A cut that was announced and then given up takes a step to drop.
+        if old == rate && !self.state.money.honoured.iter().any(is_announced) {
             return Ok(false);
         }
         let height = self.height().await?;
@@ -121,9 +123,10 @@ impl Deployment {
         let MoneyOrders { fees, honoured, .. } = &mut self.state.money;
         let announced = HonouredFee { relay, rate, until: ANNOUNCED };
         let is_taken = is_never_more(old, rate) || honoured.contains(&announced);
-        honoured.retain(|it| it.until >= height && (it.relay, it.until) != (relay, ANNOUNCED));
+        honoured.retain(|it| it.until >= height && !is_announced(it));
         ensure!(
             grace_days == 0
+                || old == rate
                 || honoured.iter().filter(|it| it.relay == relay).count() < MAX_HONOURED,
             "{relay} still honours {MAX_HONOURED} earlier fees; wait, or give --grace-days 0"
         );
@@ -154,6 +157,15 @@ impl Deployment {
                 "the id {id} is that of another withdrawal, from {}",
                 order.relay
             );
+            if let Some(later) = self.state.money.latest(order.relay).filter(|it| it.id != *id) {
+                ensure!(
+                    self.withdrawal_end(&order).await?.is_some(),
+                    "withdrawal {id} is not paid, and withdrawal {} has replaced it. {} no longer \
+                     has the order, so only a transaction that it sent before can still pay it",
+                    later.id,
+                    order.relay
+                );
+            }
             return self.save(Some(key)).map(|()| order);
         }
         let (order, ordered_at) = (self.new_order(wish).await?, self.height().await?);

@@ -56,6 +56,17 @@ impl Deployment {
         Ok(())
     }
 
+    /// Against every host and node that answers.
+    pub async fn check_is_current(&self, shell: &Shell) -> anyhow::Result<()> {
+        let mut answering = self.hosts().filter(|host| self.reach(host, shell).is_ok());
+        answering.try_for_each(|host| self.check_against_host(host, shell))?;
+        self.check_against_nodes().await
+    }
+
+    pub(super) fn reach(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
+        self.installed_on(host, shell).map(drop)
+    }
+
     /// They also speak for the hosts that a command leaves alone.
     pub(super) async fn check_against_nodes(&self) -> anyhow::Result<()> {
         let overview = self.network().overview().await;

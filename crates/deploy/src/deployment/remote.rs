@@ -14,6 +14,12 @@ use crate::Node;
 pub struct Shell(pub Vec<String>);
 
 impl Shell {
+    /// Runs scripts on this machine, in `folder`.
+    pub(super) fn local(folder: &Folder) -> Self {
+        let words = ["sh", "-c", r#"cd -- "$0" && eval "$2""#, &folder.0.to_string_lossy()];
+        Self(words.map(String::from).into())
+    }
+
     /// Takes `folder` and the program to the host, and checks that its nodes could run there.
     pub(super) fn stage(
         &self,
@@ -87,6 +93,15 @@ impl Shell {
     }
 
     fn run(&self, host: &str, script: &str, input: Stdio) -> anyhow::Result<String> {
+        Ok(String::from_utf8_lossy(&self.run_for_bytes(host, script, input)?).into())
+    }
+
+    pub(super) fn run_for_bytes(
+        &self,
+        host: &str,
+        script: &str,
+        input: Stdio,
+    ) -> anyhow::Result<Vec<u8>> {
         let (program, options) = self.0.split_first().context("the remote shell is empty")?;
         let output = Command::new(program).args(options).args([host, script]).stdin(input).output();
         let output = output.with_context(|| format!("cannot start `{program}`"))?;
@@ -97,6 +112,6 @@ impl Shell {
             output.status,
             said.trim()
         );
-        Ok(String::from_utf8_lossy(&output.stdout).into())
+        Ok(output.stdout)
     }
 }

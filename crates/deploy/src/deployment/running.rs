@@ -170,7 +170,12 @@ impl Operation<'_> {
 
     /// Unless it is forced, it stops only what its relay or group can spare.
     pub async fn stop(&self, nodes: &[Node], is_forced: bool) -> anyhow::Result<()> {
-        self.check_not_outdated(self.hosts_of(nodes)).await?;
+        let (mut hosts, mut failures) = (self.hosts_of(nodes), Vec::new());
+        if is_forced {
+            let reach = |host| self.deployment.reach(host, &self.shell);
+            hosts.retain(|host| reach(host).map_err(|error| failures.push(error)).is_ok());
+        }
+        self.check_not_outdated(hosts.iter().copied()).await?;
         if !is_forced {
             for (place, &node) in nodes.iter().enumerate() {
                 let family = self.deployment.shape().family_of(node);
@@ -196,7 +201,14 @@ impl Operation<'_> {
             }
         }
         // The chain and the towers watch to the last.
-        nodes.iter().rev().try_for_each(|&node| self.control("Stopping", "stop", node))
+        let reached = nodes.iter().rev().filter(|&&it| hosts.contains(self.deployment.host(it)));
+        failures.extend(reached.filter_map(|&it| self.control("Stopping", "stop", it).err()));
+        let causes = Vec::from_iter(failures.iter().map(|error| format!("{error:#}"))).join("; ");
+        anyhow::ensure!(
+            causes.is_empty(),
+            "{causes}. Nodes there may still run. Those on other hosts are stopped"
+        );
+        Ok(())
     }
 
     /// One at a time, each only while all others of its relay or group are sound.
@@ -292,6 +304,7 @@ impl Operation<'_> {
             };
             self.wait_for(&chain, no_leader).await?;
         }
+        self.share_old_receipts(&others)?;
         for node in others {
             self.control("Starting", "start", node)?;
             self.equip(node).await?;

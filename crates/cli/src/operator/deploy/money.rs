@@ -110,7 +110,11 @@ impl Withdraw {
         apply_everywhere(deployment, options)?;
         let order = block_on(deployment.order_withdrawal(&wish, &key))?;
         let amount = shown(order.amount, currency.as_ref());
-        say(format_args!("Withdrawal {id} is ordered: {amount} from {relay} to {}", self.address))?;
+        let tense = block_on(deployment.withdrawal_end(&order))?.map_or("is", |_| "was");
+        say(format_args!(
+            "Withdrawal {id} {tense} ordered: {amount} from {relay} to {}",
+            self.address
+        ))?;
         apply_everywhere(deployment, options)?;
         let deadline = Instant::now() + Duration::from_secs(options.wait.into());
         loop {

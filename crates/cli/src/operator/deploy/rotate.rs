@@ -6,8 +6,8 @@ use anyhow::ensure;
 use clap::Args;
 use tallyfern_deploy::deployment::Deployment;
 
-use super::apply_everywhere;
 use super::options::{Key, Options};
+use super::{apply_everywhere, block_on, shell};
 use crate::terminal::say;
 
 #[derive(Args)]
@@ -38,8 +38,12 @@ impl Rotate {
         let is_authority = |name: &String| name.eq_ignore_ascii_case("authority");
         if let Some(new_key) = &self.new_key {
             ensure!(self.names.iter().all(is_authority), "--new-key goes with `authority` alone");
+            block_on(deployment.check_is_current(&shell(options)?))?;
             deployment.rotate_authority(&self.key.path, new_key, self.void_names)?;
-            say(format_args!("{} signs the directory now. Back it up.", new_key.display()))?;
+            say(format_args!(
+                "{} signs this folder's directory. Back it up, and keep the old key until this command is done.",
+                new_key.display()
+            ))?;
             apply(deployment)?;
             let signer = deployment.directory().signer();
             return Ok(format!("Done. New wallets should check for it with --authority {signer}"));

@@ -1,0 +1,90 @@
+//! `status` stays red for as long as nothing has been mended.
+
+use tallyfern_lab::cluster::Cluster;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::Side;
+
+use crate::deploying::status;
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually, wait_for_page};
+use crate::theft::PENALTY_WINDOW;
+
+fn leader_of_relay_1(shell: &Shell) -> serde_json::Value {
+    status(shell)["relays"][1]["replicas"][0]["status"]["leader"].take()
+}
+
+#[test]
+fn a_payee_that_has_given_up_counts_as_unpaid_until_it_is_paid() {
+    let shell = Rehearsal::start(&format!("{SMALL_CLUSTER} --relay-funds 20000000"));
+    shell.ok("deploy fund relay-0 100000000000");
+    shell.ok("wallet new -w alice --relay 0 --balance 50000000 --wait 90");
+    shell.ok("wallet new -w bob --relay 1 --wait 90");
+    shell.ok(&format!("wallet pay -w alice {} 40000000 --wait 90", shell.invoice("bob")));
+    let expect = |path: &str, count: u64| {
+        eventually(|| match leader_of_relay_1(&shell) {
+            leader if leader.pointer(path) == Some(&count.into()) => Ok(()),
+            leader => Err(format!("{path}: {leader}")),
+        })
+    };
+    expect("/mailbox_letters", 1);
+    let syncing = shell.start("wallet sync -w bob --wait 90");
+    expect("/phones_waiting/payments", 1);
+    syncing.stop(rustix::process::Signal::TERM);
+    expect("/phones_online", 0);
+    assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
+
+    shell.ok("deploy fund relay-1 1000000000");
+    shell.sync_until("bob", |it| it["spendable"] == 41_000_000);
+    expect("/phones_waiting/payments", 0);
+}
+
+#[tokio::test]
+async fn a_relay_that_has_cheated_is_a_problem_until_it_is_drained() {
+    let shell = Shell::new();
+    let options = format!("{SMALL_CLUSTER} --penalty-window {PENALTY_WINDOW}");
+    shell.up(&options).stop(rustix::process::Signal::TERM);
+    let (dir, program) = (shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
+    let seed = Cluster::open(&dir, program.as_ref()).unwrap().shape().relay_seed(RelayId(1));
+    let up = shell.up("");
+    let bob = shell.alice_and_bob();
+    shell.copy_wallet("bob", "bob-old");
+    shell.ok(&format!("wallet pay -w alice {bob} 7000 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_007_000);
+    let commitment = shell.relays_commitment(shell.loot("bob", Side::Host), &seed).await;
+    shell.assert_punished(commitment).await;
+    for round in 0.. {
+        shell.control().mine(PENALTY_WINDOW).await.unwrap();
+        shell.feed("wallet sync -w bob --wait 5", "").ok();
+        if leader_of_relay_1(&shell)["own_breaches"]["latest"] == serde_json::json!([]) {
+            break;
+        }
+        assert!(round < 60, "the relay never forgot the channel");
+    }
+    up.stop(rustix::process::Signal::TERM);
+    let _up = shell.up("");
+    let expect_blame = |is_due: bool| {
+        eventually(|| {
+            let said = shell.feed("status", "").unwrap_or_else(|it| it);
+            let is_blamed = said.contains("relay-1 has published an old state");
+            if is_blamed == is_due && said.contains("Users are being paid") {
+                Ok(())
+            } else {
+                Err(said)
+            }
+        })
+    };
+    expect_blame(true);
+    shell.ok("relays drain 1");
+    expect_blame(false);
+}
+
+#[test]
+fn a_held_payment_is_shown_in_its_currency_and_by_the_time_left_to_collect() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --currency KES:2"));
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 25.00KES --expiry 2900 --wait 90"));
+    let said = eventually(|| shell.feed("status", ""));
+    let row = said.lines().find(|it| it.ends_with(" 25.00 KES"));
+    assert!(row.is_some_and(|it| it.starts_with("within 1,800 blocks")), "{said}");
+    wait_for_page(&shell.start("dashboard").dashboard_link(), &["worth 25.00 KES"]);
+}
