@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::jobs::{Jobs, Queue, stopping};
 use crate::outline::Outline;
+use crate::seat::{Seat, SharedPhone};
+use crate::tokens::Bearer;
 use crate::{Office, Refusal};
 
 const READERS: usize = 4;
@@ -20,6 +22,18 @@ const BATCHES_AT_ONCE: usize = 2;
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// A caller that waits reads for at most one part in this many of its time.
 const READING_SHARE: u32 = 4;
+
+tokio::task_local! {
+    /// The call that this task serves: its token, and whether it only reads.
+    static CALL: (Bearer, bool);
+}
+
+/// A call can wait for minutes, so its token is looked up again as its work begins. A call that has
+/// changed something must not be refused afterwards, so it may always read.
+fn if_still_allowed(is_read: bool) -> impl FnOnce(&Office) -> Result<(), Refusal> {
+    let call = CALL.try_with(|it| *it).ok().filter(|&(_, only_reads)| only_reads || !is_read);
+    move |office| call.map_or(Ok(()), |(bearer, _)| bearer.token(office).map(drop))
+}
 
 #[derive(Clone)]
 pub(crate) struct Desk(Arc<Shared>);
@@ -52,6 +66,20 @@ impl Desk {
         Ok((Self(Arc::new(shared)), phones_jobs, clerks_jobs))
     }
 
+    pub async fn on_behalf_of<T>(
+        bearer: Bearer,
+        only_reads: bool,
+        call: impl Future<Output = T>,
+    ) -> T {
+        CALL.scope((bearer, only_reads), call).await
+    }
+
+    /// Gives a call the phone to itself.
+    pub async fn seat(&self, shared: &Arc<SharedPhone>) -> Result<Seat, Refusal> {
+        let (seat, check) = (shared.seat().await, if_still_allowed(false));
+        self.read(|office, _| check(office)).await.map(|()| seat)
+    }
+
     /// Wakes those who wait, if there is news.
     pub fn announce(&self, last_event: u64) {
         self.0.last_event.send_if_modified(|it| std::mem::replace(it, last_event) != last_event);
@@ -72,7 +100,8 @@ impl Desk {
         &self,
         work: impl FnOnce(&Office, &mut Phone) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        self.0.phone.submit(work).await
+        let check = if_still_allowed(false);
+        self.0.phone.submit(|office, phone| check(office).and_then(|()| work(office, phone))).await
     }
 
     /// As [`Self::with_phone`], in an office that has taken in all that the wallet has stored.
@@ -80,7 +109,8 @@ impl Desk {
         &self,
         work: impl FnOnce(&Office, &mut Store) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        self.0.clerk.submit(work).await
+        let check = if_still_allowed(false);
+        self.0.clerk.submit(|office, store| check(office).and_then(|()| work(office, store))).await
     }
 
     pub async fn admit_batch(&self) -> Result<OwnedSemaphorePermit, Refusal> {
@@ -91,12 +121,12 @@ impl Desk {
         &self,
         work: impl FnOnce(&Office, &Store) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let shared = self.0.clone();
+        let (shared, check) = (self.0.clone(), if_still_allowed(true));
         let permit = shared.permits.clone().acquire_owned().await.map_err(stopping)?;
         let read = move || {
             let readers = || shared.readers.lock().expect("nothing panics under this lock");
             let reader = readers().pop().expect("a permit stands for a reader");
-            let done = work(&reader.0, &reader.1);
+            let done = check(&reader.0).and_then(|()| work(&reader.0, &reader.1));
             readers().push(reader);
             drop(permit);
             done

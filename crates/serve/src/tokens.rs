@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wallet::{PurseWish, Wallet};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{Secret, sha256};
+use tallyfern_wire::invoice::Payee;
 use utoipa::ToSchema;
 
 use crate::office::Record;
@@ -71,6 +73,14 @@ impl Record for Spent {
     const KIND: &'static str = "spent";
 }
 
+/// By the token's name: whom it has had notes locked for. Open notes have no payee.
+#[derive(Default, Serialize, Deserialize)]
+struct PursePayees(BTreeSet<Option<String>>);
+
+impl Record for PursePayees {
+    const KIND: &'static str = "purse payees";
+}
+
 impl Token {
     /// For whoever has the wallet's own key.
     pub fn owner() -> Self {
@@ -113,6 +123,40 @@ impl Token {
 
     pub(crate) fn charge(&self, office: &Office, total: Amount, now: Time) -> Result<(), Refusal> {
         self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
+    }
+
+    /// Notes are charged as they are spent. But bound ones stay locked when their purse is replaced,
+    /// so all that the token has locked must fit its daily limit too.
+    pub(crate) fn admit_purse(
+        &self,
+        office: &Office,
+        wallet: &Wallet,
+        wish: &PurseWish,
+    ) -> Result<(), Refusal> {
+        if wish.amount == 0 || wallet.purse_wishes().contains(wish) {
+            return Ok(());
+        }
+        self.check_payment(wish.amount)?;
+        self.check_charge(office, wish.amount, Time::now())?;
+        let Some(Units(most)) = self.daily_limit else { return Ok(()) };
+        let name = |payee: Option<Payee>| payee.map(|it| hex::encode(it.payment_key.0));
+        let (mut locked, own) = (BTreeMap::<_, Amount>::new(), name(wish.payee));
+        for purse in wallet.purses().iter().filter(|it| it.payee.is_some()) {
+            *locked.entry(name(purse.payee)).or_default() += purse.locked;
+        }
+        for other in wallet.purse_wishes().iter().filter(|it| name(it.payee) != own) {
+            let sum = locked.entry(name(other.payee)).or_default();
+            *sum = other.amount.max(*sum);
+        }
+        let PursePayees(mut payees) = office.get(&self.name)?.unwrap_or_default();
+        payees.retain(|it| locked.contains_key(it));
+        payees.insert(own);
+        let sum: Amount = payees.iter().filter_map(|it| locked.get(it)).sum();
+        if sum.saturating_add(wish.amount) > most {
+            let cause = format!("{sum} stays locked in the token's purses, and it may lock {most}");
+            return Err(Refusal::new(Code::OverLimit, cause));
+        }
+        office.put(&self.name, &PursePayees(payees))
     }
 
     /// For what was spent at `time`, and so cannot be refused.
@@ -181,8 +225,24 @@ pub fn remove(office: &Office, name: &Key) -> Result<(), Refusal> {
     office.remove::<Grant>(grant.ok_or_else(|| Refusal::not_found("token"))?.0).map(drop)
 }
 
-pub(crate) fn find(office: &Office, secret: &str) -> Result<Option<Token>, Refusal> {
-    Ok(office.get(sha256(secret.as_bytes()))?.map(|Grant(_, token)| token))
+/// The token that a call has come with.
+#[derive(Clone, Copy)]
+pub(crate) struct Bearer([u8; 32]);
+
+impl Bearer {
+    pub fn of(secret: &str) -> Self {
+        Self(sha256(secret.as_bytes()))
+    }
+
+    pub fn token(self, office: &Office) -> Result<Token, Refusal> {
+        office.get(self.0)?.map(|Grant(_, token)| token).ok_or_else(no_token)
+    }
+}
+
+pub(crate) fn no_token() -> Refusal {
+    let cause =
+        "send `Authorization: Bearer TOKEN`, with a token from `tallyfern wallet token add`";
+    Refusal::new(Code::NoToken, cause)
 }
 
 #[cfg(test)]

@@ -42,11 +42,12 @@ struct Deposit {
 #[utoipa::path(post, path = "/v1/deposits", tag = "chain",
     responses((status = 200, description = "The chain has been asked.", body = Deposit), Refusal))]
 async fn deposit(
+    State(desk): State<Desk>,
     Extension(shared): Extension<Arc<SharedPhone>>,
     Extension(token): Extension<Token>,
 ) -> Result<Json<Deposit>, Refusal> {
     token.needs_any(&[Spend])?;
-    let mut seat = shared.seat().await;
+    let mut seat = desk.seat(&shared).await?;
     let slow = |_| Refusal::new(Code::NotReady, "the chain does not answer");
     let phone = seat.phone_mut();
     timeout(Seat::LONGEST_CALL, phone.find_coins()).await.map_err(slow)??;
@@ -109,12 +110,13 @@ async fn get_withdrawal(
     params(("channel" = u32, Path, description = "Its number, which the balance shows.")),
     responses((status = 200, description = "The close is stored, or over.", body = Balance), Refusal))]
 async fn close(
+    State(desk): State<Desk>,
     Extension(shared): Extension<Arc<SharedPhone>>,
     Extension(token): Extension<Token>,
     Path(channel): Path<u32>,
 ) -> Result<Json<Balance>, Refusal> {
     token.needs_no_limit()?;
-    let mut seat = shared.seat().await;
+    let mut seat = desk.seat(&shared).await?;
     seat.phone_mut().close_numbered(channel)?;
     Ok(Json(Balance::of(seat.phone())))
 }

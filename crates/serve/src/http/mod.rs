@@ -30,7 +30,8 @@ pub(crate) use self::listener::serve;
 use crate::desk::Desk;
 use crate::refusal::Code;
 use crate::seat::SharedPhone;
-use crate::{Caller, Refusal, tokens};
+use crate::tokens::{Bearer, no_token};
+use crate::{Caller, Refusal};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -92,23 +93,17 @@ fn bearer(request: &Request) -> Result<&str, Refusal> {
     parts.map(|(_, secret)| secret.trim()).ok_or_else(no_token)
 }
 
-fn no_token() -> Refusal {
-    let cause =
-        "send `Authorization: Bearer TOKEN`, with a token from `tallyfern wallet token add`";
-    Refusal::new(Code::NoToken, cause)
-}
-
 /// No handler runs, and no body is read, without a token.
 async fn admit(
     State(desk): State<Desk>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let secret = bearer(&request)?.to_owned();
-    let token = desk.read(move |office, _| tokens::find(office, &secret)).await?;
-    request.extensions_mut().insert(token.ok_or_else(no_token)?);
+    let (bearer, only_reads) = (Bearer::of(bearer(&request)?), request.method().is_safe());
+    let token = desk.read(move |office, _| bearer.token(office)).await?;
+    request.extensions_mut().insert(token);
     listener::trust(&request);
-    Ok(next.run(request).await)
+    Ok(Desk::on_behalf_of(bearer, only_reads, next.run(request)).await)
 }
 
 /// 201 for what the call has made, and 200 for a repeat.

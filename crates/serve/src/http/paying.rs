@@ -204,7 +204,7 @@ async fn put_batch(
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
     let rows = desk.read(move |_, _| new.read_rows(outline.currency())).await?;
-    let (wishes, mut seat) = (Wishes { expiry, resend, dry_run }, shared.seat().await);
+    let (wishes, mut seat) = (Wishes { expiry, resend, dry_run }, desk.seat(&shared).await?);
     let put = desk.read(move |office, _| {
         let _permit = permit;
         batches::put(office, seat.phone_mut(), &token, &its_key, &rows, wishes)

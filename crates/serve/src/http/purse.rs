@@ -102,7 +102,8 @@ impl Purses {
 /// Keep money in notes
 ///
 /// It replaces the purse for the same payee. The notes are locked under coverage. It needs `spend`, and
-/// the token's limits must allow a payment of that size.
+/// the token's limits must allow a payment of that size. Its daily limit must also cover all its purses
+/// together, with the bound notes that they have replaced.
 #[utoipa::path(put, path = "/v1/purse", tag = "paying", request_body = NewPurse,
     responses((status = 200, description = "As they stand.", body = Purses), Refusal))]
 async fn put_purse(
@@ -124,8 +125,7 @@ async fn put_purse(
     let wish = wish.lasting(payments::span(new.lasting)?, outline.directory());
     let wish = wish.map_err(Refusal::invalid)?;
     let keep = alone(&desk, &shared, move |office, phone| {
-        token.check_payment(wish.amount)?;
-        token.check_charge(office, wish.amount, Time::now())?;
+        token.admit_purse(office, phone.wallet(), &wish)?;
         phone.keep_purse(wish)?;
         Ok(Purses::of(phone.wallet()))
     });
@@ -166,7 +166,7 @@ struct Notes {
 /// Pay once from the purse, with or without coverage
 ///
 /// A repeat gives the same code until the notes have ended, and then 409. The key's payment is the
-/// largest note. It needs `spend`.
+/// whole sale. It needs `spend`.
 #[utoipa::path(put, path = "/v1/payments/{key}/notes", tag = "paying", params(Keyed),
     request_body = NewNotes,
     responses(

@@ -32,7 +32,7 @@ pub(super) async fn alone<T: Send + 'static>(
     shared: &Arc<SharedPhone>,
     work: impl FnOnce(&Office, &mut Phone) -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
-    let mut seat = shared.seat().await;
+    let mut seat = desk.seat(shared).await?;
     desk.read(move |office, _| work(office, seat.phone_mut())).await
 }
 

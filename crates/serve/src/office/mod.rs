@@ -4,6 +4,7 @@
 //! can be backed up, and it fits any wallet that is restored from those words.
 
 mod feed;
+mod stamp;
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tallyfern_wallet::phone::Store;
 use tallyfern_wire::crypto::{Nonce, Secret};
 
+use self::stamp::Stamp;
 use crate::Refusal;
 use crate::refusal::Code;
 
@@ -45,6 +47,8 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
 pub struct Office {
     connection: Connection,
     secret: Secret,
+    /// After the connection, so that its lock is released last.
+    stamp: Stamp,
 }
 
 /// A file that belongs to the wallet, by whichever link that is named.
@@ -73,14 +77,16 @@ impl Office {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             made => drop(made.map_err(unusable)?),
         }
+        let stamp = Stamp::check(path).map_err(unusable)?;
         let connection = Connection::open(path)?;
         connection.busy_timeout(WRITE_WAIT)?;
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
             PRAGMA temp_store = MEMORY",
         )?;
-        let office = Self { connection, secret: seed.derive("office", &[]) };
+        let office = Self { connection, secret: seed.derive("office", &[]), stamp };
         office.transact(|| office.make_or_check())?;
+        office.stamp.renew(&office.connection)?;
         Ok(office)
     }
 

@@ -56,6 +56,20 @@ impl Client {
         Ok((answer.status().as_u16(), serde_json::from_slice(&body).unwrap_or_default()))
     }
 
+    /// Sends the body only once the daemon has asked for it, and after `meanwhile`. Gives the status line.
+    pub fn linger(&self, line: &str, body: &Value, meanwhile: impl FnOnce()) -> String {
+        let (body, token) = (body.to_string(), &self.token);
+        let stream = TcpStream::connect(self.url.trim_start_matches("http://")).unwrap();
+        let head = format!("host: shop\r\nauthorization: Bearer {token}\r\nexpect: 100-continue");
+        write!(&stream, "{line} HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n", body.len())
+            .unwrap();
+        let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        assert_eq!(lines.next().unwrap(), "HTTP/1.1 100 Continue");
+        meanwhile();
+        write!(&stream, "{body}").unwrap();
+        lines.nth(1).unwrap()
+    }
+
     #[track_caller]
     pub fn expect(&self, status: u16, line: &str, body: &Value) -> Value {
         let (found, answer) = self.attempt(line, body).unwrap();

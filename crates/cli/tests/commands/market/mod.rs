@@ -10,6 +10,7 @@ mod rig;
 mod second_thoughts;
 mod statements;
 mod tickets;
+mod tokens;
 
 use self::rig::Market;
 

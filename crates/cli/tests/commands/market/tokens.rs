@@ -1,0 +1,43 @@
+//! No token passes its limit, or outlives its removal.
+
+use serde_json::json;
+
+use super::rig::Market;
+use crate::business::rig::{Daemon, token};
+
+#[test]
+fn a_token_that_is_removed_in_mid_call_does_nothing() {
+    let market = Market::open();
+    let (daemon, pay) =
+        (Daemon::start(&market, "alice"), json!({"to": market.invoice("bob"), "amount": "700"}));
+    for (line, body) in [
+        ("PUT /v1/payments/a", &pay),
+        ("PUT /v1/batches/a", &json!({"rows": [pay]})),
+        ("PUT /v1/purse", &json!({"keep": "700"})),
+    ] {
+        let client = daemon.client(&token(&market, "alice", "leaked --may spend --no-limit"));
+        let status =
+            client.linger(line, body, || _ = market.ok("wallet token remove -w alice leaked"));
+        assert_eq!(status, "HTTP/1.1 401 Unauthorized", "{line}");
+    }
+    assert_eq!(market.holds("alice", "spendable"), 1_000_000);
+}
+
+#[test]
+fn a_token_locks_no_more_in_notes_than_its_daily_limit() {
+    let market = Market::open();
+    let daemon = Daemon::start(&market, "alice");
+    let client = daemon.client(&token(&market, "alice", "small --may spend --daily-limit 1000"));
+    let keep = |status, amount: &str, payee| {
+        let wish = json!({"keep": amount, "step": "100", "for": market.invoice(payee)});
+        client.expect(status, "PUT /v1/purse", &wish);
+    };
+    keep(200, "700", "bob");
+    keep(403, "700", "carol");
+    client.get_until("/v1/purse", |it| it["purses"][0]["spendable"] == "700");
+    keep(200, "700", "bob");
+    keep(403, "600", "bob");
+    keep(200, "0", "bob");
+    keep(403, "700", "carol");
+    keep(200, "200", "carol");
+}
