@@ -51,6 +51,12 @@ pub(crate) struct Screened {
 /// A package whose scripts pass. An outpoint names its output for good, so they always will.
 pub(crate) struct Verified(Vec<Offer>);
 
+impl Verified {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl Screened {
     /// `run` gets each new transaction with its script check, and gives the verdict.
     pub fn verify(
@@ -80,7 +86,7 @@ impl<S: Store> Ledger<S> {
             let mut candidates = self.candidates(&offers, &mut earlier)?;
             if route == Route::Mempool
                 && let Err(rejection) = self.check_policy(&candidates)
-                && !self.may_compete(&candidates, &rejection)
+                && !self.may_compete(&rejection)
             {
                 return Err(rejection);
             }
@@ -97,41 +103,65 @@ impl<S: Store> Ledger<S> {
         packages.into_iter().map(screen).collect()
     }
 
+    /// It keeps every refused offer for the next block, however many there are.
     pub(crate) fn admit(
         &mut self,
         packages: Vec<Result<Verified, Rejection>>,
         route: Route,
     ) -> Vec<Result<(), Rejection>> {
-        let results = packages.into_iter().map(|package| self.admit_one(package?, route)).collect();
+        let admit = |package: Result<_, _>| self.admit_one(package?, route, u64::MAX).map(drop);
+        let results = packages.into_iter().map(admit).collect();
         self.store_promises();
         results
     }
 
+    /// As [`Self::admit`], but a refused package for which there is no room comes back, and must be
+    /// admitted after the next block. Of a package that got in, nothing comes back.
+    pub(crate) fn admit_what_fits(
+        &mut self,
+        packages: Vec<Result<Verified, Rejection>>,
+        route: Route,
+    ) -> Vec<Result<Verified, Rejection>> {
+        let max_bytes = self.params.max_mempool_bytes;
+        let left = packages.into_iter().map(|it| self.admit_one(it?, route, max_bytes)).collect();
+        self.store_promises();
+        left
+    }
+
     /// Judges the package again, as the ledger may have changed while its scripts ran.
-    fn admit_one(&mut self, Verified(offers): Verified, route: Route) -> Result<(), Rejection> {
+    fn admit_one(
+        &mut self,
+        Verified(offers): Verified,
+        route: Route,
+        max_refused_bytes: u64,
+    ) -> Result<Verified, Rejection> {
         offers.iter().for_each(|offer| self.mempool.lighten(offer));
         let candidates = self.candidates(&offers, &mut Earlier::new())?;
         match route {
-            Route::Mempool => self.enter_mempool(&candidates).inspect_err(|rejection| {
-                if self.may_compete(&candidates, rejection) {
+            Route::Mempool => match self.enter_mempool(&candidates) {
+                Err(rejection) if self.may_compete(&rejection) => {
+                    if self.refused.room(max_refused_bytes) == 0 {
+                        return Ok(Verified(offers));
+                    }
                     candidates.into_iter().for_each(|it| self.refused.add(it.offer, it.bid));
+                    return Err(rejection);
                 }
-            }),
+                verdict => verdict?,
+            },
             Route::Forced => {
                 self.check_room_to_promise()?;
-                offers.into_iter().try_for_each(|offer| self.promise(offer))
+                offers.into_iter().try_for_each(|offer| self.promise(offer))?;
             }
         }
+        Ok(Verified(Vec::new()))
     }
 
     /// Whether a refused package still competes for the next block. The offers in its way may never
     /// be paid for, so their price proves nothing.
-    fn may_compete(&self, package: &[Candidate], rejection: &Rejection) -> bool {
+    fn may_compete(&self, rejection: &Rejection) -> bool {
         use Rejection::{MempoolFull, ReplacementTooCheap, TooManyReplacements};
-        let bytes: u64 = package.iter().map(|it| it.offer.memory_bytes).sum();
         matches!(rejection, ReplacementTooCheap { .. } | MempoolFull | TooManyReplacements)
             && !self.forgets_replaced
-            && bytes <= self.refused.room(self.params.max_mempool_bytes)
     }
 
     /// Into the mempool, with no fee asked, for a transaction that conflicts with nothing there

@@ -38,7 +38,8 @@ use crate::{MemoryStore, Store};
 pub struct Params {
     /// A block's slots.
     pub block_txs: u32,
-    /// And as much again for what the mempool has replaced, and for what it has refused.
+    /// And as much again for what the mempool has replaced. Once it has refused as much in one
+    /// block, a server makes further refusals wait for the next.
     pub max_mempool_bytes: u64,
 }
 

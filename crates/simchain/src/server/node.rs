@@ -29,7 +29,7 @@ use super::pages::{PageCache, page};
 use super::records::{Records, View};
 use super::staging::Staging;
 use crate::Ledger;
-use crate::ledger::admission::{self, Package, Route, Screened};
+use crate::ledger::admission::{self, Package, Route, Screened, Verified};
 use crate::ledger::faucet;
 use crate::ledger::records::History;
 
@@ -302,7 +302,23 @@ impl Node {
                 spawn_blocking(move || (screened.into_iter().map(verify).collect(), place)).await?.0
             }
         };
-        self.with_ledger(move |ledger| ledger.admit(verified, route)).await
+        self.admit(verified, route).await
+    }
+
+    /// Junk is free, so it may delay a refused offer by one block but never push it out. All that
+    /// have waited get in together. The port bounds their bytes, as their requests are unanswered.
+    async fn admit(
+        self: &Arc<Self>,
+        packages: Vec<Result<Verified, Rejection>>,
+        route: Route,
+    ) -> Result<Vec<Result<(), Rejection>>> {
+        let (left, tip) =
+            self.with_ledger(move |it| (it.admit_what_fits(packages, route), it.tip())).await?;
+        if left.iter().flatten().all(Verified::is_empty) {
+            return Ok(left.into_iter().map(|package| package.map(drop)).collect());
+        }
+        self.published.subscribe().wait_for(|published| published.tip != tip).await?;
+        self.with_ledger(move |ledger| ledger.admit(left, route)).await
     }
 
     async fn next_page(self: &Arc<Self>, position: Position) -> Result<Answer> {

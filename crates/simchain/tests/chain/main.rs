@@ -4,6 +4,7 @@ mod answers;
 mod blocks;
 mod conversion;
 mod cycling;
+mod junk;
 mod mempool;
 mod padding;
 mod pins;

@@ -104,7 +104,6 @@ fn a_cheat_that_uses_up_each_blocks_replacements_pins_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it stays out of all but empty blocks")]
 fn a_cheat_that_uses_up_each_blocks_replacements_and_refusals_pins_nothing() {
     use_up_replacements(true);
 }
