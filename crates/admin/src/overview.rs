@@ -164,6 +164,11 @@ impl Report {
         let own = self.status.iter().flat_map(Status::own_problems).map(String::from);
         let lag = self.lag_blocks.filter(|&lag| lag > self.usual_lag_blocks);
         let lag = lag.map(|lag| format!("is {lag} blocks behind the chain"));
+        // A leader says so itself. No follower is blamed while the chain answers nobody.
+        let is_cut_off =
+            |it: &&RelayStatus| it.is_cut_off_from_chain && it.leader.is_none() && !it.awaits_chain;
+        let cut_off = self.replica().filter(is_cut_off).and(self.lag_blocks);
+        let own = own.chain(cut_off.map(|_| Outage::NoChain.problem().into()));
         let host = self.host.as_ref().map(|host| format!(", on host {host}")).unwrap_or_default();
         silence.chain(own).chain(lag).map(|it| format!("{} {it}{host}", self.node)).collect()
     }
@@ -172,6 +177,10 @@ impl Report {
 impl RelayView {
     fn new(id: RelayId, replicas: Vec<Report>) -> Self {
         let (leader, slack) = (Quorum(&replicas).leader(), Quorum(&replicas).slack());
+        // A replica without the chain can vote, but cannot serve.
+        let able =
+            replicas.iter().filter_map(Report::replica).filter(|it| !it.is_cut_off_from_chain);
+        let slack = slack.min(able.count().saturating_sub(1) as i64);
         Self { id, leader, slack, replicas, has_ended: false }
     }
 

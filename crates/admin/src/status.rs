@@ -144,6 +144,9 @@ pub struct RelayStatus {
     /// The chain never had a block that this node has read, so the node waits.
     #[serde(default)]
     pub chain_lacks_blocks: bool,
+    /// The chain has not answered this process since it started, or for several seconds.
+    #[serde(default)]
+    pub is_cut_off_from_chain: bool,
     /// Until a phone that has summoned the relay can take its whole channel, if that is still open.
     #[serde(default)]
     pub summons_blocks_left: Option<Height>,

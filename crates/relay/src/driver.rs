@@ -106,6 +106,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
         CpuMeter::new(),
         seen,
         chain_address,
+        desk.is_cut_off_from_chain(),
     ));
     let mut driver = Driver {
         settings,

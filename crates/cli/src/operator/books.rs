@@ -119,7 +119,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
                         "the books of {relay} end at block {}, and the chain is at {height}",
                         books.height
                     ));
-                    code = code.max(1);
+                    code = 2;
                 }
                 if !books.reconcile() {
                     let (difference, missing) =

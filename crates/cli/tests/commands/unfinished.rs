@@ -1,11 +1,17 @@
-//! An operator's command says that it is done only when it is.
+//! An operator's command says that it is done only when it is, and answers only what it knows.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use tallyfern_deploy::Node;
 use tallyfern_deploy::deployment::{Deployment, WithdrawalWish};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 
+use crate::deploying::status;
 use crate::hosts::Machines;
 use crate::month::bank;
+use crate::old_disks::on_some_host;
 use crate::rig::{PATIENCE, Rehearsal, eventually};
 
 const SMALL: &str = "--block-ms 200 --relays 1 --replicas 1";
@@ -81,4 +87,83 @@ fn a_receipt_from_before_the_upgrade_outlasts_each_disk_in_turn() {
         shell.fails("payment 0000-0000-0000-0000", 2, "");
         machines.deploy(&format!("start relay-0.{host}"));
     }
+}
+
+#[test]
+fn no_upgrade_begins_while_a_node_of_0_6_2_runs() {
+    let machines = Machines::plan("--block-ms 300");
+    let config = format!("tallyfern-data/hosts/{}/config/tower-0.toml", machines.names[0]);
+    let admin = tallyfern_tower::Config::read(machines.shell.path(&config)).unwrap().admin;
+    let listener = TcpListener::bind(admin.listen).unwrap();
+    let status = serde_json::json!({
+        "version": "0.6.2", "run": 1, "uptime_ms": 1, "disk": {"free_bytes": 1, "total_bytes": 1},
+        "role": "chain", "height": 0, "mempool_txs": 0, "fee_rate": 1,
+    });
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}").ok();
+        }
+    });
+    machines.shell.fails(&Machines::line("apply"), 1, "tower-0 runs 0.6.2");
+    assert!(!machines.path(0, "root/bin/tallyfern").exists());
+}
+
+#[test]
+fn one_follower_alone_does_not_speak_for_the_books() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    let leader = status(&shell)["relays"][0]["leader"].as_u64().unwrap();
+    // This machine's list has lost the way to all but one follower.
+    let mut list = shell.read("tallyfern-data/nodes.toml");
+    let deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
+    let follower = Node::Replica(RelayId(0), (leader as u8 + 1) % 3);
+    for node in deployment.nodes().into_iter().filter(|&it| it != follower) {
+        list = list.replace(&deployment.addresses(node).2, &format!("{}:1", shell.host(2)));
+    }
+    std::fs::write(shell.path("tallyfern-data/nodes.toml"), list).unwrap();
+    shell.fails("books", 2, "too few replicas of relay-0 answer");
+}
+
+#[test]
+fn a_payment_is_found_straight_after_its_payer_has_heard_of_its_end() {
+    let shell = Rehearsal::start("--block-ms 1000");
+    let bob = shell.alice_and_bob();
+    for amount in 1..=12 {
+        let lines = shell.json(&format!("wallet pay -w alice {bob} {amount} --wait 90"));
+        let hash = lines.iter().find_map(|line| line["hash"].as_str()).unwrap();
+        for name in ["bob", "alice"] {
+            shell.ok(&format!("wallet sync -w {name} --wait 90"));
+        }
+        shell.ok(&format!("payment {}", &hash[..16]));
+    }
+}
+
+#[test]
+fn a_top_up_that_old_disks_lack_is_not_booked_as_a_fee() {
+    let shell = Rehearsal::start(SMALL);
+    shell.ok("wallet new -w alice --wait 90");
+    let disk = on_some_host(&shell, "data/relay-0.0");
+    shell.ok("deploy stop relay-0 --force");
+    assert!(shell.command_of("cp").arg("-a").arg(&disk).arg("old").status().unwrap().success());
+    shell.ok("deploy start");
+    shell.ok("wallet new -w bob --balance 9000000 --wait 90");
+    shell.ok(&format!("wallet pay -w bob {} 3000000 --wait 90", shell.invoice("alice")));
+    shell.sync_until("alice", |it| it["spendable"] == 4_000_000);
+    shell.ok("deploy stop relay-0 --force");
+    std::fs::remove_dir_all(&disk)
+        .and_then(|()| std::fs::rename(shell.path("old"), &disk))
+        .unwrap();
+    shell.fails("deploy start", 1, "relay-0 has old disks");
+    let height = status(&shell)["chain"]["status"]["height"].as_u64();
+    let period = eventually(|| {
+        let printed = shell.command("books --json").output().unwrap().stdout;
+        let mut books: serde_json::Value = serde_json::from_slice(&printed).unwrap();
+        if books["height"].as_u64() >= height {
+            Ok(books["period"].take())
+        } else {
+            Err(books.to_string())
+        }
+    });
+    assert!(period["chain_fees"].as_i64() > Some(-100_000), "{period}");
+    assert!(period["lost_coins"].as_i64().unwrap() < 0, "{period}");
 }

@@ -1,8 +1,10 @@
 //! `status` stays red for as long as nothing has been mended.
 
+use tallyfern_deploy::deployment::Deployment;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::Directory;
 
 use crate::deploying::status;
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually, wait_for_page};
@@ -87,4 +89,29 @@ fn a_held_payment_is_shown_in_its_currency_and_by_the_time_left_to_collect() {
     let row = said.lines().find(|it| it.ends_with(" 25.00 KES"));
     assert!(row.is_some_and(|it| it.starts_with("within 1,800 blocks")), "{said}");
     wait_for_page(&shell.start("dashboard").dashboard_link(), &["worth 25.00 KES"]);
+}
+
+#[test]
+fn a_follower_that_cannot_reach_the_chain_ends_a_rolling_restart() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    let deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
+    let key = deployment.signing_key(&shell.path("signing.key")).unwrap();
+    drop(deployment);
+    // As with a name that no longer resolves, only a node that starts from now on lacks the chain.
+    let misled = Directory { chain: format!("{}:1", shell.host(2)), ..shell.directory() };
+    for host in 2..=5 {
+        let path = shell.path(&format!("tallyfern-data/hosts/{}/directory.toml", shell.host(host)));
+        let config = path.with_file_name("config");
+        std::fs::write(config.join("misled"), misled.signed_toml(&key)).unwrap();
+        for file in
+            (0..3).map(|it| config.join(format!("relay-0.{it}.toml"))).filter(|it| it.exists())
+        {
+            let text = std::fs::read_to_string(&file).unwrap();
+            std::fs::write(file, text.replace("../directory.toml", "misled")).unwrap();
+        }
+    }
+    shell.fails("deploy restart relay-0 --wait 10", 1, "has not come back");
+    let overview = status(&shell);
+    assert!(overview["problems"].to_string().contains("the chain's tip"), "{overview}");
+    assert!(overview["relays"][0]["leader"].is_u64(), "the relay is down: {overview}");
 }

@@ -189,6 +189,7 @@ fn replica(id: RelayId, at: usize) -> Role {
         is_refilling: false,
         replica_away: None,
         awaits_chain: false,
+        is_cut_off_from_chain: false,
         chain_lacks_blocks: false,
         summons_blocks_left: None,
         is_recovering: false,

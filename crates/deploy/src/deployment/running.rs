@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyfern_admin::{Overview, RelayView, Report};
+use tallyfern_admin::{Overview, RelayView, Report, Status};
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
@@ -15,6 +15,8 @@ use super::{Deployment, Machine, Shell, rehearsal};
 use crate::{Folder, Node, Stage};
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
+/// The first release that speaks this one's protocols.
+const OLDEST_MATE: [u32; 2] = [0, 7];
 /// A node's first start makes one of these in its data folder. The second is an older chain's.
 const STORE_FILES: [&str; 2] = ["version", "ledger/version"];
 
@@ -119,7 +121,23 @@ impl Operation<'_> {
         deployment.check_for_new_hosts(&hosts, &self.shell)?;
         hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
         self.check_chains_disk(nodes).await?;
-        self.install(&hosts)
+        self.check_no_old_release_runs().await?;
+        self.install(&hosts)?;
+        // A host may have rebooted before its turn.
+        self.check_no_old_release_runs().await
+    }
+
+    /// It could not be restarted in turn, and the chain would pass deadlines while its relay is down.
+    async fn check_no_old_release_runs(&self) -> anyhow::Result<()> {
+        for Report { node, status, .. } in self.deployment.network().overview().await.reports() {
+            let Some(Status { version, .. }) = status else { continue };
+            anyhow::ensure!(
+                version.split('.').map_while(|it| it.parse::<u32>().ok()).ge(OLDEST_MATE),
+                "{node} runs {version}, which cannot work beside this release. No node was started. \
+                 Run `tallyfern deploy stop --force`, and then repeat this command"
+            );
+        }
+        Ok(())
     }
 
     async fn settle(&self, nodes: &[Node]) -> anyhow::Result<()> {

@@ -41,6 +41,7 @@ pub(crate) struct Desk {
     committed: u64,
     has_seen_halt: bool,
     summons_blocks_left: watch::Sender<Option<Height>>,
+    is_cut_off_from_chain: watch::Sender<bool>,
     _server: admin::Server,
 }
 
@@ -53,7 +54,9 @@ impl Desk {
     ) -> Result<Self> {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
         let summons_blocks_left = watch::Sender::new(None);
+        let is_cut_off_from_chain = watch::Sender::new(true);
         let clerk = Clerk {
+            is_cut_off_from_chain: is_cut_off_from_chain.subscribe(),
             settings: settings.clone(),
             replica: config.replica,
             replicas: config.raft_addresses.len(),
@@ -71,8 +74,14 @@ impl Desk {
             committed: 0,
             has_seen_halt: false,
             summons_blocks_left,
+            is_cut_off_from_chain,
             _server,
         })
+    }
+
+    /// For whoever times the chain to set.
+    pub fn is_cut_off_from_chain(&self) -> watch::Sender<bool> {
+        self.is_cut_off_from_chain.clone()
     }
 
     pub fn begin_term(&mut self) {
@@ -144,6 +153,7 @@ struct Clerk {
     chain: ChainClient,
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
+    is_cut_off_from_chain: watch::Receiver<bool>,
     auditor: Auditor,
     /// One search at a time, as each reads them whole.
     receipt_files: Arc<Mutex<ReceiptFiles>>,
@@ -166,6 +176,7 @@ impl Source for Clerk {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
         let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());
         let summons_blocks_left = *self.summons_blocks_left.borrow();
+        let is_cut_off_from_chain = *self.is_cut_off_from_chain.borrow();
         Ok(Role::Relay(RelayStatus {
             id: *id,
             replica: self.replica,
@@ -180,6 +191,7 @@ impl Source for Clerk {
             is_ready: standing.is_ready,
             replica_away: standing.away,
             awaits_chain: standing.in_step > 0 && leader.is_none(),
+            is_cut_off_from_chain,
             chain_lacks_blocks: self.chain.lacks_blocks(),
             summons_blocks_left,
             leader: leader
@@ -193,7 +205,7 @@ impl Source for Clerk {
 
     async fn trace(&self, reference: Reference) -> Result<Trace> {
         let trace = self.ask(|asker| Question::Trace(reference, asker)).await.unwrap_or_default();
-        if trace.outgoing.is_some() {
+        if trace.outgoing.is_some() || trace.ended.is_some() {
             return Ok(trace);
         }
         let (state, is_serving) = (self.observer.applied(), trace.height.is_some());

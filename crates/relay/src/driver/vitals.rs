@@ -59,6 +59,7 @@ pub(super) async fn keep_reporting(
     mut cpu: CpuMeter,
     leading: watch::Receiver<Option<Leading>>,
     chain_address: String,
+    is_cut_off: watch::Sender<bool>,
 ) {
     let (timer, chain) = watch::channel(ChainTimes::default());
     if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
@@ -71,6 +72,8 @@ pub(super) async fn keep_reporting(
         if chain.borrow().delay() >= LATE {
             congested_until = Instant::now() + CONGESTED_FOR;
         }
+        let is_silent = |it: &ChainTimes| it.usual.is_none() || it.latest() > READ_TIMEOUT;
+        is_cut_off.send_replace(is_silent(&chain.borrow()));
         let standing = replica.standing();
         led_at = standing.leader.map_or(led_at, |_| Instant::now());
         ferry.set_congested(Instant::now() < congested_until || led_at.elapsed() >= FAILOVER);

@@ -51,6 +51,10 @@ impl BookingHandler<'_> {
         let Movement { tx, txid, spent, .. } = movement;
         let (mut flows, mut taken_out, mut change) = (Flows::default(), Vec::new(), 0);
         let ended = self.channel_spent_by(tx);
+        // Only a splice spends both, and this one is in no record, as the disks are old.
+        if ended.is_some() && movement.coins_spent > 0 {
+            return (Flows { lost_coins: spent - movement.made(), ..flows }, taken_out);
+        }
         let closes = || {
             let parents = tx.input.iter().map(|input| input.previous_output.txid);
             parents.flat_map(|parent| self.closes.followers(parent)).chain(ended)

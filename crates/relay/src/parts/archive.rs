@@ -1,6 +1,8 @@
 //! How payments ended, for support to find once their records are gone. It is replicated, and no
 //! leader loads it: only the list of its volumes is in memory.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::{DAY_SECONDS, Day, Ended, Flows};
 use tallyfern_replica::{Batch, StateView};
@@ -15,6 +17,8 @@ const KEPT_DAYS: u64 = 90;
 const VOLUME_RECEIPTS: u32 = 1 << 18;
 /// So at most 33 million receipts are kept.
 const MAX_VOLUMES: usize = 128;
+/// Far more than a relay decides while its store is behind.
+const MAX_UNSTORED: usize = 1 << 16;
 const DELETIONS_PER_CALL: usize = 1 << 13;
 
 /// Big-endian, so that a volume's receipts lie together and volumes are in order.
@@ -54,6 +58,8 @@ impl AnyTable for Unwritten {
 pub(crate) struct Archive {
     volumes: Table<Number, Volume>,
     unwritten: Unwritten,
+    /// The receipts that the store may lack yet, each with its volume and its place in that.
+    unstored: VecDeque<(Number, u32, Receipt)>,
     newest: u32,
     /// The last key that this leader has deleted.
     deleted_to: Vec<u8>,
@@ -70,6 +76,7 @@ impl Archive {
         Ok(Self {
             volumes,
             unwritten: Unwritten::default(),
+            unstored: VecDeque::new(),
             newest,
             deleted_to: Vec::new(),
             day_blocks,
@@ -89,8 +96,25 @@ impl Archive {
             Some(volume) => volume.receipts = volume.receipts.saturating_add(1),
             None => self.volumes.insert(number, Volume { begun: ended.height, receipts: 1 }),
         }
+        let place = self.volumes.get(&number).map_or(0, |it| it.receipts);
+        self.unstored.push_back((number, place, Receipt { reference, ended }));
+        if self.unstored.len() > MAX_UNSTORED {
+            self.unstored.pop_front();
+        }
         let entry = Entry { ended, is_unconfirmed };
         write_one(&mut self.unwritten.0, Prefix::Archive, &(number, reference.0), Some(&entry));
+    }
+
+    /// A payment's record can be gone before the store has its receipt.
+    pub fn find_unstored(&self, reference: Reference) -> Option<Ended> {
+        self.unstored.iter().rfind(|(.., it)| it.reference == reference).map(|(.., it)| it.ended)
+    }
+
+    pub fn forget_stored(&mut self, state: &StateView) {
+        let Some(&(number, ..)) = self.unstored.front() else { return };
+        let volume = still_readable(read_one::<Volume>(state, Prefix::ArchiveVolumes, &number));
+        let stored = (number, volume.map_or(0, |it| it.receipts));
+        self.unstored.retain(|&(number, place, _)| (number, place) > stored);
     }
 
     /// Deletes some of the oldest volume, if its time is up or there are too many.

@@ -48,7 +48,11 @@ impl Relay {
 
     /// Where one payment stands, for the operator's support.
     pub fn trace(&self, reference: Reference) -> Trace {
-        self.parts.report().trace(reference)
+        let mut trace = self.parts.report().trace(reference);
+        if trace.height.is_some() && trace.outgoing.is_none() {
+            trace.ended = self.parts.archive.find_unstored(reference).map(|it| it.map_sums(Some));
+        }
+        trace
     }
 
     /// This replica's clock, and the dates of its mates if it has any. Only the books depend on them.
@@ -135,6 +139,7 @@ impl Relay {
             }
             Input::Applied(state) => {
                 self.parts.page_out(&state);
+                self.parts.archive.forget_stored(&state);
                 self.parts.archive.prune(&state, self.parts.chain.height());
             }
             Input::Overloaded => self.parts.pace.on_overload(now_ms),

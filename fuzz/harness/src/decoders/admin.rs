@@ -163,6 +163,7 @@ fn roles() -> [Role; 3] {
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
+        is_cut_off_from_chain: false,
         chain_lacks_blocks: false,
         summons_blocks_left: None,
         id: RelayId(0),
