@@ -49,6 +49,11 @@ impl Relay {
         self.parts.sessions[&connection]
             .tell_more_outcomes(&self.parts.channels, &self.parts.payments);
         self.parts.inviting().invite_to_splice(connection);
+        self.parts.sessions[&connection].remind_further(
+            (&self.parts.mail, &self.parts.payments),
+            self.parts.context.now_ms,
+            &mut self.parts.effects,
+        );
     }
 
     /// A busy relay says so with its frames, or ahead of them if they will wait long for their commit.

@@ -16,6 +16,7 @@ mod diaries;
 mod expiries;
 mod handovers;
 mod histories;
+mod last_words;
 mod later_releases;
 mod liquidity;
 mod lives;

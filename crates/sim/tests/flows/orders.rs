@@ -147,7 +147,6 @@ fn a_restored_payee_knows_that_its_order_is_paid() {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")]
 fn a_restored_payee_knows_that_its_order_is_paid_though_no_tower_has_its_page() {
     let mut world = world();
     buy(&mut world, NEAR, AMOUNT);

@@ -73,6 +73,7 @@ impl VisitingHandler<'_> {
         let is_idle =
             self.link.session().is_some_and(|it| it.is_idle() && it.offers.standing().is_empty())
                 && self.channels.next.is_none()
+                && !self.diary_calls.courier.is_busy()
                 && !self.channels.has_channel_work();
         if self.effects.is_due(self.context, at_ms) && is_idle {
             self.visits.revisit(relays);
@@ -89,7 +90,10 @@ impl VisitingHandler<'_> {
     /// The relay has answered all that the phone had to say to its greeting.
     pub fn complete_visit(&mut self) {
         let relay = self.conversation().dialled_relay();
-        if !self.link.talk().expects_news() && self.relays.owed_visits.contains_key(&relay) {
+        // A visit is too short to wait for a page, so another follows.
+        if !self.diary_calls.last_words.is_empty() {
+            self.relays.owe_visit(relay);
+        } else if !self.link.talk().expects_news() && self.relays.owed_visits.contains_key(&relay) {
             self.relays.on_visited(relay);
         }
         self.end_visit();

@@ -9,7 +9,7 @@ use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, TowerId, codec, frame};
 
 use crate::borrows::WritingHandler;
-use crate::io::{LinkId, Output};
+use crate::io::{Event, LinkId, Output};
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::towers::route::Route;
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
@@ -31,11 +31,15 @@ impl WritingHandler<'_> {
         if !self.backups().has_pages_to_store() || is_put_off {
             self.paying().show_heard_deliveries();
         }
-        if !self.backups().has_pages_to_store() || self.backups().is_link_needed() {
-            let session = self.link.relay_link();
-            let released = self.diary_calls.courier.release(session);
-            released.iter().for_each(|message| self.link.say(message));
+        self.say_last_words();
+    }
+
+    fn say_last_words(&mut self) {
+        if !self.backups().keeps_diary() {
+            return;
         }
+        let due = self.diary_calls.last_words.take_due(self.link.relay_link(), &self.diary.writer);
+        due.iter().for_each(|message| self.link.say(message));
     }
 
     fn send_what_is_due(&mut self, is_unsaved: bool) {
@@ -54,6 +58,9 @@ impl WritingHandler<'_> {
         let channel = self.channels.home.as_ref().map(|home| home.index);
         let courier = &mut self.diary_calls.courier;
         courier.follow_channel(channel);
+        if self.effects.events().iter().any(|it| matches!(it, Event::TowerAck { .. })) {
+            courier.on_towers_heard();
+        }
         let (until_ms, idle) = (courier.tend(now_ms, session), courier.take_idle_links());
         until_ms.inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
         idle.into_iter().for_each(|link| self.effects.output(Output::Close { link }));
@@ -61,6 +68,7 @@ impl WritingHandler<'_> {
         if writer.ticket().is_none() {
             return;
         }
+        self.diary_calls.courier.follow_work(!writer.is_written());
         if writer.is_written() {
             return self.send_notices(session);
         }
@@ -79,23 +87,22 @@ impl WritingHandler<'_> {
     fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
         // With no session or channel the link's width is not known, and a relay carries little.
         let is_slow = self.link.slow_round_trip_ms().is_some()
-            || route.is_direct()
             || session.is_none()
             || self.channels.home.is_none();
-        while self.diary.writer.is_page_due(is_slow) {
-            let (nonce, most_bytes) =
-                (self.effects.draw_bytes(), if is_slow { SLOW_PAGE_BYTES } else { usize::MAX });
+        if self.diary.writer.is_cut_due(is_slow) {
+            let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { usize::MAX };
             let keys = self.diary_calls.keys(&self.settings.seed);
-            self.diary.write_page(keys, nonce, most_bytes);
+            self.diary.seal_cut(keys, || self.effects.draw_bytes(), most_bytes);
         }
-        let courier = &self.diary_calls.courier;
-        let waiting = self.diary.writer.unstored().filter(|it| !courier.is_carrying(it));
+        let (courier, due) = (&self.diary_calls.courier, || self.diary.writer.due_pages(is_slow));
+        let ahead = due().map(|it| it.sealed.len()).sum();
+        let waiting = due().filter(|it| !courier.is_carrying(it));
         for page in waiting.cloned().collect::<Vec<_>>() {
             // It stays with the group that it has spilled to, so that its pages lie in few runs.
             let (mut order, last) = (self.diary_groups(), self.diary.writer.last_group());
             let start = order.iter().position(|&group| Some(group) == last);
             order.rotate_left(start.unwrap_or(0));
-            self.send_page(page, (route.group(&order), route), session, false);
+            self.send_page(page, (route.group(&order), route), session, Some(ahead));
         }
     }
 
@@ -104,21 +111,22 @@ impl WritingHandler<'_> {
         let is_due = |group| courier.lacks_notice(group) && self.directory.is_serving(group);
         let notice = self.diary.writer.notices().find(|it| is_due(it.1));
         if let Some((page, group)) = notice.filter(|_| session.is_some()) {
-            self.send_page(page.clone(), (group, Route::default()), session, true);
+            self.send_page(page.clone(), (group, Route::default()), session, None);
         }
     }
 
+    /// `ahead` is the bytes of all the pages that are on their way, or `None` for a notice.
     fn send_page(
         &mut self,
         page: DiaryPage,
         (group, route): (GroupId, Route),
         session: Option<LinkId>,
-        is_notice: bool,
+        ahead: Option<usize>,
     ) {
         let through = session.filter(|_| !route.is_direct());
         // What goes directly may have to dial first, and has a copy for each tower.
         let (round_trips, copies) = if through.is_some() { (2, 1) } else { (4, 3) };
-        let ahead: usize = self.diary.writer.unstored().map(|it| it.sealed.len()).sum();
+        let (is_notice, ahead) = (ahead.is_none(), ahead.unwrap_or(0));
         let patience_ms =
             self.speed().patience_ms(round_trips).min(round_trips * MAX_ROUND_TRIP_MS);
         let until_ms =

@@ -35,10 +35,6 @@ impl BackupsQuery<'_> {
         if self.is_reopening_after_restore() {
             return true;
         }
-        // Its relay is about to forget it, and a restore would then pay its id again.
-        if self.diary.writer.lacks_delivered_order() {
-            return false;
-        }
         let session =
             self.conversation().trading_session().filter(|it| !it.application.is_committed());
         session.is_some_and(|session| {

@@ -10,6 +10,7 @@ mod outcomes;
 mod overdrafts;
 mod pages;
 mod presence;
+mod reminders;
 mod session;
 mod showing;
 mod splice;

@@ -1,11 +1,14 @@
 //! Telling a payer its old outcomes a portion at a time, so that they hold no payment up.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
-use tallyfern_wire::phone::{Ending, ToPhone};
+use tallyfern_channel::Channel;
+use tallyfern_wire::phone::{Ending, ToPhone, Verdict};
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use super::Session;
+use super::reminders::{Reminder, Reminders};
 use crate::parts::channels::{Channels, Phase};
 use crate::parts::mail::Mailboxes;
 use crate::parts::payments::{Payment, Payments};
@@ -28,6 +31,7 @@ pub(crate) struct Untold {
     /// So many at the line's start have been told in brief.
     briefed: usize,
     has_told_of_more: bool,
+    pub(super) reminders: Reminders,
 }
 
 impl Untold {
@@ -37,6 +41,7 @@ impl Untold {
 }
 
 impl Session {
+    /// The phone has signed for every state up to `signed`.
     pub fn tell_endings(
         &mut self,
         signed: StateNumber,
@@ -44,7 +49,11 @@ impl Session {
         mail: &Mailboxes,
         payments: &Payments,
     ) {
-        self.tell_outcomes(signed, channels, mail, payments);
+        // An old copy must hear at once of what another has paid, or it would offer that again.
+        let channel = self.tag.and_then(|tag| channels.open(&tag));
+        let channel = channel.filter(|it| it.state().number <= signed);
+        let outcomes = self.tell_outcomes(channel, mail, payments);
+        let mut verdicts = Vec::new();
         let record = self.tag.and_then(|tag| channels.get(&tag));
         // Its lock may stand untaken, long after the relay has stopped waiting for that.
         let is_closing = record.is_some_and(|it| matches!(it.phase, Phase::Closing(_)));
@@ -53,22 +62,27 @@ impl Session {
             let revealed = mail.preimage.filter(|_| may_stand);
             revealed.inspect(|&preimage| self.tell(&ToPhone::Revealed(preimage)));
             let (hash, verdict) = (mail.letter.face.hash, mail.untold_verdict());
-            verdict.inspect(|&verdict| self.tell(&ToPhone::Verdict(hash, verdict)));
+            match verdict {
+                Some(Verdict::Delivered) if channel.is_some() && !may_stand => verdicts.push(mail),
+                Some(verdict) => self.tell(&ToPhone::Verdict(hash, verdict)),
+                None => {}
+            }
         }
+        // The phone may have yet to hear the latest.
+        verdicts.sort_by_key(|it| Reverse(it.letter.face.expiry));
+        let verdicts = verdicts.iter().map(|it| Reminder::Verdict(it.letter.face.hash));
+        self.untold.reminders = verdicts.chain(outcomes).collect();
+        self.remind_in_greeting(mail, payments);
     }
 
-    /// The phone has signed for every state up to `signed`.
+    /// `channel` is the phone's, if it has its latest state. Gives those that it has signed away.
     fn tell_outcomes(
         &mut self,
-        signed: StateNumber,
-        channels: &Channels,
+        channel: Option<&Channel>,
         mail: &Mailboxes,
         payments: &Payments,
-    ) {
-        let (phone, tag) = (self.phone, self.tag);
-        // An old copy must hear at once of what another has paid, or it would offer that again.
-        let channel = tag.and_then(|tag| channels.open(&tag));
-        let channel = channel.filter(|it| it.state().number <= signed);
+    ) -> Vec<Reminder> {
+        let phone = self.phone;
         let updates = channel.iter().flat_map(|it| [it.pending_changes(), it.draft_changes()]);
         let leaving: BTreeSet<_> = updates.flatten().flat_map(|it| it.resolved()).collect();
         // The phone must store each outcome before it signs the hold away, or calls it saved.
@@ -78,7 +92,12 @@ impl Session {
                 && channel.is_some_and(|channel| channel.state().lock(&it.face.hash).is_some())
                 && !leaving.contains(&it.face.hash)
         };
-        let (mut later, now): (Vec<_>, Vec<_>) = payments.of(phone).partition(may_wait);
+        let is_signed_away = |it: &&Payment| {
+            let is_of_channel = channel.is_some() && Some(it.channel) == self.tag;
+            is_of_channel && it.preimage().is_some() && !it.has_hold
+        };
+        let (known, others): (Vec<_>, Vec<_>) = payments.of(phone).partition(is_signed_away);
+        let (mut later, now): (Vec<_>, Vec<_>) = others.into_iter().partition(may_wait);
         later.sort_by_key(|it| it.preimage().is_some());
         for payment in now {
             payment.untold_outcome().inspect(|&outcome| self.tell_outcome(outcome));
@@ -90,6 +109,7 @@ impl Session {
         self.untold.line = later.iter().map(|it| it.face.hash).collect();
         let has_letters = mail.of(phone).any(|mail| mail.is_waiting());
         self.tell_portion(self.portion(has_letters), payments);
+        known.iter().map(|it| Reminder::Outcome(it.face.hash)).collect()
     }
 
     /// Each portion follows the update that resolves the last.

@@ -115,7 +115,10 @@ impl RecallingHandler<'_> {
             let (state, kin) = (home.channel.state().number, recalled.lines.iter());
             let kin = kin.filter_map(|name| lines.get(name)).next().copied();
             let line = if recalled.stage == ChannelStage::Funded && kin.is_none() {
-                self.restoring().keep_restored(home).map(|line| (line, state))
+                // A backup that came first has given the channel already.
+                let is_it = |it: &&Home| it.ticket.tag == home.ticket.tag && it.is_restored();
+                let known = self.channels.homes().find(is_it).map(|it| it.line);
+                self.restoring().keep_restored(home).or(known).map(|line| (line, state))
             } else {
                 home.line = kin.map_or(home.line, |it| it.0);
                 self.diary.keep_possible_home(home);

@@ -16,7 +16,7 @@ const UNMARKED: &str = "label key";
 
 impl RestoringHandler<'_> {
     /// A hold that the backup's states lack needs a receipt for its return. Otherwise the relay could
-    /// have any old payment called refunded.
+    /// have any old payment called refunded. With none, the label still proves that its id is used.
     pub(super) fn restore_sent(
         &mut self,
         home: &Home,
@@ -28,7 +28,11 @@ impl RestoringHandler<'_> {
         };
         let back_from =
             self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
-        if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
+        let is_held = home.states().any(|state| state.lock(&face.hash).is_some());
+        // The money of one that was offered after that state is still in the state's balance.
+        let is_later = matches!(origin,
+            Origin::LabelInState(_, offered_in) if home.channel.state().number <= offered_in);
+        if !((*is_saved && !is_later) || is_held || back_from.is_some()) {
             return;
         }
         let (line, is_restored) =
@@ -37,6 +41,7 @@ impl RestoringHandler<'_> {
             Some(sent) if !is_restored(sent.line) => {}
             Some(_) => self.outgoing.rejoin(&face.hash, line, back_from),
             None if self.channels.has_shown(home, &face.hash) => {}
+            None if self.outgoing.finished().any(|sent| sent.face.hash == face.hash) => {}
             None => {
                 let terms = Terms { id, face: *face, fee: *fee, memo, purchase, line };
                 self.outgoing.recover(self.numbers.take(), terms, origin, back_from);

@@ -8,6 +8,7 @@ use crate::effects::Effects;
 use crate::io::{LinkId, Output};
 use crate::parts::diary::courier::Courier;
 use crate::parts::diary::keys::DiaryKeys;
+use crate::parts::diary::last_words::LastWords;
 use crate::parts::diary::overtaking::Overtaking;
 use crate::parts::diary::reader::Reader;
 use crate::parts::diary::retelling::Pace;
@@ -17,6 +18,7 @@ use crate::parts::diary::retelling::Pace;
 pub(crate) struct DiaryCalls {
     keys: Option<DiaryKeys>,
     pub courier: Courier,
+    pub last_words: LastWords,
     pub reader: Reader,
     pub overtaking: Overtaking,
     pub pace: Pace,
@@ -32,7 +34,8 @@ impl DiaryCalls {
     }
 
     pub fn end_diary_calls(&mut self, effects: &mut Effects) {
-        let DiaryCalls { courier, reader, overtaking, .. } = std::mem::take(self);
+        let DiaryCalls { courier, last_words, reader, overtaking, .. } = std::mem::take(self);
+        self.last_words = last_words;
         let links = courier.into_links().chain(reader.into_links()).chain(overtaking.into_links());
         links.for_each(|link| effects.output(Output::Close { link }));
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Subject};
-use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{GroupId, TowerId};
 
 use crate::io::LinkId;
@@ -14,7 +13,6 @@ use crate::timing::{GAP_MS, PAGE_BACKOFF};
 
 /// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
 const QUICK_FAILURES: u32 = 4;
-const MAX_HELD_BACK: usize = 4096;
 
 /// For one spell of coverage.
 #[derive(Default)]
@@ -22,6 +20,7 @@ pub(crate) struct Courier {
     route: Route,
     /// The index of the channel for which that was chosen.
     channel: Option<u32>,
+    has_pages: bool,
     failures: u32,
     not_before_ms: u64,
     /// When the pages that have gone directly have had their gaps.
@@ -32,8 +31,6 @@ pub(crate) struct Courier {
     errands: BTreeMap<u32, Errand>,
     /// The groups that have had their notice in this coverage.
     noticed: BTreeSet<GroupId>,
-    /// What lets a relay forget an outcome, each with its session, until towers have that outcome.
-    held_back: Vec<(LinkId, ToRelay)>,
     /// Each with whether its first frame has come.
     links: BTreeMap<LinkId, (TowerId, bool)>,
 }
@@ -86,17 +83,21 @@ impl Courier {
         *self.waiting_since_ms.get_or_insert(now_ms)
     }
 
-    /// Tells whether it has room.
-    pub fn hold_back(&mut self, session: LinkId, message: &ToRelay) -> bool {
-        let has_room = self.held_back.len() < MAX_HELD_BACK;
-        self.held_back.extend(has_room.then(|| (session, message.clone())));
-        has_room
+    /// With no page left to send, the next goes through the relay again.
+    pub fn follow_work(&mut self, has_pages: bool) {
+        self.has_pages = has_pages;
+        if !has_pages {
+            self.route = Route::default();
+        }
     }
 
-    /// A relay tells an outcome again in each session, so those of earlier ones are dropped.
-    pub fn release(&mut self, session: Option<LinkId>) -> Vec<ToRelay> {
-        let own = self.held_back.drain(..).filter(|(link, _)| Some(*link) == session);
-        own.map(|(_, message)| message).collect()
+    pub fn is_busy(&self) -> bool {
+        self.has_pages && !self.is_stuck()
+    }
+
+    /// Towers have taken a record, so a page that has failed gets one more try at once.
+    pub fn on_towers_heard(&mut self) {
+        (self.failures, self.not_before_ms) = (self.failures.min(QUICK_FAILURES - 1), 0);
     }
 
     pub fn is_carrying(&self, page: &DiaryPage) -> bool {

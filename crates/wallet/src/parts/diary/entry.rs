@@ -203,10 +203,6 @@ impl Step {
         Self::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from }
     }
 
-    pub fn is_delivery(self) -> bool {
-        matches!(self, Self::Sent { stage: OutgoingStage::Delivered { .. }, .. })
-    }
-
     /// Whether its user has been shown how it ended.
     pub fn has_outcome(self) -> bool {
         !matches!(

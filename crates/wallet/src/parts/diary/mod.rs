@@ -9,6 +9,7 @@ pub(crate) mod courier;
 pub(crate) mod entry;
 pub(crate) mod gaps;
 pub(crate) mod keys;
+pub(crate) mod last_words;
 pub(crate) mod overtaking;
 pub(crate) mod reader;
 pub(crate) mod reading;
@@ -289,8 +290,8 @@ impl StoredDiary {
         self.edit().writer.turn_chapter(height);
     }
 
-    pub fn write_page(&mut self, keys: &DiaryKeys, nonce: Nonce, most_bytes: usize) {
-        self.edit().writer.write_page(keys, nonce, most_bytes);
+    pub fn seal_cut(&mut self, keys: &DiaryKeys, nonce: impl FnMut() -> Nonce, most_bytes: usize) {
+        self.edit().writer.seal_cut(keys, nonce, most_bytes);
     }
 
     pub fn on_stored(&mut self, page: PageId, group: GroupId, home: GroupId) {

@@ -16,10 +16,9 @@ use crate::records::revision::Revision;
 
 /// Ninety days. A page may go once all that it says has been over for so long.
 pub(crate) const KEPT_BLOCKS: Height = 90 * 43_200;
-/// Pages on their way. Further entries wait, and those with one subject then merge.
-const MAX_UNSTORED_PAGES: usize = 6;
-/// Beside those of open payments. Past this, towers have been away for long, and only ids are kept.
-const MAX_UNWRITTEN_HISTORY: usize = 8192;
+/// Pages on their way at once. While so many are unstored, further entries wait, and those with one
+/// subject merge.
+const WINDOW: usize = 6;
 const CHANNELS: Range<Subject> = Subject::Channel((0, 0))..Subject::Payment(0);
 
 /// When an entry needs a page.
@@ -171,16 +170,11 @@ impl Writer {
         self.unwritten.insert(subject, entry);
     }
 
-    /// It is left out while towers have been away for long.
     pub fn tell_revision(&mut self, revision: Revision) {
         let entry = Entry::Revision(revision);
-        if !self.is_crowded() && !self.unwritten.contains_key(&entry.subject()) {
+        if !self.unwritten.contains_key(&entry.subject()) {
             self.tell(entry, None, Haste::Soon);
         }
-    }
-
-    fn is_crowded(&self) -> bool {
-        self.unwritten.len() > 2 * self.began.len() + MAX_UNWRITTEN_HISTORY
     }
 
     pub fn forget_channel(&mut self, name: ChannelName) {
@@ -196,13 +190,6 @@ impl Writer {
     pub fn end(&mut self, number: u64) {
         self.told.remove(&Subject::Progress(number));
         self.began.remove(&number);
-        if self.is_crowded() {
-            self.retell_ids();
-            self.unwritten.remove(&Subject::Transfer(number));
-            if self.unwritten.remove(&Subject::Payment(number)).is_some() {
-                self.unwritten.remove(&Subject::Progress(number));
-            }
-        }
     }
 
     /// Whether two towers have all that needs a page.
@@ -210,13 +197,9 @@ impl Writer {
         self.haste == Haste::None && self.unstored.is_empty()
     }
 
-    /// Whether a payment is delivered that no page has begun.
-    pub fn lacks_delivered_order(&self) -> bool {
-        let progress = self.unwritten.range(Subject::Progress(0)..Subject::Transfer(0));
-        progress.into_iter().any(|(_, entry)| {
-            matches!(entry, Entry::Progress(number, it) if it.step.is_delivery()
-                && self.unwritten.contains_key(&Subject::Payment(*number)))
-        })
+    /// The page after the last cut, unless an entry still needs one.
+    pub fn sealed_end(&self) -> Option<PageId> {
+        (self.haste == Haste::None).then_some(self.next)
     }
 
     pub fn has_stored_volume(&self) -> bool {
@@ -235,14 +218,25 @@ impl Writer {
         on_pages + self.unwritten.range(CHANNELS).count()
     }
 
-    /// On a slow link one page goes at a time, unless a funding waits for the next.
-    pub fn is_page_due(&self, is_slow: bool) -> bool {
+    /// On a slow link a cut follows the last one, unless a funding waits for it.
+    pub fn is_cut_due(&self, is_slow: bool) -> bool {
         let has_channel = self.unwritten.range(CHANNELS).next().is_some();
         match self.haste {
             Haste::None => false,
-            Haste::Now if has_channel || !is_slow => self.unstored.len() < MAX_UNSTORED_PAGES,
+            Haste::Now if has_channel => {
+                self.unstored.iter().filter(|(_, channels)| !channels.is_empty()).count() < WINDOW
+            }
+            Haste::Now if !is_slow => self.unstored.len() < WINDOW,
             Haste::Soon | Haste::Now => self.unstored.is_empty(),
         }
+    }
+
+    /// Those that are to be on their way. On a slow link that is one, and any that a funding waits for.
+    pub fn due_pages(&self, is_slow: bool) -> impl Iterator<Item = &DiaryPage> {
+        let awaited = self.unstored.iter().filter(|(_, channels)| !channels.is_empty());
+        let others = self.unstored.iter().filter(|(_, channels)| channels.is_empty());
+        let others = others.take(if is_slow { 1 } else { WINDOW });
+        awaited.chain(others).take(WINDOW).map(|(page, _)| page)
     }
 
     /// A single payment and the state that holds it do. One larger page would show towers who pays.
@@ -252,9 +246,27 @@ impl Writer {
             && sizes.try_fold(FEW_ENTRY_BYTES, usize::checked_sub).is_some()
     }
 
-    /// Makes a page of the first entries. It has `most_bytes` of them, or else only one.
-    pub fn write_page(&mut self, keys: &DiaryKeys, nonce: Nonce, most_bytes: usize) {
+    /// Makes pages of all that is unwritten, so that no later entry can keep one of them waiting.
+    pub fn seal_cut(
+        &mut self,
+        keys: &DiaryKeys,
+        mut nonce: impl FnMut() -> Nonce,
+        most_bytes: usize,
+    ) {
         let most_bytes = if self.fits_two_small_pages() { FEW_ENTRY_BYTES } else { most_bytes };
+        let channel =
+            |it: &Entry| if let Entry::Channel(name, _) = it { Some(*name) } else { None };
+        while !self.unwritten.is_empty() {
+            let entries = self.take_page(most_bytes);
+            let page = keys.seal([self.next, self.keep_from], &entries, nonce());
+            self.next.number += 1;
+            self.unstored.push_back((page, entries.iter().filter_map(channel).collect()));
+        }
+        self.haste = Haste::None;
+    }
+
+    /// The first entries: `most_bytes` of them, or else only one.
+    fn take_page(&mut self, most_bytes: usize) -> Vec<Entry> {
         let (mut entries, mut used) = (Vec::new(), 0);
         while let Some(first) = self.unwritten.first_entry() {
             let bytes = codec::encode(first.get()).len();
@@ -269,12 +281,7 @@ impl Writer {
                 used += bytes;
             }
         }
-        self.haste = if self.unwritten.is_empty() { Haste::None } else { self.haste };
-        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
-        self.next.number += 1;
-        let channel =
-            |it: &Entry| if let Entry::Channel(name, _) = it { Some(*name) } else { None };
-        self.unstored.push_back((page, entries.iter().filter_map(channel).collect()));
+        entries
     }
 
     pub fn unstored(&self) -> impl Iterator<Item = &DiaryPage> {
@@ -351,7 +358,7 @@ mod tests {
             has_gap: false,
         };
         writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
-        writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
+        writer.seal_cut(&DiaryKeys::new(&Secret([1; 32])), || [0; 12], usize::MAX);
         let page = writer.unstored().last().unwrap().clone();
         writer.on_stored(page.id, group, HOME);
         page

@@ -31,6 +31,12 @@ pub(crate) struct Takings {
     collected: Vec<PaymentHash>,
 }
 
+/// Whether its order counts it. One that has ended unproved counts if its money was kept.
+pub(crate) fn is_collected(got: &Incoming) -> bool {
+    got.is_received()
+        || (got.stage == IncomingStage::Elsewhere && got.settled && (got.guarded || got.delivered))
+}
+
 impl Takings {
     /// Among the `payments`, a later record of one replaces an earlier. A restored wallet can have
     /// given one name to two orders, so only those for this very bill count.
@@ -43,16 +49,15 @@ impl Takings {
         let payments = payments.into_iter().filter(|got| got.bill() == Some(bill));
         let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
         let begun =
-            latest.values().filter(|it| it.is_received() || it.stage == IncomingStage::Pending);
+            latest.values().filter(|it| is_collected(it) || it.stage == IncomingStage::Pending);
         let notes = begun.clone().filter(|got| got.slip.details().part_of.is_some());
         let expiries_of_notes = BTreeSet::from_iter(notes.map(|got| got.face.expiry));
-        let sum = |stage| {
-            let amounts =
-                latest.values().filter(|got| got.stage == stage).map(|got| got.face.amount);
+        let sum = |counts: fn(&Incoming) -> bool| {
+            let amounts = latest.values().filter(|got| counts(got)).map(|got| got.face.amount);
             amounts.fold(0, Amount::saturating_add)
         };
         let collected =
-            latest.values().filter(|got| got.is_received()).map(|got| got.face.hash).collect();
+            latest.values().filter(|got| is_collected(got)).map(|got| got.face.hash).collect();
         let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(bill)));
         locked
             .retain(|it| latest.get(&it.hash).is_none_or(|got| got.stage == IncomingStage::Lapsed));
@@ -62,8 +67,8 @@ impl Takings {
             has_part_of_notes: !expiries_of_notes.is_empty(),
             awaits_notes: released.iter().any(|it| expiries_of_notes.contains(&it.expiry)),
             locked,
-            received: sum(IncomingStage::Received),
-            pending: sum(IncomingStage::Pending),
+            received: sum(is_collected),
+            pending: sum(|got| got.stage == IncomingStage::Pending),
             accepted: accepted.iter().map(|it| it.face.hash).collect(),
             is_unconfirmed: accepted.iter().any(|it| !it.is_confirmed),
             collected,

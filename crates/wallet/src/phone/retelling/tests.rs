@@ -54,7 +54,7 @@ fn kept_pages(mut writer: Writer, rig: &Rig, heights: &[Height]) -> Vec<DiaryPag
                 );
                 writer.tell(Entry::Head(head), Some(Print::of(&0)), Haste::Soon);
             } else if !writer.is_written() {
-                writer.write_page(&DiaryKeys::new(&Secret([1; 32])), [0; 12], usize::MAX);
+                writer.seal_cut(&DiaryKeys::new(&Secret([1; 32])), || [0; 12], usize::MAX);
                 let page = writer.unstored().last().unwrap().clone();
                 writer.on_stored(page.id, GROUP, GROUP);
                 pages.retain(|it| it.id >= page.keep_from);
