@@ -1,3 +1,6 @@
+mod plans;
+mod scene;
+
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Expiry, Opening};

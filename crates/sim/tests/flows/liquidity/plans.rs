@@ -1,0 +1,142 @@
+//! A relay with enough money delivers all that it has saved, and an idle one spends nothing.
+
+use tallyfern_sim::{Shape, World};
+use tallyfern_wire::directory::RelayStatus;
+
+use super::scene::{
+    assert_idle, collect, fund, offer, pay, run_blocks, shape, vanish_in_mid_claim, withdraw_all,
+};
+use crate::visit;
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn spent_trunks_make_way_though_their_receiver_holds_payments_for_a_sleeper() {
+    let [alice, bob, sleeper, erin] = [0, 1, 2, 3];
+    let shape = Shape { trunk_balance: 1_000_000, ..shape(2, 4, 1_000_000_000) };
+    let mut world = World::new(Shape { phone_room: 60_000_000, ..shape });
+    let held = offer(&mut world, erin, sleeper, &[50_000; 30]);
+    (0..16).for_each(|_| pay(&mut world, alice, bob, &[50_000; 40]));
+    collect(&mut world, sleeper, held);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_payment_too_large_for_the_peer_holds_up_no_small_one() {
+    for (rich, large) in [(1, 2_500_000), (0, 2_500_000), (1, 5_000_000), (0, 5_000_000)] {
+        let poor = 1 - rich;
+        let [alice, dan, bob, carol] = [rich, rich + 2, poor, poor + 2];
+        let mut world = World::new(shape(2, 4, 10_000_000));
+        fund(&mut world, rich as u16, [12 * large]);
+        run_blocks(&mut world, 20);
+        pay(&mut world, dan, carol, &[100]);
+        offer(&mut world, alice, bob, &[large]);
+        world.wake(bob);
+        run_blocks(&mut world, 70);
+        pay(&mut world, dan, carol, &[100]);
+        world.sleep(bob);
+        run_blocks(&mut world, 20);
+        pay(&mut world, dan, carol, &[100]);
+        run_blocks(&mut world, 40);
+        assert_idle(&mut world, 50);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_large_payment_reaches_a_poorer_relay_that_can_afford_it() {
+    for (rich, poor) in [(1, 0), (0, 1)] {
+        let mut world = World::new(shape(2, 2, 10_000_000));
+        fund(&mut world, rich as u16, [30_000_000]);
+        run_blocks(&mut world, 20);
+        pay(&mut world, rich, poor, &[2_500_000]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_retired_trunk_with_a_standing_lock_hides_no_need_for_a_larger_one() {
+    let [alice, rider, shop, carol] = [0, 1, 2, 3];
+    let mut world = World::new(shape(2, 4, 10_000_000));
+    offer(&mut world, alice, rider, &[100]);
+    vanish_in_mid_claim(&mut world, rider);
+    let coins = |world: &World| world.leader_status(0).liquidity.coins;
+    let mut left = coins(&world);
+    while left > 300_000 {
+        pay(&mut world, alice, shop, &[left / 2]);
+        left = coins(&world).min(left / 2);
+    }
+    run_blocks(&mut world, 16);
+    pay(&mut world, shop, carol, &[100_000]);
+}
+
+#[test]
+#[should_panic(expected = "idle relays make")]
+fn an_idle_relay_that_holds_most_of_its_worth_for_a_sleeper_spends_nothing() {
+    let mut world = World::new(shape(3, 3, 10_000_000));
+    run_blocks(&mut world, 20);
+    offer(&mut world, 0, 2, &[100]);
+    let held = offer(&mut world, 0, 1, &[100_000; 70]);
+    run_blocks(&mut world, 60);
+    assert_idle(&mut world, 100);
+    collect(&mut world, 2, 100);
+    collect(&mut world, 1, held);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_relay_whose_money_is_in_many_coins_makes_a_large_top_up() {
+    let mut world = World::new(shape(1, 2, 2_000_000));
+    fund(&mut world, 0, 1_000_000..1_000_100);
+    run_blocks(&mut world, 10);
+    pay(&mut world, 0, 1, &[40_000_000]);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_withdrawal_leaves_enough_for_the_trunk_that_a_saved_payment_needs() {
+    let mut world = World::new(shape(2, 2, 40_000_000));
+    run_blocks(&mut world, 10);
+    offer(&mut world, 0, 1, &[3_000_000]);
+    assert!(withdraw_all(&mut world, 0) > 10_000_000);
+    collect(&mut world, 1, 3_000_000);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_withdrawal_leaves_enough_for_the_room_that_letters_need() {
+    let mut world = World::new(shape(2, 2, 20_000_000));
+    run_blocks(&mut world, 10);
+    offer(&mut world, 0, 1, &[1_500_000; 4]);
+    run_blocks(&mut world, 10);
+    withdraw_all(&mut world, 1);
+    collect(&mut world, 1, 6_000_000);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_withdrawal_leaves_enough_for_the_channel_that_a_payee_lacks() {
+    let mut world = World::new(Shape { assures_room: false, ..shape(1, 2, 20_000_000) });
+    world.close(1).unwrap();
+    world.wake(1);
+    run_blocks(&mut world, 1);
+    world.sleep(1);
+    run_blocks(&mut world, 40);
+    offer(&mut world, 0, 1, &[500_000]);
+    assert!(withdraw_all(&mut world, 0) > 10_000_000);
+    collect(&mut world, 1, 500_000);
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_withdrawal_leaves_a_retired_relay_enough_for_its_notes() {
+    let [buyer, trader] = [0, 1];
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.keep_purse(buyer, 50_000, 1000, Some(trader)).unwrap();
+    visit(&mut world, buyer);
+    let code = world.pay_from_purse(buyer, trader, 20_000).unwrap();
+    world.accept_notes(trader, &code).unwrap();
+    world.set_status(0, RelayStatus::Retired);
+    run_blocks(&mut world, 60);
+    assert!(withdraw_all(&mut world, 0) > 10_000_000);
+    collect(&mut world, trader, 20_000);
+}
