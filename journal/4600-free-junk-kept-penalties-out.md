@@ -19,3 +19,12 @@ Requests that wait count towards the port's 256 MiB. So one block's refusals tak
 **Cost.** Under such junk, a refused offer is one block later. A request that waits is exposed for longer to the port's eviction, which ends the connections of the address that holds most. That matters to a node that shares the cheat's address, or if the cheat has thousands.
 
 **Tests.** `a_cheat_that_uses_up_each_blocks_replacements_and_refusals_pins_nothing`, and `crates/simchain/tests/chain/junk.rs`.
+
+**On a real process,** with blocks of 2 s and a flood at 3, 48 connections sent rival spends of one coin, most of their bytes at a better rate than a pinned penalty and its child. Those were offered 1.2 s into each of ten blocks, from the same address. One run of each:
+
+| Release | `max_mempool_mib` | Penalty mined | Junk sent | Peak memory |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 300 | Never | 25 GB | 895 MB |
+| 0.7.0 | 8 | Never | 17 GB | 318 MB |
+| Fixed | 300 | After 1 block | 5.8 GB | 761 MB |
+| Fixed | 8 | After 2 blocks | 1.1 GB | 312 MB |
