@@ -97,9 +97,8 @@ impl InvitingHandler<'_> {
             && session.shown().is_empty()
             && !self.pace.is_waiting(connection)
             && (self.room().room_ahead(connection).is_some()
-                || (session.shown().has_claimed()
-                    && (self.room().may_renew(connection)
-                        || self.room().may_renew_worn(connection))))
+                || (session.shown().has_claimed() && self.room().may_renew(connection))
+                || self.room().may_renew_worn(connection))
             && session.tag().is_some_and(is_open)
     }
 }

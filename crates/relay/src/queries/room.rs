@@ -67,7 +67,10 @@ impl RoomQuery<'_> {
     fn has_time_to_renew(&self, connection: ConnectionId) -> bool {
         let session = &self.sessions[&connection];
         // In a greeting it is not known, and the phone judges.
-        let round_trip_ms = session.shown().round_trip_ms();
+        let round_trip_ms = session
+            .shown()
+            .round_trip_ms()
+            .or_else(|| session.is_ready().then(|| session.presence().round_trip_ms()));
         round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
             && self.mail.of(session.phone()).all(|mail| mail.preimage.is_some())
             && self.chain.is_steady(self.settings, self.context.now_ms)

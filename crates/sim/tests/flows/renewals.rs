@@ -1,8 +1,9 @@
 //! A long-lived channel is spliced, so that its towers can drop its records.
 
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
+use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
 
 use crate::{LONG, shown, visit};
 
@@ -72,4 +73,21 @@ fn an_old_channel_with_few_records_is_left_alone() {
     pay(&mut world);
     stay(&mut world);
     assert_eq!([shown!(world, PAYEE, Received), shown!(world, PAYEE, Spliced)], [4, 0]);
+}
+
+fn payers_splices(delay_ms: u64) -> usize {
+    let mut world = aged(2 * PAYMENTS);
+    world.delay(Party::Phone(PAYER), world.leader(0).unwrap(), delay_ms);
+    world.pay(PAYER, PAYEE, 1000, LONG).unwrap();
+    world.wake(PAYER);
+    world.run_for(30_000);
+    stay(&mut world);
+    let paid = [shown!(world, PAYER, Delivered), shown!(world, PAYEE, Received)];
+    assert_eq!(paid, [2 * PAYMENTS + 1; 2]);
+    shown!(world, PAYER, Spliced)
+}
+
+#[test]
+fn a_worn_channel_that_only_pays_is_renewed_unless_its_link_is_slow() {
+    assert_eq!([0, MAX_RENEWAL_ROUND_TRIP_MS + 100].map(payers_splices), [1, 0]);
 }
