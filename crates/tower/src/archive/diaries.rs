@@ -63,8 +63,8 @@ impl<S: Store> Archive<S> {
     }
 
     /// For pages that cost their sender nothing. Half of each quota is kept from them.
-    pub fn has_spare_room_for_pages(&self, relay: RelayId) -> bool {
-        self.diary_bytes_of(relay) < self.diary_quota_of_a_relay() / 2
+    fn has_spare_room_for_pages(&self, relay: RelayId, moving_bytes: u64) -> bool {
+        self.diary_bytes_of(relay) + moving_bytes < self.diary_quota_of_a_relay() / 2
             && self.totals.all_diary_bytes() < self.diary_quota() / 2
     }
 
@@ -110,8 +110,20 @@ impl<S: Store> Archive<S> {
     pub fn file_page(
         &mut self,
         directory: &Directory,
+        diary: (&DiaryName, &Ticket),
+        page: (&DiaryPage, Origin),
+    ) -> Result<Filed> {
+        self.file_page_if_room(directory, diary, page, |_| true)
+    }
+
+    /// `is_earned_at` is asked about the relay whose room the page would take, which need not be
+    /// the ticket's.
+    pub fn file_page_if_room(
+        &mut self,
+        directory: &Directory,
         (key, ticket): (&DiaryName, &Ticket),
         (page, origin): (&DiaryPage, Origin),
+        is_earned_at: impl Fn(RelayId) -> bool,
     ) -> Result<Filed> {
         let old = self.diary(key)?;
         if old.as_ref().is_some_and(|it| it.contents.pages.contains(page.id)) {
@@ -130,6 +142,10 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Needless);
         }
         new.ticket = if moves { *ticket } else { new.ticket };
+        let (relay, moving_bytes) = (new.ticket.relay, if moves { new.bytes } else { 0 });
+        if !is_earned_at(relay) && !self.has_spare_room_for_pages(relay, moving_bytes) {
+            return Ok(Filed::Full);
+        }
         new.contents.keep_from = new.contents.keep_from.max(page.keep_from);
         let Contents { keep_from, pages } = &mut new.contents;
         let gone = std::iter::from_fn(|| pages.pop_before(*keep_from)).take(MAX_DELETED_PAGES);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
+use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tallyfern_wire::diary::{
     DiaryName, DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, pair_key,
@@ -48,7 +49,7 @@ impl DiaryDesk {
     pub fn handle<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
-        (connection, is_relay): (ConnectionId, bool),
+        (connection, relay): (ConnectionId, Option<RelayId>),
         request: &DiaryRequest,
     ) -> Result<bool> {
         match *request {
@@ -58,7 +59,8 @@ impl DiaryDesk {
                 let reply = Reply { connection, request, pair_key, subject: upload.page.subject() };
                 let is_marked = upload.is_marked_for(&pair_key, &reply.subject);
                 let origin = if is_marked { Origin::Writer } else { Origin::Unknown };
-                match self.file(archive, (&ticket, is_relay && is_earned), upload, origin)? {
+                let is_earned = is_earned && relay == Some(ticket.relay);
+                match self.file(archive, (&ticket, is_earned), upload, origin)? {
                     Filed::Full => self.answer(archive, &reply, Finding::Full),
                     Filed::Refused => self.answer(archive, &reply, Finding::Denied),
                     // A repeat waits too, as its first copy may not be durable yet.
@@ -68,7 +70,7 @@ impl DiaryDesk {
                 }
             }
             DiaryRequest::Read { diary: key, proof, ref wanted, most_bytes } => {
-                if is_relay
+                if relay.is_some()
                     || wanted.held.run_count() > MAX_HELD_RUNS
                     || !key.verifies(reading_digest(&self.link_key.public()), &proof)
                 {
@@ -93,10 +95,11 @@ impl DiaryDesk {
         if !is_earned && !ticket.is_valid(&self.directory) {
             return Ok(Filed::Refused);
         }
-        if self.is_retiring || !(is_earned || archive.has_spare_room_for_pages(ticket.relay)) {
+        if self.is_retiring {
             return Ok(Filed::Full);
         }
-        archive.file_page(&self.directory, (diary, ticket), (page, origin))
+        let is_earned_at = |relay| is_earned && relay == ticket.relay;
+        archive.file_page_if_room(&self.directory, (diary, ticket), (page, origin), is_earned_at)
     }
 
     fn pair_key(&mut self, diary: &DiaryName) -> Option<PairKey> {

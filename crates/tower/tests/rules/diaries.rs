@@ -215,7 +215,9 @@ fn full_diaries_refuse_no_record_and_can_shrink_or_move_to_another_relay() {
     assert_eq!(rig.upload(0, &channel, &[channel.penalty(1)]), Good);
     assert_eq!(write(&mut rig, 0, 1, page(1, 0, 0)), Full);
     assert_eq!(write(&mut rig, 0, 0, page(0, full, 2)), Good);
+    rig.accept(0, RELAY, seed("relay", 1).link_key().public());
     assert_eq!(offer(&mut rig, 0, (0, ticket(1)), page(0, full + 1, 2)), Some(Good));
+    rig.accept(0, RELAY, seed("relay", 0).link_key().public());
     assert_eq!(write(&mut rig, 0, 1, page(1, 0, 0)), Good);
 }
 
@@ -255,4 +257,37 @@ fn the_heir_of_a_retiring_group_has_its_diaries() {
     restart(&mut rig);
     assert_eq!(write(&mut rig, 0, 0, page(0, 1, 0)), Full);
     assert_eq!(read(&mut rig, 1, 0), [0]);
+}
+
+/// Each relay has room for 64 KiB of diaries. The first has a ticket of the second's.
+fn rivals() -> Rig {
+    Rig::with_quotas(1, Quotas { relay_bytes: 256 << 10, ..Quotas::UNLIMITED })
+}
+
+fn assert_half_is_left(rig: &Rig) {
+    assert_eq!(diary_bytes(rig, 0) >> 10, 32);
+}
+
+#[test]
+fn a_relay_cannot_call_a_page_earned_under_a_rivals_ticket() {
+    let mut rig = rivals();
+    (0..).find(|&it| offer(&mut rig, 0, (it, ticket(1)), page(it, 0, 0)) == Some(Full));
+    assert_half_is_left(&rig);
+}
+
+#[test]
+fn a_relay_cannot_fill_a_rivals_room_with_a_diarys_earlier_pages() {
+    let mut rig = rivals();
+    assert_eq!(offer(&mut rig, 0, (0, ticket(1)), page(0, 1000, 0)), Some(Good));
+    (0..1000).find(|&number| write(&mut rig, 0, 0, page(0, number, 0)) == Full).unwrap();
+    assert_half_is_left(&rig);
+}
+
+#[test]
+fn a_relay_cannot_fill_a_rivals_room_by_moving_a_large_diary_there() {
+    let mut rig = rivals();
+    let next = (0..).find(|&number| write(&mut rig, 0, 0, page(0, number, 0)) == Full).unwrap();
+    for keep_from in [0, 1, 2] {
+        assert_eq!(offer(&mut rig, 0, (0, ticket(1)), page(0, next, keep_from)), Some(Full));
+    }
 }
