@@ -13,7 +13,7 @@ use tallyfern_wire::codec;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::replicas::{Answer, Flight, Line, Replicas};
+use super::replicas::{Answer, Flight, Line};
 use super::{ChainClient, Greeting, Pool, Progress, check_height};
 use crate::protocol::{Page, Part, Position, Request, TIP_WAIT, invalid};
 use crate::{Block, ChainEvent, Cursor, Refusal};
@@ -22,10 +22,10 @@ use crate::{Block, ChainEvent, Cursor, Refusal};
 const QUEUED_EVENTS: usize = 32;
 /// The server answers within about a second.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a follower that awaits slow pages.
+/// For a follower that awaits slow pages. It starts again as a page makes progress.
 const SLOW_PAGE_TIMEOUT: Duration = Duration::from_secs(30);
-/// That timeout starts again with each this much of a page, which takes longer on a narrow link.
-const PROGRESS_BYTES: usize = 64 << 10;
+/// A new link is the wider one once it has brought this much more than the first.
+const WIDER_BY_BYTES: usize = 16 << 10;
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 struct Follower {
@@ -104,8 +104,7 @@ impl Follower {
     }
 
     async fn read_pages(&mut self, pool: &Pool) -> io::Result<Infallible> {
-        let mut reader =
-            Reader { replicas: &pool.replicas, link: None, slow_pages: self.slow_pages };
+        let mut reader = Reader { pool, link: None, slow_pages: self.slow_pages };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
         let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
@@ -167,7 +166,7 @@ impl Follower {
 
 /// One question at a time, on a link that it keeps while that is the first to answer.
 struct Reader<'a> {
-    replicas: &'a Replicas,
+    pool: &'a Pool,
     link: Option<Line>,
     slow_pages: SlowPages,
 }
@@ -176,52 +175,59 @@ impl Reader<'_> {
     /// With how long the answer took.
     async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<(T, Duration)> {
         let (frames, link) = ([codec::encode(request)], self.link.take());
+        let progress = Progress::default();
         let answer = match self.slow_pages {
             SlowPages::GivenUp => {
                 let link = match link {
                     Some(link) => link,
-                    None => self.replicas.connect().await?,
+                    None => self.pool.replicas.connect().await?,
                 };
-                timeout(
-                    PAGE_TIMEOUT,
-                    self.exchange(Some(link), &frames, &Progress::new(PROGRESS_BYTES)),
-                )
-                .await??
+                timeout(PAGE_TIMEOUT, self.exchange(Some(link), &frames, &progress)).await??
             }
             SlowPages::Awaited => tokio::select! {
                 biased;
-                answer = self.await_slowly(link, &frames) => answer?,
-                answer = self.try_other_links(&frames) => answer,
+                answer = self.await_slowly(link, &frames, &progress) => answer?,
+                answer = self.try_other_links(&frames, &progress) => answer?,
             },
         };
         self.link = Some(answer.line);
+        self.pool.page_ms.store(answer.took.as_millis() as u64, Relaxed);
         let value =
             codec::decode_padded::<Result<T, Refusal>>(&answer.frames[0]).map_err(invalid)?;
         Ok((value.map_err(io::Error::other)?, answer.took))
     }
 
-    async fn await_slowly(&self, link: Option<Line>, frames: &[Vec<u8>]) -> io::Result<Answer> {
-        let progress = Progress::new(PROGRESS_BYTES);
+    async fn await_slowly(
+        &self,
+        link: Option<Line>,
+        frames: &[Vec<u8>],
+        progress: &Progress,
+    ) -> io::Result<Answer> {
+        let round_trips = if link.is_some() { 1 } else { 2 };
         tokio::select! {
             biased;
-            answer = self.exchange(link, frames, &progress) => answer,
-            () = progress.stall(SLOW_PAGE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
+            answer = self.exchange(link, frames, progress) => answer,
+            () = progress.stall(round_trips * SLOW_PAGE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
     /// The fault may be the first link's alone. If all are narrow, each try takes from it, so the
-    /// pauses double.
-    async fn try_other_links(&self, frames: &[Vec<u8>]) -> Answer {
+    /// pauses double once its page has begun to come.
+    async fn try_other_links(&self, frames: &[Vec<u8>], first: &Progress) -> io::Result<Answer> {
         let mut pause = PAGE_TIMEOUT;
         loop {
             sleep(pause).await;
-            if let Ok(Ok(answer)) =
-                timeout(PAGE_TIMEOUT, self.exchange(None, frames, &Progress::new(PROGRESS_BYTES)))
-                    .await
+            let other = Progress::default();
+            if let Ok(Ok(answer)) = timeout(PAGE_TIMEOUT, self.exchange(None, frames, &other)).await
             {
-                return answer;
+                return Ok(answer);
             }
-            pause = (2 * pause).min(SLOW_PAGE_TIMEOUT);
+            if other.heard_bytes() > first.heard_bytes() + WIDER_BY_BYTES {
+                return Err(io::Error::other("a new link is wider"));
+            }
+            if first.heard_bytes() > 0 {
+                pause = (2 * pause).min(SLOW_PAGE_TIMEOUT);
+            }
         }
     }
 
@@ -231,7 +237,8 @@ impl Reader<'_> {
         frames: &[Vec<u8>],
         progress: &Progress,
     ) -> io::Result<Answer> {
-        self.replicas
+        self.pool
+            .replicas
             .exchange(link, Greeting::Rides, Flight { frames, usual_wait: TIP_WAIT, progress })
             .await
     }

@@ -8,7 +8,7 @@ mod replicas;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
@@ -36,6 +36,8 @@ use crate::{ChainEvent, Cursor, FaucetId, Refusal, Rejection};
 /// Long enough for a broadcast behind every tower's during a mass breach. It starts again with
 /// each `PROGRESS_BYTES` of the answers, as a large close takes longer on a narrow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// For a chain whose pages are slow too. It is three of the longest round trip that is of use.
+const LONGEST_REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 const PROGRESS_BYTES: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PHONE_CONNECT_OVERDUE: Duration = Duration::from_millis(600);
@@ -67,6 +69,16 @@ struct Pool {
     idle: Mutex<Vec<Line>>,
     links: Semaphore,
     lacks_blocks: AtomicBool,
+    /// How long the last answer to a follower took.
+    page_ms: AtomicU64,
+}
+
+impl Pool {
+    /// A request on a new link takes two round trips.
+    fn request_timeout(&self) -> Duration {
+        Duration::from_millis(3 * self.page_ms.load(Relaxed))
+            .clamp(REQUEST_TIMEOUT, LONGEST_REQUEST_TIMEOUT)
+    }
 }
 
 impl ChainClient {
@@ -94,6 +106,7 @@ impl ChainClient {
             idle: Mutex::default(),
             links,
             lacks_blocks: AtomicBool::new(false),
+            page_ms: AtomicU64::new(0),
         }))
     }
 
@@ -241,7 +254,7 @@ impl ChainClient {
         greeting: Greeting,
     ) -> Result<Vec<Vec<u8>>, ChainError> {
         let (pool, frames) = (&self.0, requests.iter().map(codec::encode).collect::<Vec<_>>());
-        let progress = Progress::new(PROGRESS_BYTES);
+        let progress = Progress::default();
         let flight = Flight { frames: &frames, usual_wait: Duration::ZERO, progress: &progress };
         let attempt = async {
             let _permit = pool.links.acquire().await;
@@ -261,25 +274,25 @@ impl ChainClient {
                 }
             }
         };
-        answer_before(progress.stall(REQUEST_TIMEOUT), pool.replicas.addresses(), attempt).await
+        answer_before(progress.stall(pool.request_timeout()), pool.replicas.addresses(), attempt)
+            .await
     }
 }
 
 /// Tells a stalled answer from one that is slow to come.
+#[derive(Default)]
 struct Progress {
-    step_bytes: usize,
     heard_bytes: AtomicUsize,
     stepped: Notify,
 }
 
 impl Progress {
-    fn new(step_bytes: usize) -> Self {
-        Self { step_bytes, heard_bytes: 0.into(), stepped: Notify::new() }
+    fn heard_bytes(&self) -> usize {
+        self.heard_bytes.load(Relaxed)
     }
 
     fn note(&self, bytes: usize) {
-        if self.heard_bytes.fetch_add(bytes, Relaxed) + bytes >= self.step_bytes {
-            self.heard_bytes.store(0, Relaxed);
+        if self.heard_bytes.fetch_add(bytes, Relaxed) % PROGRESS_BYTES + bytes >= PROGRESS_BYTES {
             self.stepped.notify_one();
         }
     }

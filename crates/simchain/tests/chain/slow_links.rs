@@ -81,8 +81,62 @@ async fn a_page_that_takes_over_5_s_arrives_and_its_tip_is_not_believed() {
 
 #[tokio::test]
 async fn a_page_that_only_trickles_is_given_up() {
-    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 100).await;
+    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 10).await;
     assert_eq!(next(&mut events).await, ChainEvent::Lost);
+}
+
+#[tokio::test]
+async fn a_tower_at_8_kbit_reads_a_page_that_takes_over_30_s() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    assert_eq!(chain.broadcast(&chain.spends(1, 31_000).await).await, [Ok(())]);
+    chain.control.mine(1).await.unwrap();
+    let mut events =
+        client_behind(&chain, Duration::ZERO, 100).await.follow(Some(Cursor::genesis()));
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the page is given up");
+}
+
+/// Neither link brings the page within 5 s, and the first would take eight minutes.
+#[tokio::test]
+async fn a_narrow_link_gives_way_to_a_wider_one() {
+    let (_folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
+    let narrow = proxy(&chain, Duration::ZERO, Duration::ZERO, 100).await;
+    let wider = proxy(&chain, Duration::ZERO, Duration::ZERO, 8000).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ChainClient::new(listener.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        for way in [narrow].into_iter().chain(std::iter::repeat(wider)) {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(way).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let mut events = client.follow(Some(Cursor::genesis()));
+    while !matches!(next(&mut events).await, ChainEvent::Connected(_)) {}
+}
+
+/// A new link takes two round trips of 10.25 s.
+#[tokio::test]
+async fn a_tower_that_is_over_10_s_from_the_chain_gets_its_penalty_in() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let far = ChainClient::patient(
+        proxy(&chain, Duration::from_millis(20_500), Duration::ZERO, 1 << 16).await,
+    );
+    let mut events = far.follow(None);
+    assert_eq!(next(&mut events).await, ChainEvent::WasTip);
+    assert_eq!(far.broadcast(vec![chain.spends(1, 1).await]).await.unwrap(), [Ok(())]);
+}
+
+/// A new link takes two round trips of 16 s.
+#[tokio::test]
+async fn a_tower_that_is_over_15_s_from_the_chain_reads_its_blocks() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    chain.control.mine(1).await.unwrap();
+    let client = client_behind(&chain, Duration::from_secs(32), 1 << 16).await;
+    let mut events = client.follow(Some(Cursor::genesis()));
+    assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the chain is given up");
 }
 
 #[tokio::test]
