@@ -51,7 +51,7 @@ pub enum ToPeer {
     Claimed(Preimage),
     /// A refund's verdict is sent until `VerdictTaken`.
     Verdict(PaymentHash, Verdict),
-    /// The payment was refunded. Its verdict follows when the payer hands out the token.
+    /// The payment is not known as delivered. A verdict follows if its payer hands out the refund token.
     AwaitToken(PaymentHash),
     VerdictTaken(PaymentHash),
     /// The payment's notice has gone to the payee's new relay, or its own relay is abandoned.

@@ -34,8 +34,7 @@ impl ReleasingHandler<'_> {
         if self.payments.to(relay, &hash).is_some() {
             self.paying().deliver(preimage);
         }
-        // A claimed payment's record goes only once it is delivered, or the refund's verdict taken.
-        let answer = match self.payments.get(&hash).is_none_or(|it| it.preimage().is_some()) {
+        let answer = match self.payments.was_delivered(&hash) {
             true => ToPeer::Verdict(hash, Verdict::Delivered),
             false => ToPeer::AwaitToken(hash),
         };

@@ -29,7 +29,7 @@ pub(crate) use self::groups::{Groups, tags_at};
 pub(crate) use self::indexer::{Indexer, Progress};
 pub(crate) use self::lists::Lists;
 pub(crate) use self::paged::PagedTable;
-pub(crate) use self::paging::Paging;
+pub(crate) use self::paging::{Paging, read_mark};
 pub use self::prefix::Prefix;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::sums::Sums;

@@ -37,6 +37,6 @@ impl Paging {
 
 stored!(Paging: mark);
 
-pub(super) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
+pub(crate) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
     Ok(read_one(state, Prefix::PagingMark, &())?.unwrap_or(0))
 }

@@ -4,6 +4,7 @@ mod debts;
 mod pins;
 mod published;
 mod recalls;
+mod verdicts;
 
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};

@@ -1,6 +1,7 @@
 //! Every payment of this relay's phones. A record changes only through the steps here (R1).
 
 mod addresses;
+mod deliveries;
 mod doubts;
 mod expiries;
 mod index;
@@ -15,11 +16,12 @@ use tallyfern_admin::HeldBand;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Notice;
-use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::phone::{Ending, Outcome};
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
 
 pub(crate) use self::addresses::Address;
 use self::addresses::Addresses;
+use self::deliveries::Deliveries;
 use self::doubts::Doubts;
 use self::index::{Entry, PaymentIndex};
 pub(crate) use self::offered::{Destination, Offered};
@@ -41,12 +43,13 @@ pub(crate) struct Payments {
     totals: Totals,
     addresses: Addresses,
     doubts: Doubts,
+    deliveries: Deliveries,
     leftovers: Leftovers,
     /// A new leader has none, and its phones ask again.
     wanted_promises: BTreeSet<PaymentHash>,
 }
 
-stored!(Payments: table, index, addresses, doubts);
+stored!(Payments: table, index, addresses, doubts, deliveries);
 
 impl Payments {
     pub fn load(
@@ -67,7 +70,18 @@ impl Payments {
             survey.active.push(hash);
         }
         let (doubts, (leftovers, wanted_promises)) = (Doubts::load(state)?, Default::default());
-        Ok((Self { table, index, totals, addresses, doubts, leftovers, wanted_promises }, survey))
+        let deliveries = Deliveries::open(state)?;
+        let payments = Self {
+            table,
+            index,
+            totals,
+            addresses,
+            doubts,
+            deliveries,
+            leftovers,
+            wanted_promises,
+        };
+        Ok((payments, survey))
     }
 
     /// The deadlines of the next `most` undecided payments that have passed their cutoffs, and of
@@ -89,6 +103,11 @@ impl Payments {
     /// The payment, if its payee is at `relay`.
     pub fn to(&self, relay: RelayId, hash: &PaymentHash) -> Option<&Payment> {
         self.get(hash).filter(|payment| payment.payee_relay == relay)
+    }
+
+    /// Only a record or a receipt says so. That neither is left proves nothing.
+    pub fn was_delivered(&self, hash: &PaymentHash) -> bool {
+        self.get(hash).map_or_else(|| self.deliveries.has(hash), |it| it.preimage().is_some())
     }
 
     pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Payment> {
@@ -255,7 +274,11 @@ impl Payments {
     }
 
     pub fn end(&mut self, outcome: Outcome) -> &Payment {
-        self.change(&outcome.ending.hash(), |it| {
+        let hash = outcome.ending.hash();
+        if let Ending::Delivered(_) = outcome.ending {
+            self.deliveries.add(hash);
+        }
+        self.change(&hash, |it| {
             (it.status, it.notice) = (PaymentStatus::Ended(outcome), None);
             it.owes_peer = it.is_debt();
             if it.preimage().is_some() {

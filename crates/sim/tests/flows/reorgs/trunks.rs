@@ -190,13 +190,14 @@ fn a_claim_on_a_lost_lock_that_comes_after_the_refund_lapses() {
 
 /// 0.4.0 kept no note of the lost lock.
 #[test]
-#[should_panic(expected = "a refunded payment is received")]
+#[should_panic(expected = "it is never handed back")]
 fn it_lapses_though_an_older_release_lost_the_lock() {
     let mut world = refunded_after(|world| world.drop_table(Party::Replica(1, 0), Prefix::Doubts));
     world.heal();
     world.wake(0);
     pass_blocks(&mut world, 10);
     assert_eq!(shown!(world, 0, Received), 0, "a refunded payment is received");
+    assert_eq!(shown!(world, 0, Lapsed), 1, "it is never handed back");
 }
 
 #[test]
