@@ -1,12 +1,14 @@
 //! The wallet's events, with the caller's keys.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::Event as Happened;
 use tallyfern_wallet::phone::{DECLINED, KeptEvent, PaymentSummary, Store};
-use tallyfern_wire::PaymentHash;
+use tallyfern_wallet::{Event as Happened, Wallet};
 use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::sale::Bill;
+use tallyfern_wire::{Amount, PaymentHash};
 use utoipa::ToSchema;
 
+use crate::office::Record;
 use crate::orders::{self, OrderState};
 use crate::payments::Names;
 use crate::{Key, Office, Refusal, Time, Units};
@@ -66,8 +68,12 @@ pub struct Subject {
     /// The key of the order that the payment is for.
     #[serde(skip_serializing_if = "Option::is_none")]
     order: Option<Key>,
+    /// Of the `received` events of one sale in notes, only one says that the order is paid.
     #[serde(skip_serializing_if = "Option::is_none")]
     order_state: Option<OrderState>,
+    /// For a note: the reference of its sale.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    part_of: Option<String>,
     /// Names the payment on both sides.
     #[serde(skip_serializing_if = "Option::is_none")]
     hash: Option<String>,
@@ -86,6 +92,22 @@ pub struct Subject {
     reason: Option<String>,
 }
 
+/// By a payment's hash: the order that it was accepted for, which the wallet forgets if it is missed.
+#[derive(Serialize, Deserialize)]
+struct AcceptedFor(Bill);
+
+impl Record for AcceptedFor {
+    const KIND: &'static str = "accepted for";
+}
+
+/// By an order and a sale in notes: the hash of the note whose event has called the order paid.
+#[derive(Serialize, Deserialize)]
+struct CompletedBy(Option<String>);
+
+impl Record for CompletedBy {
+    const KIND: &'static str = "completed by";
+}
+
 impl Subject {
     fn payment(hash: PaymentHash) -> Self {
         let reference = Some(hash.reference().to_string());
@@ -101,6 +123,50 @@ impl Subject {
         Ok(Self { names, amount, fee, memo: Some(memo), ..Self::payment(hash) })
     }
 
+    fn got(store: &Store, hash: PaymentHash, amount: Option<Amount>, memo: Option<String>) -> Self {
+        let (order, order_state) = orders::paid_by(store, hash).unzip();
+        let line = store.payment(hash.reference()).ok().flatten().map(PaymentSummary::from);
+        let part_of = line.and_then(|it| it.sale.part_of).map(|it| it.to_string());
+        Self { order, order_state, part_of, amount: amount.map(Units), memo, ..Self::payment(hash) }
+    }
+
+    /// For a payment that may have no line in the history.
+    fn with_accepted_order(
+        self,
+        office: &Office,
+        store: &Store,
+        hash: PaymentHash,
+    ) -> Result<Self, Refusal> {
+        let bill_in = |wallet: Wallet| {
+            wallet.accepted().iter().find(|it| it.face.hash == hash)?.slip.bill().cloned()
+        };
+        if let Some(bill) = store.wallet().ok().and_then(bill_in) {
+            office.put(hash.0, &AcceptedFor(bill))?;
+        }
+        let Some(AcceptedFor(bill)) = office.get(hash.0)? else { return Ok(self) };
+        let sale = store.sale(bill.order()).ok().flatten().filter(|it| it.report.bill == bill);
+        let (order, order_state) =
+            sale.map(|it| (bill.order().into(), it.report.state.into())).unzip();
+        Ok(Self { order, order_state, ..self })
+    }
+
+    /// A shop that ships on `paid` must ship once, however many notes have paid.
+    fn paid_once(mut self, office: &Office) -> Result<Self, Refusal> {
+        use OrderState::{Late, Overpaid, Paid};
+
+        if let (Some(order), Some(sale), Some(Paid | Late | Overpaid)) =
+            (&self.order, &self.part_of, &self.order_state)
+        {
+            let name = format!("{order} {sale}");
+            match office.get(&name)? {
+                None => office.put(name, &CompletedBy(self.hash.clone()))?,
+                Some(CompletedBy(first)) if first != self.hash => self.order_state = None,
+                Some(_) => {}
+            }
+        }
+        Ok(self)
+    }
+
     fn because(self, reason: impl ToString) -> Self {
         Self { reason: Some(reason.to_string()), ..self }
     }
@@ -114,26 +180,25 @@ pub(crate) fn take_in(
 ) -> Result<Option<Event>, Refusal> {
     let (time, plain) = (Time::from_unix_ms(kept.created_ms), Subject::default());
     let sent = |id| Subject::sent(office, store, id);
-    let got = |hash, amount: Option<_>, memo| {
-        let (order, order_state) = orders::paid_by(store, hash).unzip();
-        Subject { order, order_state, amount: amount.map(Units), memo, ..Subject::payment(hash) }
+    let got = |hash, amount, memo| Subject::got(store, hash, amount, memo);
+    let ticket = |hash, amount, memo| {
+        got(hash, Some(amount), Some(memo)).with_accepted_order(office, store, hash)
     };
-    let ticket = |hash, amount, memo| got(hash, Some(amount), Some(memo));
     let (kind, subject) = match kept.event {
         Happened::Queued { id, .. } => (EventKind::Queued, sent(id)?),
         Happened::Saved { id, .. } => (EventKind::Saved, sent(id)?),
         Happened::Delivered { id, .. } => (EventKind::Delivered, sent(id)?),
         Happened::Refunded { id, .. } => (EventKind::Refunded, sent(id)?),
         Happened::Accepted { hash, amount, memo, .. } => {
-            (EventKind::Accepted, ticket(hash, amount, memo))
+            (EventKind::Accepted, ticket(hash, amount, memo)?)
         }
         Happened::Funded { hash, amount, memo, .. } => {
-            (EventKind::Funded, ticket(hash, amount, memo))
+            (EventKind::Funded, ticket(hash, amount, memo)?)
         }
         Happened::SpentTwice { hash, amount, memo, .. } => {
-            (EventKind::SpentTwice, ticket(hash, amount, memo))
+            (EventKind::SpentTwice, ticket(hash, amount, memo)?)
         }
-        Happened::Missed { hash, amount, memo } => (EventKind::Missed, ticket(hash, amount, memo)),
+        Happened::Missed { hash, amount, memo } => (EventKind::Missed, ticket(hash, amount, memo)?),
         Happened::Rejected { id, reason: Rejection::Cancelled } => {
             (EventKind::Cancelled, sent(id)?)
         }
@@ -144,7 +209,7 @@ pub(crate) fn take_in(
             (EventKind::Pending, got(hash, Some(amount), Some(memo)))
         }
         Happened::Received { hash, amount, memo } => {
-            (EventKind::Received, got(hash, Some(amount), Some(memo)))
+            (EventKind::Received, got(hash, Some(amount), Some(memo)).paid_once(office)?)
         }
         Happened::Lapsed { hash, amount } => (EventKind::Lapsed, got(hash, Some(amount), None)),
         Happened::Elsewhere { id: None, hash } => (EventKind::Elsewhere, got(hash, None, None)),

@@ -1,16 +1,15 @@
 //! Bringing the office up to date with the wallet's file, whichever program has written that.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{KeptEvent, Store};
-use tallyfern_wire::codec;
+use tallyfern_wire::{Height, codec};
 
 use crate::office::Record;
 use crate::{Office, Refusal, Time, events};
 
 const PAGE: u32 = 1000;
-const EVENTS_ARE_KEPT: Duration = Duration::from_secs(90 * 86_400);
+const DAY_MS: u64 = 86_400_000;
+const EVENTS_ARE_KEPT_MS: u64 = 90 * DAY_MS;
 
 /// The last event that was taken in. If the wallet's file does not have it, it is
 /// another file, and is read from its start: to take anything in again does no harm.
@@ -66,12 +65,61 @@ fn follow_events(
     }
 }
 
+/// The chain's height and the clock's time, about once a day and oldest first.
+#[derive(Default, Serialize, Deserialize)]
+struct Milestones(Vec<(Height, u64)>);
+
+impl Record for Milestones {
+    const KIND: &'static str = "milestones";
+}
+
+impl Milestones {
+    fn is_due(&self, now_ms: u64) -> bool {
+        self.0.last().is_none_or(|&(_, at_ms)| at_ms.abs_diff(now_ms) >= DAY_MS)
+    }
+
+    /// Gives the time before which events are old by the clock, and by the chain too.
+    fn add(&mut self, height: Height, now_ms: u64, block_ms: u64) -> Option<u64> {
+        self.0.push((height, now_ms));
+        let is_old = |&(then, _): &(Height, u64)| {
+            u64::from(height.saturating_sub(then)) * block_ms >= EVENTS_ARE_KEPT_MS
+        };
+        self.0.drain(..self.0.iter().rposition(is_old)?);
+        let times = self.0.iter().map(|&(_, at_ms)| at_ms);
+        times.chain([now_ms.saturating_sub(EVENTS_ARE_KEPT_MS)]).min()
+    }
+}
+
 /// The wallet forgets them first, or they could be taken in again.
 pub(crate) fn forget_old_events(office: &Office, store: &Store, now: Time) -> Result<(), Refusal> {
-    let oldest_ms = now.unix_ms().saturating_sub(EVENTS_ARE_KEPT.as_secs() * 1000);
+    let mut milestones: Milestones = office.get("")?.unwrap_or_default();
+    if !milestones.is_due(now.unix_ms()) {
+        return Ok(());
+    }
+    let wallet = store.wallet()?;
+    let Some(height) = wallet.last_height() else { return Ok(()) };
+    let oldest_ms = milestones.add(height, now.unix_ms(), wallet.directory().block_ms);
+    office.put("", &milestones)?;
+    let Some(oldest_ms) = oldest_ms else { return Ok(()) };
     let is_old = |kept: &&KeptEvent| kept.created_ms < oldest_ms;
     while let Some(last) = store.events_from(0, PAGE)?.iter().take_while(is_old).last() {
         store.acknowledge(last.number)?;
     }
     office.forget_events_before(Time::from_unix_ms(oldest_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_event_is_old_only_once_the_clock_and_the_chain_both_say_so() {
+        let mut milestones = Milestones::default();
+        let mut oldest =
+            |height, day| milestones.add(height, day * DAY_MS, DAY_MS).map(|it| it / DAY_MS);
+        assert_eq!([oldest(0, 1000), oldest(1, 1365), oldest(2, 1002)], [None; 3]);
+        assert_eq!(oldest(90, 1090), Some(1000));
+        assert_eq!(oldest(91, 2000), Some(1002), "the clock is ahead again");
+        assert_eq!(oldest(500, 1092), Some(1002), "the chain has raced");
+    }
 }

@@ -91,7 +91,8 @@ impl<'a> Online<'a> {
         if self.phone.wallet().is_writing_diary() && !self.phone.is_shared() {
             let (printer, is_written) =
                 (self.printer, |it: &Phone| !it.wallet().is_writing_diary());
-            _ = self.phone.run_until(LAST_PAGE_WAIT, |it| printer.event(it), is_written).await;
+            let wait = LAST_PAGE_WAIT.min(self.deadline - Instant::now());
+            _ = self.phone.run_until(wait, |it| printer.event(it), is_written).await;
         }
         self.phone.go_offline().await;
         mention_update(&self.phone, self.printer);

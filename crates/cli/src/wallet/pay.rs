@@ -44,7 +44,11 @@ pub async fn pay(
         online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
     let order = Order { id, invoice, amount, memo, expiry: lifetime.expiry() };
-    if options.from_purse {
+    if options.from_purse && is_repeat && online.phone.wallet().paid_in_notes(id).is_none() {
+        // It has no code any more, so it is reported as any other repeat is.
+        online.phone.made(&order)?;
+        see_through(&mut online, id, true, true).await?;
+    } else if options.from_purse {
         purse::pay(&mut online, order, &options.picture)?;
     } else {
         online.phone.pay_with(order, options.wishes())?;

@@ -98,8 +98,7 @@ impl Shell {
     }
 
     pub fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
-        Running::new(child.stdout.take().unwrap(), child)
+        Running::of(&mut self.command(line))
     }
 
     /// As [`Self::start`], but what can be read is standard error.
@@ -262,6 +261,11 @@ pub struct Running {
 }
 
 impl Running {
+    pub fn of(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        Self::new(child.stdout.take().unwrap(), child)
+    }
+
     fn new(output: impl Read + Send + 'static, child: Child) -> Self {
         Self { child, lines: BufReader::new(Box::new(output) as Box<_>).lines() }
     }

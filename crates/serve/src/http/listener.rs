@@ -15,7 +15,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-const MAX_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: u64 = 4096;
+/// For the wallet's own files, links and webhooks.
+const RESERVED_FILES: u64 = 512;
 const MAX_HEAD_BYTES: usize = 64 * 1024;
 /// For a request's head to come, so also the life of an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,23 +32,32 @@ pub(super) fn trust(request: &Request) {
     request.extensions().get::<Trust>().inspect(|it| it.0.store(true, Ordering::Relaxed));
 }
 
+/// A wallet that cannot open its own files ends, so callers never get them all.
+fn most_connections() -> usize {
+    let files = rlimit::Resource::NOFILE.get_soft().expect("every process has this limit");
+    (files - RESERVED_FILES.min(files / 2)).min(MAX_CONNECTIONS) as usize
+}
+
 /// When it is full, the oldest connection that has shown no token makes room. If all have shown
 /// one, the newcomer is closed.
 pub async fn serve(listener: TcpListener, router: Router) {
     let (mut tasks, mut open) = (JoinSet::new(), VecDeque::<(AbortHandle, Trust)>::new());
+    let most = most_connections();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
         while tasks.try_join_next().is_some() {}
-        if open.len() >= MAX_CONNECTIONS {
+        if open.len() >= most {
             open.retain(|(task, _)| !task.is_finished());
         }
-        if open.len() >= MAX_CONNECTIONS {
+        if open.len() >= most {
             let stranger = open.iter().position(|(_, it)| !it.0.load(Ordering::Relaxed));
             let Some((task, _)) = stranger.and_then(|at| open.remove(at)) else { continue };
             task.abort();
+            // Its descriptor is free only once it has ended.
+            tasks.join_next().await;
         }
         let trust = Trust::default();
         open.push_back((tasks.spawn(converse(stream, router.clone(), trust.clone())), trust));

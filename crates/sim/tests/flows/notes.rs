@@ -368,3 +368,36 @@ fn a_sale_is_paid_though_the_buyers_relay_is_retired_before_anybody_submits_it()
         world.finish();
     }
 }
+
+#[test]
+fn after_a_close_several_purses_come_back_before_their_expiry() {
+    assert_three_purses_come_back(PurseWish::USUAL_SALES);
+}
+
+#[test]
+#[should_panic(expected = "is still locked")]
+fn after_a_close_purses_of_small_notes_come_back_before_their_expiry() {
+    assert_three_purses_come_back(8);
+}
+
+fn assert_three_purses_come_back(sales: u8) {
+    let mut world = World::new(Shape::default());
+    for payee in [None, Some(TRADER), Some(NEIGHBOUR)] {
+        let payee = payee.map(|it| world.wallet(it).invoice().payee);
+        let wish = PurseWish { blocks: BLOCKS, payee, sales, ..PurseWish::of(PURSE) };
+        world.with_wallet(BUYER, |wallet| wallet.keep_purse(wish)).unwrap();
+        sync(&mut world, BUYER);
+    }
+    let cutoff = world.wallet(BUYER).purses()[2].cutoff;
+    world.close(BUYER).unwrap();
+    for wish in world.wallet(BUYER).purse_wishes().to_vec() {
+        world.with_wallet(BUYER, |it| it.keep_purse(PurseWish { amount: 0, ..wish })).unwrap();
+    }
+    for height in (world.height()..).take(10).chain(cutoff..cutoff + 20) {
+        world.run_to_height(height);
+        world.restart_phone(BUYER);
+        sync(&mut world, BUYER);
+    }
+    let locked: Amount = world.wallet(BUYER).purses().iter().map(|it| it.locked).sum();
+    assert!(locked < PURSE, "{locked} is still locked");
+}

@@ -62,10 +62,12 @@ impl InquiringHandler<'_> {
 
     pub fn on_waivers(&mut self, given: Vec<HoldWaivers>) {
         let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
-        self.link.talk().inquiries.on_waivers(now_ms + block_ms);
         let wanted =
             BTreeSet::from_iter(self.outgoing.select(|sent| self.channels.wants_waiver(sent)));
-        if self.chain.keep_waivers(given, &wanted, now_ms) {
+        let has_any = self.chain.keep_waivers(given, &wanted, now_ms);
+        // One question may not have named them all, and a sync must not end before the next.
+        self.link.talk().inquiries.on_waivers(now_ms + if has_any { 0 } else { block_ms });
+        if has_any {
             self.chain.read_chain_now();
         }
     }

@@ -20,6 +20,11 @@ use crate::records::status::Status;
 use crate::wallet::Wallet;
 
 impl Wallet {
+    /// The last that towers have given.
+    pub fn last_height(&self) -> Option<Height> {
+        self.parts.last_height.map(|it| it.height())
+    }
+
     pub(crate) fn is_fetching_backups(&self) -> bool {
         self.parts.backups().is_fetching_backups()
     }

@@ -1,10 +1,14 @@
 //! The same through `wallet serve`.
 
+use std::net::TcpStream;
+
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::rig::Market;
 use super::tickets::buy;
 use crate::business::rig::{Daemon, token};
+use crate::rig::Running;
 
 #[test]
 fn daemons_give_and_accept_tickets_and_cancel_only_what_is_unsaved() {
@@ -74,4 +78,49 @@ fn daemons_trade_in_notes_with_no_coverage_and_within_their_tokens_limits() {
     tills.client(&owner_token).expect(200, "PUT /v1/till", &json!({"cap": "700"}));
     assert_eq!(till.expect(201, "POST /v1/accepted", &shown)["confirmed"], false);
     assert_eq!(till.get("/v1/till"), json!({"cap": "700", "unconfirmed": "700"}));
+}
+
+#[test]
+fn idle_connections_leave_a_daemon_its_own_files() {
+    let market = Market::open();
+    let serve = format!("wallet serve -w bob --listen {}:0", tallyfern_net::own_loopback());
+    let mut limited = market.command_of("prlimit");
+    limited.args(["--nofile=200", env!("CARGO_BIN_EXE_tallyfern")]).args(serve.split(' '));
+    let mut daemon = Running::of(&mut limited);
+    let line = daemon.read_until("Serving on ");
+    let connect = |_| TcpStream::connect(line.rsplit('/').next().unwrap()).unwrap();
+    let _idle = Vec::from_iter((0..250).map(connect));
+    market.ok(&format!("wallet pay -w alice {} 700 --wait 90", market.invoice("bob")));
+    market.sync_until("alice", |it| it["sending"] == 0);
+    assert!(daemon.stop(Signal::TERM).success());
+}
+
+#[test]
+fn the_events_of_a_sale_in_notes_name_its_order_and_call_it_paid_once() {
+    let market = Market::open();
+    market.ok("wallet purse -w alice --keep 5000 --wait 90");
+    market.ok("wallet till -w bob --cap 5000");
+    let request = market.scan("wallet invoice -w bob --order A17 --amount 2551");
+    let code = market.scan(&format!("wallet pay -w alice '{request}' --from-purse"));
+    market.ok(&format!("wallet accept -w bob {code}"));
+    let secret = token(&market, "bob", "till --may read");
+    let mut daemon = None;
+    market.with_silent_towers(|| {
+        let client = daemon.insert(Daemon::start(&market, "bob")).client(&secret);
+        client.get_until("/v1/events", |it| it.to_string().contains("funded"));
+    });
+    let till = daemon.as_ref().unwrap().client(&secret);
+    let of_kind = |page: &Value, kind: &str| {
+        Vec::from_iter(
+            page["events"].as_array().unwrap().iter().filter(|it| it["kind"] == kind).cloned(),
+        )
+    };
+    let amount = |it: &Value| it["amount"].as_str().unwrap().parse::<u64>().unwrap();
+    let page = till.get_until("/v1/events", |it| {
+        of_kind(it, "received").iter().map(amount).sum::<u64>() == 2551
+    });
+    let received = of_kind(&page, "received");
+    assert!(received.len() > 1 && received.iter().all(|it| it["order"] == "A17"));
+    assert_eq!(received.iter().filter(|it| it["order_state"] == "paid").count(), 1);
+    assert_eq!(of_kind(&page, "funded")[0]["order"], "A17");
 }

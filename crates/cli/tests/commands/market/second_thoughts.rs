@@ -81,3 +81,16 @@ async fn deposit_calls_off_a_leave_that_was_only_stored() {
     market.ok("wallet sync -w alice --wait 90");
     assert_eq!(market.holds("alice", "spendable"), 1_000_000);
 }
+
+#[test]
+fn a_sale_in_notes_that_has_ended_is_repeated_as_any_payment_is() {
+    let market = Market::open();
+    market.ok("wallet purse -w alice --keep 5000 --wait 90");
+    let pay = format!("wallet pay -w alice {} 325 --from-purse", market.invoice("bob"));
+    let id = market.json(&pay).pop().unwrap()["id"].take();
+    market.ok("wallet sync -w alice --wait 90");
+    market.sync_until("bob", |it| it["spendable"] == 1_000_325);
+    market.sync_until("alice", |it| it["sending"] == 0);
+    assert!(market.ok(&format!("{pay} --id {id}")).contains("delivered"));
+    market.fails(&pay, 3, "an equal order");
+}
