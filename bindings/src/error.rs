@@ -84,8 +84,9 @@ impl From<Error> for WalletError {
             | Error::Pay(PayError::Invoice(InvoiceError::UnknownRelay(_)))
             | Error::Funds(FundsError::NoChannel | FundsError::Busy)
             | Error::Open(_)
-            | Error::IdsUnread
-            | Error::IdsLost
+            | Error::IdUnknown(_)
+            | Error::NotKnown(_)
+            | Error::JustStored
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,
             Error::Pay(PayError::UpdateNeeded(_)) => Self::UpdateNeeded,

@@ -73,6 +73,8 @@ pub enum OrderState {
     /// For its payee: paid, and collected after its expiry.
     Late,
     Refunded,
+    /// No payment is known, but a restore may have missed one.
+    Unknown,
 }
 
 #[derive(uniffi::Record)]
@@ -171,7 +173,9 @@ impl Wallet {
 
     /// One of this wallet's own orders.
     fn order(&self, name: String) -> Result<Option<Order>, WalletError> {
-        Ok(self.reader()?.sale(&parsed(name)?)?.map(Order::from))
+        let store = self.reader()?;
+        let absence = store.check_has_all_sales().map(|()| None);
+        Ok(store.sale(&parsed(name)?)?.map_or(absence, |sale| Ok(Some(sale.into())))?)
     }
 
     /// Up to 1,000, newest first. For the next page, pass the last one's number.

@@ -34,10 +34,15 @@ impl Wallet {
         self.phone.order(|phone| phone.set_wake_token(token))
     }
 
-    /// For a restored wallet that takes no order, as its towers have lost some of its history. Ask the
-    /// user first: an order that the history lacks is paid again if it is repeated.
+    /// Why a restored wallet may be unable to tell whether an order is new, in words for its user.
+    fn doubts(&self) -> Result<Vec<String>, WalletError> {
+        Ok(self.reader()?.wallet()?.doubts().iter().map(|it| it.to_string()).collect())
+    }
+
+    /// Lets ten orders pass that `doubts` would stop. Show the user those first: an order that only the
+    /// lost phone knew is paid again if it is repeated.
     fn allow_orders(&self) -> Result<(), WalletError> {
-        self.phone.order(|phone| phone.allow_orders())
+        self.phone.order(|phone| phone.allow_orders(wallet::phone::USUAL_GRANTS).map(drop))
     }
 
     /// Takes the text of a `directory.toml`, for a wallet that knows no server that still runs.

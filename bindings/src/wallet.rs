@@ -198,6 +198,7 @@ impl Wallet {
     }
 
     /// The payment that was made under `id`. A sale in notes has the amount and status of all its notes.
+    /// A restored wallet that cannot tell throws `NotReady`, or `IdTaken` if it has kept only the id.
     fn payment(&self, id: u64) -> Result<Option<Payment>, WalletError> {
         Ok(self.reader()?.payment_as_ordered(id)?.map(Payment::from))
     }

@@ -3,16 +3,19 @@
 //! A row's id follows from the batch's key and the row's payee, and not from its place. So a file
 //! that was sorted anew pays nobody twice, even from a restored wallet that has lost its office.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{Error, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{BatchId, Error, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Order, OrderId};
-use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::limits::MAX_HOLDS;
+use tallyfern_wire::{Amount, codec};
 use utoipa::ToSchema;
 
+pub use self::doubts::allow;
 use crate::office::Record;
 use crate::payments::{Names, Status, Terms, Voucher};
 use crate::refusal::Code;
@@ -51,7 +54,7 @@ impl Record for Kept {
     const KIND: &'static str = "batch";
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct KeptRow {
     first_id: u64,
     number: usize,
@@ -91,7 +94,32 @@ pub struct RowReport {
     sent: Option<Time>,
 }
 
+impl RowReport {
+    /// A row with no `latest` sending has the status `otherwise`.
+    fn of(row: &KeptRow, latest: Option<PaymentSummary>, otherwise: Status) -> Self {
+        Self {
+            row: row.number,
+            name: row.name.clone(),
+            amount: row.amount,
+            fee: latest.as_ref().map_or(row.fee, |it| Units(it.fee)),
+            status: latest.as_ref().map_or(otherwise, |it| it.status.into()),
+            reference: latest.as_ref().map(|it| it.hash.reference().to_string()),
+            id: latest.as_ref().and_then(|it| it.id),
+            sent: latest.as_ref().map(|it| Time::from_unix_ms(it.created_ms)),
+            reason: latest.and_then(|it| it.reason),
+        }
+    }
+}
+
 impl Batch {
+    fn of(key: Key, rows: Vec<RowReport>) -> Self {
+        let mut counts = BTreeMap::new();
+        rows.iter().for_each(|row| *counts.entry(row.status.name()).or_default() += 1);
+        let (amount, fee) =
+            (rows.iter().map(|it| it.amount).sum(), rows.iter().map(|it| it.fee).sum());
+        Self { key, amount, fee, counts, rows }
+    }
+
     /// The wallet's ids of the rows that are still in its outbox.
     pub fn queued(&self) -> BTreeSet<u64> {
         self.rows.iter().filter(|it| it.status == Status::Queued).filter_map(|it| it.id).collect()
@@ -99,32 +127,28 @@ impl Batch {
 }
 
 impl Kept {
-    fn report(&self, store: &Store, key: Key) -> Result<Batch, Refusal> {
+    fn id(&self, office: &Office, key: &Key) -> BatchId {
+        let rows = codec::encode(&BTreeSet::from_iter(self.rows.iter().map(KeptRow::terms)));
+        let key = key.as_ref();
+        BatchId {
+            key: office.id("batch key", &[key]),
+            rows: office.id("batch rows", &[key, &rows]),
+        }
+    }
+
+    fn report(&self, store: &Store, key: Key, is_unrecorded: bool) -> Result<Batch, Refusal> {
         let is_past = store.past_ids()?.finder();
         let report = |row: &KeptRow| {
             let ids = row.first_id..=row.first_id + (SENDINGS - 1);
             let latest = store.last_order(ids.clone())?.map(PaymentSummary::from);
             let forgotten = ids.rev().find(|id| is_past(OrderId::Payment(*id)));
             let latest = latest.filter(|it| it.id >= forgotten);
-            let unknown = if forgotten.is_some() { Status::Elsewhere } else { Status::Unsent };
-            Ok(RowReport {
-                row: row.number,
-                name: row.name.clone(),
-                amount: row.amount,
-                fee: latest.as_ref().map_or(row.fee, |it| Units(it.fee)),
-                status: latest.as_ref().map_or(unknown, |it| it.status.into()),
-                reference: latest.as_ref().map(|it| it.hash.reference().to_string()),
-                id: latest.as_ref().and_then(|it| it.id),
-                sent: latest.as_ref().map(|it| Time::from_unix_ms(it.created_ms)),
-                reason: latest.and_then(|it| it.reason),
-            })
+            let absent = if forgotten.is_some() { Status::Elsewhere } else { Status::Unsent };
+            Ok(RowReport::of(row, latest, absent))
         };
-        let rows = self.rows.iter().map(report).collect::<Result<Vec<_>, Refusal>>()?;
-        let mut counts = BTreeMap::new();
-        rows.iter().for_each(|row| *counts.entry(row.status.name()).or_default() += 1);
-        let (amount, fee) =
-            (rows.iter().map(|it| it.amount).sum(), rows.iter().map(|it| it.fee).sum());
-        Ok(Batch { key, amount, fee, counts, rows })
+        let mut rows = self.rows.iter().map(report).collect::<Result<Vec<_>, Refusal>>()?;
+        doubts::mark_unknown(store, self, &mut rows, is_unrecorded)?;
+        Ok(Batch::of(key, rows))
     }
 
     fn check_is_repeated_by(&self, new: &Self, wishes: Wishes) -> Result<(), Refusal> {
@@ -216,11 +240,17 @@ pub fn put(
     wishes: Wishes,
 ) -> Result<(Batch, usize), Refusal> {
     let mut kept = check(office, phone, key, rows, wishes.expiry)?;
-    if let Some(known) = office.get::<Kept>(key)? {
+    let (id, known) = (kept.id(office, key), office.get::<Kept>(key)?);
+    if let Some(known) = &known {
         known.check_is_repeated_by(&kept, wishes)?;
         kept.expiry = known.expiry;
     }
-    let before = kept.report(phone.store(), key.clone())?;
+    let is_same = phone.store().is_same_batch(id)?;
+    if is_same == Some(false) {
+        let cause = "this key was used before, for a batch with other payees, amounts or memos";
+        return Err(Refusal::new(Code::KeyTaken, cause));
+    }
+    let before = kept.report(phone.store(), key.clone(), known.is_none() && is_same.is_none())?;
     let voucher = |row: &KeptRow| Voucher {
         names: Names::of_row(key.clone(), row.name.clone()),
         expiry: Some(wishes.expiry),
@@ -229,7 +259,7 @@ pub fn put(
     let next_sending = |row: &Row, kept: &KeptRow, report: &RowReport| {
         let order = |id| row.terms.clone().order(id, wishes.expiry);
         let id = match report.id {
-            None if report.status == Status::Unsent => kept.first_id,
+            None if matches!(report.status, Status::Unsent | Status::Unknown) => kept.first_id,
             None => return Ok(None),
             Some(latest) => {
                 phone.made(&order(latest))?;
@@ -250,7 +280,8 @@ pub fn put(
     let (orders, vouchers): (Vec<Order>, Vec<Voucher>) =
         Refusal::unless_any(due)?.into_iter().flatten().unzip();
     let count = orders.len();
-    phone.check_orders(&orders)?;
+    doubts::check((office, phone), (&kept, &before), &orders, wishes)?;
+    phone.check_rows(&orders)?;
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
         return token.check_charge(office, total.0, Time::now()).map(|()| (before, count));
@@ -266,7 +297,7 @@ pub fn put(
         token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
         office.put(key, &kept)
     })?;
-    phone.queue(orders)?;
+    phone.queue_rows(id, orders)?;
     Ok(phone.store_queued().map(|()| (before, count))?)
 }
 
@@ -274,7 +305,7 @@ pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> 
     let unknown = "batch in the office. If that was lost, put the batch again under the same key to \
         see what was paid";
     let kept: Kept = office.get(key)?.ok_or_else(|| Refusal::not_found(unknown))?;
-    kept.report(store, key.clone())
+    kept.report(store, key.clone(), false)
 }
 
 /// Whether the rows add up to what their author says.

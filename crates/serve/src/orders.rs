@@ -25,8 +25,8 @@ pub struct NewOrder {
     expires_in: Option<String>,
 }
 
-/// Hand the goods over for `paid` and `overpaid`, and for `accepted` if you take tickets. Later
-/// releases may add states.
+/// Hand the goods over for `paid` and `overpaid`, and for `accepted` if you take tickets. With `unknown`,
+/// a restore may have missed its payment. Later releases may add states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OrderState {
@@ -39,6 +39,7 @@ pub enum OrderState {
     Expired,
     Late,
     Refunded,
+    Unknown,
 }
 
 impl From<phone::OrderState> for OrderState {
@@ -53,6 +54,7 @@ impl From<phone::OrderState> for OrderState {
             Its::Paid => Self::Paid,
             Its::Overpaid => Self::Overpaid,
             Its::Expired => Self::Expired,
+            Its::Unknown => Self::Unknown,
             Its::Late => Self::Late,
             Its::Refunded => Self::Refunded,
         }
@@ -98,7 +100,7 @@ impl Order {
     }
 
     pub fn is_awaited(&self) -> bool {
-        matches!(self.state, OrderState::Unpaid | OrderState::Underpaid)
+        matches!(self.state, OrderState::Unpaid | OrderState::Underpaid | OrderState::Unknown)
     }
 }
 
@@ -112,7 +114,9 @@ pub fn put(store: &Store, wallet: &Outline, key: &Key, new: NewOrder) -> Result<
 }
 
 pub fn sale(store: &Store, key: &Key) -> Result<Sale, Refusal> {
-    store.sale(&key.into())?.ok_or_else(|| Refusal::not_found("order"))
+    let absence =
+        || store.check_has_all_sales().map_or_else(Refusal::from, |()| Refusal::not_found("order"));
+    store.sale(&key.into())?.ok_or_else(absence)
 }
 
 pub fn get(office: &Office, store: &Store, wallet: &Outline, key: &Key) -> Result<Order, Refusal> {

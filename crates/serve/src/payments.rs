@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{PaymentStatus, PaymentSummary, Phone, Store};
-use tallyfern_wallet::{Expiry, Life, Lifetime, Order, OrderId, PayError, Span};
+use tallyfern_wallet::{AskedId, Expiry, Life, Lifetime, Order, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::currency::Currency;
@@ -90,7 +90,8 @@ impl Terms {
 
 /// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded`, `cancelled` or
 /// `rejected`. A payee's goes from `pending` to `received` or `lapsed`. With `elsewhere` the wallet
-/// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`.
+/// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`, or `unknown`
+/// if a restored wallet cannot tell whether it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -105,6 +106,7 @@ pub enum Status {
     Lapsed,
     Elsewhere,
     Cancelled,
+    Unknown,
 }
 
 impl Status {
@@ -337,11 +339,11 @@ pub(crate) fn get(office: &Office, store: &Store, key: &Key) -> Result<Payment, 
     let id = id(office, key);
     Payment::of(
         office,
-        store.payment_as_ordered(id)?.ok_or_else(|| absence(store, OrderId::Payment(id)))?,
+        store.payment_as_ordered(id)?.ok_or_else(|| absence(store, AskedId::Payment(id, None)))?,
     )
 }
 
 /// A caller who is told that there is no such order may well make it again.
-pub(crate) fn absence(store: &Store, id: OrderId) -> Refusal {
-    store.check_id(id).map_or_else(Refusal::from, |()| Refusal::not_found("key"))
+pub(crate) fn absence(store: &Store, id: AskedId) -> Refusal {
+    store.check_absence(id).map_or_else(Refusal::from, |()| Refusal::not_found("key"))
 }

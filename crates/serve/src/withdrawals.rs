@@ -1,7 +1,7 @@
 //! Withdrawals under the caller's keys.
 
 use serde::Deserialize;
-use tallyfern_wallet::OrderId;
+use tallyfern_wallet::AskedId;
 use tallyfern_wallet::phone::{Address, Phone, Store};
 use tallyfern_wire::channel::SPLICE_FEE;
 use utoipa::ToSchema;
@@ -48,6 +48,6 @@ pub fn put(
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Transfer, Refusal> {
     let id = id(office, key);
-    let known = store.withdrawal(id)?.ok_or_else(|| absence(store, OrderId::Withdrawal(id)))?;
+    let known = store.withdrawal(id)?.ok_or_else(|| absence(store, AskedId::Withdrawal(id)))?;
     Transfer::of(office, known)
 }

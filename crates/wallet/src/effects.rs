@@ -128,7 +128,7 @@ impl Effects {
     }
 
     pub fn recall_ids(&mut self, ids: IdSet) {
-        self.turn.recalled_ids = ids;
+        self.turn.recalled_ids = IdSet::union([&self.turn.recalled_ids, &ids]);
     }
 
     pub fn recall_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) {

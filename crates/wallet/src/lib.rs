@@ -106,6 +106,7 @@ pub use records::accepted::{AcceptError, Accepted};
 pub use records::balance::Balance;
 pub use records::custody::ReadOnly;
 pub use records::custody::{HandoverError, Heir};
+pub use records::doubt::{AskedId, Doubt, Doubts, IdUse};
 pub use records::handling::Wishes;
 pub use records::ids::{IdSet, OrderId};
 pub use records::incoming::{Incoming, IncomingStage};

@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{self, DecodeError};
 use crate::crypto::{Secret, digest};
+use crate::diary::PageId;
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
@@ -37,6 +39,49 @@ impl Generation {
     pub fn new(seed: &Secret, number: u64) -> Self {
         let secret = seed.derive("generation", &[&number.to_le_bytes()]);
         Self { number, mac: *secret.0.first_chunk().expect("a secret is longer") }
+    }
+}
+
+/// A phone's word that towers have stored its diary's volume up to this page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    page: PageId,
+    /// Only the words can make or check it.
+    mac: [u8; 8],
+}
+
+impl Bookmark {
+    pub fn new(seed: &Secret, page: PageId) -> Self {
+        let secret = seed.derive("bookmark", &[&codec::encode(&page)]);
+        Self { page, mac: *secret.0.first_chunk().expect("a secret is longer") }
+    }
+
+    /// `None` unless these words made it.
+    pub fn page(self, seed: &Secret) -> Option<PageId> {
+        (self == Self::new(seed, self.page)).then_some(self.page)
+    }
+
+    pub fn is_past(self, other: Option<Self>) -> bool {
+        other.is_none_or(|it| it.page < self.page)
+    }
+}
+
+/// Follows a `Backup`. A relay of 0.7.0 sends none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupEnd {
+    /// The highest. Each payment that the phone has let the relay forget is on a page up to it.
+    pub bookmark: Option<Bookmark>,
+    /// The highest index of a channel that has had other payments which the backup lacks.
+    pub cut: Option<u32>,
+}
+
+impl Backup {
+    pub fn decode(bytes: &[u8]) -> Result<(Self, BackupEnd), DecodeError> {
+        let (backup, rest) = postcard::take_from_bytes(bytes)?;
+        Ok((
+            backup,
+            if rest.is_empty() { BackupEnd::default() } else { codec::decode_padded(rest)? },
+        ))
     }
 }
 

@@ -5,7 +5,7 @@ mod promise;
 use serde::{Deserialize, Serialize};
 
 pub use self::promise::{Promise, Promised};
-use crate::backup::{BackupStart, Generation, Receipt};
+use crate::backup::{BackupStart, Bookmark, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::PageUpload;
@@ -196,6 +196,8 @@ pub enum ToRelay {
     Assign(Box<Assignment>),
     /// Answers `LaterDirectory`, when the phone has time for it.
     AskDirectory(DirectoryDigests),
+    /// Wrapped. It comes before each word that lets the relay forget a payment.
+    Bookmark(Bookmark),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -183,7 +183,7 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     judge(&after, sent)
 }
 
-fn report(batch: &Batch, new: usize, dry_run: bool, printer: &Printer) {
+pub fn list_rows(batch: &Batch, printer: &Printer) {
     for it in &batch.rows {
         printer.line(&Line::Batch(BatchLine::Row {
             row: it.row,
@@ -195,6 +195,10 @@ fn report(batch: &Batch, new: usize, dry_run: bool, printer: &Printer) {
             reason: it.reason.clone(),
         }));
     }
+}
+
+fn report(batch: &Batch, new: usize, dry_run: bool, printer: &Printer) {
+    list_rows(batch, printer);
     let (key, rows, new) = (batch.key.clone(), batch.rows.len() as u64, new as u64);
     let (amount, fee) = (batch.amount.0, batch.fee.0);
     printer.line(&Line::Batch(BatchLine::Batch { key, rows, amount, fee, new, dry_run }));
@@ -216,7 +220,7 @@ fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
         "the money is back for {}, which --resend pays again",
         count(failed, "row")
     );
-    let unknown = those(|it| it == Status::Elsewhere);
+    let unknown = those(|it| matches!(it, Status::Elsewhere | Status::Unknown));
     ensure!(
         unknown == 0,
         "this wallet cannot tell how {} ended: ask the payees",

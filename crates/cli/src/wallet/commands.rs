@@ -157,12 +157,8 @@ pub enum Command {
         #[arg(value_parser = wake_token)]
         token: WakeToken,
     },
-    /// Take orders again, after a restore has found that some of the history is lost.
-    #[command(after_help = "An order that the history lacks is then paid again if you repeat it.
-
-Example:
-  tallyfern wallet allow-orders")]
-    AllowOrders,
+    /// Take some orders that a restored wallet cannot tell from those of the lost phone.
+    AllowOrders(super::allowing::Options),
     /// Show the balance as of the last sync.
     #[command(after_help = "Example:
   tallyfern wallet balance --json")]
@@ -270,6 +266,7 @@ impl Command {
             | Self::Cancel(stall::Cancel { budget, .. })
             | Self::Ticket(stall::Ticket { budget, .. })
             | Self::Accept(stall::Accept { budget, .. })
+            | Self::AllowOrders(super::allowing::Options { budget, .. })
             | Self::Sync { budget, .. }
             | Self::Purse(super::purse::Purse { budget, keep: Some(_), .. })
             | Self::Till(super::purse::Till { budget, cap: Some(_) })

@@ -1,5 +1,6 @@
 //! `wallet`: a phone on the command line.
 
+mod allowing;
 mod batch;
 mod chain;
 mod commands;
@@ -133,7 +134,6 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::WakeToken { token } => {
             upkeep::set_wake_token(open_phone(common).map_err(explain)?, token, printer)
         }
-        Command::AllowOrders => upkeep::allow_orders(open_phone(common).map_err(explain)?, printer),
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }
@@ -179,6 +179,7 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
             options.fill(online, keep).await
         }
         Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap),
+        Command::AllowOrders(options) => allowing::allow(online, options),
         Command::Accept(accept) => accept.run(online, input),
         Command::Sync { stay, .. } => sync(online, *stay).await,
         Command::Deposit { faucet, id, .. } => {

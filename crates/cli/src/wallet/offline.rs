@@ -48,7 +48,9 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
     let request = match options.order.clone().zip(amount) {
         Some((name, amount)) => {
             let (sale, _) = store.put_order(NewOrder { name, amount, memo, expires_in })?;
-            if sale.report.state != OrderState::Unpaid {
+            if sale.report.state == OrderState::Unknown {
+                warn("warning: the lost phone may have been paid for an order of this name");
+            } else if sale.report.state != OrderState::Unpaid {
                 warn(format_args!("warning: this order is {} already", sale.report.state.name()));
             }
             store.request_for(&sale, wallet.invoice())?

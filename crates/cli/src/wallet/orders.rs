@@ -127,6 +127,9 @@ pub fn show(store: &Store, options: &Options, printer: &Printer) -> anyhow::Resu
         Some(sale) => Some(line(sale.report, true)),
         None => store.purchase_named(&name)?.map(|report| line(report, false)),
     };
+    if found.is_none() {
+        store.check_has_all_sales()?;
+    }
     printer.line(
         &found.with_context(|| format!("this wallet has neither made nor paid an order {name}"))?,
     );

@@ -6,20 +6,36 @@ use std::path::Path;
 use serde::Serialize;
 use tallyfern_wallet::phone::Phone;
 use tallyfern_wallet::{Update, WakeToken, WakeTokenTooLong};
-use tallyfern_wire::Height;
+use tallyfern_wire::{Amount, Height};
 
 use super::Printer;
 use super::line::Line;
 use super::making::fitting_directory;
+use crate::terminal::count;
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Upkeep {
-    Directory { serial: u32, is_new: bool },
+    Directory {
+        serial: u32,
+        is_new: bool,
+    },
     WakeToken,
-    OrdersAllowed,
-    UpdateSoon { from: Height, message: String },
-    UpdateNeeded { message: String },
+    OrdersAllowed {
+        count: u64,
+        /// Of a batch's rows.
+        amount: Option<Amount>,
+        doubts: Vec<String>,
+        #[serde(skip)]
+        sum: Option<String>,
+    },
+    UpdateSoon {
+        from: Height,
+        message: String,
+    },
+    UpdateNeeded {
+        message: String,
+    },
 }
 
 impl From<Update> for Upkeep {
@@ -42,7 +58,16 @@ impl fmt::Display for Upkeep {
                 write!(f, "The wallet keeps its directory {serial}, as that one is no later.")
             }
             Self::WakeToken => f.write_str("The token is saved. A sync takes it to the relay."),
-            Self::OrdersAllowed => f.write_str("Lost history stops no order of this wallet now."),
+            Self::OrdersAllowed { count: allowed, doubts, sum, .. } => {
+                doubts.iter().try_for_each(|it| writeln!(f, "In doubt: {it}."))?;
+                match sum {
+                    Some(sum) => write!(f, "Allowed: {}, for {sum}.", count(*allowed, "row")),
+                    None if doubts.is_empty() => {
+                        f.write_str("No order of this wallet is in doubt.")
+                    }
+                    None => write!(f, "Allowed: {} in all.", count(*allowed, "unknown order")),
+                }
+            }
             Self::UpdateSoon { message, .. } | Self::UpdateNeeded { message } => {
                 write!(f, "Note: {message}.")
             }
@@ -69,12 +94,6 @@ pub fn set_wake_token(
 ) -> anyhow::Result<()> {
     phone.set_wake_token(token.clone())?;
     printer.line(&Line::Upkeep(Upkeep::WakeToken));
-    Ok(())
-}
-
-pub fn allow_orders(mut phone: Phone, printer: &Printer) -> anyhow::Result<()> {
-    phone.allow_orders()?;
-    printer.line(&Line::Upkeep(Upkeep::OrdersAllowed));
     Ok(())
 }
 

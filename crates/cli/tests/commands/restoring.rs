@@ -1,5 +1,7 @@
 //! Lost phones, old copies, and one wallet in two places.
 
+pub mod doubts;
+
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, new_id};
 
 const COPY: &str = "this is a copy";
@@ -233,8 +235,12 @@ fn a_wallet_tells_its_ids_again_to_towers_that_have_all_lost_their_disks() {
     let said = said + &shell.ok("wallet sync -w alice --wait 90");
 
     shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w alice")).unwrap();
-    let repeat = shell.feed(&format!("wallet pay -w found {bob} 500 --id 4"), "");
-    assert!(repeat.expect_err(&said).contains("made an order with id 4"));
+    let history = shell.json("wallet history -w found");
+    let paid = history.iter().find(|it| it["id"] == "4").expect(&said);
+    let before = shell.balance("found");
+    shell.ok(&format!("wallet pay -w found {bob} 500 --id 4"));
+    assert_eq!(paid["amount"], 500);
+    assert_eq!(shell.balance("found")["spendable"], before["spendable"]);
 }
 
 #[test]

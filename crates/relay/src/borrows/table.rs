@@ -330,8 +330,8 @@ handler! {
 
 handler! {
     resolving: ResolvingHandler;
-    changes books, closes, gauges, loans, peers, utxos;
-    lends channels, liquidity, mail, members, pace, payments, receipts, seeds, sessions, signatures,
+    changes books, closes, gauges, loans, members, peers, utxos;
+    lends channels, liquidity, mail, pace, payments, receipts, seeds, sessions, signatures,
         towers;
     reads amends, chain, forwardings, notes, recent, releases, rollback, servers, withdrawals;
     calls bidding, booking, closing, deleting, funding, lending, paying, phasing, revealing,

@@ -167,11 +167,15 @@ impl ResolvingHandler<'_> {
                     let is_delivered =
                         self.payments.get(hash).is_some_and(|it| it.preimage().is_some());
                     let stands = stands || (is_delivered && self.may_return_until(tag) > Some(tip));
+                    let was_unshown = self.payments.get(hash).is_some_and(Payment::is_unshown);
                     self.paying().on_hold_fate(
                         tag,
                         *hash,
                         if stands { Settled::Open } else { settled(&resolution.locks, hash) },
                     );
+                    if was_unshown && !self.payments.get(hash).is_some_and(Payment::is_unshown) {
+                        self.note_cut(tag);
+                    }
                 }
                 for (hash, fate) in &resolution.claims {
                     // The mail keeps the preimage, and so the relay's hands off the payee's lock.
@@ -219,7 +223,19 @@ impl ResolvingHandler<'_> {
         }
     }
 
+    /// A restore must not take a backup that lacks a payment for proof that none was made.
+    fn note_cut(&mut self, tag: Tag) {
+        if let Some(phone) = self.channels.phone_of(&tag)
+            && let Some(&Party::Phone { index, .. }) = self.channels.get(&tag).map(|it| &it.party)
+        {
+            self.members.on_payment_dropped(&phone, index);
+        }
+    }
+
     fn bury(&mut self, tag: Tag) {
+        if self.payments.in_channel(tag, &self.channels).any(Payment::is_unshown) {
+            self.note_cut(tag);
+        }
         self.paying().drop_news_in(tag);
         self.closes.set_followed(tag, false, &self.channels);
 

@@ -14,8 +14,8 @@ use crate::parts::channels::Party;
 
 /// Each is a frame. A phone on a narrow link sees the backup come, and keeps it, only by whole frames.
 const BACKUP_PART_BYTES: usize = tallyfern_wire::limits::SMALL_FRAME_BYTES;
-/// What the lengths of its lists can grow by.
-const LENGTHS_BYTES: usize = 8 * MAX_BACKUP_CHANNELS;
+/// What the lengths of its lists, and its `cut`, can grow by.
+const LENGTHS_BYTES: usize = 8 * (MAX_BACKUP_CHANNELS + 1);
 
 /// The bytes that a backup has left. A phone takes no longer one.
 struct BytesLeft(usize);
@@ -37,21 +37,28 @@ impl RestoringHandler<'_> {
         let mut tags: Vec<_> = tags.collect();
         // A payment that two channels vouch for has gone on into the later.
         tags.sort_by_key(|tag| self.channels.get(tag).map(|record| record.signed_at));
-        let latest = tags.into_iter().rev().take(MAX_BACKUP_CHANNELS);
+        let latest = tags.iter().copied().rev().take(MAX_BACKUP_CHANNELS);
+        let mut end = self.members.backup_end(&phone);
         let mut backup = Backup {
             last_index: self.members.last_index(&phone),
             channels: Vec::new(),
             forwardings: forwardings.collect(),
         };
         // The states find the money, so they come first. Most of the rest is only shown.
-        let mut room = BytesLeft(MAX_BACKUP_BYTES - LENGTHS_BYTES - codec::encode(&backup).len());
+        let mut room =
+            BytesLeft(MAX_BACKUP_BYTES - LENGTHS_BYTES - codec::encode(&(&backup, end)).len());
         let states = latest.filter_map(|tag| Some((tag, self.channel_backup(&tag)?)));
         let states: Vec<_> = states.take_while(|(_, it)| room.take(it)).collect();
         for (tag, mut channel) in states {
-            self.add_payments(&mut channel, (phone, tag), &mut room);
+            if self.add_payments(&mut channel, (phone, tag), &mut room) {
+                tags.retain(|it| *it != tag);
+            }
             backup.channels.insert(0, channel);
         }
-        let backup = codec::encode(&backup);
+        tags.retain(|&tag| self.payments.in_channel(tag, self.channels).any(|it| it.is_unshown()));
+        let cut = tags.iter().filter_map(|tag| Some(self.channel_backup(tag)?.index));
+        end.cut = end.cut.max(cut.max());
+        let backup = codec::encode(&(backup, end));
         let rest = had.and_then(|start| start.rest_of(&backup));
         if rest.is_some() {
             self.sessions[&connection].tell(&ToPhone::BackupResumed);
@@ -68,12 +75,13 @@ impl RestoringHandler<'_> {
         Some(ChannelBackup { index, ticket, mirror, sent, claimed, receipts })
     }
 
+    /// Tells whether all have fitted.
     fn add_payments(
         &self,
         to: &mut ChannelBackup,
         (phone, tag): (PhoneId, Tag),
         room: &mut BytesLeft,
-    ) {
+    ) -> bool {
         let receipts_of = |hash: PaymentHash| -> Vec<_> {
             self.receipts.of(phone, &hash).map(|it| (hash, it)).collect()
         };
@@ -84,7 +92,7 @@ impl RestoringHandler<'_> {
             let sent = SentBackup { face, fee, label, is_saved: payment.was_saved() };
             let receipts = receipts_of(face.hash);
             if !room.take(&(&sent, &receipts)) {
-                return;
+                return false;
             }
             to.sent.push(sent);
             to.receipts.extend(receipts);
@@ -98,11 +106,12 @@ impl RestoringHandler<'_> {
         for mail in locked.chain(mail.filter(|it| it.claim.is_none() && it.is_pending())) {
             let receipts = receipts_of(mail.letter.face.hash);
             if !room.take(&(&mail.letter, &receipts)) {
-                return;
+                return false;
             }
             to.claimed.push(mail.letter.clone());
             to.receipts.extend(receipts);
         }
+        true
     }
 
     /// The payments in the claim locks that the phone is known to have signed.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_admin::Tally;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::StateView;
-use tallyfern_wire::backup::Generation;
+use tallyfern_wire::backup::{BackupEnd, Bookmark, Generation};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::Hello;
@@ -29,6 +29,8 @@ struct Member {
     last_index: u32,
     /// Known once it has moved here.
     identity: Option<VerifyKey>,
+    #[serde(with = "upgrade::added_since_0_7")]
+    backup_end: BackupEnd,
 }
 
 /// A restored wallet counts its attempts afresh.
@@ -132,7 +134,10 @@ impl Members {
         match self.table.edit(&phone) {
             Some(member) => member.last_index = member.last_index.max(index),
             None => {
-                self.table.insert(phone, Member { last_index: index, identity: None });
+                self.table.insert(
+                    phone,
+                    Member { last_index: index, identity: None, backup_end: BackupEnd::default() },
+                );
                 self.counts.set(Count::Members, 0, true);
                 hello.into_iter().for_each(|hello| self.on_hello_taken(phone, hello));
             }
@@ -141,6 +146,25 @@ impl Members {
 
     pub fn last_index(&self, phone: &PhoneId) -> Option<u32> {
         self.table.get(phone).map(|member| member.last_index)
+    }
+
+    pub fn backup_end(&self, phone: &PhoneId) -> BackupEnd {
+        self.table.get(phone).map(|member| member.backup_end).unwrap_or_default()
+    }
+
+    pub fn on_bookmark(&mut self, phone: &PhoneId, bookmark: Bookmark) {
+        if bookmark.is_past(self.backup_end(phone).bookmark)
+            && let Some(member) = self.table.edit(phone)
+        {
+            member.backup_end.bookmark = Some(bookmark);
+        }
+    }
+
+    /// A payment of the channel with this index is forgotten, though its payer has not said so.
+    pub fn on_payment_dropped(&mut self, phone: &PhoneId, index: u32) {
+        if let Some(Member { backup_end, .. }) = self.table.edit(phone) {
+            backup_end.cut = backup_end.cut.max(Some(index));
+        }
     }
 
     pub fn identity(&self, phone: &PhoneId) -> Option<VerifyKey> {

@@ -104,6 +104,7 @@ impl Relay {
                 return self.parts.greeting().on_directory_asked(connection, &known);
             }
             ToRelay::CallOff(hash) => self.parts.paying().on_called_off(phone, hash),
+            ToRelay::Bookmark(it) => self.parts.members.on_bookmark(&phone, it),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;

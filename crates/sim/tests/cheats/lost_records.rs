@@ -2,7 +2,7 @@
 
 use tallyfern_sim::cheats::TowerLie;
 use tallyfern_sim::{Death, Disk, World};
-use tallyfern_wallet::Event;
+use tallyfern_wallet::{Doubt, Event};
 
 use crate::scene::*;
 
@@ -69,7 +69,7 @@ fn restore_payer(world: &mut World) -> bool {
     world.wake(PAYER);
     world.run_for(30_000);
     world.sleep(PAYER);
-    world.wallet(PAYER).has_lost_ids()
+    world.wallet(PAYER).doubts().has(Doubt::LostPages)
 }
 
 #[test]

@@ -148,7 +148,8 @@ fn a_backup_has_only_the_latest_channels_however_often_a_phone_is_restored() {
                     ToPhone::BackupPart(part) => parts.extend(part),
                     _ if parts.is_empty() => {}
                     _ => {
-                        let backup: Backup = codec::decode(&std::mem::take(&mut parts)).unwrap();
+                        let backup: Backup =
+                            codec::decode_padded(&std::mem::take(&mut parts)).unwrap();
                         seen.set(seen.get().max(backup.channels.len()));
                     }
                 }

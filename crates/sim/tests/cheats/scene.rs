@@ -305,7 +305,8 @@ impl BackupParts {
     /// Leaves the part empty, and gives the backup at its last one.
     pub fn take(&mut self, part: &mut Vec<u8>) -> Option<Backup> {
         self.0.append(part);
-        codec::decode(&self.0).ok().inspect(|_| self.0.clear())
+        let whole = codec::decode::<(Backup, tallyfern_wire::backup::BackupEnd)>(&self.0);
+        whole.ok().inspect(|_| self.0.clear()).map(|(backup, _)| backup)
     }
 }
 

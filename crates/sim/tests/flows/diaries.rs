@@ -1,5 +1,7 @@
 //! What a wallet's words bring back from its towers, whatever has become of its relay.
 
+mod doubts;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -531,7 +533,7 @@ fn restored_without_towers() -> World {
     world.partition(&[&[PHONE], &[0, 1, 2].map(Party::Tower)]);
     restore(&mut world);
     assert!(world.run_until(60_000, |world| world.wallet(OWNER).is_synced()));
-    assert!(world.wallet(OWNER).may_lack_ids());
+    assert!(!world.wallet(OWNER).doubts_of_history().is_empty());
     world.sleep(OWNER);
     world.heal();
     world.partition(&[&[PHONE], &[Party::Tower(2)]]);
@@ -543,13 +545,13 @@ fn restored_without_towers() -> World {
 fn a_sync_reads_the_diary_that_its_restore_went_on_without() {
     let mut world = restored_without_towers();
     assert!(world.run_until(60_000, |world| world.wallet(OWNER).is_synced()));
-    assert!(!world.wallet(OWNER).may_lack_ids(), "it still refuses every payment");
+    assert!(world.wallet(OWNER).doubts_of_history().is_empty(), "it still refuses every payment");
 }
 
 #[test]
 fn a_wallet_takes_no_order_between_reading_a_late_diary_and_storing_its_ids() {
     let mut world = restored_without_towers();
-    assert!(world.run_until(60_000, |world| !world.wallet(OWNER).may_lack_ids()));
+    assert!(world.run_until(60_000, |world| world.wallet(OWNER).doubts_of_history().is_empty()));
     assert_eq!(history(&world).len(), 200, "a repeat would be paid again");
 }
 

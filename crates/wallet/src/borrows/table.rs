@@ -271,8 +271,8 @@ handler! {
 
 handler! {
     restoring: RestoringHandler;
-    changes chain, channels, funds, incoming, numbers, outgoing, recovery, relays;
-    lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, last_height,
+    changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
+    lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height,
         link, offered_early, ownership, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, silences, wake_token;
     calls claiming, money, offering, payments, recovering, visiting;
@@ -447,7 +447,7 @@ handler! {
 
 handler! {
     overruling: OverrulingHandler;
-    changes chain, channels, ownership;
+    changes chain, channels, ownership, purses;
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, funds,
         incoming, link, outgoing, recovery, relays, towers, unburied, unopened, visits, waits;
     reads link_history, numbers, silences, wake_token;

@@ -12,6 +12,7 @@ use crate::borrows::AcceptingHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::coins::Wish;
+use crate::records::doubt::Doubt;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::life::Span;
 use crate::records::repeats::{is_paid, kept_key, paid_key};
@@ -58,7 +59,7 @@ impl AcceptingHandler<'_> {
     fn check_readiness(&self) -> Result<(), AcceptError> {
         self.ownership.check_writer()?;
         let lacks_history = self.recovery.restore.is_some()
-            || self.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids());
+            || self.diary.doubts(self.recovery.unasked.is_empty()).contains(&Doubt::UnreadTowers);
         let keeps_channel = self.channels.usable_home().is_some() || self.funds.stays;
         let is_leaving = matches!(self.funds.wish, Some(Wish::Leave { .. }));
         if keeps_channel && !is_leaving && !lacks_history {

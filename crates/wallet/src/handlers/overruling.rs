@@ -44,6 +44,7 @@ impl OverrulingHandler<'_> {
     pub fn take_over(&mut self) {
         self.ownership.own();
         self.yielding().forswear_channels();
+        self.purses.withhold_unsent();
         self.recovering().begin_recovery();
     }
 }

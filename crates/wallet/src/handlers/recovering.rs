@@ -8,7 +8,7 @@ use tallyfern_wire::backup::Generation;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Height, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::borrows::RecoveringHandler;
 use crate::io::Event;
@@ -25,7 +25,8 @@ const MOVES_IN_A_BLOCK: u32 = 10;
 
 impl RecoveringHandler<'_> {
     fn begin_reading_diary(&mut self) {
-        self.diary.begin_reading(self.numbers.next_number);
+        let open = self.channels.homes().filter(|it| !it.is_closed());
+        self.diary.begin_reading(self.numbers.next_number, open.map(|it| it.ticket.relay));
     }
 
     pub fn begin_recovery(&mut self) {
@@ -78,7 +79,7 @@ impl RecoveringHandler<'_> {
     }
 
     /// For a channel in a relay's backup. A file that has signed that state has its ids too.
-    pub fn compare_with_diary(&mut self, home: &Home) {
+    pub fn compare_with_diary(&mut self, home: &Home, sent: Option<Amount>) {
         let next = self.channels.next.iter().map(|next| &next.home);
         let has_signed = self.channels.homes().chain(next).any(|own| {
             own.ticket.tag == home.ticket.tag
@@ -86,8 +87,19 @@ impl RecoveringHandler<'_> {
                 && own.channel.newest_state().number >= home.channel.state().number
         });
         if !has_signed && !self.unburied.has_own_spare(home.ticket.tag) {
-            self.effects.emit_all(self.diary.compare_with_backup(home));
+            self.diary.compare_with_backup(home, sent);
         }
+    }
+
+    /// Tells the user and the diary what a restore has left in doubt.
+    pub fn tell_of_doubts(&mut self) {
+        if !self.backups().keeps_diary() {
+            return;
+        }
+        if self.recovery.restore.is_none() && !self.backups().is_fetching_backups() {
+            self.effects.emit_all(self.diary.warn_of_doubts());
+        }
+        self.diary.assure(&self.directory, self.numbers.next_number);
     }
 
     pub fn advance_recovery(&mut self) {
@@ -155,6 +167,13 @@ impl RecoveringHandler<'_> {
             return;
         }
         self.link.session_mut().into_iter().for_each(|session| session.announcement.start_again());
+    }
+
+    /// A note that ends in a restored channel may have paid for a sale that no page tells of.
+    pub fn judge_ended_notes(&mut self) {
+        let is_own = |line| self.channels.line(line).is_some_and(|it| !it.is_restored());
+        let notes = self.outgoing.finished().filter(|it| it.is_note() && !is_own(it.line));
+        self.diary.judge_notes(notes);
     }
 
     /// What ends as *elsewhere* is left out, so that a later restore can take it up again.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tallyfern_wire::backup::Bookmark;
 use tallyfern_wire::diary::{DiaryPage, DiaryRequest};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
@@ -39,7 +40,23 @@ impl WritingHandler<'_> {
             return;
         }
         let due = self.diary_calls.last_words.take_due(self.link.relay_link(), &self.diary.writer);
+        // A relay keeps nothing for a phone until that has a channel.
+        let is_funded = |it: &Event| matches!(it, Event::Opened | Event::Spliced { .. });
+        if !due.is_empty() || self.effects.events().iter().any(is_funded) {
+            self.say_bookmark();
+        }
         due.iter().for_each(|message| self.link.say(message));
+    }
+
+    /// A relay that has yet to give its backup must keep the lost phone's.
+    fn say_bookmark(&mut self) {
+        let is_unasked = self.recovery.unasked.contains_key(&self.conversation().dialled_relay());
+        let page = self.diary.writer.stored_through().filter(|_| !is_unasked);
+        if let Some((page, session)) =
+            page.zip(self.link.session_mut().filter(|it| it.is_welcomed()))
+        {
+            session.say_wrapped(&ToRelay::Bookmark(Bookmark::new(&self.settings.seed, page)));
+        }
     }
 
     fn send_what_is_due(&mut self, is_unsaved: bool) {
@@ -190,6 +207,10 @@ impl WritingHandler<'_> {
             Some(Result::Stored(page, group)) => {
                 let home = self.diary_groups()[0];
                 self.diary.on_stored(page, group, home);
+                // A splice may pay a withdrawal, of which no backup tells.
+                if self.link.session().is_some_and(|it| it.application.drafted().is_some()) {
+                    self.say_bookmark();
+                }
                 self.opening().sign_once_in_diary();
             }
             Some(Result::Taken) => {

@@ -34,16 +34,15 @@ pub enum Error {
     #[error("id {0} already names a withdrawal with another amount or address")]
     WithdrawalIdTaken(u64),
     #[error(
-        "nothing was paid: the lost phone may have made this order, and the restore has yet to hear \
-         from the towers that would know. Sync, and then give the order again"
+        "nothing was paid: the lost phone may have made this order, as {0}. Sync, and give the order \
+         again. If this lasts, check with your payees which orders were paid, and then allow new \
+         ones (`tallyfern wallet allow-orders`)"
     )]
-    IdsUnread,
-    #[error(
-        "nothing was paid: the lost phone may have made this order, and the towers lack its latest \
-         history. Check with your payees which orders were paid, and then allow orders again \
-         (`tallyfern wallet allow-orders`)"
-    )]
-    IdsLost,
+    IdUnknown(crate::Doubts),
+    #[error("this wallet cannot tell whether that order was made, as {0}")]
+    NotKnown(crate::Doubts),
+    #[error("that order was stored just now; ask again")]
+    JustStored,
     #[error("this wallet has had no channel with the number {0}")]
     UnknownChannel(u32),
     #[error(

@@ -6,9 +6,8 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 
-use super::{Address, Error, Phone, Problem, Store, Transfer, TransferStatus};
+use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
 use crate::records::home::Line;
-use crate::{OrderId, Wallet};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -82,29 +81,6 @@ pub(super) fn draw_id() -> u64 {
     own_id(Secret::random())
 }
 
-/// An id that the history lacks is free only once a restore has read the diary, and not found it.
-fn check_ids(
-    store: &Store,
-    wallet: &Wallet,
-    ids: impl IntoIterator<Item = OrderId>,
-) -> Result<(), Error> {
-    let is_past = store.past_ids()?.finder();
-    let may_pay = wallet.read_only().is_none();
-    ids.into_iter().try_for_each(|id| match is_past(id) {
-        true => Err(Error::IdPast(id.number())),
-        false if may_pay && wallet.may_lack_ids() => Err(Error::IdsUnread),
-        false if may_pay && wallet.has_lost_ids() => Err(Error::IdsLost),
-        false => Ok(()),
-    })
-}
-
-impl Store {
-    /// For an id that the history lacks: an error unless it has never been used.
-    pub fn check_id(&self, id: OrderId) -> Result<(), Error> {
-        check_ids(self, &self.wallet()?, [id])
-    }
-}
-
 impl Phone {
     /// Equal orders get one id until that order has failed, so they are paid once. It follows from
     /// the words and the terms, so any wallet that has the order knows it again.
@@ -143,17 +119,6 @@ impl Phone {
             }),
             Kind::Faucet { .. } | Kind::UnreportedClose { .. } => None,
         })
-    }
-
-    pub(super) fn check_ids(&self, ids: impl IntoIterator<Item = OrderId>) -> Result<(), Error> {
-        check_ids(&self.store, &self.wallet, ids)
-    }
-
-    /// Ends [`Error::IdsLost`]. An order that only the lost phone knew is paid again if it is repeated.
-    pub fn allow_orders(&mut self) -> Result<(), Error> {
-        self.wallet.check_writer()?;
-        self.wallet.parts.diary.accept_gap();
-        self.finish_turn()
     }
 
     /// One that no payment or withdrawal has.

@@ -4,7 +4,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::purse::SealedTender;
 
 use super::{Error, PaymentStatus, PaymentSummary, Phone, Store};
-use crate::{Accepted, Order, OrderId, PaidInNotes, PurseError, PurseWish, Span};
+use crate::{Accepted, Order, PaidInNotes, PurseError, PurseWish, Span};
 
 const UNSUBMITTED: &str = "its relay has yet to hear of the sale, from this wallet or its payee";
 const WITHHELD: &str =
@@ -15,7 +15,7 @@ impl Store {
     pub fn payment_as_ordered(&self, id: u64) -> Result<Option<PaymentSummary>, Error> {
         use PaymentStatus::{Delivered, Elsewhere, Queued, Saved};
 
-        let Some(entry) = self.order(id)? else { return Ok(None) };
+        let Some(entry) = self.sure_order(id)? else { return Ok(None) };
         let own = PaymentSummary::from(entry.clone());
         let sent =
             entry.payment.outgoing().filter(|_| own.sale.part_of == Some(own.hash.reference()));
@@ -64,13 +64,15 @@ impl Phone {
                 .clone());
         }
         self.fee_from_purse(&order)?;
+        let permit = self.check_ids([(&order).into()])?;
         let paid = self.wallet.pay_from_purse(self.clock.unix_ms(), order)?;
+        self.spend(permit);
         self.finish_turn().map(|()| paid)
     }
 
     /// Checks a new order as [`Self::pay_from_purse`] does, and spends nothing.
     pub fn fee_from_purse(&mut self, order: &Order) -> Result<Amount, Error> {
-        self.check_ids([OrderId::Payment(order.id)])?;
+        _ = self.check_ids([order.into()])?;
         self.check_purchases(std::slice::from_ref(order))?;
         Ok(self.wallet.fee_from_purse(order)?)
     }

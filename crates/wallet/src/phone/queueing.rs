@@ -10,7 +10,7 @@ use tallyfern_wire::Amount;
 use super::{Error, Phone};
 use crate::records::address::Address;
 use crate::records::coins::{Payout, Wish};
-use crate::records::ids::OrderId;
+use crate::records::doubt::AskedId;
 use crate::records::orders::{FundsError, Order};
 use crate::records::outgoing::Outgoing;
 
@@ -22,8 +22,16 @@ impl Phone {
 
     /// Whether all of these could be made now. None may be a repeat.
     pub fn check_orders(&self, orders: &[Order]) -> Result<(), Error> {
+        self.check_orders_as(orders, |it| it.into())
+    }
+
+    pub(super) fn check_orders_as(
+        &self,
+        orders: &[Order],
+        ask: fn(&Order) -> AskedId,
+    ) -> Result<(), Error> {
         if !orders.is_empty() {
-            self.check_ids(orders.iter().map(|order| OrderId::Payment(order.id)))?;
+            _ = self.check_ids(orders.iter().map(ask))?;
             self.check_purchases(orders)?;
             self.wallet.check_orders(orders)?;
         }
@@ -33,6 +41,14 @@ impl Phone {
     /// Queues all that are no repeats, or none. If one repeats a sale in notes that is withheld, those
     /// notes are submitted after all, so that it is paid once even if its payee has kept their code.
     pub fn queue(&mut self, orders: Vec<Order>) -> Result<(), Error> {
+        self.queue_as(orders, |it| it.into())
+    }
+
+    pub(super) fn queue_as(
+        &mut self,
+        orders: Vec<Order>,
+        ask: fn(&Order) -> AskedId,
+    ) -> Result<(), Error> {
         self.check_disk()?;
         let (mut unstored, mut places, mut repeats) = (Vec::new(), BTreeMap::new(), Vec::new());
         for order in orders {
@@ -48,10 +64,11 @@ impl Phone {
             places.remove(&sent.id).map(|at| check_is_repeat(sent, &unstored[at])).transpose()?;
         }
         let new = Vec::from_iter(unstored.into_iter().filter(|it| places.contains_key(&it.id)));
-        self.check_ids(new.iter().map(|order| OrderId::Payment(order.id)))?;
+        let permit = self.check_ids(new.iter().map(ask))?;
         self.check_purchases(&new)?;
         self.wallet.parts.context.set_time(self.clock.unix_ms());
         self.wallet.pay_all(new)?;
+        self.spend(permit);
         repeats.into_iter().for_each(|id| self.wallet.parts.purses.resume(id));
         Ok(())
     }
@@ -72,11 +89,12 @@ impl Phone {
         if let Some(known) = self.withdrawal_terms(id)? {
             return (known == (amount, Some(to))).then_some(()).ok_or(Error::WithdrawalIdTaken(id));
         }
-        self.check_ids([OrderId::Withdrawal(id)])?;
+        let permit = self.check_ids([AskedId::Withdrawal(id)])?;
         if self.wallet.awaited_withdrawal() > 0 {
             return Err(FundsError::Busy.into());
         }
         self.wallet.withdraw(amount, to.0)?;
+        self.spend(permit);
         self.queued_withdrawal = Some(id);
         Ok(())
     }

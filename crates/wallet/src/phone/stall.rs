@@ -44,7 +44,7 @@ impl NoTicket {
 
 impl Store {
     fn known_order(&self, id: u64) -> Result<Outgoing, Error> {
-        match self.order(id)?.map(|entry| entry.payment.direction) {
+        match self.sure_order(id)?.map(|entry| entry.payment.direction) {
             Some(Direction::Outgoing(sent)) => Ok(*sent),
             _ => Err(Error::UnknownPayment(id)),
         }

@@ -7,17 +7,24 @@ use serde::{Deserialize, Serialize};
 pub enum OrderId {
     Payment(u64),
     Withdrawal(u64),
+    /// A digest of a batch's key, or of its rows.
+    Batch(u64),
 }
 
 impl OrderId {
     pub fn number(self) -> u64 {
-        let (Self::Payment(id) | Self::Withdrawal(id)) = self;
+        let (Self::Payment(id) | Self::Withdrawal(id) | Self::Batch(id)) = self;
         id
     }
 
-    /// Puts both kinds on one line of numbers.
+    /// Puts all kinds on one line of numbers.
     fn place(self) -> u128 {
-        u128::from(matches!(self, Self::Withdrawal(_))) << u64::BITS | u128::from(self.number())
+        let kind: u128 = match self {
+            Self::Payment(_) => 0,
+            Self::Withdrawal(_) => 1,
+            Self::Batch(_) => 2,
+        };
+        kind << u64::BITS | u128::from(self.number())
     }
 }
 

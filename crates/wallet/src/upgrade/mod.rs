@@ -23,6 +23,9 @@ pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
     if bytes[0] < FIRST_WITH_DIARY {
         account.diary = Diary::of_upgrade(account.next_number);
     }
+    if bytes[0] == FIRST_WITH_DIARY {
+        account.diary.upgrade_from_0_7();
+    }
     Ok(account)
 }
 

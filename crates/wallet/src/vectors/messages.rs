@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde_reflection::{
     ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat,
 };
-use tallyfern_wire::backup::Backup;
+use tallyfern_wire::backup::{Backup, BackupEnd};
 use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Open, Side};
 use tallyfern_wire::codec;
 use tallyfern_wire::diary::{DiaryRequest, Excerpt};
@@ -89,7 +89,7 @@ macro_rules! sample {
 #[test]
 fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
     let (types, lines) = sample! {
-        Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, Open,
+        Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, BackupEnd, Open,
         ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Claim, Finding,
         RelayStatus, GroupStatus, DiaryRequest, Excerpt, Server
     };

@@ -1,6 +1,7 @@
 //! The root. It routes each input, and fixes the order of a turn.
 
 mod checks;
+mod doubts;
 mod frames;
 mod orders;
 mod progress;
@@ -107,6 +108,7 @@ impl Wallet {
             return turn;
         }
         self.parts.recovering().note_shown_payments();
+        self.parts.recovering().judge_ended_notes();
         self.parts.outgoing.take_writes(&mut turn.payments);
         self.parts.incoming.take_writes(&mut turn.payments);
         self.parts.diary.end_in_diary(&turn.payments);
@@ -166,6 +168,7 @@ impl Wallet {
 
         // 8. Ask the chain about all of the above, and tell the diary.
         self.parts.watching().watch_chain();
+        self.parts.recovering().tell_of_doubts();
         if self.parts.backups().keeps_diary() {
             self.parts.diary.tell_profile(&self.parts.profile);
         }

@@ -4,6 +4,7 @@ use tallyfern_wire::directory::TowerEntry;
 
 use crate::parts::link::session::Session;
 use crate::records::coins::Wish;
+use crate::records::doubt::Doubt;
 use crate::records::home::Custody;
 use crate::wallet::Wallet;
 
@@ -32,8 +33,9 @@ impl Wallet {
 
     /// A tower that has failed once in this coverage is not waited for.
     fn expects_pages(&self) -> bool {
+        let is_needed = || self.doubts_of_history().has(Doubt::UnreadTowers);
         let reading =
-            self.parts.diary.reading.as_ref().filter(|it| it.is_for_close() || self.may_lack_ids());
+            self.parts.diary.reading.as_ref().filter(|it| it.is_for_close() || is_needed());
         let Some(reading) = reading.filter(|_| self.parts.context.is_online()) else {
             return false;
         };
@@ -42,18 +44,6 @@ impl Wallet {
         let is_awaited = |tower: &&TowerEntry| !reader.has_failed(tower.id);
         self.parts.ownership.read_only().is_none()
             && (reading.is_whole(&self.parts.directory) || unread.iter().any(is_awaited))
-    }
-
-    /// Whether a restore has yet to take in a group that is likely to have pages, so that an order's id
-    /// may have been used.
-    pub fn may_lack_ids(&self) -> bool {
-        self.parts.diary.reading.as_ref().is_some_and(|it| it.may_lack_ids())
-    }
-
-    /// Whether a restore has found that the towers lack some of the lost phone's history. The wallet
-    /// then takes no order that it does not know, until `Phone::allow_orders`.
-    pub fn has_lost_ids(&self) -> bool {
-        self.parts.diary.has_gap()
     }
 
     /// Whether it would be worth staying online for a moment, so that towers get the latest page.

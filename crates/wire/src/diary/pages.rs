@@ -47,7 +47,12 @@ impl PageSet {
     }
 
     pub fn last(&self) -> Option<PageId> {
-        self.0.last().map(|run| PageId { number: run.1 - 1, ..run.0 })
+        self.last_of_runs().next_back()
+    }
+
+    /// Each page whose successor it lacks.
+    pub fn last_of_runs(&self) -> impl DoubleEndedIterator<Item = PageId> {
+        self.0.iter().map(|run| PageId { number: run.1 - 1, ..run.0 })
     }
 
     /// Of the first run that ends after `id`.
@@ -61,6 +66,11 @@ impl PageSet {
 
     pub fn contains(&self, id: PageId) -> bool {
         self.run_with(id).is_some()
+    }
+
+    /// Whether it has all from `first` to `last`, which are of one volume.
+    pub fn has_run(&self, first: PageId, last: PageId) -> bool {
+        self.run_with(first).is_some_and(|run| last < run.end())
     }
 
     /// `id` is that of a genuine page, so it has a successor.

@@ -1,6 +1,7 @@
 //! `wallet serve` and `wallet pay-batch`.
 
 mod day;
+mod doubts;
 pub mod rig;
 
 use rustix::process::Signal;

@@ -10,13 +10,13 @@ use tallyfern_wire::{TowerId, codec};
 
 use crate::borrows::ReadingHandler;
 use crate::io::{LinkId, Output};
-use crate::parts::diary::keys::DiaryKeys;
 use crate::parts::diary::reader::Stage;
 use crate::timing::{ALL_SILENT_MS, READ_PATIENCE_MS, READ_STRAGGLERS_MS};
 
 impl ReadingHandler<'_> {
     pub fn read_diary(&mut self) {
         let directory = self.directory.clone();
+        self.diary.follow_groups(&directory);
         let reading = self.diary.reading.as_ref().filter(|_| self.ownership.read_only().is_none());
         let Some(reading) = reading else { return };
         let (unread, is_whole) = (reading.unread_towers(&directory), reading.is_whole(&directory));
@@ -47,7 +47,8 @@ impl ReadingHandler<'_> {
                 self.diary_calls.recall_soon(false, self.context, self.effects);
             }
         }
-        if has_tried_all && !self.diary.is_unread() && self.has_new_ids() {
+        let has_all_it_can = has_tried_all && !self.diary_calls.reader.has_pages_coming();
+        if has_all_it_can && !self.diary.is_unread() && self.diary.has_unrecalled_pages() {
             self.diary_calls.recall_soon(false, self.context, self.effects);
         }
         self.call_towers(unread);
@@ -56,19 +57,8 @@ impl ReadingHandler<'_> {
 
     pub fn recall_if_due(&mut self) {
         if let Some(is_whole) = self.diary_calls.reader.take_recall() {
-            if self.has_new_ids() {
-                self.diary.note_recalled_ids();
-            }
             self.recalling().recall_diary(is_whole);
         }
-    }
-
-    /// Whether the groups that are likely to have pages have been read, and not yet taken in.
-    fn has_new_ids(&self) -> bool {
-        self.diary.reading.as_ref().filter(|it| it.may_lack_ids()).is_some_and(|reading| {
-            let order = DiaryKeys::new(&self.settings.seed).group_order(&self.directory);
-            reading.has_likely_groups(&order, &self.directory)
-        })
     }
 
     fn call_towers(&mut self, mut unread: Vec<&TowerEntry>) {

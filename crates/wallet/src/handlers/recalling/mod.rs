@@ -62,9 +62,7 @@ impl RecallingHandler<'_> {
         let own = Some(self.diary.writer.volume()).filter(|_| !self.recovery.awaits_generation());
         // The wallet may have written a backup's later state before it could read.
         let as_left = reading.channels_without(own);
-        if is_whole || !reading.may_lack_ids() {
-            self.effects.emit_all(self.diary.look_for_gap(&reading, own));
-        }
+        self.diary.weigh_reading(&reading, own, &self.directory);
         self.diary.resume(&reading, &channels);
         let lines = self.recall_channels(&channels);
         let history = reading.lines();

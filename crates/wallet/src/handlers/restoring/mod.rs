@@ -3,10 +3,12 @@
 mod claimed;
 mod sent;
 
+use std::collections::BTreeMap;
+
 use tallyfern_channel::{Channel, Violation, require};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::backup::{Backup, ChannelBackup, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::crypto::DhKey;
-use tallyfern_wire::{RelayId, codec};
 
 use crate::borrows::RestoringHandler;
 use crate::io::Event;
@@ -19,13 +21,14 @@ const MAX_SAID_INDEX: u32 = 1 << 30;
 
 impl RestoringHandler<'_> {
     pub fn take_backup(&mut self, relay: RelayId, bytes: &[u8]) -> Result<(), Violation> {
-        let backup: Backup =
-            codec::decode_padded(bytes).or(Err(Violation("a backup cannot be read")))?;
+        let (backup, end) = Backup::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
         require(backup.channels.len() <= MAX_BACKUP_CHANNELS, "a backup has too many channels")?;
         let homes = backup.channels.iter().map(|it| self.read_channel(relay, it));
         let homes: Vec<_> = homes.collect::<Result<_, _>>()?;
         let named = backup.last_index.filter(|&index| index < BORROWED_LINES);
         self.recovery.on_backup(relay, named);
+        let bookmark = end.bookmark.and_then(|it| it.page(&self.settings.seed));
+        self.diary.weigh_backup(relay, bookmark, end.cut);
         // The relay's word alone on the last index could have a key used twice.
         let said = named.map(|index| index.min(MAX_SAID_INDEX));
         let Some(index) = homes.iter().map(|home| home.index).chain(said).max() else {
@@ -44,7 +47,12 @@ impl RestoringHandler<'_> {
         }
         self.take_history(relay, index, &backup);
         for (home, backup) in homes.into_iter().zip(&backup.channels) {
-            self.recovering().compare_with_diary(&home);
+            let own = backup
+                .sent
+                .iter()
+                .filter(|it| self.open_label(&home, &it.face, it.fee, &it.label).is_some());
+            let totals = BTreeMap::from_iter(own.map(|it| (it.face.hash, it.face.amount + it.fee)));
+            self.recovering().compare_with_diary(&home, bookmark.map(|_| totals.values().sum()));
             self.restore_channel(home, backup);
         }
         self.chain.outdate();

@@ -52,7 +52,7 @@ impl RestoringHandler<'_> {
         }
     }
 
-    fn open_label(
+    pub(super) fn open_label(
         &self,
         home: &Home,
         face: &Face,

@@ -13,6 +13,7 @@ use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber,
 
 use crate::parts::channels::{Channels, ChannelsRecord};
 use crate::parts::diary::Diary;
+use crate::parts::diary::assurance::Assurance;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
 use crate::parts::profile::DatedProfile;
@@ -32,8 +33,9 @@ pub(crate) type ChannelName = (Line, u32);
 
 /// In the order in which they are written, so that no page names a payment that a later one begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[repr(u8)]
 pub(crate) enum Subject {
-    Head,
+    Head = 1,
     Channel(ChannelName),
     /// By the number that the volume's writer gave it.
     Payment(u64),
@@ -45,6 +47,9 @@ pub(crate) enum Subject {
     Profile,
     /// By its line and its time. Of two at one time the first counts, as the second had no duration.
     Revision(u64, u64),
+    Unreadable,
+    /// It is written first, as later entries can hide the cause of a doubt.
+    Assurance = 0,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,9 +65,16 @@ pub(crate) enum Entry {
     Ids(IdSet),
     Profile(Box<DatedProfile>),
     Revision(Revision),
+    Assurance(Box<Assurance>),
+    /// Stands for a page that only a later release can read. None is written.
+    Unreadable,
 }
 
 impl Entry {
+    pub fn is_known_to_0_7(&self) -> bool {
+        !matches!(self, Self::Assurance(_) | Self::Unreadable)
+    }
+
     pub fn subject(&self) -> Subject {
         match *self {
             Self::Head(_) => Subject::Head,
@@ -71,6 +83,8 @@ impl Entry {
             Self::Progress(number, _) => Subject::Progress(number),
             Self::Transfer(_, transfer, _) => Subject::Transfer(transfer.number),
             Self::Standing(name, _) => Subject::Standing(name),
+            Self::Assurance(_) => Subject::Assurance,
+            Self::Unreadable => Subject::Unreadable,
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
@@ -89,7 +103,7 @@ pub(crate) struct Head {
     /// False while its writer, restored with no diary, has yet to hear from a relay.
     pub names_all: bool,
     pub last_closed: Option<Line>,
-    /// A restore has found the diary cut short, and still takes no order.
+    /// Its writer may lack some ids. Only 0.7.0 needs this beside an assurance.
     pub has_gap: bool,
 }
 
@@ -112,7 +126,7 @@ impl Head {
             moves,
             names_all,
             last_closed,
-            has_gap: diary.has_gap(),
+            has_gap: diary.has_lost_pages(),
         }
     }
 }

@@ -16,10 +16,9 @@ use crate::parts::diary::entry::Entry;
 
 const PAGE_VERSION: u8 = 1;
 const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
-/// Beside the version and two bytes for the number of entries.
-pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 3;
-/// What the smallest page holds.
-pub(crate) const FEW_ENTRY_BYTES: usize = MAX_ENTRY_BYTES - (MAX_PAGE_BYTES - MIN_PAGE_BYTES);
+/// What the smallest page holds, beside the version and the lengths of its two lists.
+pub(crate) const FEW_ENTRY_BYTES: usize = MIN_PAGE_BYTES - SEALING_BYTES - 3;
+pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 4;
 
 pub(crate) struct DiaryKeys {
     sealing: Secret,
@@ -75,19 +74,25 @@ impl DiaryKeys {
 
     /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
     pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
-        let mut plain = codec::encode_versioned(PAGE_VERSION, entries);
+        // 0.7.0 reads the first list, and takes the second for padding.
+        let lists: (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.is_known_to_0_7());
+        let mut plain = codec::encode_versioned(PAGE_VERSION, &lists);
         let bytes = (plain.len() + SEALING_BYTES).next_power_of_two().max(MIN_PAGE_BYTES);
         plain.resize(bytes - SEALING_BYTES, 0);
         let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
         DiaryPage::new(&self.key, id, keep_from, sealed)
     }
 
-    /// `None` unless these words wrote it. One that only a later release can read has no entries.
+    /// `None` unless these words wrote it. One that only a later release can read says so.
     pub fn open(&self, page: &DiaryPage) -> Option<Vec<Entry>> {
         let (nonce, sealed) =
             page.sealed.split_first_chunk().filter(|_| page.is_of(&self.name()))?;
-        let plain = self.sealing.open(*nonce, &[], sealed)?;
-        let read = codec::decode_padded::<(u8, Vec<Entry>)>(&plain).ok();
-        Some(read.filter(|it| it.0 == PAGE_VERSION).map(|it| it.1).unwrap_or_default())
+        let mut plain = self.sealing.open(*nonce, &[], sealed)?;
+        // A full page of 0.7.0 has no padding to stand for an empty second list.
+        plain.push(0);
+        Some(match codec::take_versioned::<[Vec<Entry>; 2]>(PAGE_VERSION, &plain) {
+            Ok((lists, _)) => lists.into_iter().flatten().collect(),
+            Err(_) => vec![Entry::Unreadable],
+        })
     }
 }

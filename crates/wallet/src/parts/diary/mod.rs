@@ -4,17 +4,21 @@
 //! the `courier` gets those stored. After a restore the `reader` gathers pages into a `reading`, and
 //! the handler `recalling` takes that into the wallet. See `docs/diary.md`.
 
+pub(crate) mod assurance;
 pub(crate) mod calls;
 pub(crate) mod courier;
+mod doubting;
 pub(crate) mod entry;
-pub(crate) mod gaps;
+pub(crate) mod grants;
 pub(crate) mod keys;
 pub(crate) mod last_words;
 pub(crate) mod overtaking;
+mod proof;
 pub(crate) mod reader;
 pub(crate) mod reading;
 pub(crate) mod retelling;
 pub(crate) mod states;
+pub(crate) mod suspects;
 pub(crate) mod transfers;
 pub(crate) mod writer;
 
@@ -25,14 +29,14 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::sale::Moment;
-use tallyfern_wire::{GroupId, Height, Tag, TowerId};
+use tallyfern_wire::{GroupId, Height, RelayId, Tag, TowerId, upgrade};
 
 use crate::context::Context;
 use crate::effects::Effects;
-use crate::io::Event;
+use crate::parts::diary::doubting::Doubting;
 use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
-use crate::parts::diary::gaps::{BackedUp, Gaps};
 use crate::parts::diary::keys::DiaryKeys;
+use crate::parts::diary::proof::Proof;
 use crate::parts::diary::reading::{Reading, RecalledChannel};
 use crate::parts::diary::retelling::Retelling;
 use crate::parts::diary::transfers::RecalledTransfers;
@@ -55,7 +59,9 @@ pub(crate) struct Diary {
     /// The last restore has read a diary that names every channel which these words have had.
     names_all: bool,
     pub transfers: RecalledTransfers,
-    gaps: Gaps,
+    proof: Proof,
+    #[serde(with = "upgrade::added_since_0_7")]
+    doubting: Doubting,
 }
 
 impl Diary {
@@ -69,11 +75,6 @@ impl Diary {
     /// If so, a silent relay can have no channel that the wallet does not know.
     pub fn names_all(&self) -> bool {
         self.names_all
-    }
-
-    /// Whether a restore has found the diary cut short, and its user has yet to take that risk.
-    pub fn has_gap(&self) -> bool {
-        self.gaps.stops_orders()
     }
 
     /// Whether the history that was read has this channel's close already.
@@ -142,11 +143,6 @@ impl StoredDiary {
         effects.wake_now(context);
     }
 
-    /// Towers that have lost records have lost their pages of that time too.
-    pub fn doubt_diary(&mut self) {
-        self.edit().writer.retell_ids();
-    }
-
     pub fn tell(
         &mut self,
         payments: Vec<PaymentNews>,
@@ -197,10 +193,6 @@ impl StoredDiary {
         self.edit().reading.iter_mut().for_each(|it| it.finish_tower(tower));
     }
 
-    pub fn note_recalled_ids(&mut self) {
-        self.edit().reading.iter_mut().for_each(|it| it.note_recalled_ids());
-    }
-
     /// `None` if the diary is not being read.
     pub fn add_read_page(
         &mut self,
@@ -229,33 +221,18 @@ impl StoredDiary {
         possible.push(home);
     }
 
-    /// The history has the lines before `next_number` already.
-    pub fn begin_reading(&mut self, next_number: u64) {
+    /// The history has the lines before `next_number` already. The file has open channels at `relays`.
+    pub fn begin_reading(&mut self, next_number: u64, relays: impl Iterator<Item = RelayId>) {
         let diary = self.edit();
+        diary.begin_doubting(relays);
         diary.reading = Some(Box::new(Reading::new((diary.writer.volume(), next_number))));
         diary.names_all = false;
-        diary.gaps.begin_again();
         diary.transfers.forget_closes();
     }
 
     /// The history has the lines before that volume and number already, but for those `left_out`.
     pub fn read_beside_backup(&mut self, end: (u64, u64), left_out: BTreeSet<u64>) {
         self.edit().reading = Some(Box::new(Reading::new(end).lacking(left_out)));
-    }
-
-    /// Pages of `own_volume` only repeat what this restore has learnt.
-    pub fn look_for_gap(&mut self, reading: &Reading, own_volume: Option<u64>) -> Option<Event> {
-        let before = own_volume.unwrap_or(u64::MAX);
-        self.edit().gaps.on_diary(reading.last_states(before), reading.tells_of_gap(before))
-    }
-
-    pub fn compare_with_backup(&mut self, home: &Home) -> Option<Event> {
-        let (state, was_told) = (home.channel.state().number, home.channel.exit().is_some());
-        self.edit().gaps.on_backup(home.ticket.tag, BackedUp { state, was_told })
-    }
-
-    pub fn accept_gap(&mut self) {
-        self.edit().gaps.accept();
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {
@@ -299,6 +276,7 @@ impl StoredDiary {
     }
 
     pub fn begin_volume(&mut self, volume: u64) {
+        self.edit().end_volume();
         self.edit().writer.begin_volume(volume);
     }
 

@@ -81,6 +81,10 @@ impl Reader {
         self.calls.values().any(|call| call.stage != Stage::Probed && !has_failed(call))
     }
 
+    pub fn has_pages_coming(&self) -> bool {
+        self.calls.values().any(|call| call.stage != Stage::Probed)
+    }
+
     /// The call whose turn it is to send pages, unless one is sending.
     pub fn next_turn(&self) -> Option<(LinkId, TowerId, PageId, u64)> {
         let is_free = self.calls.values().all(|it| !matches!(it.stage, Stage::Sending(_)));

@@ -1,17 +1,18 @@
 //! The pages that a restore has read so far, and what they add up to. It is stored, so a reading
 //! goes on where a short wake has left it.
 
+mod evidence;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::LiveState;
-use tallyfern_wire::backup::MAX_BACKUP_CHANNELS;
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::diary::{DiaryPage, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, PaymentHash, StateNumber, Tag, TowerId};
+use tallyfern_wire::{GroupId, PaymentHash, Tag, TowerId, upgrade};
 
 use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
@@ -24,9 +25,6 @@ use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::OutgoingStage;
 use crate::records::revision::Revision;
 use crate::records::transfer::{Transfer, TransferStatus};
-
-/// As many as the backups of two relays can have.
-const KNOWN_CHANNELS: usize = 2 * MAX_BACKUP_CHANNELS;
 
 /// A volume, and the number that its writer gave a payment or a transfer.
 pub(super) type Place = (u64, u64);
@@ -49,10 +47,12 @@ pub(crate) struct Reading {
     lacked: BTreeSet<u64>,
     /// What the wallet has taken in. `None` until it has taken in anything.
     recalled: Option<BTreeSet<Place>>,
-    /// That includes all the pages of the groups that are likely to have any.
-    has_recalled_ids: bool,
+    has_recalled_ids: upgrade::DroppedSince07<bool>,
     /// The restore has all the rest, and looks only for a state that the lost phone has published since.
     is_for_close: bool,
+    /// How many groups had been removed when `towers` answered.
+    #[serde(with = "upgrade::added_since_0_7")]
+    removed_groups: usize,
 }
 
 pub(crate) struct RecalledChannel<'a> {
@@ -175,6 +175,15 @@ impl Reading {
         }
     }
 
+    /// Whether a group has been removed since towers answered. They may have copied its pages later.
+    pub fn has_stale_answers(&self, directory: &Directory) -> bool {
+        self.removed_groups != removed_groups(directory)
+    }
+
+    pub fn ask_afresh(&mut self, directory: &Directory) {
+        (self.towers, self.removed_groups) = (BTreeSet::new(), removed_groups(directory));
+    }
+
     pub fn finish_tower(&mut self, tower: TowerId) {
         self.towers.insert(tower);
     }
@@ -190,20 +199,6 @@ impl Reading {
     /// Whether it has met every quorum that may have stored a page.
     pub fn is_whole(&self, directory: &Directory) -> bool {
         self.unread_towers(directory).iter().all(|it| self.has_quorum_of(it.group, directory))
-    }
-
-    /// A diary goes past the first two groups of its `order` only while both are down.
-    pub fn has_likely_groups(&self, order: &[GroupId], directory: &Directory) -> bool {
-        order.iter().take(2).all(|&it| self.has_quorum_of(it, directory))
-    }
-
-    /// A page that has been read stops no order until the wallet has taken it in.
-    pub fn may_lack_ids(&self) -> bool {
-        !(self.is_for_close || self.has_recalled_ids)
-    }
-
-    pub fn note_recalled_ids(&mut self) {
-        self.has_recalled_ids = true;
     }
 
     fn has_quorum_of(&self, group: GroupId, directory: &Directory) -> bool {
@@ -267,30 +262,6 @@ impl Reading {
     fn standing(&self, volume: u64, name: ChannelName) -> Option<&Standing> {
         let entry = self.get(volume, Subject::Standing(name))?;
         if let Entry::Standing(_, standing) = entry { Some(standing) } else { None }
-    }
-
-    /// Whether the last writer before this volume knew that the diary lacks some of its past.
-    pub fn tells_of_gap(&self, before: u64) -> bool {
-        let earlier = self.kept().filter(|it| it.0 < before);
-        let heads =
-            earlier.filter_map(|it| if let Entry::Head(head) = it.1 { Some(head) } else { None });
-        heads.last().is_some_and(|head| head.has_gap)
-    }
-
-    /// How far the volumes before this one have followed each channel that a relay may still have.
-    pub fn last_states(&self, before: u64) -> BTreeMap<Tag, StateNumber> {
-        let mut states = BTreeMap::<_, StateNumber>::new();
-        for (volume, entry) in self.kept().filter(|it| it.0 < before) {
-            let Entry::Channel(name, channel) = entry else { continue };
-            let last = states.entry((name.1, channel.ticket.tag)).or_default();
-            *last = match self.standing(volume, *name) {
-                Some(Standing { stage: ChannelStage::Over, .. }) => StateNumber::MAX,
-                Some(it) => it.states.iter().map(|it| it.rank().0).fold(*last, Ord::max),
-                None => *last,
-            };
-        }
-        let latest = states.into_iter().rev().take(KNOWN_CHANNELS);
-        latest.map(|((_, tag), last)| (tag, last)).collect()
     }
 
     /// By index. The latest volume says how each stands, and the latest state is from any.
@@ -375,6 +346,10 @@ impl Reading {
         let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));
         lines.into_values().filter(is_new).collect()
     }
+}
+
+fn removed_groups(directory: &Directory) -> usize {
+    directory.group_ids().filter(|&it| directory.group_status(it).is_retired()).count()
 }
 
 fn is_in_doubt(transfer: &Transfer) -> bool {

@@ -8,6 +8,8 @@ use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::{Amount, Height, PaymentHash, RevocationHash, StateNumber};
 
+use crate::parts::diary::assurance::Told;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BriefState {
     number: StateNumber,
@@ -65,6 +67,10 @@ impl BriefState {
     /// Of two for one channel, the greater says more.
     pub fn rank(&self) -> (StateNumber, bool) {
         (self.number, self.guest.is_some())
+    }
+
+    pub fn told(&self) -> Told {
+        Told { state: self.number, balance: self.balances.guest }
     }
 
     /// `None` if a page that began one of its payments is missing.

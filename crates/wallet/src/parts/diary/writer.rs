@@ -12,6 +12,7 @@ use tallyfern_wire::{GroupId, Height, codec};
 use crate::parts::diary::entry::{ChannelName, Entry, Subject};
 use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
 use crate::parts::diary::retelling::Retelling;
+use crate::records::ids::IdSet;
 use crate::records::revision::Revision;
 
 /// Ninety days. A page may go once all that it says has been over for so long.
@@ -58,7 +59,7 @@ pub(crate) struct Writer {
     next: PageId,
     keep_from: PageId,
     chapter: Chapter,
-    /// Empty until the chapter has been told all that is open.
+    /// It has no head until the chapter has been told all that is open.
     told: BTreeMap<Subject, Print>,
     /// The Unix second at which each open payment or transfer began, by its number.
     began: BTreeMap<u64, u64>,
@@ -107,7 +108,7 @@ impl Writer {
     }
 
     pub fn has_told_all(&self) -> bool {
-        !self.told.is_empty()
+        self.told.contains_key(&Subject::Head)
     }
 
     pub fn is_chapter_due(&self, height: Height) -> bool {
@@ -141,10 +142,26 @@ impl Writer {
         self.retelling = rest;
     }
 
-    /// For when the towers may lack some.
-    pub fn retell_ids(&mut self) {
+    pub fn has_retold_all(&self) -> bool {
+        self.retelling.is_none() && self.has_told_all() && self.is_written()
+    }
+
+    pub fn keep_from(&self) -> PageId {
+        self.keep_from
+    }
+
+    pub fn has_used_group(&self, is_so: impl Fn(GroupId) -> bool) -> bool {
+        self.groups.keys().copied().any(is_so)
+    }
+
+    /// Begins to tell again all that is open, every id, and the latest lines below `next_number`.
+    /// Gives the first page of that.
+    pub fn rewrite(&mut self, next_number: u64, is_gone: impl Fn(GroupId) -> bool) -> PageId {
+        self.groups.retain(|&group, _| !is_gone(group));
+        self.told.clear();
         self.chapter.has_all_ids = false;
-        self.retelling = Some(Retelling::IDS);
+        self.retelling = Some(Retelling::of_upgrade(next_number));
+        self.next
     }
 
     pub fn print(&self, subject: Subject) -> Option<Print> {
@@ -157,8 +174,13 @@ impl Writer {
     }
 
     /// `print` is `None` for the last entry about its subject.
-    pub fn tell(&mut self, entry: Entry, print: Option<Print>, haste: Haste) {
+    pub fn tell(&mut self, mut entry: Entry, print: Option<Print>, haste: Haste) {
         let subject = entry.subject();
+        if let (Entry::Ids(ids), Some(Entry::Ids(more))) =
+            (&mut entry, self.unwritten.get(&subject))
+        {
+            *ids = IdSet::union([&*ids, more]);
+        }
         match print {
             Some(print) => self.told.insert(subject, print),
             None => self.told.remove(&subject),
@@ -291,6 +313,12 @@ impl Writer {
     /// Where pages begin that this file has not seen stored.
     pub fn first_unstored(&self) -> PageId {
         self.unstored().next().map_or(self.next, |page| page.id)
+    }
+
+    /// The last page of this volume that has no unstored one before it.
+    pub fn stored_through(&self) -> Option<PageId> {
+        let PageId { volume, number } = self.first_unstored();
+        Some(PageId { volume, number: number.checked_sub(1)? })
     }
 
     /// Whether this file cannot have written it, though it is of this file's volume (R7).

@@ -156,6 +156,13 @@ impl Purses {
             .inspect(|&it| self.note_submission(it, Submission::Due));
     }
 
+    /// For a file that is restored. A later copy of it may have withheld any of them.
+    pub fn withhold_unsent(&mut self) {
+        for id in Vec::from_iter(self.sales.iter().map(|it| it.id)) {
+            self.withhold(id);
+        }
+    }
+
     /// By the id of any of its notes.
     pub fn sale(&self, id: u64) -> Option<&Sale> {
         self.sales.iter().find(|it| it.id == id || it.paid.ids.contains(&id))

@@ -62,6 +62,9 @@ pub(super) fn retell(wallet: &mut Wallet, store: &Store, books: &Books) {
                 *closed = books.closed_by(transfer, wallet);
             }
         }
+        // An earlier volume may have such a line under another number, and it would count twice.
+        let is_keyless = |it: &Entry| matches!(it, Entry::Transfer(_, it, None) if it.id.is_none());
+        entries.retain(|it| wallet.parts.recovery.generation == 0 || !is_keyless(it));
         wallet.parts.diary.retell(entries, rest);
     }
 }

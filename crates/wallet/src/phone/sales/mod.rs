@@ -18,11 +18,11 @@ pub use report::{OrderReport, OrderState};
 
 use super::store::{KeptBill, Topic};
 use super::{Clock, Entry, Error, Phone, Problem, Store};
-use crate::records::accepted::Accepted;
 use crate::records::incoming::Incoming;
 use crate::records::life::Span;
 use crate::records::orders::Order;
 use crate::records::outgoing::{Outgoing, PayeeMark};
+use crate::{AskedId, Wallet};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SaleError {
@@ -120,7 +120,7 @@ impl Store {
         if !is_same {
             return Err(SaleError::NameTaken(name).into());
         }
-        Ok((self.sale_of((number, known), &self.accepted()?)?, is_new))
+        Ok((self.sale_of((number, known), &self.account()?)?, is_new))
     }
 
     /// What the buyer scans. `invoice` is this wallet's own.
@@ -130,20 +130,16 @@ impl Store {
     }
 
     pub fn sale(&self, order: &OrderName) -> Result<Option<Sale>, Error> {
-        self.bill(order)?.map(|kept| self.sale_of(kept, &self.accepted()?)).transpose()
+        self.bill(order)?.map(|kept| self.sale_of(kept, &self.account()?)).transpose()
     }
 
     /// Newest first. For the next page, pass the last one's number.
     pub fn sales(&self, before: Option<u64>, limit: u32) -> Result<Vec<Sale>, Error> {
-        let accepted = self.accepted()?;
-        self.bills(before, limit)?.into_iter().map(|kept| self.sale_of(kept, &accepted)).collect()
+        let wallet = self.account()?;
+        self.bills(before, limit)?.into_iter().map(|kept| self.sale_of(kept, &wallet)).collect()
     }
 
-    fn sale_of(
-        &self,
-        (number, kept): (u64, KeptBill),
-        accepted: &[Accepted],
-    ) -> Result<Sale, Error> {
+    fn sale_of(&self, (number, kept): (u64, KeptBill), wallet: &Wallet) -> Result<Sale, Error> {
         let mut lines = self.about(&Topic::Sale(kept.bill.order()))?;
         lines.retain(|it| it.payment.incoming().and_then(Incoming::bill) == Some(&kept.bill));
         let mut sales = std::collections::BTreeSet::new();
@@ -152,8 +148,13 @@ impl Store {
         {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
-        let accepted = accepted.iter().find(|it| it.is_for(&kept.bill));
-        let report = OrderReport::new(kept.bill, lines, accepted, Clock::now().unix_ms());
+        let accepted = wallet.accepted().into_iter().find(|it| it.is_for(&kept.bill));
+        let mut report = OrderReport::new(kept.bill, lines, accepted, Clock::now().unix_ms());
+        // The lost phone may have had an order with this name, unless the user has ruled that out.
+        let doubts = wallet.doubts_of_history();
+        if !wallet.parts.diary.grants().were_shown(&doubts, kept.created_ms) {
+            report.weigh(&doubts);
+        }
         Ok(Sale {
             number,
             created_ms: kept.created_ms,
@@ -164,10 +165,11 @@ impl Store {
 
     /// How another wallet's order stands, as far as this one has paid it. `None` if it is no order.
     pub fn purchase(&self, request: &Invoice) -> Result<Option<OrderReport>, Error> {
-        request
-            .bill()
-            .map(|bill| self.purchase_from(PayeeMark::of(&request.payee), bill))
-            .transpose()
+        let Some(bill) = request.bill() else { return Ok(None) };
+        let doubts = self.wallet()?.doubts_about(AskedId::Payment(0, Some(bill.amount())));
+        let mut report = self.purchase_from(PayeeMark::of(&request.payee), bill)?;
+        report.weigh(&doubts);
+        Ok(Some(report))
     }
 
     /// As [`Self::purchase`], for the last order of this name that the wallet has paid.

@@ -12,6 +12,7 @@ use super::{SaleError, incoming};
 use crate::phone::orders::own_id;
 use crate::phone::store::Topic;
 use crate::phone::{Entry, Error, Phone, Store};
+use crate::records::doubt::AskedId;
 use crate::records::ids::OrderId;
 use crate::records::incoming::Incoming;
 use crate::records::orders::Order;
@@ -119,10 +120,12 @@ impl Phone {
         let (sale, expiry) = (order.sale, order.expiry);
         let (refund @ Refund { id, amount, .. }, invoice) = self.plan_refund(order)?;
         if !refund.is_repeat {
+            let permit = self.check_ids([AskedId::Refund(id)])?;
             let payment = Order { id, invoice, amount, memo: String::new(), expiry };
             approve(id, amount.saturating_add(self.wallet.fee(amount)))?;
             self.wallet.parts.context.set_time(self.clock.unix_ms());
             self.wallet.refund(payment, sale).map_err(Error::from)?;
+            self.spend(permit);
         }
         Ok(refund)
     }
@@ -170,9 +173,9 @@ impl Phone {
             unknown.extend(sent.is_none().then_some(OrderId::Payment(id)));
             places.push(sent.cloned());
         }
-        match self.check_ids(unknown) {
-            Err(Error::IdPast(_)) => Err(SaleError::RefundForgotten.into()),
-            checked => checked.map(|()| Made { paid: sale.face.amount, places }),
+        if unknown.into_iter().any(self.store.past_ids()?.finder()) {
+            return Err(SaleError::RefundForgotten.into());
         }
+        Ok(Made { paid: sale.face.amount, places })
     }
 }

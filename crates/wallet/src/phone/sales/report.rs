@@ -5,6 +5,7 @@ use tallyfern_wire::sale::{Bill, Moment};
 
 use crate::phone::{Entry, PaymentStatus, PaymentSummary};
 use crate::records::accepted::Accepted;
+use crate::records::doubt::Doubts;
 use crate::records::outgoing::Outgoing;
 
 /// A payee hands the goods over for `Paid` and `Overpaid`.
@@ -28,6 +29,8 @@ pub enum OrderState {
     Late,
     /// All that was paid has been given back, or is on its way back.
     Refunded,
+    /// No payment is known, but a restore may have missed one.
+    Unknown,
 }
 
 impl OrderState {
@@ -50,6 +53,13 @@ pub struct OrderReport {
 }
 
 impl OrderReport {
+    pub(super) fn weigh(&mut self, doubts: &Doubts) {
+        use OrderState::{Expired, Underpaid, Unknown, Unpaid};
+        if !doubts.is_empty() && matches!(self.state, Unpaid | Underpaid | Expired) {
+            self.state = Unknown;
+        }
+    }
+
     pub(super) fn new(
         bill: Bill,
         lines: Vec<Entry>,

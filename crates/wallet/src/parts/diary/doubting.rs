@@ -1,0 +1,212 @@
+//! What a restored wallet does not know, and how its diary tells the next restore of that.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::diary::PageId;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Amount, RelayId};
+
+use super::assurance::{Assurance, Sighting};
+use super::entry::{Entry, Subject};
+use super::grants::Grants;
+use super::reading::Reading;
+use super::suspects::SuspectNotes;
+use super::writer::{Haste, Print};
+use super::{Diary, StoredDiary};
+use crate::io::Event;
+use crate::records::doubt::{Doubt, Doubts};
+use crate::records::home::Home;
+use crate::records::ids::IdSet;
+use crate::records::outgoing::Outgoing;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Doubting {
+    /// Only those that have ended.
+    notes: SuspectNotes,
+    grants: Grants,
+    rewriting: Rewriting,
+    has_warned: bool,
+}
+
+/// Writing all that the wallet knows again, as towers may have lost pages.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Rewriting {
+    #[default]
+    None,
+    Due,
+    From(PageId),
+}
+
+impl Diary {
+    /// Whether a restore has yet to hear from a quorum of some group.
+    pub fn awaits_groups(&self) -> bool {
+        self.reading.as_ref().is_some_and(|it| !it.is_for_close())
+    }
+
+    /// Whether a restore has read pages that the wallet has yet to take in.
+    pub fn has_unrecalled_pages(&self) -> bool {
+        let reading = self.reading.as_ref().filter(|it| !it.is_for_close());
+        reading.is_some_and(|it| !self.proof.has_read(it.pages()))
+    }
+
+    /// Whether every group and each relay with a channel has answered, and no page is missing.
+    pub fn is_proved_whole(&self) -> bool {
+        self.doubts(false).is_empty()
+    }
+
+    pub fn has_lost_pages(&self) -> bool {
+        self.doubts(false).contains(&Doubt::LostPages)
+    }
+
+    /// With `has_all_backups`, the relays' bookmarks stand in for the groups that are silent.
+    pub fn doubts(&self, has_all_backups: bool) -> Vec<Doubt> {
+        let mut doubts = self.proof.doubts();
+        let is_proved = has_all_backups && self.proof.has_bookmark() && doubts.is_empty();
+        if self.awaits_groups() && !is_proved {
+            // The silent towers may have what seems lost.
+            doubts.retain(|it| matches!(it, Doubt::SilentRelay(_)));
+            doubts.push(Doubt::UnreadTowers);
+        }
+        doubts
+    }
+
+    pub fn suspect_notes(&self) -> &SuspectNotes {
+        &self.doubting.notes
+    }
+
+    pub fn grants(&self) -> &Grants {
+        &self.doubting.grants
+    }
+
+    pub fn upgrade_from_0_7(&mut self) {
+        self.proof.upgrade(self.writer.volume());
+    }
+
+    /// Call it before the reading begins. The file has open channels at `relays`.
+    pub(super) fn begin_doubting(&mut self, relays: impl Iterator<Item = RelayId>) {
+        let known_before = (!self.awaits_groups()).then(|| self.writer.first_unstored());
+        self.end_volume();
+        self.proof.begin_again(known_before, relays);
+        (self.doubting.grants, self.doubting.has_warned) = Default::default();
+    }
+
+    pub(super) fn end_volume(&mut self) {
+        self.writer.stored_through().into_iter().for_each(|last| self.proof.end_volume(last));
+    }
+}
+
+impl StoredDiary {
+    pub fn grants_mut(&mut self) -> &mut Grants {
+        &mut self.edit().doubting.grants
+    }
+
+    /// Pages of `own_volume` only repeat what this restore has learnt.
+    pub fn weigh_reading(
+        &mut self,
+        reading: &Reading,
+        own_volume: Option<u64>,
+        directory: &Directory,
+    ) {
+        let names_all = reading.names_all(own_volume.unwrap_or(u64::MAX));
+        let relays = directory.relays.iter().map(|it| it.id);
+        let suspects = relays.filter(|&it| !names_all && !directory.status(it).has_ended());
+        let diary = self.edit();
+        diary.proof.on_diary(reading, own_volume, suspects);
+        reading.settled_notes().for_each(|hash| diary.doubting.notes.clear(&hash));
+    }
+
+    pub fn follow_groups(&mut self, directory: &Directory) {
+        if self.reading.as_ref().is_some_and(|it| it.has_stale_answers(directory)) {
+            self.edit().reading.iter_mut().for_each(|it| it.ask_afresh(directory));
+        }
+    }
+
+    pub fn weigh_backup(&mut self, relay: RelayId, bookmark: Option<PageId>, cut: Option<u32>) {
+        let bookmark = bookmark.filter(|it| it.volume < self.writer.volume());
+        self.edit().proof.on_backup(relay, bookmark, cut);
+    }
+
+    /// `sent` is the sum of the backup's payments, if those are all that no bookmark covers.
+    pub fn compare_with_backup(&mut self, home: &Home, sent: Option<Amount>) {
+        let state = home.channel.state();
+        let sighting = Sighting {
+            volume: self.writer.volume(),
+            tag: home.ticket.tag,
+            state: state.number,
+            was_told: home.channel.exit().is_some(),
+            worth: sent.map(|it| it.saturating_add(state.balances.guest)),
+        };
+        self.edit().proof.on_sighting(sighting);
+    }
+
+    pub fn judge_notes<'a>(&mut self, ended: impl Iterator<Item = &'a Outgoing>) {
+        for note in ended {
+            if self.doubting.notes.is_news(note) {
+                self.edit().doubting.notes.judge(note);
+            }
+        }
+    }
+
+    /// Once in each restore.
+    pub fn warn_of_doubts(&mut self) -> Option<Event> {
+        let is_due = !self.doubting.has_warned && !self.awaits_groups();
+        (is_due && !self.is_proved_whole()).then(|| {
+            let doubts = Doubts::from_iter(self.doubts(false));
+            self.edit().doubting.has_warned = true;
+            Event::Delayed(format!(
+                "{doubts}. So this wallet cannot tell which orders it has paid, and takes no new                  one until it can, or you allow that"
+            ))
+        })
+    }
+
+    /// Towers that have lost records have lost their pages of that time too.
+    pub fn doubt_diary(&mut self) {
+        self.edit().doubting.rewriting = Rewriting::Due;
+    }
+
+    pub fn tell_ids(&mut self, ids: IdSet) {
+        self.edit().writer.tell(Entry::Ids(ids), None, Haste::Now);
+    }
+
+    /// Call it before any page is made. The history's lines have numbers below `next_number`.
+    pub fn assure(&mut self, directory: &Directory, next_number: u64) {
+        let from = self.proof.complete_from();
+        if !self.awaits_groups() {
+            self.rewrite_if_due(directory, next_number);
+        }
+        let (kept, is_final) = (self.writer.keep_from(), !self.awaits_groups());
+        if kept > self.proof.complete_from() {
+            self.edit().proof.on_complete(kept);
+        }
+        let assurance = self.proof.assurance(is_final);
+        if self.writer.volume() == 0 && assurance == (Assurance { is_final, ..Default::default() })
+        {
+            return;
+        }
+        let print = Some(Print::of(&assurance));
+        if self.writer.print(Subject::Assurance) != print {
+            // A doubt needs no page before the next one, which could hide its cause.
+            let haste = if self.proof.complete_from() > from { Haste::Soon } else { Haste::None };
+            self.edit().writer.tell(Entry::Assurance(assurance.into()), print, haste);
+        }
+    }
+
+    /// A phone cannot tell whether a group was removed before its pages were copied.
+    fn rewrite_if_due(&mut self, directory: &Directory, next_number: u64) {
+        let is_gone = |group| directory.group_status(group).is_retired();
+        let is_due = match self.doubting.rewriting {
+            Rewriting::None => self.proof.knows_lost_pages(),
+            Rewriting::Due => true,
+            Rewriting::From(_) => false,
+        };
+        if is_due || self.writer.has_used_group(is_gone) {
+            let diary = self.edit();
+            diary.doubting.rewriting = Rewriting::From(diary.writer.rewrite(next_number, is_gone));
+        } else if let Rewriting::From(first) = self.doubting.rewriting
+            && self.writer.has_retold_all()
+        {
+            let diary = self.edit();
+            diary.doubting.rewriting = Rewriting::None;
+            diary.proof.on_complete(first);
+        }
+    }
+}
