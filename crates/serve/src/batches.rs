@@ -292,9 +292,12 @@ pub fn put(
                 voucher(row).put_if_lost(office, token, id, sent)?;
             }
         }
-        let charges =
-            orders.iter().zip(vouchers).map(|(order, it)| it.put(office, order.id).map(Units));
-        token.charge(office, charges.sum::<Result<Units, _>>()?.0, Time::now())?;
+        let now = Time::now();
+        let charges = orders
+            .iter()
+            .zip(vouchers)
+            .map(|(order, it)| it.put(office, token, order.id, now).map(Units));
+        token.charge(office, charges.sum::<Result<Units, _>>()?.0, now)?;
         office.put(key, &kept)
     })?;
     phone.queue_rows(id, orders)?;

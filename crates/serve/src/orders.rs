@@ -189,7 +189,6 @@ pub(crate) fn refund(
 ) -> Result<phone::Refund, Refusal> {
     phone.queue_refund(order, |id, total| {
         let voucher = Voucher { names: Names::default(), expiry: None, total };
-        token.check_payment(total)?;
-        token.charge(office, voucher.put(office, id)?, Time::now())
+        voucher.charge(office, token, id)
     })
 }

@@ -197,14 +197,27 @@ impl Voucher {
         if Self::get(office, id)?.is_some() {
             return Ok(());
         }
-        token.charge_late(office, self.put(office, id)?, time)
+        office.put(id.to_le_bytes(), self)?;
+        token.charge_late(office, self.total, time)
     }
 
-    /// Gives what is still to be charged for it.
-    pub fn put(&self, office: &Office, id: u64) -> Result<Amount, Refusal> {
-        let charged = Self::get(office, id)?.map_or(0, |it| it.total);
+    /// Gives what `token` is to be charged for it `now`.
+    pub fn put(
+        &self,
+        office: &Office,
+        token: &Token,
+        id: u64,
+        now: Time,
+    ) -> Result<Amount, Refusal> {
         office.put(id.to_le_bytes(), self)?;
-        Ok(self.total.saturating_sub(charged))
+        token.replace_charge(office, id, self.total, now).map(|()| self.total)
+    }
+
+    /// For one payment or withdrawal that is about to be queued.
+    pub fn charge(&self, office: &Office, token: &Token, id: u64) -> Result<(), Refusal> {
+        let now = Time::now();
+        token.check_payment(self.total)?;
+        token.charge(office, self.put(office, token, id, now)?, now)
     }
 }
 
@@ -330,8 +343,7 @@ pub(crate) fn put(
         phone.queue(vec![order])?;
         return voucher.put_if_lost(office, token, id, made).map(|()| false);
     }
-    token.check_payment(total)?;
-    token.charge(office, voucher.put(office, id)?, Time::now())?;
+    voucher.charge(office, token, id)?;
     Ok(phone.queue(vec![order]).map(|()| true)?)
 }
 

@@ -73,6 +73,17 @@ impl Record for Spent {
     const KIND: &'static str = "spent";
 }
 
+/// By the token's name and an order's id: what the token was last charged for that order.
+#[derive(Serialize, Deserialize)]
+struct Charge {
+    hour: u64,
+    total: Amount,
+}
+
+impl Record for Charge {
+    const KIND: &'static str = "charge";
+}
+
 /// By the token's name: whom it has had notes locked for. Open notes have no payee.
 #[derive(Default, Serialize, Deserialize)]
 struct PursePayees(BTreeSet<Option<String>>);
@@ -123,6 +134,27 @@ impl Token {
 
     pub(crate) fn charge(&self, office: &Office, total: Amount, now: Time) -> Result<(), Refusal> {
         self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
+    }
+
+    /// For an order that the wallet lacks, and that is about to be charged in full. After a crash or
+    /// a restore this token may have paid for it before, and that is taken off the hour that had it.
+    pub(crate) fn replace_charge(
+        &self,
+        office: &Office,
+        id: u64,
+        total: Amount,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        if self.daily_limit.is_none() {
+            return Ok(());
+        }
+        let name = [&id.to_le_bytes(), self.name.as_ref()].concat();
+        if let Some(earlier) = office.get::<Charge>(&name)? {
+            let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
+            hours.entry(earlier.hour).and_modify(|it| *it = it.saturating_sub(earlier.total));
+            office.put(&self.name, &Spent(hours))?;
+        }
+        office.put(name, &Charge { hour: now.unix_ms() / HOUR_MS, total })
     }
 
     /// Notes are charged as they are spent. But bound ones stay locked when their purse is replaced,
@@ -249,6 +281,30 @@ pub(crate) fn no_token() -> Refusal {
 mod tests {
     use super::*;
     use crate::office::tests::office;
+    use crate::payments::{Names, Voucher};
+
+    #[test]
+    fn an_order_that_was_lost_counts_once_and_for_the_token_and_day_that_pay_it() {
+        let (office, _folder) = office();
+        let small = Token {
+            name: "small".parse().unwrap(),
+            daily_limit: Some(Units(100)),
+            ..Token::owner()
+        };
+        let charge = |token: &Token, id, total, hour: u64| {
+            let (voucher, now) = (
+                Voucher { names: Names::default(), expiry: None, total },
+                Time::from_unix_ms(hour * HOUR_MS),
+            );
+            office
+                .transact(|| token.charge(&office, voucher.put(&office, token, id, now)?, now))
+                .is_ok()
+        };
+        assert!(charge(&Token::owner(), 1, 900, 0) && !charge(&small, 1, 900, 0));
+        assert!(charge(&small, 2, 100, 0) && charge(&small, 2, 100, 20));
+        assert!(!charge(&small, 3, 1, 30), "it was paid ten hours ago");
+        assert!(charge(&small, 2, 100, 50) && !charge(&small, 3, 1, 50));
+    }
 
     #[test]
     fn no_24_hours_see_more_than_the_daily_limit() {

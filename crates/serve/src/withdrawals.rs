@@ -38,8 +38,7 @@ pub fn put(
     let is_new = phone.withdrawal_terms(id)?.is_none();
     let voucher = Voucher { names: Names::of_key(key), expiry: None, total: amount + SPLICE_FEE };
     if is_new {
-        token.check_payment(voucher.total)?;
-        token.charge(office, voucher.put(office, id)?, Time::now())?;
+        voucher.charge(office, token, id)?;
     } else {
         voucher.put_if_lost(office, token, id, Time::now())?;
     }

@@ -267,6 +267,10 @@ fn read_input(what: &str) -> anyhow::Result<String> {
 
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     online.hear_of(Payments::All);
+    if online.phone.is_shared() && !stay {
+        // A daemon notices a dead link only after seconds. A new one shows what the relay holds now.
+        Phone::go_offline(&mut online.phone).await;
+    }
     let is_done = Phone::is_up_to_date;
     let synced = if stay {
         let cause = online.until(Needs::Nobody, |_| false).await?;

@@ -23,7 +23,7 @@ use crate::seat::SharedPhone;
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
-use crate::{Key, Office, Refusal, Time, Units};
+use crate::{Key, Office, Refusal, Units};
 
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(put_purse, get_purses)).routes(routes!(pay_in_notes)))
@@ -205,9 +205,8 @@ fn charge(
     order: &Order,
 ) -> Result<(), Refusal> {
     let total = order.amount.saturating_add(phone.fee_from_purse(order)?);
-    token.check_payment(total)?;
     let voucher = Voucher { names: Names::of_key(key), expiry: None, total };
-    office.transact(|| token.charge(office, voucher.put(office, order.id)?, Time::now()))
+    office.transact(|| voucher.charge(office, token, order.id))
 }
 
 /// Withhold notes whose code the payee has refused

@@ -124,3 +124,14 @@ fn the_events_of_a_sale_in_notes_name_its_order_and_call_it_paid_once() {
     assert_eq!(received.iter().filter(|it| it["order_state"] == "paid").count(), 1);
     assert_eq!(of_kind(&page, "funded")[0]["order"], "A17");
 }
+
+#[test]
+fn a_sync_through_a_daemon_succeeds_only_if_the_relay_answers() {
+    let market = Market::open();
+    let _daemon = Daemon::start(&market, "bob");
+    market.ok("wallet sync -w bob --wait 90");
+    market.with_silent(("relay", 2), || {
+        market.fails("wallet sync -w bob --wait 1", 1, "did not finish")
+    });
+    market.ok("wallet sync -w bob --wait 90");
+}

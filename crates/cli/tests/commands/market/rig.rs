@@ -41,11 +41,15 @@ impl Market {
     }
 
     pub fn with_silent_towers(&self, work: impl FnOnce()) {
-        let mut towers = self.network.children();
-        towers.retain(|&it| command_line(it).contains("\0tower\0"));
-        assert_eq!(towers.len(), 3);
+        self.with_silent(("tower", 3), work);
+    }
+
+    pub fn with_silent(&self, (role, count): (&str, usize), work: impl FnOnce()) {
+        let mut nodes = self.network.children();
+        nodes.retain(|&it| command_line(it).contains(&format!("\0{role}\0")));
+        assert_eq!(nodes.len(), count);
         let send = |signal| {
-            towers.iter().for_each(|&it| kill_process(Pid::from_raw(it).unwrap(), signal).unwrap())
+            nodes.iter().for_each(|&it| kill_process(Pid::from_raw(it).unwrap(), signal).unwrap())
         };
         send(Signal::STOP);
         let result = catch_unwind(AssertUnwindSafe(work));
