@@ -5,7 +5,7 @@ use std::iter::Sum;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::Coin;
@@ -133,6 +133,9 @@ pub struct Books {
     pub withdrawable: Amount,
     /// The one that an order to withdraw should name, as the relay is least likely to spend it.
     pub quiet_coin: Option<Coin>,
+    /// Neither the leader nor most replicas have answered, so there may be later books.
+    #[serde(skip)]
+    pub is_from_minority: bool,
 }
 
 impl Books {
@@ -157,8 +160,8 @@ impl Network {
         answers.iter().flatten().map(|it| it.height()).max().unwrap_or(0)
     }
 
-    /// From the relay's leader, or else from the one of a majority that has read most blocks.
-    /// It waits for books that include the block at `height`: a store lags its leader.
+    /// From the relay's leader, or else from the replica that has read most blocks. While a majority
+    /// answers, it waits for books that include the block at `height`: a store lags its leader.
     pub async fn books(&self, relay: RelayId, height: Height) -> Result<Books> {
         let replicas = self.relays.iter().find(|it| it.0 == relay);
         let replicas = &replicas.with_context(|| format!("no {relay} is running"))?.1;
@@ -173,13 +176,11 @@ impl Network {
             let (status, endpoint) =
                 best.with_context(|| format!("no replica of {relay} answers"))?;
             let has_halted = status.leader.as_ref().is_some_and(|it| it.old_disks.is_some());
-            ensure!(
-                status.leader.is_some() || 2 * answers.len() > replicas.len(),
-                "too few replicas of {relay} answer, and the others may have later books"
-            );
-            let books = survey(endpoint).await;
+            let is_majority = 2 * answers.len() > replicas.len();
+            let is_from_minority = !is_majority && status.leader.is_none();
+            let books = survey(endpoint).await.map(|books| Books { is_from_minority, ..books });
             let is_current = books.as_ref().is_ok_and(|it| it.height >= height);
-            if is_current || has_halted || !patience.lasts().await {
+            if is_current || has_halted || !is_majority || !patience.lasts().await {
                 return books.with_context(|| format!("cannot get the books of {relay}"));
             }
         }

@@ -127,6 +127,12 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
                     problems.push(format!("the books of {relay} do not reconcile: the difference is {difference}, and the chain lacks {missing}"));
                     code = code.max(1);
                 }
+                if books.is_from_minority {
+                    problems.push(format!(
+                        "too few replicas of {relay} answer, and the others may have later books"
+                    ));
+                    code = code.max(if books.reconcile() { 2 } else { 1 });
+                }
             }
             Err(error) => {
                 problems.push(format!("{error:#}"));

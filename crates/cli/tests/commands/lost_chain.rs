@@ -38,6 +38,9 @@ fn nodes_wait_beside_an_empty_chain_and_pay_once_its_disks_are_back() {
         if is_told { Ok(()) } else { Err(status) }
     });
     assert_eq!(status(shell)["service"]["paid"], "nobody");
+    for name in ["alice", "bob"] {
+        shell.feed(&format!("wallet sync -w {name} --wait 2"), "").unwrap_err();
+    }
 
     machines.deploy("stop --force chain");
     for (host, disk) in DISKS.into_iter().enumerate() {
@@ -46,6 +49,7 @@ fn nodes_wait_beside_an_empty_chain_and_pay_once_its_disks_are_back() {
     }
     machines.deploy("apply");
     shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+    shell.sync_until("alice", |it| it["status"] == "open" && it["sending"] == 0);
     eventually(|| shell.feed("books", "").and(shell.feed("status", "")));
 }
 

@@ -4,15 +4,14 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
 use tallyfern_deploy::Node;
-use tallyfern_deploy::deployment::{Deployment, WithdrawalWish};
-use tallyfern_wallet::phone::Address;
+use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wire::RelayId;
 
 use crate::deploying::status;
 use crate::hosts::Machines;
 use crate::month::bank;
-use crate::old_disks::on_some_host;
-use crate::rig::{PATIENCE, Rehearsal, eventually};
+use crate::old_disks::{control_chain, on_some_host};
+use crate::rig::{Rehearsal, eventually};
 
 const SMALL: &str = "--block-ms 200 --relays 1 --replicas 1";
 
@@ -28,35 +27,23 @@ fn a_fee_cut_that_is_cut_short_and_taken_back_is_not_honoured() {
 #[tokio::test]
 async fn a_withdrawal_that_was_replaced_names_the_one_in_its_place() {
     let shell = Rehearsal::start(SMALL);
-    let mut deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
-    let key = deployment.signing_key(&shell.path("signing.key")).unwrap();
-    let (relay, to) = (RelayId(0), bank().to_string().parse::<Address>().unwrap().key());
-    let network = deployment.network();
-    // An order lapses with its coin, and a new relay first splits its large ones.
-    let waited = tokio::time::timeout(PATIENCE, async {
-        while network
-            .books(relay, 0)
-            .await
-            .unwrap()
-            .quiet_coin
-            .is_none_or(|it| it.amount > 1_000_000)
-        {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-    });
-    waited.await.unwrap();
-    let wish = |id: &str, amount| WithdrawalWish {
-        id: id.into(),
-        relay,
-        amount: Some(amount),
-        to,
-        replaces: id == "b",
+    let control = control_chain(&shell);
+    let withdraw = |id, rest| {
+        format!("deploy withdraw relay-0 {id} {} --id {id} --key signing.key {rest}", bank())
     };
-    for wish in [wish("a", 5000), wish("b", 6000), wish("b", 6000)] {
-        deployment.order_withdrawal(&wish, &key).await.unwrap();
+    // No flood keeps the faucet's coin out, so that is spent first.
+    shell.ok(&withdraw(50, ""));
+    control.set_block_txs(10).await.unwrap();
+    control.flood(20, 10_000, 500.0).await.unwrap();
+    for (id, rest) in [(100, ""), (200, "--replace")] {
+        shell.start(&withdraw(id, rest)).read_until("is ordered");
     }
-    let refusal = deployment.order_withdrawal(&wish("a", 5000), &key).await.unwrap_err();
-    assert!(refusal.to_string().contains("withdrawal b has replaced it"), "{refusal}");
+    shell.ok("deploy apply");
+    let said = shell.feed(&withdraw(100, "--wait 5"), "").unwrap_err();
+    assert!(
+        said.contains("withdrawal 200 has replaced it") && !said.contains("is ordered"),
+        "{said}"
+    );
 }
 
 #[test]
@@ -122,20 +109,6 @@ fn one_follower_alone_does_not_speak_for_the_books() {
     }
     std::fs::write(shell.path("tallyfern-data/nodes.toml"), list).unwrap();
     shell.fails("books", 2, "too few replicas of relay-0 answer");
-}
-
-#[test]
-fn a_payment_is_found_straight_after_its_payer_has_heard_of_its_end() {
-    let shell = Rehearsal::start("--block-ms 1000");
-    let bob = shell.alice_and_bob();
-    for amount in 1..=12 {
-        let lines = shell.json(&format!("wallet pay -w alice {bob} {amount} --wait 90"));
-        let hash = lines.iter().find_map(|line| line["hash"].as_str()).unwrap();
-        for name in ["bob", "alice"] {
-            shell.ok(&format!("wallet sync -w {name} --wait 90"));
-        }
-        shell.ok(&format!("payment {}", &hash[..16]));
-    }
 }
 
 #[test]

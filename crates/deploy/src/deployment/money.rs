@@ -157,21 +157,17 @@ impl Deployment {
                 "the id {id} is that of another withdrawal, from {}",
                 order.relay
             );
-            if let Some(later) = self.state.money.latest(order.relay).filter(|it| it.id != *id) {
-                ensure!(
-                    self.withdrawal_end(&order).await?.is_some(),
-                    "withdrawal {id} is not paid, and withdrawal {} has replaced it. {} no longer \
-                     has the order, so only a transaction that it sent before can still pay it",
-                    later.id,
-                    order.relay
-                );
-            }
             return self.save(Some(key)).map(|()| order);
         }
         let (order, ordered_at) = (self.new_order(wish).await?, self.height().await?);
         self.state.money.withdrawals.push(Withdrawal { id: wish.id.clone(), order, ordered_at });
         self.state.tower_changes += 1;
         self.save(Some(key)).map(|()| order)
+    }
+
+    /// The id of the order that its relay has in place of this one.
+    pub fn withdrawal_after(&self, id: &str, relay: RelayId) -> Option<&str> {
+        self.state.money.latest(relay).map(|it| &*it.id).filter(|&latest| latest != id)
     }
 
     async fn new_order(&self, wish: &WithdrawalWish) -> anyhow::Result<WithdrawalOrder> {

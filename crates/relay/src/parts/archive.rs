@@ -230,6 +230,18 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_knows_a_receipt_until_its_store_has_it() {
+        let (mut disk, reference) = (Disk::default(), receipt(7, 1).reference);
+        let mut archive = Archive::load(&disk.state(), BLOCK_MS).unwrap();
+        archive.file(receipt(7, 1), false);
+        archive.forget_stored(&disk.state());
+        assert_eq!(archive.find_unstored(reference).map(|it| it.amount), Some(7));
+        disk.lead(|archive, _| archive.file(receipt(7, 1), false));
+        archive.forget_stored(&disk.state());
+        assert_eq!((archive.find_unstored(reference), disk.amount(7, true)), (None, Some(7)));
+    }
+
+    #[test]
     fn past_the_bound_the_oldest_volume_goes_early() {
         let mut disk = Disk::default();
         let days = 0..=MAX_VOLUMES as u32;

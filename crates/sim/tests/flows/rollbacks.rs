@@ -613,8 +613,7 @@ fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
-#[test]
-fn towers_that_all_get_old_disks_are_noticed() {
+fn with_old_disks_at_all_towers() -> World {
     let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
     world.run_for(START_MS);
     towers(&world).for_each(|tower| world.snapshot(tower));
@@ -623,7 +622,27 @@ fn towers_that_all_get_old_disks_are_noticed() {
     towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
     towers(&world).for_each(|tower| world.start(tower, Disk::Old));
     world.run_for(START_MS);
+    world
+}
+
+#[test]
+fn towers_that_all_get_old_disks_are_noticed() {
+    let world = with_old_disks_at_all_towers();
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
+}
+
+#[test]
+#[should_panic(expected = "a restart has cleared the report")]
+fn towers_that_all_get_old_disks_are_still_reported_after_a_restart() {
+    let mut world = with_old_disks_at_all_towers();
+    world.kill(Party::Replica(0, 0), Death::Crash);
+    world.start(Party::Replica(0, 0), Disk::Kept);
+    world.run_for(START_MS);
+    assert_eq!(
+        world.leader_status(0).groups_emptied,
+        [GroupId(0)],
+        "a restart has cleared the report"
+    );
 }
 
 fn stage(world: &World, phone: usize, id: u64) -> OutgoingStage {

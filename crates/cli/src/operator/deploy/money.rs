@@ -110,7 +110,8 @@ impl Withdraw {
         apply_everywhere(deployment, options)?;
         let order = block_on(deployment.order_withdrawal(&wish, &key))?;
         let amount = shown(order.amount, currency.as_ref());
-        let tense = block_on(deployment.withdrawal_end(&order))?.map_or("is", |_| "was");
+        let later = deployment.withdrawal_after(id, relay);
+        let tense = later.map_or("is", |_| "was");
         say(format_args!(
             "Withdrawal {id} {tense} ordered: {amount} from {relay} to {}",
             self.address
@@ -129,6 +130,9 @@ impl Withdraw {
                     "withdrawal {id} was not paid, and cannot be: another transaction has spent its coin. Order it again with a new id"
                 ),
                 _ if Instant::now() < deadline => std::thread::sleep(LOOK_PAUSE),
+                Ok(None) if let Some(later) = later => bail!(
+                    "withdrawal {id} is not paid, and withdrawal {later} has replaced it. Only a transaction that {relay} sent before can still pay it"
+                ),
                 Ok(None) => bail!(
                     "withdrawal {id} is not paid yet. {relay} pays it once it can spare that much and the chain has room; repeat this command to see"
                 ),
