@@ -14,6 +14,7 @@
 - **Any subset of a purse's notes is suspect.** The plan used the purse's greedy choice, but the lost phone chose among other notes than those that are suspect now: 3, 3 and 5 can have paid 6.
 - **No doubt lapses.** The plan ended one 90 days after its first grant, and listed that as a way to pay twice. So a wallet whose relay never returns needs grants for good. `--count` makes that one command.
 - **Any hole is a doubt,** even above the bookmarks. A withdrawal from plain coins has no bookmark.
+  But a funding's page goes ahead of those that wait. The property test showed that a phone lost just then left a doubt for good, in 7 of about 2,500 seeds. So such a page demands no earlier one.
 
 ## Costs
 

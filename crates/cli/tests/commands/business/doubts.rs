@@ -45,10 +45,18 @@ fn rows_that_the_towers_have_lost_are_unknown_and_only_their_own_grant_frees_the
         let [old, new] = ["alice", "found"].map(|it| shell.wallet_file(it).with_extension(end));
         assert!(!old.exists() || std::fs::copy(old, new).is_ok());
     }
-    let all = token(&shell, "found", "all --may spend --no-limit");
+    let all = token(&shell, "found", "all --may spend --may receive --no-limit");
     let daemon = Daemon::start(&shell, "found");
     assert_eq!(daemon.client(&all).get("/v1/batches/week")["counts"], json!({"unknown": 1}));
+    let put_order = |name| {
+        let line = format!("PUT /v1/orders/{name}");
+        daemon.client(&all).expect(201, &line, &json!({"amount": "5"}))["state"].clone()
+    };
+    shell.fails("wallet order -w found A1", 1, "cannot tell");
+    assert_eq!(put_order("A1"), "unknown");
     shell.ok("wallet allow-orders -w found");
+    assert_eq!(put_order("A2"), "unpaid");
+    assert_eq!(daemon.client(&all).get("/v1/orders/A1")["state"], "unknown");
     let repeat = |key| pay_batch(&shell, &format!("-w found --batch {key}"), &[(&bob, 5)]);
     for key in ["week", "next"] {
         let refusal = repeat(key).unwrap_err();

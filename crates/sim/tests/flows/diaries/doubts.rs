@@ -2,14 +2,18 @@
 //!
 //! `DOUBT_SEEDS=1000..2000 cargo test --workspace --test flows no_paid_id` runs other seeds.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AskedId, Doubt, Expiry};
+use tallyfern_wire::backup::{Backup, BackupEnd};
 use tallyfern_wire::diary::{DiaryRequest, PageId, PageSet, Wanted};
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
-use tallyfern_wire::{Amount, RelayId, codec};
+use tallyfern_wire::{Amount, GroupId, RelayId, codec};
 
 use super::{OTHER, OWNER, PHONE, RELAY, restore, watch_pages, world};
 use crate::visit;
@@ -197,6 +201,98 @@ fn a_silent_group_stops_orders_just_if_it_has_pages_wherever_it_is_in_the_order(
         assert!(!is_free(&world, paid), "seed {seed}");
         assert_eq!(takes_new_orders(&world), silent != 0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_restore_that_sleeps_through_a_groups_removal_asks_its_heir_again() {
+    let mut world = world();
+    let paid = pay(&mut world);
+    add_group(&mut world);
+    world.partition(&[&[PHONE], &Vec::from_iter(towers_of(0))]);
+    world.restore_from_seed(OWNER);
+    stay(&mut world, OWNER, 1000);
+    world.heal();
+    world.retire_group(GroupId(0)).unwrap();
+    world.restart_towers();
+    world.run_for(15_000);
+    world.remove_group(GroupId(0), false).unwrap();
+    world.restart_towers();
+    stay(&mut world, OWNER, 60_000);
+    assert!(!is_free(&world, paid) && takes_new_orders(&world), "{}", world.wallet(OWNER).doubts());
+}
+
+fn restore_from_a_relay_that_hides_payments(world: &mut World) {
+    world.remove_taps();
+    world.distrust(RELAY);
+    let mut whole = Vec::new();
+    world.rewrite((RELAY, PHONE), move |all: &mut Vec<ToPhone>| {
+        for message in all {
+            let ToPhone::BackupPart(part) = message else { continue };
+            whole.append(part);
+            if let Ok((mut backup, end)) = codec::decode::<(Backup, BackupEnd)>(&whole) {
+                backup.channels.iter_mut().for_each(|it| it.sent.clear());
+                (*part, whole) = (codec::encode(&(backup, end)), Vec::new());
+            }
+        }
+    });
+    restore_and_stay(world);
+}
+
+#[test]
+#[should_panic(expected = "its id is free")]
+fn a_relay_cannot_hide_a_payment_with_no_page_behind_a_receipt_with_none() {
+    let mut world = world();
+    pay(&mut world);
+    stall_pages(&mut world);
+    world.pay(OTHER, OWNER, 2000, DAY).unwrap();
+    let paid = pay(&mut world);
+    restore_from_a_relay_that_hides_payments(&mut world);
+    assert!(!is_free(&world, paid), "its id is free");
+}
+
+#[test]
+fn a_relay_that_hides_a_payment_with_no_page_leaves_its_sum_unexplained() {
+    let mut world = world();
+    pay(&mut world);
+    stall_pages(&mut world);
+    let paid = pay(&mut world);
+    restore_from_a_relay_that_hides_payments(&mut world);
+    assert!(!is_free(&world, paid));
+    assert!(world.wallet(OWNER).doubts().has(Doubt::Unexplained(1002)));
+}
+
+#[test]
+fn a_fundings_page_that_has_overtaken_others_is_no_doubt() {
+    let mut world = world();
+    sell_offline(&mut world, 7);
+    restore(&mut world);
+    let (mut next, has_overtaken) = (0, Rc::new(Cell::new(false)));
+    let seen = has_overtaken.clone();
+    // The first page that a later one overtakes never reaches the towers.
+    world.tap(move |frame, _| {
+        let page = |message| match message {
+            ToTower::Diary(request) => match *request {
+                DiaryRequest::Write { upload, .. } => Some(upload.page.id.number),
+                DiaryRequest::Read { .. } => None,
+            },
+            _ => None,
+        };
+        let messages =
+            matches!(frame.to, Party::Tower(_)) && !matches!(frame.from, Party::Tower(_));
+        let Some(number) = messages.then(|| frame.messages().into_iter().find_map(page)).flatten()
+        else {
+            return Action::Pass;
+        };
+        seen.set(seen.get() || number > next);
+        next += u32::from(number == next && !seen.get());
+        if seen.get() && number == next { Action::Drop } else { Action::Pass }
+    });
+    assert!(world.run_until(60_000, |_| has_overtaken.get()));
+    world.vanish(OWNER);
+    world.run_for(1000);
+    world.remove_taps();
+    restore_and_stay(&mut world);
+    assert!(takes_new_orders(&world), "{}", world.wallet(OWNER).doubts());
 }
 
 #[test]

@@ -90,6 +90,10 @@ impl Diary {
     }
 
     pub(super) fn end_volume(&mut self) {
+        // Some of its pages may never be stored now.
+        if let Rewriting::From(_) = self.doubting.rewriting {
+            self.doubting.rewriting = Rewriting::Due;
+        }
         self.writer.stored_through().into_iter().for_each(|last| self.proof.end_volume(last));
     }
 }

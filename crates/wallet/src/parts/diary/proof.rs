@@ -4,6 +4,9 @@
 //! bookmark for its page, and each volume says where the one before it ends. So a restore needs
 //! every page up to those, and the backup of each relay that has an open channel.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};

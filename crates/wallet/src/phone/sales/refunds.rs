@@ -135,6 +135,9 @@ impl Phone {
         self.wallet.check_writer()?;
         let lines = incoming(&self.store.about(&Topic::Received(order.sale))?);
         let sale = lines.into_iter().find(Incoming::is_received);
+        if sale.is_none() {
+            self.store.check_has_all_sales()?;
+        }
         let sale = sale.ok_or(SaleError::NotReceived(order.sale))?;
         let sale = self.store.whole_sale(sale)?;
         let made = self.refunds_made(&sale)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::backup::MAX_BACKUP_CHANNELS;
-use tallyfern_wire::diary::PageSet;
+use tallyfern_wire::diary::{PageId, PageSet};
 use tallyfern_wire::{PaymentHash, RelayId, StateNumber, Tag};
 
 use super::Reading;
@@ -23,6 +23,17 @@ impl Reading {
         self.get(volume, Subject::Assurance).is_some()
     }
 
+    /// A new channel's page goes ahead of those that wait, so it does not show that they were stored.
+    /// If they were, a bookmark says so.
+    fn may_have_overtaken(&self, page @ PageId { volume, number }: PageId) -> bool {
+        let channels = (volume, Subject::Channel((0, 0)))..(volume, Subject::Payment(0));
+        self.is_assured(volume)
+            && number
+                .checked_sub(1)
+                .is_some_and(|number| !self.pages.contains(PageId { number, ..page }))
+            && self.entries.range(channels).any(|(_, (on, _))| *on == number)
+    }
+
     /// Of the volumes before this one together.
     pub fn assurance(&self, before: u64) -> Assurance {
         let (mut all, mut has_old_gap, mut has_unreadable) = (Assurance::default(), false, false);
@@ -37,7 +48,8 @@ impl Reading {
         }
         let is_lost = has_old_gap || has_unreadable;
         let mut seen = Assurance { from: self.keep_from, is_lost, ..Assurance::default() };
-        self.pages.last_of_runs().filter(|it| it.volume < before).for_each(|it| seen.need(it));
+        let ends = self.pages.last_of_runs().filter(|it| it.volume < before);
+        ends.filter(|&it| !self.may_have_overtaken(it)).for_each(|it| seen.need(it));
         all.join(&seen);
         all
     }

@@ -1,0 +1,40 @@
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{GroupId, codec};
+
+use super::*;
+use crate::parts::diary::entry::Entry;
+use crate::parts::diary::keys::DiaryKeys;
+
+const RELAY: RelayId = RelayId(0);
+
+#[test]
+fn a_relays_cut_is_a_doubt_only_for_a_channel_that_the_diary_has_open() {
+    for (cut, is_lost) in [(None, false), (Some(2), false), (Some(3), true)] {
+        let mut proof = Proof::default();
+        proof.evidence.open.insert(RELAY, 3);
+        proof.on_backup(RELAY, None, cut);
+        assert_eq!(proof.doubts() == [Doubt::LostPages], is_lost);
+        assert_eq!(proof.assurance(true).is_lost, is_lost);
+    }
+}
+
+#[test]
+fn a_page_that_cannot_be_read_counts_as_lost() {
+    let page = DiaryKeys::new(&Secret([1; 32])).seal(Default::default(), &[], [0; 12]);
+    for (entries, doubts) in [(vec![], vec![]), (vec![Entry::Unreadable], vec![Doubt::LostPages])] {
+        let (mut reading, mut proof) = (Reading::default(), Proof::default());
+        reading.add(&page, entries, GroupId(0));
+        proof.on_diary(&reading, None, std::iter::empty());
+        assert_eq!(proof.doubts(), doubts);
+    }
+}
+
+#[test]
+fn a_gap_that_the_last_release_found_stays_a_doubt_unless_it_was_accepted() {
+    for (verdict, is_lost) in [(0_u8, false), (1, true), (2, false)] {
+        let stored = codec::encode_versioned(7, &[0, 0, verdict]);
+        let mut proof: Proof = upgrade::decode_raised(8, &stored).unwrap();
+        proof.upgrade(9);
+        assert_eq!(proof.doubts() == [Doubt::LostPages], is_lost);
+    }
+}
