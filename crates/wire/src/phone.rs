@@ -198,6 +198,8 @@ pub enum ToRelay {
     AskDirectory(DirectoryDigests),
     /// Wrapped. It comes before each word that lets the relay forget a payment.
     Bookmark(Bookmark),
+    /// Wrapped. As `Repay`, for this amount, whichever channel and relay had paid it.
+    HandBack(PaymentHash, Amount),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

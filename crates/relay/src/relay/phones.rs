@@ -141,6 +141,7 @@ impl Relay {
                 self.parts.updating().on_claims_cancelled(connection, state)
             }
             ToRelay::Repay(hash) => session.on_repay(hash, &self.parts.mail),
+            ToRelay::HandBack(hash, amount) => session.agenda_mut().add_repayment(hash, amount),
             ToRelay::Release(release) => session.on_phone_release(release, &self.parts.mail),
             ToRelay::Ask(question) => drop(self.parts.carrying().ask_towers(connection, question)),
             ToRelay::Upload(upload) => {

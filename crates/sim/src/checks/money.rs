@@ -281,8 +281,7 @@ impl World {
         if history.chain_is_harsh {
             return;
         }
-        // What a relay loses: refunded payments that were claimed on chain or by a lost phone, and
-        // holds that it was too late to take.
+        // What a relay loses: holds that it was too late to take, and refunds with no token.
         let is_recovered = |it: &&Trail| {
             let face = it.sent.expect("it was delivered").face;
             closes.iter().any(|close| match close.locks.get(&face.hash) {
@@ -294,14 +293,20 @@ impl World {
                 _ => false,
             })
         };
-        let may_keep = !closes.is_empty() || history.lost_payments.contains_key(&phone);
-        let kept = if may_keep { got(IncomingStage::Lapsed) } else { 0 };
         let lacks_token = |it: &&Trail| {
             it.order.to == phone
                 && it.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0))
         };
+        let kept = trails.values().filter(lacks_token).map(|it| it.order.amount).sum::<Amount>();
+        // A restored payee cannot tell whether a lost phone has handed these back (R5).
+        let is_unprovable = |it: &&Trail| {
+            (it.order.to == phone
+                && self.has_lost_a_store(crate::Party::Phone(phone))
+                && !it.is_delivered())
+                && it.count(IncomingStage::Pending) + it.count(IncomingStage::Elsewhere) > 0
+        };
         let kept =
-            kept + trails.values().filter(lacks_token).map(|it| it.order.amount).sum::<Amount>();
+            kept + trails.values().filter(is_unprovable).map(|it| it.order.amount).sum::<Amount>();
         // And its side of a channel in which it left a summons unanswered.
         let forfeit = |channel: &Channel| {
             let own = channel.live_states().map(|live| live.state.balances.guest).min()?;

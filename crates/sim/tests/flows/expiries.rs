@@ -1,5 +1,7 @@
 //! What the passing of time may decide of a payment, and what it may not.
 
+mod debts;
+
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
@@ -36,7 +38,6 @@ fn paid_unheard() -> (World, Height) {
 }
 
 #[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_closes_on_its_dead_relay_does_not_keep_a_refunded_payment() {
     let (mut world, expiry) = paid_unheard();
     world.close(PAYEE).unwrap();

@@ -1,7 +1,7 @@
 //! Endings that take several mishaps at once, and that the checks must judge rightly.
 
 use tallyfern_sim::{Frame, Party, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
@@ -44,7 +44,12 @@ fn a_claim_outlasts_a_second_restore_after_the_others_of_its_lock_were_shown() {
 
     world.restore_from_seed(1);
     world.finish();
-    assert_eq!(shown!(world, 1, Lapsed), 1);
+    // It keeps the money, as the phone before it may have handed that back (R5).
+    let stages = world.env.phone_stores[1].payments.values().filter_map(|it| match &it.direction {
+        Direction::Incoming(got) if got.face.expiry == expiry => Some(got.stage),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(stages), [IncomingStage::Elsewhere]);
 }
 
 #[test]

@@ -75,7 +75,7 @@ query! {
 
 handler! {
     closing: ClosingHandler;
-    changes chain, channels, funds, incoming, link, outgoing;
+    changes chain, channels, funds, link, outgoing;
     reads ownership, relays, unburied, visits, wake_token;
     calls conversation;
 }
@@ -103,6 +103,14 @@ handler! {
     reads channels, directory, funds, outgoing, recovery, relays, silences, towers, unburied,
         visits, wake_token;
     calls acknowledging, conversation;
+}
+
+handler! {
+    repaying: RepayingHandler;
+    changes channels, incoming, link, waits;
+    reads chain, directory, funds, outgoing, ownership, recovery, relays, unburied, visits,
+        wake_token;
+    calls conversation, money;
 }
 
 handler! {
@@ -558,6 +566,7 @@ impl Parts {
     announcing!(pub);
     learning!(pub);
     refreshing!(pub);
+    repaying!(pub);
     suspecting!(pub);
     locating!(pub);
     consulting!(pub);

@@ -6,7 +6,6 @@ use crate::borrows::ClosingHandler;
 use crate::io::Event;
 use crate::records::coins::Wish;
 use crate::records::home::{Custody, Line};
-use crate::records::incoming::is_owed_back;
 use crate::records::orders::CloseError;
 use crate::records::outgoing::OutgoingStage;
 
@@ -67,13 +66,5 @@ impl ClosingHandler<'_> {
         if self.funds.wish == Some(Wish::Close) && is_own {
             self.begin_closing(true);
         }
-        self.end_stranded_repayments();
-    }
-
-    /// However a channel has stopped, its commitment decides whether they were handed back.
-    fn end_stranded_repayments(&mut self) {
-        let has_stopped = |line| self.channels.line(line).is_some_and(|home| !home.is_usable());
-        let stranded = self.incoming.select(|got| is_owed_back(got) && has_stopped(got.line));
-        stranded.iter().for_each(|hash| self.incoming.finish(hash));
     }
 }

@@ -38,6 +38,7 @@ mod rechecking;
 mod recovering;
 mod redialling;
 mod refreshing;
+mod repaying;
 mod restoring;
 mod scanning;
 mod selling;

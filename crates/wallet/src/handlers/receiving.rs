@@ -8,6 +8,7 @@ use crate::borrows::ReceivingHandler;
 use crate::io::Event;
 use crate::parts::payee::Progress;
 use crate::parts::payee::unopened::is_mortal;
+use crate::records::debts::Debt;
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict};
 
@@ -42,20 +43,23 @@ impl ReceivingHandler<'_> {
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
                     return self.effects.emit(Event::Trouble("a refund token is forged".into()));
                 }
-                if got.refund_hash.is_none() {
-                    self.leave_unproved(&hash);
-                    return self.acknowledging().acknowledge(&ToRelay::VerdictStored(hash));
-                }
-                let waits = self.channels.is_open(got.line);
+                let debt = self.channels.debt(got, self.recovery.restored_at());
+                let home = self.channels.line(got.line);
                 // R19: a lock that stands opens only with all its preimages. The chain ends it.
-                let is_locked =
-                    !got.settled && self.channels.line(got.line).is_some_and(|it| !it.is_closed());
-                self.incoming.show_lapsed(&hash, self.effects);
-                if waits {
-                    return self.offer_repayment(hash);
-                }
-                if !is_locked {
-                    self.incoming.finish(&hash);
+                let is_unpaid = !got.settled && home.is_none_or(Home::is_closed);
+                if got.refund_hash.is_none() || debt == Debt::Unprovable {
+                    self.leave_unproved(&hash);
+                } else if debt == Debt::Undecided && home.is_some_and(Home::is_restored) {
+                    // The wallet asks again once it has read the close.
+                    return;
+                } else {
+                    let is_open = self.channels.is_open(got.line);
+                    self.incoming.show_lapsed(&hash, self.effects);
+                    if is_open {
+                        return self.offer_repayment(hash);
+                    } else if is_unpaid {
+                        self.incoming.finish(&hash);
+                    }
                 }
             }
             _ => {}
@@ -108,14 +112,14 @@ impl ReceivingHandler<'_> {
         }
     }
 
+    /// A relay of 0.7.0 knows no `HandBack`, and takes a repayment only by this word.
     fn offer_repayment(&mut self, hash: PaymentHash) {
-        let settled = self.incoming.get(&hash).filter(|got| got.settled);
-        match settled.map(|got| (got.refund_hash, got.line)) {
-            Some((Some(_), line)) if self.channels.is_open(line) => {
-                self.link.say(&ToRelay::Repay(hash))
-            }
-            Some(_) => self.incoming.finish(&hash),
-            None => {}
+        if self
+            .incoming
+            .get(&hash)
+            .is_some_and(|got| got.settled && self.channels.is_open(got.line))
+        {
+            self.link.say(&ToRelay::Repay(hash));
         }
     }
 

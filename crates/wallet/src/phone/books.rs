@@ -141,6 +141,10 @@ impl Books {
         }
         let finished = turn.payments.iter().filter(|payment| !payment.is_open());
         self.sum += finished.map(Payment::change).sum::<i64>();
+        // A close has gained nothing by a debt that has left it.
+        for (line, debt) in wallet.parts.incoming.take_carried() {
+            self.seen.closes.entry(line).and_modify(|it| it.worth += debt.cast_signed());
+        }
         let now = Sight::of(wallet);
         let sum_before = self.sum;
         let recalled = turn.recalled_transfers.drain(..).filter_map(|it| match it.0.status {

@@ -6,6 +6,7 @@ pub(crate) mod balance;
 pub(crate) mod coins;
 pub(crate) mod cover;
 pub(crate) mod custody;
+pub(crate) mod debts;
 pub(crate) mod doubt;
 pub(crate) mod evidence;
 pub(crate) mod handling;

@@ -137,6 +137,7 @@ impl Wallet {
         self.parts.claiming().decide_claims();
         self.parts.vouching().leave_claim_receipts();
         self.parts.vouching().vouch_for_ended_claims();
+        self.parts.repaying().repay_debts();
         self.parts.receiving().time_verdicts();
         self.parts.updating().answer_draft();
         self.parts.consulting().consult_towers();

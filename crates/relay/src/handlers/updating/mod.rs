@@ -200,10 +200,10 @@ impl UpdatingHandler<'_> {
         }
         self.watching().unwatch_claim_deadlines(tag, &revoked.claims);
         let phone = self.sessions[&connection].phone();
-        changes
-            .repaid
-            .iter()
-            .for_each(|repayment| self.mailing().on_payee_done(phone, repayment.hash));
+        for repayment in &changes.repaid {
+            self.sessions[&connection].agenda_mut().on_repaid(&repayment.hash);
+            self.mailing().on_payee_done(phone, repayment.hash);
+        }
         Ok(())
     }
 }

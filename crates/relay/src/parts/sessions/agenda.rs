@@ -1,6 +1,6 @@
 //! What a session has for its channel's next update.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Changes, Presigned, Repayment, Side, Step};
@@ -20,6 +20,8 @@ use crate::timing::SETTLE_WAIT_MS;
 const GREETING_HASHES: usize = 40;
 /// With this many phones awake, a delivered hold waits for an update that it can ride on.
 pub(super) const BUSY_SESSIONS: usize = 64;
+/// A phone offers the rest in its next session.
+const MAX_REPAYMENTS: usize = 4096;
 const MAX_WAITING_HOLDS: usize = 32;
 /// What waits is missing from the phone's room to receive, and may be one part in this many of it.
 const ROOM_TO_WAITING: Amount = 8;
@@ -35,7 +37,8 @@ pub(crate) struct Agenda {
     settle_at_ms: Option<u64>,
     /// The outcomes of the greeting, which never wait, have had their update.
     is_under_way: bool,
-    repayments: BTreeSet<PaymentHash>,
+    /// With no amount, it is that of the letter.
+    repayments: BTreeMap<PaymentHash, Option<Amount>>,
     presigned: Option<Box<Presigned>>,
     /// The state whose claim locks the phone has cancelled.
     cancelled: Option<StateNumber>,
@@ -103,7 +106,7 @@ impl Agenda {
     ) {
         (self.hash_ahead, self.signature) = (Some((state, hash)), None);
         self.ended.extend(draft.resolved());
-        self.repayments.extend(draft.repaid.iter().map(|it| it.hash));
+        self.repayments.extend(draft.repaid.iter().map(|it| (it.hash, Some(it.amount))));
     }
 
     /// Outcomes that have crossed the phone's guess on the way are left to the next update.
@@ -140,6 +143,17 @@ impl Agenda {
         self.ended = ended;
     }
 
+    /// It only takes money from the phone, so the relay needs no record of the payment.
+    pub fn add_repayment(&mut self, hash: PaymentHash, amount: Amount) {
+        if self.repayments.len() < MAX_REPAYMENTS {
+            self.repayments.insert(hash, Some(amount));
+        }
+    }
+
+    pub fn on_repaid(&mut self, hash: &PaymentHash) {
+        self.repayments.remove(hash);
+    }
+
     pub fn take_repayments(
         &mut self,
         tag: Tag,
@@ -154,14 +168,13 @@ impl Agenda {
         }
         let mut repaid = Vec::new();
         while repaid.len() < MAX_BATCH
-            && let Some(hash) = self.repayments.pop_first()
+            && let Some((hash, named)) = self.repayments.pop_first()
         {
             let refunded = mail.get(&hash).filter(|mail| {
                 mail.claim.is_none() && matches!(mail.untold_verdict(), Some(Verdict::Refunded(_)))
             });
-            if let Some(amount) =
-                refunded.map(|mail| mail.letter.face.amount).filter(|it| it <= funds)
-            {
+            let amount = named.or(refunded.map(|mail| mail.letter.face.amount));
+            if let Some(amount) = amount.filter(|it| (1..=*funds).contains(it)) {
                 *funds -= amount;
                 repaid.push(Repayment { hash, amount, by: Side::Guest });
             }
@@ -180,7 +193,7 @@ impl Session {
     pub fn on_repay(&mut self, hash: PaymentHash, mail: &Mailboxes) {
         let phone = self.phone;
         if mail.get(&hash).is_some_and(|mail| mail.payee == phone) {
-            self.agenda.repayments.insert(hash);
+            self.agenda.repayments.entry(hash).or_default();
         }
     }
 

@@ -16,7 +16,7 @@ use crate::parts::diary::entry::{Begun, ChannelStage, Progress};
 use crate::parts::diary::reading::{Recalled, RecalledChannel, RecalledLine};
 use crate::records::coins::payout_secret;
 use crate::records::home::{Custody, Home, Line};
-use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::payment::Direction;
 
@@ -254,6 +254,8 @@ impl RecallingHandler<'_> {
 
     /// Likewise.
     fn recall_claimed(&mut self, mut got: Incoming, is_open: bool, is_known: bool) -> Option<u64> {
+        // The lost phone may have handed it back after its last page.
+        let is_open = is_open && !is_owed_back(&got);
         let Incoming { face, line, paid_from, paid_until, .. } = got;
         if !is_open && got.stage == IncomingStage::Pending {
             got.stage = IncomingStage::Elsewhere;

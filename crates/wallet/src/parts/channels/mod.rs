@@ -13,6 +13,7 @@ use tallyfern_wire::{
 
 use crate::parts::chain::facts::Facts;
 use crate::parts::stored::Stored;
+use crate::records::debts::Debt;
 use crate::records::home::{Claims, Custody, Home, Line, Next, Undone};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
@@ -173,10 +174,22 @@ impl Channels {
         self.home.as_ref().map(|home| &home.channel)
     }
 
-    /// A restored wallet repays nothing, and its backup may list payments that were spent long ago.
+    /// A restored wallet's backup may list payments as pending that were spent long ago.
     pub fn may_go_back(&self, got: &Incoming) -> bool {
-        got.stage != IncomingStage::Received
-            && !self.line(got.line).is_some_and(|home| home.is_restored())
+        match got.stage {
+            IncomingStage::Received => false,
+            IncomingStage::Lapsed => true,
+            _ => !self.line(got.line).is_some_and(|home| home.is_restored()),
+        }
+    }
+
+    /// What the wallet owes for a payment, if its payer was refunded.
+    pub fn debt(&self, got: &Incoming, restored_at: Option<Height>) -> Debt {
+        match self.ended.iter().find(|home| home.line == got.line) {
+            Some(home) => Debt::of(got, home, restored_at),
+            None if self.is_open(got.line) => Debt::Owed,
+            None => Debt::Undecided,
+        }
     }
 
     pub fn has_channel_work(&self) -> bool {

@@ -14,6 +14,8 @@ pub(crate) struct ClaimAnswers {
     receipted: Option<StateNumber>,
     /// The payments in ended channels that this session has left receipts for.
     vouched: BTreeSet<PaymentHash>,
+    /// The refunded payments that this session has offered to hand back.
+    handed_back: BTreeSet<PaymentHash>,
 }
 
 impl ClaimAnswers {
@@ -41,6 +43,11 @@ impl ClaimAnswers {
     /// Tells whether this is the first time.
     pub fn vouch(&mut self, hash: PaymentHash) -> bool {
         self.vouched.insert(hash)
+    }
+
+    /// Tells whether this is the first time.
+    pub fn hand_back(&mut self, hash: PaymentHash) -> bool {
+        self.handed_back.insert(hash)
     }
 
     /// The spliced channel counts its states afresh.

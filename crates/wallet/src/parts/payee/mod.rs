@@ -8,7 +8,7 @@ pub(crate) mod contests;
 pub(crate) mod inbox;
 pub(crate) mod unopened;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use bitcoin::Transaction;
@@ -33,6 +33,8 @@ use crate::records::repeats::{kept_key, paid_key};
 #[derive(Default)]
 pub(crate) struct IncomingPayments {
     book: Book<Incoming>,
+    /// The debts that have left each ended channel, until the books have seen that.
+    carried: BTreeMap<Line, Amount>,
 }
 
 /// What the wallet learns of a claim. Each stays true once it is.
@@ -147,6 +149,17 @@ impl IncomingPayments {
             self.book.finish(hash);
         }
         stage == IncomingStage::Lapsed
+    }
+
+    /// Its money is in `line`'s balance from `state` on, and goes back from there.
+    pub fn carry_debt(&mut self, hash: &PaymentHash, line: Line, state: StateNumber) {
+        let got = self.book.edit(hash).expect("the caller has seen it open");
+        *self.carried.entry(got.line).or_default() += got.face.amount;
+        (got.line, got.paid_from, got.paid_until) = (line, Some(state), None);
+    }
+
+    pub fn take_carried(&mut self) -> BTreeMap<Line, Amount> {
+        std::mem::take(&mut self.carried)
     }
 
     /// One that is pending ends as *elsewhere*.
@@ -274,7 +287,7 @@ impl IncomingPayments {
     }
 
     pub fn has_unfinished_claims(&self) -> bool {
-        !self.iter().all(awaits_only_verdict)
+        !self.iter().all(|got| awaits_only_verdict(got) || is_owed_back(got))
     }
 
     pub fn show_lapsed(&mut self, hash: &PaymentHash, effects: &mut Effects) {
@@ -324,7 +337,7 @@ impl IncomingPayments {
 
     pub fn is_owed(&self, line: Line, Repayment { hash, amount, by }: &Repayment) -> bool {
         let due = self.get(hash).filter(|got| got.line == line && is_owed_back(got));
-        *by == Side::Guest && due.is_some_and(|got| got.face.amount == *amount)
+        *by == Side::Guest && due.is_some_and(|got| *amount <= got.face.amount)
     }
 }
 

@@ -1,0 +1,169 @@
+//! A payee hands a refunded payment back once, though the channel that paid it has closed (R5).
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::{Direction, Expiry, IncomingStage};
+use tallyfern_wire::Amount;
+use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use super::{PAYEE, PAYER, paid_unheard};
+use crate::{AMOUNT, BALANCE, hold, run_until_dropped, shown, visit};
+
+/// What the payee would have, had no close cost it anything.
+fn worth(world: &World) -> Amount {
+    world.wallet(PAYEE).holdings().total() + world.wallet(PAYEE).chain_fees()
+}
+
+fn stage(world: &World) -> Option<IncomingStage> {
+    world.env.phone_stores[PAYEE].payments.values().find_map(|it| match &it.direction {
+        Direction::Incoming(got) => Some(got.stage),
+        Direction::Outgoing(_) => None,
+    })
+}
+
+/// Ends every fault, and lets both phones sync for long.
+fn mend(world: &mut World) {
+    world.heal();
+    (0..world.env.shape.relays).for_each(|relay| world.start_relay(relay));
+    world.wake(PAYER);
+    world.wake(PAYEE);
+    world.run_for(240_000);
+}
+
+fn assert_handed_back(world: &mut World) {
+    mend(world);
+    let wallet = world.wallet(PAYEE);
+    assert_eq!((shown!(world, PAYER, Refunded), stage(world)), (1, Some(IncomingStage::Lapsed)));
+    assert_eq!((worth(world), wallet.balance().channel), (BALANCE, wallet.balance().spendable));
+}
+
+/// The payee's relay dies as the reveal is on its way, and is back after the expiry.
+fn reveal_to_a_dead_relay(mut world: World) -> World {
+    let relay = world.env.shape.relays - 1;
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    world.wake(PAYEE);
+    assert!(world.run_until(5000, |world| shown!(world, PAYEE, Pending) == 1));
+    world.kill_relay(relay);
+    world.run_for(15_000);
+    world.sleep(PAYEE);
+    world.run_to_height(expiry + 5);
+    world.start_relay(relay);
+    world.run_for(20_000);
+    world
+}
+
+#[test]
+fn a_relay_that_returns_after_the_expiry_does_not_both_pay_and_refund() {
+    for relays in [1, 2] {
+        let mut world =
+            reveal_to_a_dead_relay(World::new(Shape { phones: 2, relays, ..Shape::default() }));
+        assert_handed_back(&mut world);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_payee_with_no_other_money_hands_back_what_the_chain_has_left_it() {
+    let mut world = super::world();
+    world.withdraw(PAYEE, BALANCE - SPLICE_FEE).unwrap();
+    mend(&mut world);
+    world.sleep(PAYEE);
+    let mut world = reveal_to_a_dead_relay(world);
+    mend(&mut world);
+    let wallet = world.wallet(PAYEE);
+    assert_eq!((wallet.balance().channel, wallet.holdings().total()), (0, 0));
+    assert!(wallet.is_settled());
+}
+
+/// The payee closes on its dead relay and moves, and its payer is refunded.
+fn moved_with_pending_money() -> World {
+    let (mut world, expiry) = paid_unheard();
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    world.run_to_height(expiry + 10);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYEE).invoice().payee.relay.0, 0);
+    world
+}
+
+fn bring_relay_back(world: &mut World) {
+    world.heal();
+    world.start_relay(1);
+    world.run_for(5000);
+    world.restart_phone(PAYEE);
+    world.wake(PAYEE);
+}
+
+#[test]
+fn a_payee_that_has_moved_hands_it_back_at_its_new_relay() {
+    let mut world = moved_with_pending_money();
+    assert_handed_back(&mut world);
+    world.finish();
+}
+
+#[test]
+fn it_is_handed_back_once_wherever_a_second_close_cuts_in() {
+    for frames in 1..6 {
+        let mut world = moved_with_pending_money();
+        world.sleep(PAYEE);
+        bring_relay_back(&mut world);
+        run_until_dropped(&mut world, |frame| {
+            (frame.from, frame.to) == (super::PAYERS, Party::Phone(PAYEE))
+                && frame.messages().iter().any(|it| matches!(it, ToPhone::Welcome(_)))
+        });
+        assert_eq!(shown!(world, PAYEE, Lapsed), 1);
+        world.sleep(PAYEE);
+        world.wake(PAYEE);
+        world.cut_after(PAYEE, frames);
+        world.run_for(3000);
+        world.sleep(PAYEE);
+        world.close(PAYEE).unwrap();
+        assert_handed_back(&mut world);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_payee_that_is_restored_with_the_money_in_its_channel_hands_it_back() {
+    let (mut world, expiry) = paid_unheard();
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    world.run_to_height(expiry + 1);
+    assert_handed_back(&mut world);
+    world.finish();
+}
+
+#[test]
+fn a_restored_payee_that_is_shown_the_token_again_does_not_hand_it_back_twice() {
+    for has_diary in [true, false] {
+        let mut world = moved_with_pending_money();
+        world.tap(|frame, _| {
+            let tells = frame.from == Party::Phone(PAYEE)
+                && frame.messages().iter().any(|it| matches!(it, ToRelay::VerdictStored(_)));
+            if tells { Action::Drop } else { Action::Pass }
+        });
+        bring_relay_back(&mut world);
+        world.run_for(90_000);
+        let left = world.wallet(PAYEE).balance().channel;
+        assert!(left <= BALANCE);
+        world.restore_from_seed(PAYEE);
+        if !has_diary {
+            world.erase_diary(PAYEE);
+        }
+        world.remove_taps();
+        mend(&mut world);
+        assert!(worth(&world) > left - AMOUNT, "it has paid twice");
+    }
+}
+
+/// The lost phone may have handed it back in a later channel.
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_is_restored_after_its_close_does_not_keep_a_refunded_payment() {
+    let mut world = moved_with_pending_money();
+    world.restore_from_seed(PAYEE);
+    mend(&mut world);
+    let is_kept = worth(&world) > BALANCE;
+    assert!(!is_kept || stage(&world) == Some(IncomingStage::Elsewhere), "it is shown wrongly");
+    assert!(!is_kept, "it is both refunded and kept");
+}

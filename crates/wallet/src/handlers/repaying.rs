@@ -1,0 +1,61 @@
+//! Handing refunded payments back. A debt follows the wallet into its next channel (R5).
+
+use tallyfern_wire::Amount;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::borrows::RepayingHandler;
+use crate::records::debts::{Debt, is_repaying};
+use crate::records::incoming::{Incoming, is_owed_back};
+
+impl RepayingHandler<'_> {
+    pub fn repay_debts(&mut self) {
+        let is_over = |got: &Incoming| {
+            is_owed_back(got) && matches!(self.debt(got), Debt::NotOwed | Debt::Unprovable)
+        };
+        self.incoming.select(is_over).iter().for_each(|hash| self.incoming.finish(hash));
+        if self.conversation().trading_session().is_some() {
+            self.offer_debts();
+        }
+    }
+
+    fn debt(&self, got: &Incoming) -> Debt {
+        self.channels.debt(got, self.recovery.restored_at())
+    }
+
+    fn offer_debts(&mut self) {
+        let debts = self.incoming.iter().filter(|got| is_owed_back(got));
+        let debts = Vec::from_iter(debts.filter(|got| self.debt(got) == Debt::Owed).cloned());
+        if debts.is_empty() {
+            return;
+        }
+        let home = self.channels.home();
+        let (line, state) = (home.line, home.channel.state().number);
+        let owed: Amount = debts.iter().map(|got| got.face.amount).sum();
+        let mut free =
+            (home.channel.state().balances.guest + owed).saturating_sub(self.money().held_back());
+        // Chain fees can leave less than a debt. The wallet then hands back all that it has.
+        let expects_more = self.channels.is_closing()
+            || self.funds.has_coins_to_deposit()
+            || !home.channel.state().locks.is_empty()
+            || !home.channel.is_at_rest();
+        for got in debts {
+            let (hash, amount) = (got.face.hash, got.face.amount.min(free));
+            if amount < got.face.amount && expects_more {
+                continue;
+            }
+            free -= amount;
+            if got.line != line {
+                self.channels.note_shown(got.line, hash);
+                self.incoming.carry_debt(&hash, line, state);
+            }
+            if amount == 0 {
+                self.incoming.finish(&hash);
+            } else if !is_repaying(self.channels.home(), &got)
+                && self.link.talk().answers.hand_back(hash)
+            {
+                self.link.talk().say_wrapped(&ToRelay::HandBack(hash, amount));
+                self.waits.time_verdicts(true, self.context.now_ms());
+            }
+        }
+    }
+}

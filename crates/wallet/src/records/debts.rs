@@ -1,0 +1,53 @@
+//! Whether a channel that has ended left the wallet with a payment that its payer got back (R5).
+
+use tallyfern_channel::closing::Standing;
+use tallyfern_wire::Height;
+
+use crate::records::home::{Home, Undone};
+use crate::records::incoming::Incoming;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Debt {
+    /// The close has yet to be read.
+    Undecided,
+    Owed,
+    /// The close never paid it, or its channel was forfeited whole.
+    NotOwed,
+    /// An earlier phone may have handed it back, or may have kept it.
+    Unprovable,
+}
+
+impl Debt {
+    /// `home` has been set aside. `restored_at` is `None` during a restore, and 0 with none.
+    pub fn of(got: &Incoming, home: &Home, restored_at: Option<Height>) -> Self {
+        let ending = home.report().and_then(|report| report.ending);
+        let Some((ending, restored_at)) = ending.zip(restored_at) else { return Self::Undecided };
+        let is_forfeit = |it| matches!(it, Standing::Revoked | Standing::Unanswered);
+        if home.undone == Undone::Final
+            || ending.commitment.is_some_and(|it| is_forfeit(it.standing))
+        {
+            return Self::NotOwed;
+        } else if !(got.settled && got.guarded) {
+            return if home.is_closed() { Self::NotOwed } else { Self::Undecided };
+        } else if ending.height <= restored_at {
+            return Self::Unprovable;
+        }
+        let (hash, published) = (got.face.hash, ending.commitment.map(|it| it.state));
+        if home.is_restored() {
+            let is_kept = published.is_some_and(|number| {
+                let mut states = home.states().filter(|it| home.is_commitment_of(it, ending.txid));
+                got.paying_state_up_to(number).is_some_and(|from| from <= number)
+                    || states.any(|state| state.claimed_hashes().any(|it| *it == hash))
+            });
+            return if is_kept { Self::Owed } else { Self::Unprovable };
+        }
+        let is_repaid = published > Some(home.channel.state().number) && is_repaying(home, got);
+        if is_repaid { Self::NotOwed } else { Self::Owed }
+    }
+}
+
+/// Whether the phone has signed an update that hands it back.
+pub(crate) fn is_repaying(home: &Home, got: &Incoming) -> bool {
+    let mut repaid = home.channel.pending_changes().into_iter().flat_map(|it| &it.repaid);
+    repaid.any(|it| it.hash == got.face.hash)
+}
