@@ -75,8 +75,11 @@ impl ResolvingHandler<'_> {
             }
         }
         self.loans.recount(self.channels.seen(&tag).party, &self.channels, self.recent);
+        // Its payer needs the outcome whenever it comes for that money.
+        let has_hold =
+            resolution.guest_has_more && resolution.locks.values().any(|it| *it == Fate::Open);
         let news_until = (is_buried(&resolution, tip) && !is_old && self.has_news_in(tag))
-            .then_some(last_spend + BACKUP_BLOCKS);
+            .then_some(if has_hold { tip } else { last_spend } + BACKUP_BLOCKS);
         if is_buried(&resolution, tip) && news_until.is_none_or(|height| height <= tip) {
             return self.bury(tag);
         }

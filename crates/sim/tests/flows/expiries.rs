@@ -239,3 +239,59 @@ fn a_short_life_is_whole_though_one_tower_has_just_lost_the_chain() {
     assert!(world.run_until(1500, |world| shown!(world, PAYER, Saved) == 1));
     assert_eq!(last_expiry(&world, PAYER), asked, "it expires early");
 }
+
+/// The payer closes while its relay is down, and moves. Gives the payment's expiry.
+fn move_with_a_held_payment(world: &mut World, life: Height) -> Height {
+    let expiry = hold(world, PAYER, PAYEE, Expiry::After(life));
+    world.kill_relay(0);
+    world.wake(PAYER);
+    world.close(PAYER).unwrap();
+    world.run_for(120_000);
+    expiry
+}
+
+#[test]
+fn a_payment_is_not_saved_for_ever_at_a_dead_relay() {
+    let mut world = world();
+    let expiry = move_with_a_held_payment(&mut world, 80);
+    world.run_to_height(expiry + 80);
+    sleep_for_over_60_days(&mut world);
+    assert_eq!(crate::left_elsewhere(&world, PAYER), 1);
+}
+
+fn sleep_for_over_60_days(world: &mut World) {
+    world.sleep(PAYER);
+    for _ in 0..=2 * MAX_EXPIRY_BLOCKS / 8000 {
+        world.mine(8000);
+        world.run_for(1000);
+    }
+    world.run_for(60_000);
+    world.wake(PAYER);
+    world.run_for(30_000);
+}
+
+#[test]
+fn a_payer_that_sleeps_for_months_after_its_close_hears_of_its_refund() {
+    let mut world = world();
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(80));
+    world.close(PAYER).unwrap();
+    world.wake(PAYER);
+    world.run_for(10_000);
+    world.sleep(PAYER);
+    world.run_to_height(expiry + 80);
+    sleep_for_over_60_days(&mut world);
+    world.run_for(120_000);
+    assert_eq!(shown!(world, PAYER, Refunded), 1);
+}
+
+#[test]
+fn an_awake_payer_that_has_moved_hears_of_a_delivery_in_time() {
+    for pause_ms in [200_000, 220_000, 240_000] {
+        let mut world = World::new(Shape { phones: 2, penalty_window: 1800, ..Shape::default() });
+        move_with_a_held_payment(&mut world, 400);
+        world.start_relay(0);
+        world.run_for(pause_ms);
+        world.wake(PAYEE);
+        assert!(world.run_until(30_000, |world| shown!(world, PAYER, Delivered) == 1));
+    }
+}

@@ -15,7 +15,7 @@ use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::OutgoingStage;
 
 /// After its channel's close: the longest payment, and as long again for a refund token.
-const RETIRED_WAIT_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
+const LONGEST_WAIT_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
 
 impl AbandoningHandler<'_> {
     /// The secret is the relay's own, and only shows it that it must publish nothing.
@@ -87,16 +87,16 @@ impl AbandoningHandler<'_> {
         got.iter().for_each(|hash| self.receiving().leave_unproved(hash));
     }
 
-    /// A retired relay is switched off in the end, and the directory does not say when. Nor need it
-    /// list one that has left a summons unanswered.
+    /// The directory need not say that a relay is dead or switched off, or has left a summons
+    /// unanswered.
     fn is_given_up(&self, home: &Home) -> bool {
         let closed = home.report().and_then(|report| report.ending).zip(self.heights().height());
         let is_long_ago = closed
-            .is_some_and(|(end, now)| now.low.saturating_sub(end.height) >= RETIRED_WAIT_BLOCKS);
+            .is_some_and(|(end, now)| now.low.saturating_sub(end.height) >= LONGEST_WAIT_BLOCKS);
         let published = home.report().and_then(|report| report.ending?.commitment);
         self.closes().is_abandoned(home)
             || published.is_some_and(|it| it.standing == Standing::Unanswered)
-            || (is_long_ago && self.directory.status(home.ticket.relay).has_ended())
+            || is_long_ago
     }
 
     /// Whether the line's relay is given up, and has had its chance to tell what it knows.

@@ -96,6 +96,9 @@ impl VisitingHandler<'_> {
         } else if !self.link.talk().expects_news() && self.relays.owed_visits.contains_key(&relay) {
             self.relays.on_visited(relay);
         }
+        if self.standing().awaited_relays().contains(&relay) {
+            self.visits.expect_more_news();
+        }
         self.end_visit();
     }
 

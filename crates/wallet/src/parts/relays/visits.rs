@@ -7,6 +7,9 @@ use tallyfern_wire::RelayId;
 use crate::context::Context;
 use crate::timing::VISIT_BACKOFF;
 
+/// So that an awake phone hears an outcome within 30 s.
+const NEWS_PAUSE_MS: u64 = 16_000;
+
 #[derive(Default)]
 pub(crate) struct Revisit {
     at_ms: Option<u64>,
@@ -34,6 +37,11 @@ impl Visits {
 
     pub fn revisit_soon(&mut self) {
         self.revisit = Revisit::default();
+    }
+
+    /// A relay has answered, and has a payment that is still open.
+    pub fn expect_more_news(&mut self) {
+        self.revisit.pause_ms = self.revisit.pause_ms.min(NEWS_PAUSE_MS / 2);
     }
 
     pub fn has_revisited(&self) -> bool {
