@@ -371,13 +371,7 @@ fn a_sale_is_paid_though_the_buyers_relay_is_retired_before_anybody_submits_it()
 
 #[test]
 fn after_a_close_several_purses_come_back_before_their_expiry() {
-    assert_three_purses_come_back(PurseWish::USUAL_SALES);
-}
-
-#[test]
-#[should_panic(expected = "is still locked")]
-fn after_a_close_purses_of_small_notes_come_back_before_their_expiry() {
-    assert_three_purses_come_back(8);
+    [PurseWish::USUAL_SALES, 8].into_iter().for_each(assert_three_purses_come_back);
 }
 
 fn assert_three_purses_come_back(sales: u8) {
@@ -395,8 +389,11 @@ fn assert_three_purses_come_back(sales: u8) {
     }
     for height in (world.height()..).take(10).chain(cutoff..cutoff + 20) {
         world.run_to_height(height);
+        // Each wake is a new process, and is over within a block.
         world.restart_phone(BUYER);
-        sync(&mut world, BUYER);
+        world.wake(BUYER);
+        world.run_for(1500);
+        world.sleep(BUYER);
     }
     let locked: Amount = world.wallet(BUYER).purses().iter().map(|it| it.locked).sum();
     assert!(locked < PURSE, "{locked} is still locked");

@@ -1,5 +1,6 @@
 //! Asking a relay how the payments of a channel that has ended turned out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tallyfern_wire::PaymentHash;
@@ -50,7 +51,9 @@ impl InquiringHandler<'_> {
         let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
         let waivers = self.chain.waivers();
         wanted.retain(|hash| !waivers.has_fresh(hash, now_ms, block_ms));
-        wanted.sort_by_key(|hash| waivers.get(hash).is_some());
+        // Holds that are too small to take stay on the list, and must not fill each wake's question.
+        let size = |hash: &_| self.outgoing.get(hash).map(|it| it.total());
+        wanted.sort_by_key(|hash| (waivers.get(hash).is_some(), Reverse(size(hash))));
         wanted.truncate(MAX_WAIVERS);
         let next_ms =
             self.link.talk().inquiries.next_for_waivers_ms().filter(|_| !wanted.is_empty());
@@ -64,10 +67,8 @@ impl InquiringHandler<'_> {
         let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
         let wanted =
             BTreeSet::from_iter(self.outgoing.select(|sent| self.channels.wants_waiver(sent)));
-        let has_any = self.chain.keep_waivers(given, &wanted, now_ms);
-        // One question may not have named them all, and a sync must not end before the next.
-        self.link.talk().inquiries.on_waivers(now_ms + if has_any { 0 } else { block_ms });
-        if has_any {
+        self.link.talk().inquiries.on_waivers(now_ms + block_ms);
+        if self.chain.keep_waivers(given, &wanted, now_ms) {
             self.chain.read_chain_now();
         }
     }
