@@ -24,6 +24,7 @@ mod late_splices;
 mod letters;
 mod listed_again;
 mod lookups;
+mod lost_cover;
 mod lost_records;
 mod moves;
 mod notes;

@@ -150,6 +150,7 @@ impl Wallet {
             || self.parts.ownership.named_heir().is_some()
             || self.parts.channels.usable_home().is_some_and(|home| {
                 home.custody == Custody::Shared
+                    || home.cover.has_gap()
                     || self.parts.unburied.has_lost_splice(home)
                     || !self.parts.relays.move_is_stored
                     || self.parts.funds.has_coins_to_deposit()
