@@ -6,6 +6,7 @@ mod hangs;
 mod jams;
 mod pongs;
 mod pusher;
+mod quarantine;
 mod refill;
 mod vitals;
 
@@ -31,11 +32,14 @@ use self::cpu::CpuMeter;
 use self::detours::Detours;
 pub use self::pongs::idle_pongs;
 use self::pusher::Pusher;
+use self::quarantine::Quarantine;
 use self::vitals::Leading;
 use crate::admin::{Desk, Question, keep_counting};
 use crate::store::Progress;
 use crate::timing::TIP_READ_MS;
-use crate::{Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings};
+use crate::{
+    Cleared, Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings,
+};
 
 /// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
 /// waits for about nine.
@@ -71,6 +75,7 @@ const MAX_QUEUED_REFUSALS: usize = 64;
 pub fn run(config: Config, drain_log: fn()) -> Result<()> {
     let settings = config.settings()?;
     let restart = refill::Restart::install(config.replica_config(&settings), drain_log);
+    quarantine::install_hook();
     event_loop::run(serve(config, settings))?.or_else(|error| restart.after(error))
 }
 
@@ -123,6 +128,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
         pusher: config.push_gateway.clone().map(Pusher::start),
         desk,
         leading,
+        quarantine: Quarantine::default(),
         started: Instant::now(),
     };
     while let Err(error) = driver.follow_and_lead().await {
@@ -209,6 +215,7 @@ struct Driver {
     pusher: Option<Pusher>,
     desk: Desk,
     leading: watch::Sender<Option<Leading>>,
+    quarantine: Quarantine,
     started: Instant,
 }
 
@@ -264,6 +271,7 @@ impl Driver {
                 self.leading.send_replace(None);
                 self.switchboard.set_accepting(false);
                 self.switchboard.close_all();
+                self.quarantine.end_term();
                 tokio::task::yield_now().await;
                 tracing::info!(term, "no longer the leader");
             }
@@ -440,10 +448,10 @@ impl Driver {
                 term.relay.handle(self.now_ms(), Input::Overloaded);
             }
             let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
-            term.relay.handle_all(self.now_ms(), inputs);
-            self.set_date(&mut term.relay);
-            let polled_ms = self.now_ms();
-            let turn = term.gate.pass(term.relay.poll(polled_ms));
+            let Some((polled_ms, turn)) = self.take_turn(&mut term, inputs) else {
+                self.replica.resign(number);
+                return term;
+            };
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
             self.switchboard.summon(turn.summons);
             if let Some(pusher) = &self.pusher {
@@ -463,6 +471,19 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// With the time of its poll. `None` if a conversation has panicked.
+    fn take_turn(&mut self, term: &mut Term, mut inputs: Vec<Input>) -> Option<(u64, Cleared)> {
+        let Term { relay, gate, .. } = term;
+        let now_ms = self.now_ms();
+        inputs.retain(|input| {
+            self.quarantine.turn_away(input, now_ms).map(|it| self.switchboard.close(it)).is_none()
+        });
+        self.quarantine.contain(now_ms, || relay.handle_all(now_ms, inputs))?;
+        self.set_date(relay);
+        let polled_ms = self.now_ms();
+        self.quarantine.contain(polled_ms, || (polled_ms, gate.pass(relay.poll(polled_ms))))
     }
 
     fn set_date(&self, relay: &mut Relay) {

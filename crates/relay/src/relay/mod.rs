@@ -5,6 +5,7 @@ mod load;
 mod peers;
 mod phones;
 mod screening;
+pub(crate) mod speaker;
 
 use std::collections::BTreeSet;
 
@@ -75,7 +76,15 @@ impl Relay {
         if inputs.len() >= MIN_SHARED_JOBS {
             self.parts.signing().examine_steps(&inputs);
         }
-        inputs.into_iter().for_each(|input| self.handle(now_ms, input));
+        for input in inputs {
+            let connection = match input {
+                Input::Accepted { connection, .. } | Input::Frame { connection, .. } => {
+                    Some(connection)
+                }
+                _ => None,
+            };
+            speaker::hear(connection, || self.handle(now_ms, input));
+        }
         self.parts.signatures.keep_examined([]);
     }
 
@@ -214,11 +223,11 @@ impl Relay {
         loop {
             self.run_loopback();
             let Some(connection) = self.parts.calling().next_session() else { break };
-            self.advance_session(connection);
+            speaker::hear(Some(connection), || self.advance_session(connection));
             talkers.insert(connection);
         }
         for relay in self.parts.settings.other_relays() {
-            self.advance_peer(relay);
+            speaker::hear(self.parts.peers.link_to(relay).flatten(), || self.advance_peer(relay));
         }
         self.parts.signing().sign_plans();
         self.parts.waking().push_due();

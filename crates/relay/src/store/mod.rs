@@ -62,8 +62,16 @@ impl From<DecodeError> for LoadError {
 pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
     read.unwrap_or_else(|error| match error {
         LoadError::Store(error) => std::panic::panic_any(error),
-        error => panic!("this replica's disk has failed: {error}"),
+        error => panic!("{FAILED_DISK}: {error}"),
     })
+}
+
+const FAILED_DISK: &str = "this replica's disk has failed";
+
+/// Whether a panic is that of [`still_readable`].
+pub(crate) fn is_failed_read(payload: &dyn std::any::Any) -> bool {
+    payload.is::<tallyfern_replica::Error>()
+        || payload.downcast_ref::<String>().is_some_and(|it| it.starts_with(FAILED_DISK))
 }
 
 pub(crate) fn joined<T>(reader: thread::ScopedJoinHandle<T>) -> T {

@@ -44,6 +44,7 @@ const SYNC_WITHIN: Duration = Duration::from_secs(1);
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
     GiveWay(String),
+    Resign(u64),
     Report(Vitals),
     PassTunnelsTo(Ferry),
     Stop,
@@ -149,6 +150,11 @@ impl Replica {
         let _ = self.commands.send(Command::GiveWay(damage));
     }
 
+    /// For an owner that cannot go on in this term. The replica may win the next.
+    pub fn resign(&self, term: u64) {
+        let _ = self.commands.send(Command::Resign(term));
+    }
+
     /// What this replica has applied, on any role. It trails `Committed` by a tick or a heartbeat.
     pub fn applied(&self) -> StateView {
         self.observer.applied()
@@ -252,6 +258,7 @@ async fn run(
                     note_damage(&mut machine, &mut damage, cause);
                     machine.give_way();
                 }
+                Command::Resign(term) => machine.resign_from(term),
                 Command::Report(vitals) => machine.report(vitals),
                 Command::PassTunnelsTo(ferry) => links.pass_tunnels_to(ferry),
                 Command::Stop => return Ok(()),
