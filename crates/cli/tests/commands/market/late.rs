@@ -50,5 +50,6 @@ fn a_diary_that_comes_late_brings_back_each_sales_id_memo_and_date_once() {
         assert!(["id", "memo", "amount"].iter().all(|key| old[key] == new[key]), "{old} {new}");
         assert!(second(&new["time"]) <= second(&collected), "{old} {new}");
     }
-    sales.iter().for_each(|it| market.fails(&format!("wallet {it} -w new"), 1, "made before"));
+    sales.iter().for_each(|it| _ = market.ok(&format!("wallet {it} -w new --wait 90")));
+    assert_eq!(lines("new").len(), before.len(), "a repeat has paid again");
 }
