@@ -63,6 +63,7 @@
 //! | `handlers`, `queries` | The steps and the questions that span several parts |
 //! | `borrows` | The list of the parts that each of those may read and change |
 //! | `parts` | The state. Only a part's own methods change its fields. |
+//! | `plan` | Where the relay's money must go, as a pure function of its position |
 //! | `upgrade` | What is kept for the data and the channels of earlier releases |
 //! | `store`, `effects`, `timing` | Replicated tables; outputs, timers and deadlines; how long each wait is |
 //!
@@ -93,6 +94,7 @@ mod handlers;
 mod invariants;
 mod io;
 mod parts;
+mod plan;
 mod queries;
 mod relay;
 mod sentry;

@@ -153,6 +153,14 @@ pub(crate) const TRUNK_OPENING_BLOCKS: Height = 10;
 pub(crate) const TRUNK_RETRY_BLOCKS: Height = 10;
 /// A retiring trunk carries on for this long, while its successor opens.
 pub(crate) const TRUNK_HANDOVER_BLOCKS: Height = 3;
+/// A retired trunk that has not closed in this long is pinned.
+pub(crate) const TRUNK_PARTING_BLOCKS: Height = 4;
+/// A refused payment, cap or top-up counts for this long after it was last asked for.
+pub(crate) const WAIT_BLOCKS: Height = 15;
+/// A payment that is refused for this long is not just behind others.
+pub(crate) const OVERDUE_WAIT_BLOCKS: Height = 2;
+/// What a peer was sent in this span of blocks and the last may be sent again.
+pub(crate) const FLOW_BLOCKS: Height = 8;
 /// A younger trunk is not retired: its funds were wanted there a moment ago.
 pub(crate) const YOUNG_TRUNK_BLOCKS: Height = 5;
 

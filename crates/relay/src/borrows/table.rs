@@ -46,7 +46,7 @@ handler! {
 handler! {
     withdrawing: WithdrawingHandler;
     changes utxos, withdrawals;
-    reads amends, chain, channels, payments, recent, rollback;
+    reads amends, chain, channels, loans, mail, payments, recent, rollback;
 }
 
 handler! {

@@ -9,37 +9,48 @@ use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use crate::borrows::AdmittingHandler;
 use crate::parts::payments::{Destination, Offered, Payment};
-use crate::parts::peers::TRUNK_RESERVE;
+use crate::plan::TRUNK_RESERVE;
 
 /// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
 const LARGEST_PART: Amount = 10;
 /// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
 const SLACK_PART: Amount = 6;
+/// A fuller mailbox is not read for one offer.
+const MOST_SUMMED_LETTERS: usize = 256;
 
 impl AdmittingHandler<'_> {
-    /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
-    /// have it rejected.
+    /// For a payment to one of the relay's own phones. Peers' letters do not count against the relay's
+    /// money, or a peer could have it rejected for nothing.
     fn can_make_room(&mut self, offer: &Offered) -> bool {
         let face = offer.face;
-        let room = || {
+        let held = self.held_for_peers() + self.payments.held_for(self.settings.id) + face.amount;
+        let payee = || {
             let (payee, _) = offer.address()?.notice.open_for(&self.settings.link_keys, face)?;
             let record = self.channels.get(&self.channels.current(&payee)?)?;
-            Some(record.channel.newest_state().balances.host)
+            Some((payee, record.channel.newest_state().balances.host))
         };
-        let fits = self.utxos.can_spare(face.amount)
-            || face.amount <= self.capacity().outside_phones() + room().unwrap_or(0);
+        let has_room = |(payee, room): (PhoneId, Amount)| {
+            held <= self.capacity().outside_phones() + room
+                || (self.mail.count_for(&payee) <= MOST_SUMMED_LETTERS
+                    && self.mail.waiting_for(payee).saturating_add(face.amount) <= room)
+        };
+        let fits = self.utxos.can_spare(held)
+            || held <= self.capacity().outside_phones()
+            || payee().is_some_and(has_room);
         if !fits {
             self.liquidity.note_shortage(self.chain.height());
         }
         fits
     }
 
+    fn held_for_peers(&self) -> Amount {
+        self.settings.other_relays().map(|relay| self.payments.held_for(relay)).sum()
+    }
+
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
     /// A spent trunk gives its cap back (R11), so caps count.
     fn can_carry(&mut self, amount: Amount) -> bool {
-        let held: Amount =
-            self.settings.other_relays().map(|relay| self.payments.held_for(relay)).sum();
-        let held = held + self.payments.in_notes();
+        let held = self.held_for_peers() + self.payments.in_notes().amount;
         let owned = self.capacity().outside_phones().saturating_sub(TRUNK_RESERVE);
         let capacity = (owned - owned / SLACK_PART).max(self.capacity().spare_on_all_trunks());
         if held + amount > capacity / 2 {

@@ -8,10 +8,9 @@ use tallyfern_wire::{Amount, PhoneId};
 use crate::borrows::StakingHandler;
 use crate::parts::liquidity::MIN_TOP_UP;
 use crate::parts::utxos::FEE_RESERVE;
+use crate::plan::MOST_LENT;
 
-/// No new phone is taken once what is lent is this many times the funds.
-const MOST_LENT: Amount = 8;
-/// The same for a phone whose channel has just been closed, as strangers can be such phones too.
+/// In place of `MOST_LENT`, for a phone whose channel has just been closed, as a stranger's can be too.
 const MOST_LENT_AGAIN: Amount = 2 * MOST_LENT;
 
 impl StakingHandler<'_> {
@@ -51,7 +50,10 @@ impl StakingHandler<'_> {
         if !self.utxos.can_spare(cost(1).saturating_add(self.capacity().spare_on_all_trunks())) {
             self.liquidity.note_shortage(self.chain.height());
         }
-        self.utxos.can_spare(cost(1)).then(|| self.liquidity.take_coins(self.utxos, cost))?
+        self.utxos.can_spare(cost(1)).then_some(())?;
+        let coins = self.liquidity.take_coins(self.utxos, &cost)?;
+        self.liquidity.on_top_up_funded(cost(1));
+        Some(coins)
     }
 
     /// For a splice that a phone cannot do without, as one with an unsealed channel cannot pay before.
@@ -71,6 +73,26 @@ impl StakingHandler<'_> {
         cost: impl Fn(usize) -> Amount,
     ) -> Option<Stake> {
         let coins = if cost(0) == 0 { Vec::new() } else { self.take_coins(cost)? };
+        self.stake_coins(balance, old_funding, coins)
+    }
+
+    /// The plan has allowed for it, so it is no sign of a shortage.
+    pub fn stake_on_trunk(
+        &mut self,
+        balance: Amount,
+        cost: impl Fn(usize) -> Amount,
+    ) -> Option<Stake> {
+        self.utxos.can_spare(cost(1)).then_some(())?;
+        let coins = self.liquidity.take_coins(self.utxos, cost)?;
+        self.stake_coins(balance, None, coins)
+    }
+
+    fn stake_coins(
+        &mut self,
+        balance: Amount,
+        old_funding: Option<OutPoint>,
+        coins: Vec<(OutPoint, Amount, SignKey)>,
+    ) -> Option<Stake> {
         let first_input = old_funding.or(coins.first().map(|coin| coin.0))?;
         Some(Stake::new(
             self.seeds.draw_keys(first_input, self.settings),

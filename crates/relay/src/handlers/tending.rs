@@ -80,7 +80,7 @@ impl TendingHandler<'_> {
             self.take_unused_room_back();
             let (chain, has_phones) =
                 ((self.chain.height(), self.chain.fee_rate()), self.members.has_any());
-            let tx = self.liquidity.split_coin(self.utxos, chain, has_phones);
+            let tx = self.liquidity.recoin(self.utxos, chain, has_phones);
             self.effects.broadcast(tx.map(|tx| vec![tx]));
         }
     }

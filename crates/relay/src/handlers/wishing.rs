@@ -7,7 +7,7 @@ use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::{PaymentHash, RelayId, Tag};
 
 use crate::borrows::WishingHandler;
-use crate::parts::peers::{Trunk, cap_for, in_flight_cap, is_new, is_proposed};
+use crate::parts::peers::{Trunk, is_new, is_proposed};
 
 impl WishingHandler<'_> {
     /// Sent on a new link, and again whenever a trunk opens or starts to close.
@@ -78,9 +78,10 @@ impl WishingHandler<'_> {
     /// The caller names the trunk in the payment's record, and then calls `wish_for`.
     pub fn reserve_room(&mut self, relay: RelayId, face: Face) -> Option<Tag> {
         let roomy = self.peers.open_trunks(relay, self.channels).filter(|(tag, trunk, channel)| {
-            trunk.has_room(channel, face.amount)
+            trunk.is_in_use()
+                && face.amount <= trunk.room(channel)
                 && !self.channels.is_unfunded(tag, self.recent)
-                && !trunk.has_retired(self.chain.height())
+                && trunk.takes_locks(channel, self.chain.height())
                 && !is_proposed(channel, &face.hash)
         });
         // The oldest funds go first, except that a jammed trunk's updates are slow.
@@ -88,16 +89,10 @@ impl WishingHandler<'_> {
             (trunk.is_retiring(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
         };
         let Some((tag, ..)) = roomy.min_by_key(order) else {
-            let is_too_small = |it: &Channel| {
-                Trunk::spare(it, it.side()) < face.amount
-                    || in_flight_cap(it) < cap_for(face.amount)
-            };
-            if self.peers.open_trunks(relay, self.channels).all(|(.., it)| is_too_small(it)) {
-                self.peers.trunks_mut(relay).on_too_large(face.amount);
-            }
+            self.peers.trunks_mut(relay).on_no_room(face.amount, self.chain.height());
             return None;
         };
-        self.peers.trunks_mut(relay).reserve(&tag, face);
+        self.peers.trunks_mut(relay).reserve(&tag, face, self.chain.height());
         Some(tag)
     }
 

@@ -1,7 +1,8 @@
 //! The operator's withdrawal, and what it must leave.
 
 use crate::borrows::WithdrawingHandler;
-use crate::parts::withdrawals::Duties;
+use crate::parts::withdrawals::to_keep;
+use crate::plan::Duties;
 
 impl WithdrawingHandler<'_> {
     /// Old disks do no harm here, as the chain shows whether the order's coin is spent.
@@ -12,9 +13,14 @@ impl WithdrawingHandler<'_> {
         }
         let relays = self.settings.directory.relays.iter();
         let to_keep = || {
-            let held = relays.map(|relay| self.payments.held_for(relay.id)).sum();
-            let (status, channels) = (self.settings.own_status(), self.channels.len());
-            Duties { status, channels, held, amends: self.amends.owed() }.to_keep()
+            let duties = Duties {
+                status: self.settings.own_status(),
+                held: relays.map(|relay| self.payments.held_for(relay.id)).collect(),
+                notes: self.payments.in_notes().count,
+                letters: self.mail.by_origin().collect(),
+                lent: self.loans.total(),
+            };
+            to_keep(&duties, self.channels.len(), self.amends.owed())
         };
         let due = (self.settings.withdrawal(), self.chain.height());
         if let Some(tx) = self.withdrawals.tend(due, to_keep, self.utxos, self.recent) {

@@ -5,36 +5,22 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::{payout, payout_fee};
 use tallyfern_replica::StateView;
 use tallyfern_wire::chain::Coin;
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::treasury::WithdrawalOrder;
 use tallyfern_wire::{Amount, Height};
 
 use crate::config::Settings;
 use crate::parts::recent::{Recent, inputs};
-use crate::parts::utxos::{FEE_RESERVE, UtxoPool};
+use crate::parts::utxos::{FEE_RESERVE, MAX_SPENT_COINS, UtxoPool};
+use crate::plan::Duties;
 use crate::store::{LoadError, Prefix, Table, stored};
 
-/// Signing takes time that grows with the square of this.
-const MAX_COINS: usize = 128;
-
-/// What a withdrawal must leave money for.
-pub(crate) struct Duties {
-    pub status: RelayStatus,
-    pub channels: usize,
-    /// The payments that are undecided.
-    pub held: Amount,
-    pub amends: Amount,
-}
-
-impl Duties {
-    pub fn to_keep(&self) -> Amount {
-        let is_wound_up = self.status.has_ended() && self.channels == 0;
-        let for_fees = if is_wound_up { 0 } else { FEE_RESERVE };
-        // A relay that has ended passes no payment on.
-        let held = if self.status.has_ended() { 0 } else { self.held };
-        for_fees.saturating_add(held).saturating_add(self.amends)
-    }
+/// What a withdrawal must leave.
+pub(crate) fn to_keep(duties: &Duties, channels: usize, amends: Amount) -> Amount {
+    let for_payments = duties.cost();
+    let is_wound_up = duties.status.has_ended() && channels == 0 && for_payments == 0;
+    let for_fees = if is_wound_up { 0 } else { FEE_RESERVE };
+    for_fees.saturating_add(for_payments).saturating_add(amends)
 }
 
 /// Of these coins, whichever of them the order names.
@@ -42,9 +28,10 @@ pub(crate) fn most_to_withdraw(mut coins: Vec<Amount>, to_keep: Amount) -> Amoun
     let worth =
         |coins: &[Amount]| coins.iter().copied().fold(0, Amount::saturating_add).min(MAX_AMOUNT);
     coins.sort_unstable_by(|a, b| b.cmp(a));
-    let within_reach = if coins.len() > MAX_COINS { &coins[..MAX_COINS - 1] } else { &coins };
+    let within_reach =
+        if coins.len() > MAX_SPENT_COINS { &coins[..MAX_SPENT_COINS - 1] } else { &coins };
     let most = worth(within_reach).min(worth(&coins).saturating_sub(to_keep));
-    most.saturating_sub(payout_fee(coins.len().min(MAX_COINS), most, Some(most)))
+    most.saturating_sub(payout_fee(coins.len().min(MAX_SPENT_COINS), most, Some(most)))
 }
 
 pub(crate) struct Withdrawals {
@@ -122,7 +109,7 @@ impl Withdrawals {
 fn sign(order: &WithdrawalOrder, to_keep: Amount, utxos: &UtxoPool) -> Option<Transaction> {
     let others = utxos.largest_unreserved(to_keep == 0);
     let (mut coins, mut worth) = (Vec::new(), 0 as Amount);
-    for outpoint in [order.coin].into_iter().chain(others).take(MAX_COINS) {
+    for outpoint in [order.coin].into_iter().chain(others).take(MAX_SPENT_COINS) {
         let (_, amount, key) = utxos.spendable(outpoint)?;
         coins.push((Coin { outpoint, amount }, key));
         worth = worth.saturating_add(amount);

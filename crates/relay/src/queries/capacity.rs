@@ -2,8 +2,6 @@
 
 use bitcoin::TxIn;
 use tallyfern_channel::Channel;
-use tallyfern_channel::tx::reserve;
-use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, RelayId, Tag};
 
 use crate::borrows::CapacityQuery;
@@ -39,11 +37,7 @@ impl CapacityQuery<'_> {
 
     /// What it would have back from them.
     fn own_on_trunks(&self, relay: RelayId) -> Amount {
-        let own = |it: &Channel| {
-            let reserve = if it.side() == Side::Host { reserve(it.terms().kind) } else { 0 };
-            it.state().balances[it.side()] + reserve
-        };
-        self.counted_trunks(relay).map(own).sum()
+        self.counted_trunks(relay).map(Trunk::own).sum()
     }
 
     /// Until a funding confirms, its coins count as the pool's.

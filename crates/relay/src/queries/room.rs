@@ -120,6 +120,8 @@ impl RoomQuery<'_> {
             let most_extra = most_extra.min(self.utxos.funds() / EXTRA_PART).min(at_hand / 2);
             let ample = waiting + self.spare_room(connection, waiting);
             let wanted = topped_up_room(waiting, drawn, most_extra).max(ample);
+            // The extra must not put the top-up out of reach.
+            let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
             let wanted = wanted.min(self.settings.max_room);
             return (wanted >= smallest && wanted > room && self.utxos.can_spare(wanted - room))
                 .then_some(wanted);

@@ -94,12 +94,14 @@ impl Relay {
         if self.parts.rollback.is_serving() && self.parts.chain.begin_tending() {
             self.parts.bidding().keep_fee_coins();
             self.parts.undoing().tend_undone();
+            self.parts.planning().plan_funds();
+            // Or else a trunk would take the largest coin in each block, and it would never be split.
+            self.parts.tending().tend_coins();
             self.parts
                 .settings
                 .other_relays()
                 .for_each(|relay| self.parts.trunking().tend_trunks(relay));
             self.parts.notes.forget_expired(height);
-            self.parts.tending().tend_coins();
             self.parts.tending().close_if_retired();
             self.parts.tending().close_obsolete_channels();
         }

@@ -28,6 +28,11 @@ impl Indexer {
         self.next_keys().len() > 0
     }
 
+    /// For a table whose index is made anew.
+    pub fn start_over(&self, prefix: Prefix) {
+        self.next_keys().remove(&(prefix as u8));
+    }
+
     /// Shows `index` the next records of a table that `has_no_index`, or only a part of one.
     pub(super) fn go_on<K: DeserializeOwned, V: DeserializeOwned>(
         &self,

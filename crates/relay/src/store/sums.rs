@@ -41,6 +41,12 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned> Sums<K> {
         }
     }
 
+    pub fn clear(&mut self) {
+        for (key, _) in Vec::from_iter(self.iter()) {
+            self.0.remove(&key);
+        }
+    }
+
     pub fn are_of(&self, mut summands: Vec<(K, Amount)>) -> bool {
         summands.sort_unstable();
         let groups = summands.chunk_by(|one, next| one.0 == next.0);

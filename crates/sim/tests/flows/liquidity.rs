@@ -1,3 +1,4 @@
+mod meshes;
 mod plans;
 mod scene;
 

@@ -141,9 +141,22 @@ impl ClaimingHandler<'_> {
             if blocked.is_some_and(|amount| !self.utxos.can_spare(amount.saturating_mul(4))) {
                 self.liquidity.note_shortage(self.chain.height());
             }
+            blocked.into_iter().for_each(|amount| self.note_lack_of_room(connection, amount));
         }
         let next_look_ms = self.sessions[&connection].letters().next_look_ms();
         self.effects.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    fn note_lack_of_room(&mut self, connection: ConnectionId, amount: Amount) {
+        let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
+        if let Some(channel) = channel.filter(|_| amount <= self.settings.max_room) {
+            let all = self.mail.waiting_for(self.sessions[&connection].phone());
+            let lack = |it: Amount| it.saturating_sub(channel.state().balances.host);
+            // A top-up for several letters takes at most half of what is at hand.
+            for lack in [lack(amount), 2 * lack(all.min(self.settings.max_room))] {
+                self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
+            }
+        }
     }
 
     /// With only one peer, or just after a takeover, the relay has only its own commits to go by.

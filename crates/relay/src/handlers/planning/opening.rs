@@ -6,10 +6,10 @@ use tallyfern_wire::channel::{ChannelKind, Contribution, Open, Side};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{Amount, RelayId};
 
-use super::MAX_TRUNKS;
 use crate::borrows::PlanningHandler;
 use crate::parts::channels::{Offered, Party, drop_offered};
-use crate::parts::peers::{Applying, TRUNK_RESERVE, cap_for};
+use crate::parts::peers::Applying;
+use crate::plan::{Bid, MAX_TRUNKS, SMALL, Size, TRUNK_RESERVE};
 
 impl PlanningHandler<'_> {
     pub(super) fn drop_stalled_opening(&mut self, relay: RelayId) {
@@ -28,68 +28,73 @@ impl PlanningHandler<'_> {
     }
 
     /// Each trunk ties up the host's reserve, so the guest brings as much, unless the host wants the trunk.
-    fn has_place_for(&mut self, relay: RelayId, guest_balance: Amount) -> bool {
+    fn has_place_for(&self, relay: RelayId, guest_balance: Amount) -> bool {
         self.peers.trunks(relay).tags().len() < 8 * MAX_TRUNKS
             && self.unclosed_trunks(relay).count() < MAX_TRUNKS
-            && (guest_balance >= TRUNK_RESERVE || self.wanted_trunk(relay).is_some())
+            && (guest_balance >= TRUNK_RESERVE || self.plan().to_open(relay).is_some())
     }
 
-    /// Each side brings what it wants to send, and at least the cap (R11).
     fn trunk_stake(
         &mut self,
         relay: RelayId,
-        cap: Amount,
-        cost: impl Fn(Amount, usize) -> Amount,
+        Size { balance, cap }: Size,
+        cost: impl Fn(usize) -> Amount,
     ) -> Option<Stake> {
-        let wanted =
-            self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
-        if cap > self.settings.in_flight_cap()
-            || self.peers.trunks(relay).is_resting(self.chain.height())
-        {
-            return None;
-        } else if self.utxos.total() == 0 && self.channels.len() == 0 {
-            // A new relay's first coins are on their way, and a shortage would outlast them.
-            return None;
-        } else if wanted.is_none() && cost(cap, 1) >= self.utxos.funds() / 4 * 3 {
-            self.liquidity.note_shortage(self.chain.height());
-            return None;
-        }
-        let balance = wanted.unwrap_or(cap + 1);
-        let stake = self.staking().stake(balance, None, |coins| cost(balance, coins))?;
+        (!self.peers.trunks(relay).is_resting(self.chain.height())).then_some(())?;
+        let stake = self.staking().stake_on_trunk(balance, cost)?;
         tracing::info!(%relay, balance, cap, funds = self.utxos.funds(), "funding a trunk");
         Some(stake)
     }
 
-    /// Whichever relay asks first names the cap, and the other may have far more to send. One that
-    /// has been refused often takes what it is offered.
-    fn larger_cap(&mut self, relay: RelayId, asked: Amount) -> Option<Amount> {
-        let (_, cap) = self.wanted_trunk(relay)?;
-        let is_too_small =
-            asked < (cap / 2).max(cap_for(self.peers.trunks(relay).unmet())).min(cap);
-        (is_too_small && self.peers.trunks(relay).cap_halvings() == 0).then_some(cap)
+    /// Gives what to fund if the relay takes the peer's `cap`. If not it refuses, and may name another.
+    fn haggle(&mut self, relay: RelayId, cap: Amount) -> Option<Size> {
+        let (plan, height) = (self.plan(), self.chain.height());
+        let trunks = self.peers.trunks_mut(relay);
+        let bid = trunks.haggle().on_bid(self.context.now_ms);
+        let answer = plan.answer(relay, cap, bid);
+        if answer.is_some_and(|it| it.cap == cap) {
+            trunks.on_cap_granted(cap);
+            return answer;
+        } else if bid == Bid::Insisting {
+            trunks.on_cap_denied(cap, height);
+        } else if bid == Bid::First && answer.is_none() {
+            // With no coins the relay can name no cap, so the peer cannot insist.
+            [cap, cap.min(SMALL.cap)].into_iter().for_each(|it| trunks.on_cap_denied(it, height));
+        }
+        let haggle = trunks.haggle();
+        let counter = match (answer, bid) {
+            (None, Bid::Counter) => plan
+                .to_insist_on(relay, haggle.insisted_on())
+                .inspect(|it| haggle.on_insisted(it.cap)),
+            (_, Bid::Last) => None,
+            _ => answer.inspect(|it| haggle.on_countered(cap, it.cap)),
+        };
+        self.peers.tell(relay, ToPeer::OpenRefused);
+        counter.into_iter().for_each(|size| self.ask_for_trunk(relay, size));
+        None
     }
 
     pub fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
-        if self.settings.own_side(relay) == Side::Guest && !self.is_opening_trunk(relay) {
-            self.peers.trunks_mut(relay).on_asked();
-            let cap = self.larger_cap(relay, cap).unwrap_or(cap);
-            self.request_trunk(relay, cap);
-            if !self.peers.opening(relay).is_under_way() {
-                self.peers.tell(relay, ToPeer::OpenRefused);
-            }
+        if self.settings.own_side(relay) == Side::Guest
+            && !self.is_opening_trunk(relay)
+            && let Some(size) = self.haggle(relay, cap)
+        {
+            self.request_trunk(relay, size);
         }
     }
 
-    pub(super) fn request_trunk(&mut self, relay: RelayId, in_flight_cap: Amount) {
-        let Some(stake) = self.trunk_stake(relay, in_flight_cap, |balance, _| balance) else {
-            return;
-        };
-        let (kind, guest) = (
-            ChannelKind::trunk(in_flight_cap, self.settings.margins()),
-            stake.contribution.clone(),
-        );
-        let request =
-            Open::Request { kind, guest, host_balance: in_flight_cap + 1, splice_fee: None };
+    pub(super) fn ask_for_trunk(&mut self, relay: RelayId, size: Size) {
+        match self.settings.own_side(relay) {
+            Side::Host => self.peers.tell(relay, ToPeer::WantTrunk(size.cap)),
+            Side::Guest => self.request_trunk(relay, size),
+        }
+    }
+
+    fn request_trunk(&mut self, relay: RelayId, size: Size) {
+        let Some(stake) = self.trunk_stake(relay, size, |_| size.balance) else { return };
+        let (kind, guest) =
+            (ChannelKind::trunk(size.cap, self.settings.margins()), stake.contribution.clone());
+        let request = Open::Request { kind, guest, host_balance: size.cap + 1, splice_fee: None };
         self.peers.tell(relay, ToPeer::Open(Box::new(request)));
         self.peers.opening_mut(relay).apply(Applying::Requested(kind, Box::new(stake)));
     }
@@ -104,7 +109,7 @@ impl PlanningHandler<'_> {
         if !self.is_late_answer(relay) {
             self.drop_applying(relay);
         }
-        self.peers.trunks_mut(relay).on_refused();
+        self.peers.trunks_mut(relay).haggle().on_refused(self.context.now_ms);
     }
 
     pub fn on_trunk_open(&mut self, relay: RelayId, message: Open) -> Result<(), Violation> {
@@ -116,7 +121,12 @@ impl PlanningHandler<'_> {
         let answer = match (self.settings.own_side(relay), self.drop_applying(relay), message) {
             (Side::Host, _, Open::Request { kind, guest, .. }) => {
                 drop_offered(offered, self.utxos);
-                self.accept_trunk(relay, kind, guest).unwrap_or(ToPeer::OpenRefused)
+                match self.requested_cap(relay, kind, &guest).map(|cap| self.haggle(relay, cap)) {
+                    Some(None) => return Ok(()),
+                    Some(Some(size)) => self.accept_trunk(relay, (kind, size), guest),
+                    None => None,
+                }
+                .unwrap_or(ToPeer::OpenRefused)
             }
             (Side::Host, _, Open::Signed(tx)) => {
                 drop_offered(offered, self.utxos);
@@ -156,25 +166,29 @@ impl PlanningHandler<'_> {
         Ok(())
     }
 
+    /// `None` if the host would refuse whatever the cap.
+    fn requested_cap(
+        &self,
+        relay: RelayId,
+        kind: ChannelKind,
+        guest: &Contribution,
+    ) -> Option<Amount> {
+        kind.in_flight_cap().filter(|&cap| {
+            kind == ChannelKind::trunk(cap, self.settings.margins())
+                && self.has_place_for(relay, guest.balance)
+                && !self.utxos.has_any(&guest.coins)
+        })
+    }
+
     fn accept_trunk(
         &mut self,
         relay: RelayId,
-        kind: ChannelKind,
+        (kind, size): (ChannelKind, Size),
         guest: Contribution,
     ) -> Option<ToPeer> {
-        let in_flight_cap = kind
-            .in_flight_cap()
-            .filter(|&cap| kind == ChannelKind::trunk(cap, self.settings.margins()))?;
-        (self.has_place_for(relay, guest.balance) && !self.utxos.has_any(&guest.coins))
-            .then_some(())?;
-        if let Some(cap) = self.larger_cap(relay, in_flight_cap) {
-            self.peers.tell(relay, ToPeer::OpenRefused);
-            return Some(ToPeer::WantTrunk(cap));
-        }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
-        let stake = self.trunk_stake(relay, in_flight_cap, |balance, coins| {
-            host_cost(kind, balance, coins + guest_coins)
-        })?;
+        let cost = |coins| host_cost(kind, size.balance, coins + guest_coins);
+        let stake = self.trunk_stake(relay, size, cost)?;
         let basis =
             Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };
         let Ok((draft, answer)) = Draft::accept(basis, stake.clone(), guest) else {

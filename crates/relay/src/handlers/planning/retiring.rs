@@ -4,20 +4,15 @@ use tallyfern_channel::tx::Farewell;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Signature;
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{RelayId, Tag};
 
-use super::MIN_BALANCE;
 use crate::borrows::PlanningHandler;
-use crate::parts::peers::{Trunk, cap_for, in_flight_cap};
-use crate::timing::{TRUNK_HANDOVER_BLOCKS, YOUNG_TRUNK_BLOCKS};
-
-/// With more open trunks than this, a drained one is retired even if funds are plentiful.
-const USUAL_TRUNKS: usize = 3;
+use crate::parts::peers::{Trunk, in_flight_cap};
+use crate::timing::{FLOW_BLOCKS, TRUNK_HANDOVER_BLOCKS, YOUNG_TRUNK_BLOCKS};
 
 impl PlanningHandler<'_> {
-    pub(super) fn retire_trunks(&mut self, relay: RelayId) {
+    pub(super) fn close_retired_trunks(&mut self, relay: RelayId) {
         let (trunks, side, height) =
             (self.peers.trunks(relay), self.settings.own_side(relay), self.chain.height());
         let is_empty = |(tag, trunk): &(&Tag, &Trunk)| {
@@ -30,48 +25,12 @@ impl PlanningHandler<'_> {
             let payout = self.channels.seen(&tag).channel.terms().keys.guest;
             self.closing().close_mutually(tag, payout, None);
         }
-        if let Some(tag) = self.idlest_trunk(relay) {
-            tracing::info!(%relay, %tag, "retiring a trunk");
-            self.on_retire(relay, tag);
-            self.peers.tell(relay, ToPeer::Retire(tag));
-        }
     }
 
-    /// One at a time, so that the others carry on.
-    fn idlest_trunk(&self, relay: RelayId) -> Option<Tag> {
-        let (trunks, side) = (self.peers.trunks(relay), self.settings.own_side(relay));
-        let held = self.payments.held_for(relay);
-        let is_handing_over =
-            trunks.iter().any(|(_, it)| it.is_retiring() && !it.has_retired(self.chain.height()));
-        let is_leaving = self.settings.own_status() == RelayStatus::Retired && held == 0;
-        let is_crowded = self.lasting_trunks(relay).count() > USUAL_TRUNKS;
-        let idle = self.lasting_trunks(relay).filter(|(tag, _, channel)| {
-            let (spare, cap) =
-                (Sides::from_fn(|side| Trunk::spare(channel, side)), in_flight_cap(channel));
-            let is_settled = self.channels.get(tag).is_some_and(|it| {
-                it.is_open() && self.chain.height() >= it.signed_at + YOUNG_TRUNK_BLOCKS
-            });
-            let is_surplus = self.liquidity.is_short(self.chain.height())
-                && spare[side] >= cap.max(2 * held).max(MIN_BALANCE);
-            let is_too_small = self.liquidity.is_short(self.chain.height())
-                && cap < cap_for(trunks.unmet())
-                && !self.is_opening_trunk(relay);
-            let is_drained = is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * held;
-            // Its cap and its reserve are wanted for the next.
-            let is_spent =
-                self.liquidity.is_short(self.chain.height()) && spare[side] < (cap / 2).min(held);
-            let is_outdated = channel.terms().kind.is_outdated_trunk()
-                && self.serving_trunks(relay).any(|it| self.channels.open(&it).is_some());
-            is_settled
-                && !is_handing_over
-                && (is_leaving
-                    || is_surplus
-                    || is_too_small
-                    || is_drained
-                    || is_spent
-                    || is_outdated)
-        });
-        idle.max_by_key(|(.., channel)| Trunk::spare(channel, side)).map(|(tag, ..)| tag)
+    pub(super) fn retire(&mut self, relay: RelayId, tag: Tag) {
+        tracing::info!(%relay, %tag, "retiring a trunk");
+        self.peers.tell(relay, ToPeer::Retire(tag));
+        self.on_retire(relay, tag);
     }
 
     pub fn on_retire(&mut self, relay: RelayId, tag: Tag) {
@@ -84,9 +43,17 @@ impl PlanningHandler<'_> {
         let has_successor = self
             .lasting_trunks(relay)
             .any(|(other, ..)| other != tag && self.channels.open(&other).is_some());
-        let at = self.chain.height()
-            + if is_drained && has_successor { 0 } else { TRUNK_HANDOVER_BLOCKS };
+        let (trunk, record) = (&self.peers.trunks(relay)[&tag], self.channels.seen(&tag));
+        let height = self.chain.height();
+        let unused_ms = self.context.now_ms.saturating_sub(trunk.used_ms());
+        let is_unused = record.channel.side() == Side::Host
+            && height >= record.signed_at + YOUNG_TRUNK_BLOCKS
+            && unused_ms >= u64::from(FLOW_BLOCKS) * self.settings.directory.block_ms;
+        let has_carried = trunk.used_ms() > 0 && !trunk.has_locks(&record.channel);
+        let is_done = is_unused || (is_drained && (has_successor || has_carried));
+        let at = height + if is_done { 0 } else { TRUNK_HANDOVER_BLOCKS };
         self.peers.trunks_mut(relay)[&tag].retire(at);
+        self.close_retired_trunks(relay);
     }
 
     /// A mutual close of the current state is always safe to finish.

@@ -204,8 +204,6 @@ impl TrunkingHandler<'_> {
         self.recall_locks(relay);
         self.mailing().tend_rivals_from(relay);
         self.repay_debts(relay);
-        let need = self.planning().need(relay);
-        self.peers.trunks_mut(relay).cap_unmet(need);
         self.planning().plan_trunks(relay);
     }
 

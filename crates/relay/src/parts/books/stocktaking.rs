@@ -3,21 +3,22 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use tallyfern_admin::{self as admin, Money};
+use tallyfern_admin::{self as admin, Money, Tally};
 use tallyfern_chain::Cursor;
 use tallyfern_replica::StateView;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Amount, PaymentHash, Tag};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, Tag};
 
 use super::{Account, Books};
 use crate::parts::amends::Amends;
 use crate::parts::channels::{ChannelRecord, Phase};
-use crate::parts::mail::{Mail, Mailboxes};
+use crate::parts::mail::{Mail, Mailboxes, summand};
 use crate::parts::payments::{Payment, Payments};
 use crate::parts::utxos::{FEE_COIN, OwnCoin};
-use crate::parts::withdrawals::{Duties, most_to_withdraw};
+use crate::parts::withdrawals::{most_to_withdraw, to_keep};
+use crate::plan::Duties;
 use crate::store::{LoadError, Prefix, Table, read_all, read_one};
 
 /// It reads every record, so a driver runs it off the leader's thread.
@@ -37,13 +38,10 @@ impl Stocktaking {
         };
         let mut stock = Self { books, outputs: Vec::new() };
         let coins = stock.count_coins(state)?;
-        let duties = Duties {
-            status,
-            channels: stock.count_channels(state)?,
-            held: stock.count_payments(state)?,
-            amends: Amends::load(state)?.owed(),
-        };
-        stock.books.withdrawable = most_to_withdraw(coins, duties.to_keep());
+        let (channels, duties) =
+            (stock.count_channels(state)?, stock.count_payments(state, status)?);
+        let to_keep = to_keep(&duties, channels, Amends::load(state)?.owed());
+        stock.books.withdrawable = most_to_withdraw(coins, to_keep);
         Ok(stock)
     }
 
@@ -111,18 +109,35 @@ impl Stocktaking {
         Ok(count)
     }
 
-    /// Gives what the undecided ones add up to.
-    fn count_payments(&mut self, state: &StateView) -> Result<Amount, LoadError> {
-        let (due, mut held) = (&mut self.books.holdings.due_from_payments, 0);
+    fn count_payments(
+        &mut self,
+        state: &StateView,
+        status: RelayStatus,
+    ) -> Result<Duties, LoadError> {
+        let due = &mut self.books.holdings.due_from_payments;
+        let (mut held, mut notes) = (BTreeMap::<_, Amount>::new(), 0);
         for entry in read_all::<PaymentHash, Payment>(state, Prefix::Payments) {
             let (_, payment) = entry?;
             *due -= Money::from(payment.uncleared);
-            held += if payment.outcome().is_none() { payment.face.amount } else { 0 };
+            notes += u64::from(payment.unspent_note().is_some());
+            if payment.outcome().is_none() {
+                *held.entry(payment.payee_relay).or_default() += payment.face.amount;
+            }
         }
+        let mut letters = BTreeMap::<_, Tally>::new();
         for entry in read_all::<PaymentHash, Mail>(state, Prefix::Mail) {
-            *due -= Money::from(entry?.1.uncleared);
+            let (_, mail) = entry?;
+            *due -= Money::from(mail.uncleared);
+            *letters.entry(mail.origin).or_default() += Tally::one(summand(mail.letter.face));
         }
-        Ok(held)
+        let loans = read_all::<PhoneId, Amount>(state, Prefix::Loans);
+        Ok(Duties {
+            status,
+            held: held.into_values().collect(),
+            notes,
+            letters: letters.into_values().collect(),
+            lent: loans.map(|entry| entry.map(|(_, loan)| loan)).sum::<Result<_, _>>()?,
+        })
     }
 }
 

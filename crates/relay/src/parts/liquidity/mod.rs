@@ -4,7 +4,7 @@ mod renewals;
 mod usual;
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_channel::tx::recoin;
+use tallyfern_channel::tx::{payout, recoin};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::{Amount, Height};
 
@@ -13,6 +13,7 @@ pub(crate) use self::renewals::is_worn;
 use self::usual::UsualPayment;
 use crate::invariants::{Broken, holds};
 use crate::parts::utxos::{BUMP_RATES, FEE_COIN, FEE_RESERVE, UtxoPool};
+use crate::plan::{TOP_UP_FEE, Wait, Waits};
 use crate::timing::{COIN_SPLIT_BLOCKS, SHORTAGE_BLOCKS};
 
 const COIN_TARGETS: (usize, usize) = (32, 4096);
@@ -32,19 +33,25 @@ pub(crate) struct Liquidity {
     /// Each funding takes whole coins for two blocks, so their number bounds the rate of splices.
     coin_target: usize,
     lacked_coins: bool,
-    splitting: Option<(OutPoint, Height)>,
+    /// The coins that are being split or joined, and until when they are kept for that.
+    recoining: Option<(Vec<OutPoint>, Height)>,
+    blocked_top_ups: Waits,
+    /// The most that a payee waits for in one funding.
+    expected_funding: Amount,
     usual_payment: UsualPayment,
     renewals: RenewalPace,
 }
 
 impl Default for Liquidity {
     fn default() -> Self {
-        let (short_until, lacked_coins, splitting, usual_payment, renewals) = Default::default();
+        let (short_until, lacked_coins, recoining, usual_payment, renewals) = Default::default();
         Self {
             short_until,
             coin_target: COIN_TARGETS.0,
             lacked_coins,
-            splitting,
+            recoining,
+            blocked_top_ups: Waits::default(),
+            expected_funding: 0,
             usual_payment,
             renewals,
         }
@@ -58,6 +65,25 @@ impl Liquidity {
 
     pub fn is_short(&self, height: Height) -> bool {
         height < self.short_until
+    }
+
+    /// For a letter that lacks this much room. It is kept only if no funding could give that now.
+    pub fn note_top_up(&mut self, lack: Amount, utxos: &UtxoPool, height: Height) {
+        if lack > utxos.most_for_top_up() {
+            self.blocked_top_ups.note(lack + TOP_UP_FEE, height);
+        }
+    }
+
+    pub fn on_top_up_funded(&mut self, cost: Amount) {
+        self.blocked_top_ups.on_met(2 * cost + TOP_UP_FEE);
+    }
+
+    pub fn blocked_top_ups(&self, height: Height) -> Vec<Wait> {
+        self.blocked_top_ups.at(height)
+    }
+
+    pub fn expect_funding(&mut self, amount: Amount) {
+        self.expected_funding = amount;
     }
 
     pub fn may_renew(&self, height: Height) -> bool {
@@ -86,33 +112,55 @@ impl Liquidity {
         coins
     }
 
-    /// Once a block: breaks the largest coin up when few are free, or too few are kept for fees.
-    /// Before the first phone only trunks take coins, and those want large ones.
-    pub fn split_coin(
+    /// Once a block: joins coins if a payee waits for more than one funding can take, or else splits one.
+    pub fn recoin(
         &mut self,
         utxos: &mut UtxoPool,
         (height, fee_rate): (Height, Amount),
         has_phones: bool,
     ) -> Option<Transaction> {
-        let is_over = |(coin, until): &mut _| height >= *until || utxos.spendable(*coin).is_none();
-        if let Some((coin, _)) = self.splitting.take_if(is_over) {
-            utxos.release(coin);
+        let is_over = |(coins, until): &mut (Vec<_>, _)| {
+            height >= *until || coins.iter().any(|&coin| utxos.spendable(coin).is_none())
+        };
+        if let Some((coins, _)) = self.recoining.take_if(is_over) {
+            coins.into_iter().for_each(|coin| utxos.release(coin));
         }
-        if self.splitting.is_some() {
+        if self.recoining.is_some() {
             return None;
         }
+        let tx = self.join_coins(utxos).or_else(|| self.split_coin(utxos, fee_rate, has_phones))?;
+        let coins = Vec::from_iter(tx.input.iter().map(|input| input.previous_output));
+        coins.iter().for_each(|&coin| utxos.reserve(coin));
+        self.recoining = Some((coins, height + COIN_SPLIT_BLOCKS));
+        Some(tx)
+    }
+
+    fn join_coins(&self, utxos: &UtxoPool) -> Option<Transaction> {
+        (self.expected_funding > utxos.reach()).then_some(())?;
+        payout(&utxos.to_join(self.expected_funding)?, None, &utxos.change_key())
+    }
+
+    /// Breaks the largest coin up when few are free, or too few are kept for fees.
+    /// Before the first phone only trunks take coins, and those want large ones.
+    fn split_coin(
+        &mut self,
+        utxos: &UtxoPool,
+        fee_rate: Amount,
+        has_phones: bool,
+    ) -> Option<Transaction> {
         let missing = self.missing_coins(utxos, has_phones);
         let missing = if missing > self.coin_target / 2 { missing } else { 0 };
         let coin = utxos.largest_plain().filter(|_| fee_rate <= BUMP_RATES.0)?;
+        let reach = utxos.reach();
+        if (reach.saturating_sub(coin.amount) + 1..=reach).contains(&self.expected_funding) {
+            return None;
+        }
         let count = missing.min(MAX_PIECES).min((coin.amount / 2 / MIN_PIECE) as usize);
         let mut pieces = vec![coin.amount / 2 / count.max(1) as Amount; count];
         let fitting = ((coin.amount - pieces.iter().sum::<Amount>()) / FEE_COIN).saturating_sub(1);
         pieces.extend(vec![FEE_COIN; utxos.missing_fee_coins().min(fitting as usize)]);
         (!pieces.is_empty()).then_some(())?;
-        let tx = recoin(&coin, utxos.key_and_script().0, &pieces, fee_rate, 0)?;
-        utxos.reserve(coin.outpoint);
-        self.splitting = Some((coin.outpoint, height + COIN_SPLIT_BLOCKS));
-        Some(tx)
+        recoin(&coin, utxos.key_and_script().0, &pieces, fee_rate, 0)
     }
 
     /// Moves the target with the demand.

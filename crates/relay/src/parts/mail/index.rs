@@ -1,10 +1,11 @@
 //! The stored indexes of the letters.
 
+use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Height, PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId};
 
 use super::record::Mail;
 use crate::invariants::{Broken, holds};
@@ -32,6 +33,11 @@ impl MailIndex {
             by_expiry: Calendar::open(state, Prefix::MailByExpiry)?,
             by_origin: Sums::load(state, Prefix::MailSums)?,
         };
+        // 0.7.0 counted the letters, and did not add them up.
+        if index.by_origin().any(|sum| sum.amount == 0) {
+            index.by_origin.clear();
+            indexer.start_over(Prefix::Mail);
+        }
         table.index_next(indexer, index.by_origin.is_empty(), |_, mail| index.set(mail, true))?;
         Ok(index)
     }
@@ -40,11 +46,15 @@ impl MailIndex {
         let face = mail.letter.face;
         self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
         self.by_expiry.set(face, is_in);
-        self.by_origin.set(mail.origin, 0, is_in);
+        self.by_origin.set(mail.origin, summand(face), is_in);
     }
 
     pub fn by_payee(&self) -> &Lists<PhoneId, Place> {
         &self.by_payee
+    }
+
+    pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
+        self.by_origin.iter().map(|(_, sum)| sum)
     }
 
     pub fn len(&self) -> usize {
@@ -69,7 +79,7 @@ impl MailIndex {
         letters.sort_unstable_by_key(|&(payee, origin, _)| (payee, origin));
         let mut shares = letters.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
         holds(shares.all(|it| it.len() <= MAX_MAILBOX), "a mailbox is within its limit")?;
-        let origins = letters.iter().map(|&(_, origin, _)| (origin, 0));
+        let origins = letters.iter().map(|&(_, origin, face)| (origin, summand(face)));
         holds(self.by_origin.are_of(origins.collect()), "each letter is counted")?;
         let faces = letters.iter().map(|&(.., face)| face);
         holds(self.by_expiry.has_just(faces), "just the letters have cutoffs")?;
@@ -78,6 +88,23 @@ impl MailIndex {
             self.by_payee.has_just(places.collect()),
             "each mailbox lists just its payee's letters",
         )
+    }
+}
+
+/// A peer can make up any amount, and no sum may overflow.
+pub(crate) fn summand(face: Face) -> Amount {
+    face.amount.clamp(1, 1 << 38)
+}
+
+#[cfg(test)]
+impl MailIndex {
+    /// Leaves the sums as 0.7.0 stored them.
+    pub fn forget_amounts(&mut self) {
+        let sums = Vec::from_iter(self.by_origin.iter());
+        self.by_origin.clear();
+        for (origin, sum) in sums {
+            (0..sum.count).for_each(|_| self.by_origin.set(origin, 0, true));
+        }
     }
 }
 

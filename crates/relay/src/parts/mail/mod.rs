@@ -7,6 +7,7 @@ mod rivals;
 
 use std::ops::RangeBounds;
 
+use tallyfern_admin::Tally;
 use tallyfern_channel::State;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
@@ -15,6 +16,7 @@ use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
 use self::index::MailIndex;
+pub(crate) use self::index::summand;
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 pub(crate) use self::rivals::RivalName;
@@ -67,6 +69,11 @@ impl Mailboxes {
 
     pub fn len(&self) -> usize {
         self.index.len()
+    }
+
+    /// The letters from each relay.
+    pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
+        self.index.by_origin()
     }
 
     pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
@@ -277,6 +284,35 @@ mod tests {
     use tallyfern_wire::payment::Face;
 
     use super::*;
+    use crate::store::rig::Rig;
+
+    fn letter(origin: u16, number: u32, amount: Amount) -> Mail {
+        let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));
+        let letter = codec::encode(&(Face { hash, amount, expiry: 100 }, [9u8; 32], 0u8));
+        let payee = codec::decode(&[7; 32]).unwrap();
+        Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), false)
+    }
+
+    #[test]
+    fn letters_that_were_only_counted_are_added_up_in_batches() {
+        let mut rig = Rig::default();
+        let load = |rig: &mut Rig| loop {
+            let mut indexer = Indexer::load(&rig.state(), 2).unwrap();
+            let (mut mailboxes, _) = Mailboxes::load(&rig.state(), &indexer).unwrap();
+            rig.commit(&mut mailboxes);
+            rig.commit(&mut indexer);
+            if !indexer.has_records_left() {
+                break Mailboxes::load(&rig.state(), &indexer).unwrap().0;
+            }
+        };
+        let mut old = load(&mut rig);
+        (0..5).for_each(|number| old.post(letter(1, number, 100)));
+        old.index.forget_amounts();
+        rig.commit(&mut old);
+        let new = load(&mut rig);
+        assert_eq!(Vec::from_iter(new.by_origin()), [Tally { count: 5, amount: 500 }]);
+        assert!(new.check().is_ok());
+    }
 
     #[test]
     fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
@@ -284,13 +320,7 @@ mod tests {
         let (mut mailboxes, _) =
             Mailboxes::load(&state, &Indexer::load(&state, 1).unwrap()).unwrap();
         let mut fill_from = |origin: u16| {
-            let letters = (0u32..).map(|number| {
-                let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));
-                let letter =
-                    codec::encode(&(Face { hash, amount: 1, expiry: 100 }, [9u8; 32], 0u8));
-                let payee = codec::decode(&[7; 32]).unwrap();
-                Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), false)
-            });
+            let letters = (0u32..).map(|number| letter(origin, number, 1));
             letters.map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it))).count()
         };
         assert_eq!([1, 2].map(&mut fill_from), [MAX_MAILBOX, ASSURED_LETTERS]);

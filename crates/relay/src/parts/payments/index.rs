@@ -1,5 +1,6 @@
 //! The stored indexes of the payments.
 
+use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
@@ -93,8 +94,8 @@ impl PaymentIndex {
         self.unspent_notes.count(payer)
     }
 
-    pub fn in_notes(&self) -> Amount {
-        self.sums.get(Sum::UnspentNotes).amount
+    pub fn in_notes(&self) -> Tally {
+        self.sums.get(Sum::UnspentNotes)
     }
 
     pub fn expiries(&self) -> &Expiries {
@@ -107,6 +108,11 @@ impl PaymentIndex {
 
     pub fn held_for(&self, relay: RelayId) -> Amount {
         self.sums.get(Sum::Undecided(relay)).amount
+    }
+
+    pub fn mean_held_for(&self, relay: RelayId) -> Amount {
+        let held = self.sums.get(Sum::Undecided(relay));
+        held.amount / held.count.max(1)
     }
 
     /// The highest that a payment names.

@@ -12,7 +12,7 @@ mod totals;
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
-use tallyfern_admin::HeldBand;
+use tallyfern_admin::{HeldBand, Tally};
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Notice;
@@ -132,13 +132,17 @@ impl Payments {
     }
 
     /// What all unspent notes add up to.
-    pub fn in_notes(&self) -> Amount {
+    pub fn in_notes(&self) -> Tally {
         self.index.in_notes()
     }
 
     /// What the undecided payments to `relay` add up to.
     pub fn held_for(&self, relay: RelayId) -> Amount {
         self.index.held_for(relay)
+    }
+
+    pub fn mean_held_for(&self, relay: RelayId) -> Amount {
+        self.index.mean_held_for(relay)
     }
 
     /// What must be repaid to `relay`, and is on no trunk yet (R3).

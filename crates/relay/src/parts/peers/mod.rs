@@ -1,5 +1,6 @@
 //! What a leader has for each other relay: a link, an outbox, trunks, and one trunk being opened.
 
+mod haggle;
 mod lock_times;
 mod opening;
 mod outbox;
@@ -19,7 +20,7 @@ use self::opening::TrunkOpening;
 pub(crate) use self::outbox::Errand;
 use self::outbox::Outbox;
 use self::trunk::Trunks;
-pub(crate) use self::trunk::{ANY_TRUNK, TRUNK_RESERVE, Trunk, cap_for, in_flight_cap};
+pub(crate) use self::trunk::{Trunk, in_flight_cap};
 pub(crate) use self::wishes::{is_new, is_proposed, wish_hash};
 use crate::parts::channels::Channels;
 use crate::parts::silence::Silence;

@@ -1,6 +1,7 @@
 //! The trunk that is being opened with one peer, until its funding is signed.
 
 use tallyfern_channel::{Draft, Stake};
+use tallyfern_wire::Amount;
 use tallyfern_wire::channel::ChannelKind;
 
 use crate::parts::channels::Offered;
@@ -39,6 +40,15 @@ impl TrunkOpening {
     /// If so, it has coins set aside.
     pub fn is_under_way(&self) -> bool {
         !matches!(self.role, OpeningRole::None)
+    }
+
+    /// The balance that those are for.
+    pub fn staked(&self) -> Amount {
+        match &self.role {
+            OpeningRole::None => 0,
+            OpeningRole::Guest(applying) => applying.stake().contribution.balance,
+            OpeningRole::Host(offered) => offered.draft.stake().contribution.balance,
+        }
     }
 
     pub fn apply(&mut self, applying: Applying) {

@@ -5,38 +5,32 @@ use std::ops::{Index, IndexMut};
 
 use tallyfern_channel::tx::{lock_cost, reserve};
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Side};
-use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
+use tallyfern_wire::channel::{Changes, Lock, Side};
+use tallyfern_wire::limits::{MAX_AMOUNT, MAX_BATCH, MAX_TRUNK_LOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::Wish;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
+use super::haggle::Haggle;
 use super::wishes::wish_hash;
 use crate::invariants::{Broken, holds};
-use crate::timing::TRUNK_OPENING_BLOCKS;
+use crate::plan::{Wait, Waits};
+use crate::timing::{FLOW_BLOCKS, TRUNK_OPENING_BLOCKS, TRUNK_PARTING_BLOCKS};
 
 /// An add and a removal for every lock, and the repayments.
 const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
 const MAX_UNAWAITED_LOCKS: usize = 64;
-const MAX_CAP_HALVINGS: u32 = 12;
-/// The first refusals may only mean that the peer's coins are taken for a block.
-const FORGIVEN_REFUSALS: u32 = 2;
-pub(crate) const ANY_TRUNK: ChannelKind = ChannelKind::trunk(0, Margins::LONG);
-pub(crate) const TRUNK_RESERVE: Amount = reserve(ANY_TRUNK);
-
-/// Each direction has half of a cap, and a large payment must fit beside the small ones.
-pub(crate) fn cap_for(payment: Amount) -> Amount {
-    if payment == 0 { 0 } else { (3 * payment).max(2 * (payment + lock_cost(ANY_TRUNK))) }
-}
 
 #[derive(Default)]
 pub(crate) struct Trunks {
     by_tag: BTreeMap<Tag, Trunk>,
     /// Those of the peer's last `Sync`.
     called_open: BTreeSet<Tag>,
-    unmet: Amount,
-    refusals: u32,
+    refused: Waits,
+    asked_caps: Waits,
+    haggle: Haggle,
+    /// By span of `FLOW_BLOCKS`.
+    sent: BTreeMap<Height, Amount>,
     /// The blocks that have found an opening unfinished since one last was, and the latest of them.
     stalled: (Height, Height),
     /// No coins go into an opening below this height.
@@ -66,6 +60,7 @@ impl Trunks {
 
     pub fn on_link_lost(&mut self) {
         self.by_tag.values_mut().for_each(Trunk::suspend);
+        self.haggle = Haggle::default();
     }
 
     pub fn on_sync(&mut self, called_open: impl Iterator<Item = Tag>) {
@@ -77,41 +72,48 @@ impl Trunks {
         self.tags().filter(|tag| self.called_open.contains(tag))
     }
 
-    /// The largest payment that was too large for every trunk.
-    pub fn unmet(&self) -> Amount {
-        self.unmet
+    /// The payments that have lately found no trunk.
+    pub fn refused(&self, height: Height) -> Vec<Wait> {
+        self.refused.at(height)
     }
 
-    pub fn on_too_large(&mut self, amount: Amount) {
-        self.unmet = self.unmet.max(amount);
+    pub fn on_no_room(&mut self, amount: Amount, height: Height) {
+        self.refused.note(amount, height);
     }
 
-    /// `need` is all that is still to be sent.
-    pub fn cap_unmet(&mut self, need: Amount) {
-        self.unmet = self.unmet.min(need);
-    }
-
-    pub fn reserve(&mut self, tag: &Tag, face: Face) {
-        self.unmet = if face.amount >= self.unmet { 0 } else { self.unmet };
+    pub fn reserve(&mut self, tag: &Tag, face: Face, height: Height) {
+        self.refused.on_met(face.amount);
+        let sent = self.sent.entry(height / FLOW_BLOCKS).or_default();
+        *sent = (*sent + face.amount).min(MAX_AMOUNT);
+        if self.sent.len() > 2 {
+            self.sent.pop_first();
+        }
         self[tag].offer(face);
     }
 
-    /// The peer may lack the funds to match a cap, so each refusal makes the next smaller.
-    pub fn cap_halvings(&self) -> u32 {
-        self.refusals.saturating_sub(FORGIVEN_REFUSALS)
+    pub fn sent_lately(&self, height: Height) -> Amount {
+        self.sent.range((height / FLOW_BLOCKS).saturating_sub(1)..).map(|(_, sent)| sent).sum()
     }
 
-    pub fn on_refused(&mut self) {
-        self.refusals = (self.refusals + 1).min(MAX_CAP_HALVINGS);
+    /// The caps that the peer has lately insisted on in vain.
+    pub fn asked_caps(&self, height: Height) -> Vec<Wait> {
+        self.asked_caps.at(height)
     }
 
-    /// A host that asks for a trunk has funds, whatever it has refused.
-    pub fn on_asked(&mut self) {
-        self.refusals = self.refusals.saturating_sub(1);
+    pub fn on_cap_denied(&mut self, cap: Amount, height: Height) {
+        self.asked_caps.note(cap, height);
+    }
+
+    pub fn on_cap_granted(&mut self, cap: Amount) {
+        self.asked_caps.on_met(cap);
+    }
+
+    pub fn haggle(&mut self) -> &mut Haggle {
+        &mut self.haggle
     }
 
     pub fn on_opened(&mut self) {
-        (self.refusals, self.stalled) = (self.refusals / 2, (0, 0));
+        (self.haggle, self.stalled) = Default::default();
     }
 
     /// Tells whether the opening must give its coins up. Beginning it anew gains no time.
@@ -153,8 +155,12 @@ pub(crate) struct Trunk {
     /// On the host, by wisher.
     wishes: BTreeMap<(PaymentHash, Side), Wish>,
     propose_at_ms: Option<u64>,
+    /// On the host, when either relay last used it.
+    used_ms: u64,
     /// From this height on it takes no new lock.
     retire_at: Option<Height>,
+    /// By this height it should have closed. That outlasts its use.
+    back_by: Height,
 }
 
 impl Trunk {
@@ -197,7 +203,12 @@ impl Trunk {
 
     pub fn note_wish(&mut self, wish: Wish, wisher: Side, by_ms: u64) {
         self.wishes.insert((wish_hash(&wish), wisher), wish);
+        self.used_ms = by_ms;
         self.propose_at_ms = Some(self.propose_at_ms.map_or(by_ms, |ms| ms.min(by_ms)));
+    }
+
+    pub fn used_ms(&self) -> u64 {
+        self.used_ms
     }
 
     /// When the host should propose what has been wished for.
@@ -229,7 +240,7 @@ impl Trunk {
     }
 
     pub fn retire(&mut self, at: Height) {
-        self.retire_at.get_or_insert(at);
+        self.back_by = *self.retire_at.get_or_insert(at) + TRUNK_PARTING_BLOCKS;
     }
 
     pub fn is_retiring(&self) -> bool {
@@ -239,6 +250,20 @@ impl Trunk {
     /// Whether it takes no new lock.
     pub fn has_retired(&self, height: Height) -> bool {
         self.retire_at.is_some_and(|at| at <= height)
+    }
+
+    /// Whether it is retired, and its money is not yet late.
+    pub fn is_due_back(&self, height: Height) -> bool {
+        height < self.back_by
+    }
+
+    pub fn has_locks(&self, channel: &Channel) -> bool {
+        !self.offered.is_empty() || !channel.state().locks.is_empty()
+    }
+
+    /// While a lock pins a retired trunk, its money is of use nowhere else.
+    pub fn takes_locks(&self, channel: &Channel, height: Height) -> bool {
+        !self.has_retired(height) || (!self.is_due_back(height) && self.has_locks(channel))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -262,12 +287,18 @@ impl Trunk {
         balance.saturating_sub(in_flight_cap(channel) + 1)
     }
 
-    pub fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
-        let in_flight = self.in_flight(channel) + amount + lock_cost(channel.terms().kind);
-        self.in_use
-            && self.offered.len() < MAX_TRUNK_LOCKS
-            && self.offered_amount + amount <= Self::spare(channel, channel.side())
-            && in_flight <= in_flight_cap(channel) / 2
+    /// What this relay would have back from it.
+    pub fn own(channel: &Channel) -> Amount {
+        let reserve = if channel.side() == Side::Host { reserve(channel.terms().kind) } else { 0 };
+        channel.state().balances[channel.side()] + reserve
+    }
+
+    /// The largest payment that it can take beside its locks.
+    pub fn room(&self, channel: &Channel) -> Amount {
+        let in_flight = self.in_flight(channel) + lock_cost(channel.terms().kind);
+        let spare = Self::spare(channel, channel.side()).saturating_sub(self.offered_amount);
+        let room = spare.min((in_flight_cap(channel) / 2).saturating_sub(in_flight));
+        if self.offered.len() < MAX_TRUNK_LOCKS { room } else { 0 }
     }
 
     pub fn check(&self) -> Result<(), Broken> {

@@ -46,7 +46,7 @@ fn a_shortage_is_forgotten_and_one_coin_is_split_at_a_time() {
     assert!(liquidity.is_short(9 + SHORTAGE_BLOCKS) && !liquidity.is_short(10 + SHORTAGE_BLOCKS));
     [1, 2].into_iter().for_each(|it| utxos.add(coin(it), 100_000_000, None));
     assert_eq!(
-        [10, 11].map(|height| liquidity.split_coin(&mut utxos, (height, 1), true).is_some()),
+        [10, 11].map(|height| liquidity.recoin(&mut utxos, (height, 1), true).is_some()),
         [true, false]
     );
 }

@@ -19,12 +19,15 @@ use self::fees::FeeCoins;
 pub(crate) use self::fees::{Borrower, FEE_COIN, Pledge};
 use crate::invariants::{Broken, holds};
 use crate::parts::chain::Chain;
+use crate::plan::TOP_UP_FEE;
 use crate::store::{Table, stored};
 
 /// Kept out of channels, to bump closes with.
 pub const FEE_RESERVE: Amount = 300_000;
 /// What a funding pays without a child, and the most that a child brings it to.
 pub(crate) const BUMP_RATES: (Amount, Amount) = (2, 256);
+/// In a withdrawal or a join. Signing takes time that grows with the square of this.
+pub(crate) const MAX_SPENT_COINS: usize = 128;
 
 pub(crate) fn first_outpoint() -> OutPoint {
     OutPoint::new(Txid::all_zeros(), 0)
@@ -92,6 +95,21 @@ impl UtxoPool {
     /// The most that one funding can take now.
     pub fn reach(&self) -> Amount {
         self.free.iter().rev().take(MAX_FUNDING_COINS).map(|(amount, _)| amount).sum()
+    }
+
+    /// The largest free coins, until they are worth twice `amount`. `None` if one funding could
+    /// take them.
+    pub fn to_join(&self, amount: Amount) -> Option<Vec<(chain::Coin, SignKey)>> {
+        let mut worth = 0;
+        let largest = Vec::from_iter(self.free.iter().rev().take_while(|(coin, _)| {
+            (worth < 2 * amount && *coin > TOP_UP_FEE).then(|| worth += coin).is_some()
+        }));
+        (largest.len() > MAX_FUNDING_COINS).then_some(())?;
+        largest
+            .into_iter()
+            .take(MAX_SPENT_COINS)
+            .map(|&(_, outpoint)| self.idle(outpoint))
+            .collect()
     }
 
     pub fn worth_of(&self, outpoint: &OutPoint) -> Option<Amount> {
@@ -257,6 +275,11 @@ impl UtxoPool {
     /// What the relay has outside channels and may put into them.
     pub fn funds(&self) -> Amount {
         self.total().saturating_sub(FEE_RESERVE)
+    }
+
+    /// The most room that one splice can add now.
+    pub fn most_for_top_up(&self) -> Amount {
+        self.funds().min(self.reach()).saturating_sub(TOP_UP_FEE)
     }
 
     pub fn can_spare(&self, amount: Amount) -> bool {

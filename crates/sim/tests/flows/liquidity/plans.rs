@@ -1,15 +1,17 @@
 //! A relay with enough money delivers all that it has saved, and an idle one spends nothing.
 
+use tallyfern_relay::FEE_RESERVE;
 use tallyfern_sim::{Shape, World};
+use tallyfern_wire::Amount;
 use tallyfern_wire::directory::RelayStatus;
 
 use super::scene::{
-    assert_idle, collect, fund, offer, pay, run_blocks, shape, vanish_in_mid_claim, withdraw_all,
+    assert_idle, collect, fund, offer, pay, received, run_blocks, shape, vanish_in_mid_claim,
+    withdraw_all,
 };
 use crate::visit;
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn spent_trunks_make_way_though_their_receiver_holds_payments_for_a_sleeper() {
     let [alice, bob, sleeper, erin] = [0, 1, 2, 3];
     let shape = Shape { trunk_balance: 1_000_000, ..shape(2, 4, 1_000_000_000) };
@@ -20,7 +22,6 @@ fn spent_trunks_make_way_though_their_receiver_holds_payments_for_a_sleeper() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_payment_too_large_for_the_peer_holds_up_no_small_one() {
     for (rich, large) in [(1, 2_500_000), (0, 2_500_000), (1, 5_000_000), (0, 5_000_000)] {
         let poor = 1 - rich;
@@ -42,7 +43,6 @@ fn a_payment_too_large_for_the_peer_holds_up_no_small_one() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_large_payment_reaches_a_poorer_relay_that_can_afford_it() {
     for (rich, poor) in [(1, 0), (0, 1)] {
         let mut world = World::new(shape(2, 2, 10_000_000));
@@ -53,7 +53,6 @@ fn a_large_payment_reaches_a_poorer_relay_that_can_afford_it() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_retired_trunk_with_a_standing_lock_hides_no_need_for_a_larger_one() {
     let [alice, rider, shop, carol] = [0, 1, 2, 3];
     let mut world = World::new(shape(2, 4, 10_000_000));
@@ -69,21 +68,75 @@ fn a_retired_trunk_with_a_standing_lock_hides_no_need_for_a_larger_one() {
     pay(&mut world, shop, carol, &[100_000]);
 }
 
-#[test]
-#[should_panic(expected = "idle relays make")]
-fn an_idle_relay_that_holds_most_of_its_worth_for_a_sleeper_spends_nothing() {
+/// Relay 0 holds seven tenths of what each relay owns for phone 1, and 100 for phone 2.
+fn laden() -> World {
     let mut world = World::new(shape(3, 3, 10_000_000));
     run_blocks(&mut world, 20);
     offer(&mut world, 0, 2, &[100]);
-    let held = offer(&mut world, 0, 1, &[100_000; 70]);
+    assert_eq!(offer(&mut world, 0, 1, &[100_000; 70]), 7_000_000);
     run_blocks(&mut world, 60);
+    world
+}
+
+#[test]
+fn an_idle_relay_that_holds_most_of_its_worth_for_a_sleeper_spends_nothing() {
+    let mut world = laden();
     assert_idle(&mut world, 100);
     collect(&mut world, 2, 100);
-    collect(&mut world, 1, held);
 }
 
 #[test]
 #[should_panic(expected = "is not paid")]
+fn a_backlog_of_most_of_both_relays_worth_is_paid_in_time() {
+    collect(&mut laden(), 1, 7_000_000);
+}
+
+#[test]
+fn a_backlog_of_most_of_both_relays_worth_is_paid() {
+    let mut world = laden();
+    world.wake(1);
+    assert!(world.run_until(60_000, |it| received(it, 1) == 7_000_000));
+}
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn no_payment_is_saved_that_its_payees_relay_cannot_afford() {
+    let mut world = World::new(shape(2, 2, 2_000_000));
+    fund(&mut world, 0, [100_000_000]);
+    run_blocks(&mut world, 5);
+    let saved = offer(&mut world, 0, 1, &[5_000_000]);
+    collect(&mut world, 1, saved);
+}
+
+#[test]
+fn a_relay_whose_last_coins_made_room_takes_a_trunk_back_to_match_a_cap() {
+    let [alice, bob, carol, dan] = [0, 2, 5, 8];
+    let mut world = World::new(shape(3, 9, 10_000_000));
+    run_blocks(&mut world, 20);
+    let saved = offer(&mut world, alice, bob, &[200_000]);
+    let funds = world.leader_status(2).liquidity.coins - FEE_RESERVE;
+    // With its extra, this top-up leaves just enough for Bob's.
+    pay(&mut world, carol, dan, &[funds - funds / 32 - 215_000]);
+    collect(&mut world, bob, saved);
+}
+
+#[test]
+fn trunks_that_open_all_at_once_in_a_mesh_get_fair_caps() {
+    const RELAYS: u16 = 16;
+    const FUNDS: Amount = 1_000_000_000;
+    let mut world = World::new(shape(RELAYS, 1, FUNDS));
+    run_blocks(&mut world, 30);
+    let usual = FUNDS / (20 * Amount::from(RELAYS));
+    for (relay, store) in (0..).zip(&world.env.relay_stores) {
+        for peer in (0..RELAYS).filter(|&it| it != relay) {
+            let trunks = store.channels().filter(|it| it.peer() == Some(peer));
+            let cap = trunks.filter_map(|it| it.channel.terms().kind.in_flight_cap()).max();
+            assert!(cap >= Some(usual / 8), "relays {relay} and {peer} have a cap of {cap:?}");
+        }
+    }
+}
+
+#[test]
 fn a_relay_whose_money_is_in_many_coins_makes_a_large_top_up() {
     let mut world = World::new(shape(1, 2, 2_000_000));
     fund(&mut world, 0, 1_000_000..1_000_100);
@@ -92,7 +145,6 @@ fn a_relay_whose_money_is_in_many_coins_makes_a_large_top_up() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_withdrawal_leaves_enough_for_the_trunk_that_a_saved_payment_needs() {
     let mut world = World::new(shape(2, 2, 40_000_000));
     run_blocks(&mut world, 10);
@@ -102,7 +154,6 @@ fn a_withdrawal_leaves_enough_for_the_trunk_that_a_saved_payment_needs() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_withdrawal_leaves_enough_for_the_room_that_letters_need() {
     let mut world = World::new(shape(2, 2, 20_000_000));
     run_blocks(&mut world, 10);
@@ -113,7 +164,6 @@ fn a_withdrawal_leaves_enough_for_the_room_that_letters_need() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_withdrawal_leaves_enough_for_the_channel_that_a_payee_lacks() {
     let mut world = World::new(Shape { assures_room: false, ..shape(1, 2, 20_000_000) });
     world.close(1).unwrap();
@@ -127,7 +177,6 @@ fn a_withdrawal_leaves_enough_for_the_channel_that_a_payee_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_withdrawal_leaves_a_retired_relay_enough_for_its_notes() {
     let [buyer, trader] = [0, 1];
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
