@@ -48,9 +48,12 @@ impl RepayingHandler<'_> {
                 self.channels.note_shown(got.line, hash);
                 self.incoming.carry_debt(&hash, line, state);
             }
+            // In the channel that paid it, the answer to the verdict has offered all of it already.
+            let is_carried = self.channels.ended.iter().any(|home| home.shown.contains(&hash));
             if amount == 0 {
                 self.incoming.finish(&hash);
-            } else if !is_repaying(self.channels.home(), &got)
+            } else if (is_carried || amount < got.face.amount)
+                && !is_repaying(self.channels.home(), &got)
                 && self.link.talk().answers.hand_back(hash)
             {
                 self.link.talk().say_wrapped(&ToRelay::HandBack(hash, amount));
