@@ -9,7 +9,7 @@ use tallyfern_channel::Channel;
 use tallyfern_relay::Prefix;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::phone::{Books, Transfer};
-use tallyfern_wallet::{Mark, Payment, Setup, Wallet};
+use tallyfern_wallet::{Mark, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
@@ -24,12 +24,25 @@ pub struct PhoneStore {
     pub payments: BTreeMap<u64, Payment>,
     pub books: Books,
     pub transfers: BTreeMap<u64, Transfer>,
+    /// The Unix time at which each began.
+    pub began_ms: BTreeMap<u64, u64>,
 }
 
 impl PhoneStore {
     pub fn new(directory: Arc<Directory>) -> Self {
-        let (account, payments, books, transfers) = Default::default();
-        Self { directory, account, payments, books, transfers }
+        let (account, payments, books, transfers, began_ms) = Default::default();
+        Self { directory, account, payments, books, transfers, began_ms }
+    }
+
+    pub(crate) fn keep_books(&mut self, wallet: &mut Wallet, turn: &mut Turn, now_ms: u64) {
+        let needed = self.transfers.values().take_while(|_| turn.tells_of_transfers());
+        let stored = Vec::from_iter(needed.map(|it| (self.began_ms[&it.number], *it)));
+        for it in self.books.follow(wallet, turn, None, &stored) {
+            let began_ms = turn.recalled_ms.get(&it.number).copied();
+            self.began_ms.entry(it.number).or_insert(began_ms.unwrap_or(now_ms));
+            self.transfers.insert(it.number, it);
+        }
+        self.transfers.retain(|_, it| !it.is_void());
     }
 
     /// `mark` is what the handset's keystore holds.

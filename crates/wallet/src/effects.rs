@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
+use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::{Directory, RelayEntry, TowerEntry};
 use tallyfern_wire::phone::Hello;
-use tallyfern_wire::{Tag, codec};
 
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
 use crate::records::ids::IdSet;
 use crate::records::payment::Direction;
 use crate::records::revision::Revision;
-use crate::records::transfer::Transfer;
+use crate::records::transfer::TransferFact;
 
 pub(crate) struct Effects {
     turn: Turn,
@@ -131,12 +131,8 @@ impl Effects {
         self.turn.recalled_ids = IdSet::union([&self.turn.recalled_ids, &ids]);
     }
 
-    pub fn recall_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) {
-        self.turn.recalled_transfers.push((transfer, closed));
-    }
-
-    pub fn prove_transfer(&mut self, transfer: Transfer) {
-        self.turn.proved_transfers.push(transfer);
+    pub fn learn_of_transfer(&mut self, fact: TransferFact) {
+        self.turn.transfer_facts.push(fact);
     }
 
     pub fn doubt_withdrawal(&mut self) {

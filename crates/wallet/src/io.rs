@@ -9,13 +9,13 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, TowerId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
 use crate::records::ids::IdSet;
 use crate::records::mark::Mark;
 use crate::records::payment::{Direction, Payment};
 use crate::records::revision::Revision;
-use crate::records::transfer::Transfer;
+use crate::records::transfer::TransferFact;
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,10 +92,8 @@ pub struct Turn {
     pub payments: Vec<Payment>,
     /// When each payment or transfer began that a restore has found in the diary, by its number.
     pub recalled_ms: BTreeMap<u64, u64>,
-    /// For the books. The line of a close comes with its channel.
-    pub recalled_transfers: Vec<(Transfer, Option<Tag>)>,
-    /// Each replaces a stored transfer whose change it keeps.
-    pub proved_transfers: Vec<Transfer>,
+    /// For the books.
+    pub(crate) transfer_facts: Vec<TransferFact>,
     /// For statements. The wallet gives those that a restore has found in the diary, oldest first.
     pub(crate) revisions: Vec<Revision>,
     /// Payments from a diary that came late, each with when it began. A relay's backup may have put
@@ -107,6 +105,13 @@ pub struct Turn {
     pub events: Vec<Event>,
     /// Poll again by this time, even with no input.
     pub wake_at_ms: Option<u64>,
+}
+
+impl Turn {
+    /// Whether a restore has learnt of transfers that the history may have already.
+    pub fn tells_of_transfers(&self) -> bool {
+        !self.transfer_facts.is_empty()
+    }
 }
 
 /// A wallet's file keeps these, so a new kind goes at the end and no kind's fields change.

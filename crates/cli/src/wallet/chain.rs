@@ -27,10 +27,13 @@ pub async fn deposit(
     end_withdrawal(&mut online).await?;
     let mut taken = None;
     if let Some(amount) = faucet {
+        let is_own = id.is_none();
         let OwnId { id, is_taken } = online.order_id(id, &Intent::faucet(amount))?;
         let coin = online.phone.order_from_faucet(id, amount)?;
-        online.await_chain(coin).await?;
-        taken = is_taken.then_some(id);
+        // Only the chain remembers what a lost phone has drawn.
+        let mut was_drawn = false;
+        online.await_chain(async { coin.await.map(|it| was_drawn = it) }).await?;
+        taken = (is_taken || (is_own && was_drawn)).then_some(id);
     }
     online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();

@@ -102,3 +102,23 @@ fn a_superseded_file_shows_no_coin_that_its_successor_has_spent() {
     assert!(is_closed("old"));
     assert!(shell.balance("old")["on_chain"] == 0, "both files show the money");
 }
+
+#[test]
+fn a_restored_wallet_draws_no_second_coin_and_its_old_file_keeps_its_statement() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    shell.ok("wallet deposit -w alice --faucet 5000 --wait 90");
+    let words = shell.ok("wallet words -w alice");
+    let sums = |name: &str| {
+        let all = shell.json(&format!("wallet statement -w {name} --from 2020-01-01"));
+        ["money_in", "money_out"].map(|it| all[0]["total"][it].as_i64().unwrap())
+    };
+    shell.feed("wallet restore -w found --wait 90", &words).unwrap();
+    shell.fails("wallet deposit -w found --faucet 5000 --wait 90", 3, "has had the faucet's coin");
+    assert_eq!(sums("found"), [1_005_000, 0]);
+
+    shell.fails("wallet sync -w alice --wait 90", 1, "restored on another phone");
+    shell.feed("wallet restore -w alice --wait 90", &words).unwrap();
+    assert_eq!(sums("alice"), [1_005_000, 0]);
+}

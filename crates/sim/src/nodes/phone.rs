@@ -216,9 +216,7 @@ impl Phone {
                 return self.restart(env);
             }
             let store = &mut env.phone_stores[self.number];
-            let transfers = store.books.follow(&mut self.wallet, &mut turn, None);
-            store.transfers.extend(transfers.into_iter().map(|it| (it.number, it)));
-            store.transfers.retain(|_, it| !it.is_void());
+            store.keep_books(&mut self.wallet, &mut turn, now_ms);
             turn.account.into_iter().for_each(|account| store.account = account);
             turn.directory.into_iter().for_each(|directory| store.directory = directory);
             store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));

@@ -1,5 +1,8 @@
 //! That a history has no line for what did not happen.
 
+mod late_sources;
+mod twins;
+
 use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::cheats::Job;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use tallyfern_channel::closing::{Closing, Ending, HoldChoice, Resolution};
+use tallyfern_channel::closing::{Closing, Ending, HoldChoice, Resolution, Standing};
 use tallyfern_channel::tx::{COIN_SPEND_FEE, ChainView};
 use tallyfern_channel::{LiveState, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment, is_exit};
@@ -34,6 +34,17 @@ impl FollowingHandler<'_> {
         let claims = self.incoming.iter().filter(|got| got.line == line);
         let mut heights = claims.filter_map(|got| timely_claim(got, resolution));
         self.ownership.read_only().is_none() && heights.any(|height| tip < height + BURIED_BLOCKS)
+    }
+
+    /// Only its relay's backup can show what a state that the diary lacks has done with a claim.
+    fn awaits_proof_of_claim(&self, home: &Home, resolution: &Resolution, tip: Height) -> bool {
+        let published = resolution.ending.and_then(|it| it.commitment);
+        let window = Height::from(self.directory.penalty_window);
+        let mut claims = self.incoming.iter().filter(|got| got.line == home.line && !got.guarded);
+        home.is_restored()
+            && self.recovery.unasked.contains_key(&home.ticket.relay)
+            && published.is_some_and(|it| it.standing == Standing::Unknown)
+            && claims.any(|got| tip < got.face.expiry.saturating_add(window))
     }
 
     /// Tells whether `facts` had every output that the closes depend on.
@@ -89,6 +100,7 @@ impl FollowingHandler<'_> {
             self.drop_surplus_dust(home, &mut resolution.coins);
             resolution.done &= !self.waits_for_amends(home.line, facts.tip);
             resolution.done &= !self.awaits_burial(home.line, &resolution, facts.tip);
+            resolution.done &= !self.awaits_proof_of_claim(home, &resolution, facts.tip);
             // The lost phone may have spent them long ago.
             let doubted = resolution.coins.iter().filter(|_| home.is_restored());
             resolution.watch.extend(doubted.map(|coin| coin.outpoint));

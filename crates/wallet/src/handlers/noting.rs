@@ -1,20 +1,19 @@
 //! Telling the diary what has changed in the wallet.
 
 use tallyfern_channel::LiveState;
+use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::sale::Moment;
-use tallyfern_wire::{PaymentHash, Tag};
 
 use crate::borrows::NotingHandler;
 use crate::parts::diary::PaymentNews;
 use crate::parts::diary::entry::{
-    Begun, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject, is_told,
+    Begun, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
 };
 use crate::parts::diary::states::BriefState;
 use crate::parts::diary::writer::{Haste, Print, Writer};
 use crate::records::home::Home;
 use crate::records::outgoing::{Outgoing, OutgoingStage};
-use crate::records::transfer::Transfer;
 
 /// What the writer has yet to be told. It is gathered first, so that a turn with none writes nothing.
 struct News<'a> {
@@ -198,14 +197,5 @@ impl NotingHandler<'_> {
             return;
         }
         self.diary.tell(payments, others, self.context.now_ms() / 1000);
-    }
-
-    /// `closed` is the channel whose close it is. Tells whether the diary takes it.
-    pub fn note_transfer(&mut self, transfer: Transfer, closed: Option<Tag>) -> bool {
-        if !is_told(&transfer) || !self.backups().keeps_diary() {
-            return false;
-        }
-        self.diary.tell_transfer(transfer, closed, self.context.now_ms() / 1000);
-        true
     }
 }

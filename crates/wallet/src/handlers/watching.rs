@@ -98,6 +98,7 @@ impl WatchingHandler<'_> {
         self.rechecking().recheck(&facts);
         self.scanning().keep_payouts(void, coins.split_off(page.len()));
         if only_rechecks {
+            self.recalling().follow_recalled_withdrawals(&facts);
             return self.rechecking().forget_buried(&facts);
         }
         let offered = self.chain.take_offered();

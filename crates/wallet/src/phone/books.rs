@@ -3,8 +3,12 @@
 //! The books only watch the wallet. After each turn, what its payments, withdrawals and fees do not
 //! account for goes to the line of whatever else has changed.
 
-use std::collections::BTreeMap;
+mod joining;
+mod restoring;
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Standing;
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -20,7 +24,7 @@ use crate::{
     Wallet,
 };
 
-const BOOKS_VERSION: u8 = 2;
+const BOOKS_VERSION: u8 = 3;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -31,6 +35,12 @@ pub struct Books {
     seen: Sight,
     /// Where the wallet last set out to leave to.
     exit: Option<VerifyKey>,
+    /// The Unix second at which each open transfer began, by its number.
+    #[serde(with = "upgrade::added_since_0_7")]
+    began_s: BTreeMap<u64, u64>,
+    /// Coins that a restore has found at the address. The lost phone may have had them already.
+    #[serde(with = "upgrade::added_since_0_7")]
+    found: BTreeMap<OutPoint, Amount>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,6 +57,8 @@ enum Topic {
     Recalled(Line),
     /// What the splice into the channel with this index has withdrawn. A deep reorg may undo that.
     Withdrawn(u32),
+    /// A penalty that the lost phone has taken. The refunds of its holds are yet to come off it.
+    Penalty(Line),
 }
 
 /// What the books compare from one turn to the next.
@@ -70,6 +82,9 @@ struct CloseSight {
     /// What it has paid and has yet to pay, before fees, less what its open payments explain.
     worth: i64,
     is_over: bool,
+    /// What its open payments explain.
+    #[serde(with = "upgrade::added_since_0_7")]
+    open: i64,
 }
 
 impl CloseSight {
@@ -88,6 +103,7 @@ impl CloseSight {
             channel: home.index,
             worth: money.cast_signed() - open,
             is_over: home.is_closed(),
+            open,
         })
     }
 }
@@ -119,7 +135,7 @@ impl Books {
         turn: &mut Turn,
     ) -> (Self, Vec<Transfer>) {
         let mut books = Self { sum: finished, seen: Sight::of(wallet), ..Self::default() };
-        let mut page = Page { books: &mut books, wallet, written: BTreeMap::new() };
+        let mut page = Page::new(&mut books, wallet);
         page.follow_withdrawal(Some(order));
         page.follow_closes();
         let rest = page.unexplained();
@@ -129,12 +145,14 @@ impl Books {
     }
 
     /// Call it with every turn, and store it and the transfers that it gives along with that turn.
-    /// `order` is the id of a withdrawal that the turn begins.
+    /// `order` is the id of a withdrawal that the turn begins. If [`Turn::tells_of_transfers`],
+    /// `stored` must have all the history's transfers, each with its Unix time.
     pub fn follow(
         &mut self,
         wallet: &mut Wallet,
         turn: &mut Turn,
         order: Option<u64>,
+        stored: &[(u64, Transfer)],
     ) -> Vec<Transfer> {
         if turn.account.is_none() && turn.payments.is_empty() {
             return Vec::new();
@@ -146,14 +164,11 @@ impl Books {
             self.seen.closes.entry(line).and_modify(|it| it.worth += debt.cast_signed());
         }
         let now = Sight::of(wallet);
-        let sum_before = self.sum;
-        let recalled = turn.recalled_transfers.drain(..).filter_map(|it| match it.0.status {
-            TransferStatus::Closing => self.resume_close(it, &turn.recalled_ms, wallet),
-            _ => Some(self.recall(it, wallet)),
-        });
-        let recalled = Vec::from_iter(recalled.chain(turn.proved_transfers.drain(..)));
-        let recalled_sum = self.sum - sum_before;
-        let mut page = Page { books: self, wallet, written: BTreeMap::new() };
+        let mut page = Page::new(self, wallet);
+        if !now.is_old_copy {
+            page.take_back_old_copys_line();
+        }
+        let recalled_sum = page.join_facts(turn, stored);
         let known_fees = page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
         page.doubt_void_withdrawals();
@@ -164,62 +179,34 @@ impl Books {
         let ended = turn.payments.iter().filter(|it| turn.recalled_ms.contains_key(&it.number));
         let explained = ended.filter(|it| !it.is_open()).map(Payment::change);
         let explained = explained.sum::<i64>() + recalled_sum;
-        page.add(Some(Topic::Restore), TransferStatus::BroughtForward, -explained, 0);
+        page.bring_forward(-explained);
         page.explain_rest(&now, &turn.payments);
+        page.book_found_deposits();
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
-            Topic::Withdrawal => true,
-            Topic::Close(line) | Topic::Recalled(line) => now.closes.contains_key(line),
+            Topic::Withdrawal | Topic::Restore => true,
+            Topic::Close(line) | Topic::Recalled(line) | Topic::Penalty(line) => {
+                now.closes.contains_key(line)
+            }
             Topic::Withdrawn(index) => {
                 let spares = wallet.parts.unburied.spare_homes();
                 wallet.parts.channels.homes().chain(spares).any(|home| home.index == *index)
             }
-            Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
             Topic::Reorg => now.is_in_reorg,
             Topic::Correction | Topic::Shortfall => !transfer.is_void(),
         });
+        self.began_s.retain(|number, _| self.open.values().any(|it| it.number == *number));
         self.seen = now;
-        [recalled, written].concat()
-    }
-
-    /// The diary's line for a close takes the place of one that the wallet has made for it meanwhile.
-    fn recall(
-        &mut self,
-        (mut transfer, closed): (Transfer, Option<Tag>),
-        wallet: &Wallet,
-    ) -> Transfer {
-        if let Some(home) = wallet.parts.channels.homes().find(|it| Some(it.ticket.tag) == closed)
-            && home.is_restored()
-            && let Some(own) = self.open.remove(&Topic::Close(home.line))
-        {
-            self.open.insert(Topic::Recalled(home.line), own);
-            self.sum -= own.change();
-            transfer.number = own.number;
-        }
-        self.sum += transfer.change();
-        transfer
-    }
-
-    /// Goes on with the lost phone's line. Gives `None` if the wallet has made its own meanwhile.
-    fn resume_close(
-        &mut self,
-        (transfer, closed): (Transfer, Option<Tag>),
-        began_ms: &BTreeMap<u64, u64>,
-        wallet: &mut Wallet,
-    ) -> Option<Transfer> {
-        let line = wallet.parts.channels.homes().find(|it| Some(it.ticket.tag) == closed)?.line;
-        self.close(line).is_none().then_some(())?;
-        self.open.insert(Topic::Close(line), transfer);
-        self.sum += transfer.change();
-        wallet.parts.diary.tell_transfer(transfer, closed, began_ms[&transfer.number] / 1000);
-        Some(transfer)
+        written
     }
 
     /// The channel whose close this is, while the wallet keeps it.
     pub(crate) fn closed_by(&self, transfer: &Transfer, wallet: &Wallet) -> Option<Tag> {
-        let is_its =
-            |home: &&Home| self.close(home.line).is_some_and(|it| it.number == transfer.number);
+        let is_its = |home: &&Home| {
+            let line = self.close(home.line).or(self.open.get(&Topic::Penalty(home.line)));
+            line.is_some_and(|it| it.number == transfer.number)
+        };
         wallet.parts.channels.homes().find(is_its).map(|home| home.ticket.tag)
     }
 
@@ -233,7 +220,9 @@ impl Books {
 
     /// For a restored wallet that starts with this one's lines, but for those `left_out`.
     pub(super) fn without(&self, left_out: impl Iterator<Item = Transfer>) -> Self {
-        Self { sum: self.sum - left_out.map(|it| it.change()).sum::<i64>(), ..Self::default() }
+        let sum = self.sum - left_out.map(|it| it.change()).sum::<i64>();
+        let brought = self.open.get(&Topic::Restore).map(|&it| (Topic::Restore, it));
+        Self { sum, open: brought.into_iter().collect(), ..Self::default() }
     }
 
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
@@ -245,7 +234,7 @@ impl Books {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        upgrade::decode_versioned(BOOKS_VERSION, bytes)
+        upgrade::decode_raised(BOOKS_VERSION, bytes)
     }
 }
 
@@ -254,9 +243,21 @@ struct Page<'a> {
     books: &'a mut Books,
     wallet: &'a mut Wallet,
     written: BTreeMap<u64, Transfer>,
+    /// Those of them that the diary has yet to hear of.
+    untold: BTreeSet<u64>,
+    has_told: bool,
 }
 
-impl Page<'_> {
+impl<'a> Page<'a> {
+    fn new(books: &'a mut Books, wallet: &'a mut Wallet) -> Self {
+        Self { books, wallet, written: BTreeMap::new(), untold: BTreeSet::new(), has_told: false }
+    }
+
+    fn tell(&mut self, transfer: Transfer, began_s: u64) {
+        let closed = self.books.closed_by(&transfer, self.wallet);
+        self.has_told |= self.wallet.note_transfer(transfer, closed, began_s);
+    }
+
     /// Changes the topic's transfer, or a new one.
     fn write(&mut self, topic: Option<Topic>, edit: impl FnOnce(&mut Transfer)) {
         let old = topic.and_then(|topic| self.books.open.get(&topic).copied());
@@ -269,6 +270,7 @@ impl Page<'_> {
             self.books.sum += new.change() - old.map_or(0, |old| old.change());
             self.books.open.extend(topic.map(|topic| (topic, new)));
             self.written.insert(new.number, new);
+            self.untold.insert(new.number);
         }
     }
 
@@ -420,7 +422,7 @@ impl Page<'_> {
             |home: &Home| home.is_restored() && !home.report().is_some_and(is_breach);
         if self.wallet.parts.channels.line(line).is_some_and(is_inherited) || self.is_recalled(line)
         {
-            self.add(Some(Topic::Restore), TransferStatus::BroughtForward, amount, 0);
+            self.bring_forward(amount);
         } else if self.books.open.contains_key(&Topic::Close(line)) {
             self.write(Some(Topic::Close(line)), |it| it.amount += amount);
         }
@@ -436,7 +438,13 @@ impl Page<'_> {
                 continue;
             };
             let finished = payments.iter().filter(|it| !it.is_open() && line_of(it) == line);
-            let gain = close.worth - seen.worth - finished.map(Payment::change).sum::<i64>();
+            let finished = finished.map(Payment::change).sum::<i64>();
+            let mut gain = close.worth - seen.worth - finished;
+            if self.books.open.contains_key(&Topic::Penalty(line)) {
+                let refunded = (close.open + finished - seen.open).max(0);
+                self.write(Some(Topic::Penalty(line)), |it| it.amount -= refunded);
+                gain += refunded;
+            }
             self.add_to_close(line, gain);
         }
         fresh
@@ -476,7 +484,9 @@ impl Page<'_> {
         let own = Some(self.wallet.address().0);
         let is_back = |it: &&Transfer| it.status == TransferStatus::Withdrawn && it.to == own;
         let back: i64 = self.written.values().filter(is_back).map(|it| it.amount.abs()).sum();
-        self.add(None, TransferStatus::Deposited, self.unexplained().clamp(0, arrived + back), 0);
+        let arrived = self.unexplained().clamp(0, arrived + back);
+        let found = self.set_found_coins_aside(arrived);
+        self.add(None, TransferStatus::Deposited, arrived - found, 0);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
         let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
@@ -487,10 +497,10 @@ impl Page<'_> {
         };
         match fresh {
             Some(line) => self.add_to_close(line, rest),
-            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
             None if is_restoring || self.wallet.parts.channels.homes().any(is_read) => {
-                self.add(Some(Topic::Restore), TransferStatus::BroughtForward, rest, 0)
+                self.bring_forward(rest)
             }
+            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
             None if now.on_chain != seen.on_chain => {
                 self.add(None, TransferStatus::Reversed, rest, 0)
             }
@@ -498,10 +508,14 @@ impl Page<'_> {
         }
     }
 
-    fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
-        for &transfer in self.written.values() {
-            let closed = self.books.closed_by(&transfer, self.wallet);
-            self.wallet.note_transfer(transfer, closed, turn);
+    fn finish(mut self, turn: &mut Turn) -> Vec<Transfer> {
+        let now_s = self.wallet.parts.context.now_ms() / 1000;
+        for number in std::mem::take(&mut self.untold) {
+            let began_s = *self.books.began_s.entry(number).or_insert(now_s);
+            self.tell(self.written[&number], began_s);
+        }
+        if self.has_told {
+            self.wallet.wake_for_page(turn);
         }
         // New transfers have taken numbers.
         self.wallet.store_account(turn);

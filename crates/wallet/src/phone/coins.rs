@@ -9,6 +9,7 @@ use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
+use super::orders::draw_id;
 use super::{Error, Intent, Phone};
 use crate::records::coins::{OwnCoin, Wish};
 use crate::records::orders::{OpenError, Opening};
@@ -32,14 +33,17 @@ impl Phone {
             return Err(OpenError::Exists.into());
         }
         let id = self.wallet.parts.settings.seed.derive("faucet", &[&balance.to_le_bytes()]);
-        let coins = if balance > 0 { self.draw_coin(id, balance).await? } else { Vec::new() };
+        let coins = if balance > 0 { self.draw_coin(id, balance).await?.0 } else { Vec::new() };
         self.open_channel(Opening { coins, balance, room })
     }
 
     /// Has the simulated chain's faucet pay the wallet's address, and then finds the coins. The
     /// repeat of a call that did not succeed gets the same coin.
     pub async fn ask_faucet(&mut self, amount: Amount) -> Result<(), Error> {
-        let id = self.id_for(&Intent::faucet(amount))?.id;
+        self.wallet.check_writer()?;
+        let intent = Intent::faucet(amount);
+        let id = self.store.noted(&intent)?.unwrap_or_else(draw_id);
+        self.store.note(&intent, id)?;
         self.ask_faucet_as(id, amount).await?;
         self.find_coins().await?;
         self.store.forget_note(id)
@@ -47,35 +51,44 @@ impl Phone {
 
     /// The same id and amount always get the same coin. It calls a leave off, as any deposit does.
     pub async fn ask_faucet_as(&mut self, id: u64, amount: Amount) -> Result<(), Error> {
-        self.order_from_faucet(id, amount)?.await
+        self.order_from_faucet(id, amount)?.await.map(drop)
     }
 
-    /// As [`Self::ask_faucet_as`], with a wait that leaves the phone free.
+    /// As [`Self::ask_faucet_as`], with a wait that leaves the phone free. It tells whether a wallet
+    /// with these words has had that coin before.
     pub fn order_from_faucet(
         &mut self,
         id: u64,
         amount: Amount,
-    ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
+    ) -> Result<impl Future<Output = Result<bool, Error>> + use<>, Error> {
         self.call_off_leave()?;
         let order = [id, amount].map(u64::to_le_bytes);
         let id = self.wallet.parts.settings.seed.derive("faucet order", &[order.as_flattened()]);
-        let coin = self.draw_coin(id, amount);
-        Ok(async { coin.await.map(drop) })
+        let (drawn, known) = (self.draw_coin(id, amount), self.wallet.parts.funds.plain_coins());
+        Ok(async move {
+            let (coins, is_spent) = drawn.await?;
+            Ok(is_spent || known.iter().any(|own| coins.contains(&own.coin)))
+        })
     }
 
+    /// With whether it has been spent.
     fn draw_coin(
         &self,
         id: Secret,
         amount: Amount,
-    ) -> impl Future<Output = Result<Vec<Coin>, Error>> + use<> {
+    ) -> impl Future<Output = Result<(Vec<Coin>, bool), Error>> + use<> {
         let (chain, address) = (self.chain.clone(), self.wallet.address());
         async move {
             let coins = chain.faucet_once(id.0, vec![(address.0, amount)]).await?;
             let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
-            while chain.outputs(&outpoints).await?.contains(&OutputStatus::Unknown) {
+            loop {
+                let statuses = chain.outputs(&outpoints).await?;
+                if !statuses.contains(&OutputStatus::Unknown) {
+                    let is_spent = statuses.iter().any(|it| matches!(it, OutputStatus::Spent(_)));
+                    return Ok((coins, is_spent));
+                }
                 sleep(FAUCET_PAUSE).await;
             }
-            Ok(coins)
         }
     }
 

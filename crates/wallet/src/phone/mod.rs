@@ -427,7 +427,9 @@ impl Phone {
             .inspect_err(|_| self.write_failed = true)?;
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
-        let transfers = &books.follow(&mut self.wallet, &mut turn, self.queued_withdrawal.take());
+        let stored = self.store.transfers_for(&turn).inspect_err(|_| self.write_failed = true)?;
+        let transfers =
+            &books.follow(&mut self.wallet, &mut turn, self.queued_withdrawal.take(), &stored);
         let revisions = (self.store.revise(&mut turn, transfers, now_ms))
             .inspect_err(|_| self.write_failed = true)?;
         self.wallet.note_revisions(revisions, &mut turn);

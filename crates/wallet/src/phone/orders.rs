@@ -87,8 +87,11 @@ impl Phone {
     pub fn id_for(&mut self, intent: &Intent) -> Result<OwnId, Error> {
         self.wallet.check_writer()?;
         let noted = self.store.noted(intent)?;
+        let (seed, terms) = (&self.wallet.parts.settings.seed, intent.encode());
+        let id_of =
+            |attempt: u64| own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &terms]));
         if let Kind::Faucet { .. } = intent.0 {
-            let id = noted.unwrap_or_else(draw_id);
+            let id = noted.unwrap_or_else(|| id_of(0));
             return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
         }
         if let Some(id) = noted
@@ -96,9 +99,8 @@ impl Phone {
         {
             return Ok(OwnId { id, is_taken: true });
         }
-        let (seed, terms) = (&self.wallet.parts.settings.seed, intent.encode());
         for attempt in 0_u64.. {
-            let id = own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &terms]));
+            let id = id_of(attempt);
             match self.is_live(intent, id)? {
                 Some(false) => {}
                 is_live => return Ok(OwnId { id, is_taken: is_live.is_some() }),

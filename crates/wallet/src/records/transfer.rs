@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, upgrade};
+use tallyfern_wire::{Amount, Tag, upgrade};
 
 use crate::records::address::Address;
 
@@ -58,6 +58,19 @@ pub struct Transfer {
     pub amount: i64,
     pub fee: Amount,
     pub(crate) to: Option<VerifyKey>,
+}
+
+/// What one source tells a restored wallet of a transfer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TransferFact {
+    /// It has the number that a new line would get.
+    pub transfer: Transfer,
+    /// The channel whose close it is.
+    pub closed: Option<Tag>,
+    /// The Unix second from which its writer's history showed it.
+    pub began_s: u64,
+    /// The diary's volume, and its number there. `None` for what the chain has proved.
+    pub place: Option<(u64, u64)>,
 }
 
 impl Transfer {

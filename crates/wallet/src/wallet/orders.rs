@@ -10,6 +10,7 @@ use tallyfern_wire::sale::{Moment, OrderName, Slip};
 use tallyfern_wire::{Amount, Reference, Tag};
 
 use crate::io::Turn;
+use crate::parts::diary::entry::is_told;
 use crate::parts::link::waking::WakeToken;
 use crate::parts::profile::Profile;
 use crate::records::custody::{HandoverError, Heir, ReadOnly};
@@ -47,19 +48,22 @@ impl Wallet {
         self.parts.overruling().take_over()
     }
 
-    /// Tells the diary, after `turn` was taken. `closed` is the channel whose close it is.
+    /// Tells the diary, after the turn was taken. `closed` is the channel whose close it is.
+    /// Those of a restore wait for its volume. Tells whether the diary takes it.
     pub(crate) fn note_transfer(
         &mut self,
         transfer: Transfer,
         closed: Option<Tag>,
-        turn: &mut Turn,
-    ) {
-        if self.parts.noting().note_transfer(transfer, closed) {
-            self.wake_for_page(turn);
+        began_s: u64,
+    ) -> bool {
+        let is_taken = is_told(&transfer) && self.read_only().is_none();
+        if is_taken {
+            self.parts.diary.tell_transfer(transfer, closed, began_s);
         }
+        is_taken
     }
 
-    /// Likewise. Those of a restore wait for its volume.
+    /// Likewise.
     pub(crate) fn note_revisions(&mut self, revisions: Vec<Revision>, turn: &mut Turn) {
         if !revisions.is_empty() && self.read_only().is_none() {
             revisions.into_iter().for_each(|it| self.parts.diary.tell_revision(it));
@@ -69,7 +73,7 @@ impl Wallet {
     }
 
     /// The turn's own pages have left already.
-    fn wake_for_page(&self, turn: &mut Turn) {
+    pub(crate) fn wake_for_page(&self, turn: &mut Turn) {
         turn.wake_at_ms = self.parts.context.is_online().then(|| self.parts.context.now_ms());
     }
 
@@ -149,7 +153,8 @@ impl Wallet {
             .map(|()| self.parts.profile.set(profile, self.parts.context.now_ms()))
     }
 
-    pub(crate) fn keep_found_coins(&mut self, coins: Vec<Coin>) {
+    /// Adds confirmed coins at the address to those that the wallet knows.
+    pub fn keep_found_coins(&mut self, coins: Vec<Coin>) {
         self.parts.scanning().keep_found_coins(coins)
     }
 

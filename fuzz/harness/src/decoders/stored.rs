@@ -99,7 +99,7 @@ pub fn books(dice: &mut Dice) -> Option<()> {
     let mut books = Books::default();
     let Ok(mut turn) = wallet.poll(0, |_| Ok::<_, std::convert::Infallible>(false));
     turn.account = Some(account);
-    let transfer = *books.follow(&mut wallet, &mut turn, None).first()?;
+    let transfer = *books.follow(&mut wallet, &mut turn, None, &[]).first()?;
     let transfer = Transfer::decode(&spoiled(transfer.encode(), dice));
     Books::decode(&spoiled(books.encode(), dice)).ok().and(transfer.ok()).map(drop)
 }

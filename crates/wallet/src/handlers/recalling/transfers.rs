@@ -1,65 +1,75 @@
-//! Taking a diary's transfers into the history: each once, and with what the chain shows of it.
+//! Giving the books what a diary tells of transfers, and what the chain shows of them.
 
 use tallyfern_wire::Tag;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use crate::borrows::RecallingHandler;
 use crate::parts::chain::facts::Facts;
 use crate::parts::diary::DoubtedWithdrawal;
 use crate::parts::diary::reading::{RecalledChannel, RecalledLine};
 use crate::records::home::Home;
-use crate::records::transfer::{Transfer, TransferStatus};
+use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 
 impl RecallingHandler<'_> {
     pub(super) fn recall_transfer(
         &mut self,
-        &RecalledLine { place: (volume, _), began_s, is_known, ref revisions, .. }: &RecalledLine,
+        line: &RecalledLine,
         mut transfer: Transfer,
         closed: Option<Tag>,
         channels: &[RecalledChannel],
     ) {
-        // The books go on with the line of a close that the wallet still follows.
-        let is_followed = |it: &Home| Some(it.ticket.tag) == closed && !self.diary.has_end_of(it);
-        if transfer.status == TransferStatus::Closing && !self.channels.homes().any(is_followed) {
-            transfer.status = TransferStatus::Closed;
-        }
+        let (place @ (volume, _), began_s) = (line.place, line.shown_from_ms() / 1000);
         self.diary.recall_close(closed.filter(|_| !transfer.is_under_way()));
-        if is_known {
-            return;
-        }
         transfer.number = self.numbers.take();
-        // The lost phone may have made a withdrawal that it had only begun, so its id stays used.
         if transfer.status == TransferStatus::Withdrawing {
-            transfer.status = TransferStatus::Elsewhere;
-            let splices = channels.iter().filter(|it| it.withdraws_in == Some(volume));
-            let fundings = splices.map(|it| it.channel.terms.funding);
-            self.diary.doubt_withdrawal(fundings, transfer, began_s);
+            for splice in channels.iter().filter(|it| it.withdraws_in == Some(volume)) {
+                let is_before = |it: &&RecalledChannel| {
+                    it.index < splice.index
+                        && it.withdraws_in != Some(volume)
+                        && it.lines.iter().any(|it| it.0 == volume && splice.lines.contains(it))
+                };
+                let old = channels.iter().filter(is_before).map(|it| it.channel.ticket.tag);
+                let funding = splice.channel.terms.funding;
+                let doubt = DoubtedWithdrawal { funding, transfer, began_s };
+                self.diary.doubt_splice(doubt, old.collect());
+            }
         }
-        self.effects.recall_line(transfer.number, began_s.saturating_mul(1000), revisions);
-        self.effects.recall_transfer(transfer, closed);
+        let began_ms = line.began_s.saturating_mul(1000);
+        self.effects.recall_line(transfer.number, began_ms.max(began_s * 1000), &line.revisions);
+        self.effects.learn_of_transfer(TransferFact {
+            transfer,
+            closed,
+            began_s,
+            place: Some(place),
+        });
     }
 
-    pub(super) fn follow_recalled_withdrawals(&mut self, facts: &Facts) {
-        for at in (0..self.diary.transfers.in_doubt.len()).rev() {
-            let DoubtedWithdrawal { funding, mut transfer, began_s } =
-                self.diary.transfers.in_doubt[at];
-            let is_its = |home: &&Home| home.channel.terms().funding == funding;
-            let home = self.channels.homes().chain(self.diary.possible_homes()).find(is_its);
+    pub fn follow_recalled_withdrawals(&mut self, facts: &Facts) {
+        for DoubtedWithdrawal { funding, mut transfer, began_s } in self.diary.transfers.doubts() {
             let is_paid = match facts.status(&funding) {
                 Some(&OutputStatus::Unspent { height, .. }) => is_final(height, facts.tip),
                 Some(OutputStatus::Spent(spend)) => is_final(spend.height, facts.tip),
                 Some(OutputStatus::Unknown) | None => false,
             };
-            if is_paid || home.is_none() {
-                self.diary.end_doubt(at);
-            }
+            let is_old = |it: &&Home| self.diary.transfers.comes_before(it.ticket.tag, funding);
+            let endings = self.channels.homes().filter(is_old).filter_map(|it| it.report()?.ending);
+            let closed_at = endings.filter(|it| it.commitment.is_some()).map(|it| it.height).min();
             if is_paid {
                 transfer.status = TransferStatus::Withdrawn;
-                self.diary.reopen_line(transfer.number, began_s);
-                self.noting().note_transfer(transfer, None);
-                self.effects.prove_transfer(transfer);
+            } else if closed_at.is_some_and(|height| facts.tip >= height + BURIED_BLOCKS) {
+                (transfer.status, transfer.fee) = (TransferStatus::Cancelled, 0);
+            } else {
+                let is_its = |home: &Home| home.channel.terms().funding == funding;
+                let is_kept = self.channels.homes().chain(self.diary.possible_homes()).any(is_its);
+                if !is_kept && closed_at.is_none() {
+                    self.diary.settle_splice(funding);
+                }
+                continue;
             }
+            self.diary.settle_splice(funding);
+            let proof = TransferFact { transfer, closed: None, began_s, place: None };
+            self.effects.learn_of_transfer(proof);
         }
     }
 }

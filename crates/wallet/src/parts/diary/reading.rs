@@ -24,7 +24,7 @@ use crate::records::ids::IdSet;
 use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::OutgoingStage;
 use crate::records::revision::Revision;
-use crate::records::transfer::{Transfer, TransferStatus};
+use crate::records::transfer::Transfer;
 
 /// A volume, and the number that its writer gave a payment or a transfer.
 pub(super) type Place = (u64, u64);
@@ -78,8 +78,6 @@ pub(crate) enum Recalled<'a> {
 enum Identity {
     Sent(PaymentHash),
     Claimed(PaymentHash),
-    Withdrawal(u64),
-    Close(Tag),
 }
 
 impl Recalled<'_> {
@@ -91,9 +89,7 @@ impl Recalled<'_> {
         match *self {
             Self::Payment(Begun::Sent { face, .. }, _) => Some(Identity::Sent(face.hash)),
             Self::Payment(claimed, _) => Some(Identity::Claimed(claimed.face().hash)),
-            Self::Transfer(it, closed) => {
-                closed.map(Identity::Close).or(it.id.map(Identity::Withdrawal))
-            }
+            Self::Transfer(..) => None,
         }
     }
 }
@@ -297,7 +293,8 @@ impl Reading {
     }
 
     /// Those that the wallet has yet to take in, oldest first. One that several volumes tell of
-    /// is given once, with the most that any of them knows of its end.
+    /// is given once, with the most that any of them knows of its end. Every entry of a transfer
+    /// is always given, as the books join those.
     pub fn lines(&self) -> Vec<RecalledLine<'_>> {
         let (mut lines, mut latest) = (BTreeMap::<Place, RecalledLine>::new(), BTreeMap::new());
         for (volume, entry) in self.kept() {
@@ -328,7 +325,6 @@ impl Reading {
                         *progress = if is_proved(earlier) { earlier } else { *progress };
                         lines.remove(&before)
                     }
-                    (Recalled::Transfer(earlier, _), _) if !is_in_doubt(earlier) => continue,
                     _ => lines.remove(&before),
                 };
                 revisions.extend(replaced.into_iter().flat_map(|it| it.revisions));
@@ -344,16 +340,15 @@ impl Reading {
             );
         }
         let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));
-        lines.into_values().filter(is_new).collect()
+        lines
+            .into_values()
+            .filter(|it| matches!(it.line, Recalled::Transfer(..)) || is_new(it))
+            .collect()
     }
 }
 
 fn removed_groups(directory: &Directory) -> usize {
     directory.group_ids().filter(|&it| directory.group_status(it).is_retired()).count()
-}
-
-fn is_in_doubt(transfer: &Transfer) -> bool {
-    transfer.is_under_way() || transfer.status == TransferStatus::Elsewhere
 }
 
 /// Its payer may have had it claimed again.

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use rusqlite::{Params, params};
+use rusqlite::{Params, Row, params};
 
 use super::sealing::Place;
 use super::tally::{Table, Writing};
 use super::{Entry, Selection, Store, at};
 use crate::Turn;
-use crate::phone::{Books, Error, Keystore, Problem, Transfer};
+use crate::phone::{Books, Error, Keystore, Problem, Transfer, TransferStatus};
 
 pub const SCHEMA: &str = "
     CREATE TABLE transfers (
@@ -19,6 +19,7 @@ pub const SCHEMA: &str = "
     ) STRICT;";
 const PUT_TRANSFER: &str = "INSERT INTO transfers VALUES (?, ?, ?, ?)
     ON CONFLICT (number) DO UPDATE SET body = excluded.body";
+const TRANSFERS: &str = "SELECT number, created_ms, body FROM transfers";
 const ID_HOLDER: &str = "SELECT 1 FROM transfers WHERE order_id = ? AND number != ?";
 const PAGE: &str = "WHERE number < ? ORDER BY number DESC";
 
@@ -76,6 +77,11 @@ impl Booked<'_> {
             if transfer.is_void() {
                 let delete = ("DELETE FROM transfers WHERE number = ?", [transfer.number]);
                 writing.change(Table::Transfers, its_row, delete)?;
+                // It stood for lines that have come since, with dates of their own.
+                if transfer.status == TransferStatus::BroughtForward {
+                    let forget = "DELETE FROM revisions WHERE number = ?";
+                    writing.connection().execute(forget, [transfer.number])?;
+                }
                 continue;
             }
             let body = writing.cipher().seal(Place::Transfer(transfer.number), &transfer.encode());
@@ -113,7 +119,7 @@ impl Store {
         if wallet.parts.ownership.is_disowned {
             let mut turn = Turn { account: Some(Vec::new()), ..Turn::default() };
             let created_ms = lines.first().map_or(0, HistoryLine::created_ms);
-            for transfer in self.books()?.follow(&mut wallet, &mut turn, None) {
+            for transfer in self.books()?.follow(&mut wallet, &mut turn, None, &[]) {
                 lines.retain(|line| line.number() != transfer.number);
                 let is_listed = !transfer.is_void() && before.is_none_or(|it| transfer.number < it);
                 lines.extend(is_listed.then_some(HistoryLine::Transfer { created_ms, transfer }));
@@ -139,18 +145,33 @@ impl Store {
         at(&self.path, || Ok(Books::decode(&self.part("books")?)?))
     }
 
+    /// What [`Books::follow`] needs for this turn. A damaged row must not stop a restore.
+    pub(in crate::phone) fn transfers_for(
+        &self,
+        turn: &Turn,
+    ) -> Result<Vec<(u64, Transfer)>, Error> {
+        if !turn.tells_of_transfers() {
+            return Ok(Vec::new());
+        }
+        at(&self.path, || {
+            let mut query = self.connection.prepare(TRANSFERS)?;
+            let rows = query.query_map([], |row| Ok(self.transfer(row).ok()))?;
+            Ok(rows.filter_map(Result::transpose).collect::<Result<_, _>>()?)
+        })
+    }
+
+    fn transfer(&self, row: &Row) -> Result<(u64, Transfer), Problem> {
+        let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
+        let body = self.cipher.open(Place::Transfer(number), &stored)?;
+        Ok((created_ms, Transfer::decode(&body)?))
+    }
+
     pub(super) fn transfers(
         &self,
         filter: &str,
         values: impl Params,
     ) -> Result<Vec<(u64, Transfer)>, Problem> {
-        let query = format!("SELECT number, created_ms, body FROM transfers {filter}");
-        let mut statement = self.connection.prepare_cached(&query)?;
-        let rows = statement.query_and_then(values, |row| {
-            let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
-            let body = self.cipher.open(Place::Transfer(number), &stored)?;
-            Ok((created_ms, Transfer::decode(&body)?))
-        })?;
-        rows.collect()
+        let mut statement = self.connection.prepare_cached(&format!("{TRANSFERS} {filter}"))?;
+        statement.query_and_then(values, |row| self.transfer(row))?.collect()
     }
 }

@@ -25,7 +25,7 @@ pub const SCHEMA: &str = "
 const REVISION_VERSION: u8 = 1;
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
 /// The start of 2025. A clock that shows less has been reset, as by a flat battery.
-pub(super) const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
+pub(in crate::phone) const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
 /// A clock that is behind the last line may be slow, or may have been fast and put right. Up to
 /// here it is taken for slow, so a fast one's error lasts for two days at most.
 const MOST_BEHIND_MS: u64 = 2 * 86_400_000;
