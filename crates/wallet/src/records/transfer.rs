@@ -91,11 +91,15 @@ impl Transfer {
         self.to.map(Address)
     }
 
-    /// A correction, a reversal or a sum brought forward that has come to nothing is taken out of the history.
+    /// A correction, a reversal or a sum brought forward or left to another copy that has come to nothing
+    /// is taken out of the history.
     pub fn is_void(&self) -> bool {
         matches!(
             self.status,
-            TransferStatus::Corrected | TransferStatus::Reversed | TransferStatus::BroughtForward
+            TransferStatus::Corrected
+                | TransferStatus::Reversed
+                | TransferStatus::BroughtForward
+                | TransferStatus::Elsewhere
         ) && self.amount == 0
     }
 

@@ -15,7 +15,7 @@ use crate::parts::chain::facts::Facts;
 use crate::parts::diary::entry::{Begun, ChannelStage, Progress};
 use crate::parts::diary::reading::{Recalled, RecalledChannel, RecalledLine};
 use crate::records::coins::payout_secret;
-use crate::records::home::{Custody, Home, Line};
+use crate::records::home::{BORROWED_LINES, Custody, Home, Line};
 use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::payment::Direction;
@@ -118,7 +118,7 @@ impl RecallingHandler<'_> {
                 let known = self.channels.homes().find(is_it).map(|it| it.line);
                 self.restoring().keep_restored(home).or(known).map(|line| (line, state))
             } else {
-                home.line = kin.map_or(home.line, |it| it.0);
+                home.line = kin.map_or_else(|| self.free_line(&home), |it| it.0);
                 self.diary.keep_possible_home(home);
                 kin
             };
@@ -127,6 +127,15 @@ impl RecallingHandler<'_> {
             );
         }
         lines
+    }
+
+    /// Two phones with these words may have given two channels the same index.
+    fn free_line(&self, home: &Home) -> Line {
+        let all = || self.channels.homes().chain(self.diary.possible_homes());
+        let is_free =
+            |&line: &Line| all().all(|it| it.line != line || it.ticket.tag == home.ticket.tag);
+        let mut lines = [home.line].into_iter().chain((BORROWED_LINES..Line::MAX).rev());
+        lines.find(is_free).expect("a wallet has few channels")
     }
 
     fn home_of(&self, recalled: &RecalledChannel) -> Option<Home> {

@@ -118,9 +118,7 @@ impl Page<'_> {
     /// Another copy has had the money, and its lines take the place of the one that said so.
     pub(super) fn take_back_old_copys_line(&mut self) {
         if self.books.open.contains_key(&Topic::OldCopy) {
-            self.write(Some(Topic::OldCopy), |it| {
-                (it.status, it.amount) = (TransferStatus::BroughtForward, 0)
-            });
+            self.write(Some(Topic::OldCopy), |it| it.amount = 0);
         }
     }
 

@@ -77,8 +77,8 @@ impl Booked<'_> {
             if transfer.is_void() {
                 let delete = ("DELETE FROM transfers WHERE number = ?", [transfer.number]);
                 writing.change(Table::Transfers, its_row, delete)?;
-                // It stood for lines that have come since, with dates of their own.
-                if transfer.status == TransferStatus::BroughtForward {
+                // It stood for another copy's lines, which come with dates of their own.
+                if transfer.status == TransferStatus::Elsewhere {
                     let forget = "DELETE FROM revisions WHERE number = ?";
                     writing.connection().execute(forget, [transfer.number])?;
                 }
