@@ -15,6 +15,7 @@ A relay that cannot match a cap names the one that it can, with the messages tha
 
 The second row's three changes were not measured apart. Two more faults came out of those runs. A host that asked twice in a block crossed its own exchange, and opened useless trunks.
 A relay with no coins refused without naming a cap, so nobody insisted and it gathered nothing.
+The scenario `large-payments` then had small payments wait 4 s. A trunk stopped at once, for a successor on which the relay could send nothing. A successor must now send in the same direction.
 
 **Left.** A few random meshes in 100 still pay late, where a poor relay must close and open trunks several times for one backlog. The long test of meshes is an expected failure.
 Admission to other relays and lending to phones keep their own limits, and see the plan only as *short*. A payer's relay does not know what its payee's relay can afford.

@@ -1,7 +1,7 @@
 //! Retiring the trunks whose funds lie idle, by a mutual close.
 
 use tallyfern_channel::tx::Farewell;
-use tallyfern_channel::{Violation, require};
+use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::peer::ToPeer;
@@ -37,20 +37,27 @@ impl PlanningHandler<'_> {
         if self.peers.trunks(relay).get(&tag).is_none() {
             return;
         }
-        let is_drained = self.channels.open(&tag).is_some_and(|it| {
-            Trunk::spare(it, Side::Host).min(Trunk::spare(it, Side::Guest)) < in_flight_cap(it) / 2
-        });
-        let has_successor = self
-            .lasting_trunks(relay)
-            .any(|(other, ..)| other != tag && self.channels.open(&other).is_some());
         let (trunk, record) = (&self.peers.trunks(relay)[&tag], self.channels.seen(&tag));
+        let sends = |it: &Channel, side| Trunk::spare(it, side) >= in_flight_cap(it) / 2;
+        let is_drained = |side| record.is_open() && !sends(&record.channel, side);
+        let has_successor = |side| {
+            self.lasting_trunks(relay).any(|(other, _, it)| {
+                other != tag && self.channels.open(&other).is_some() && sends(it, side)
+            })
+        };
+        let is_replaced = [Side::Host, Side::Guest].into_iter().any(|side| {
+            is_drained(side) && (is_drained(side.other()) || has_successor(side.other()))
+        });
         let height = self.chain.height();
         let unused_ms = self.context.now_ms.saturating_sub(trunk.used_ms());
         let is_unused = record.channel.side() == Side::Host
             && height >= record.signed_at + YOUNG_TRUNK_BLOCKS
             && unused_ms >= u64::from(FLOW_BLOCKS) * self.settings.directory.block_ms;
-        let has_carried = trunk.used_ms() > 0 && !trunk.has_locks(&record.channel);
-        let is_done = is_unused || (is_drained && (has_successor || has_carried));
+        let has_host_sent = record.channel.state().balances.host < record.first_room;
+        let is_spent = is_drained(if has_host_sent { Side::Host } else { Side::Guest })
+            && trunk.used_ms() > 0
+            && !trunk.has_locks(&record.channel);
+        let is_done = is_unused || is_spent || is_replaced;
         let at = height + if is_done { 0 } else { TRUNK_HANDOVER_BLOCKS };
         self.peers.trunks_mut(relay)[&tag].retire(at);
         self.close_retired_trunks(relay);
