@@ -82,8 +82,13 @@ pub(crate) fn is_to_go_on(data_dir: &Path) -> bool {
 
 /// For a replica that has recovered. Marks that came back after a power cut would pass for lost stores.
 pub(crate) fn remove_marks(data_dir: &Path) -> io::Result<()> {
-    [GO_ON, REFILLING].iter().try_for_each(|name| remove_if_there(&data_dir.join(name)))?;
+    unlink_marks(data_dir)?;
     File::open(data_dir)?.sync_all()
+}
+
+/// The part of their removal that waits for no fsync, and that a kill cannot undo.
+pub(crate) fn unlink_marks(data_dir: &Path) -> io::Result<()> {
+    [GO_ON, REFILLING].iter().try_for_each(|name| remove_if_there(&data_dir.join(name)))
 }
 
 fn remove_if_there(file: &Path) -> io::Result<()> {

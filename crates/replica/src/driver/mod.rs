@@ -231,6 +231,8 @@ async fn run(
                         machine.go_on_from_third();
                     }
                 } else if std::mem::take(&mut may_have_marks) {
+                    // Before it says that it has recovered. If this fails, the removal tries again.
+                    folder::unlink_marks(&config.data_dir).ok();
                     tidying.spawn(remove_marks(config.data_dir.clone()));
                 }
                 standing.send_replace(machine.standing());
