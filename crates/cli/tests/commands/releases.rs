@@ -277,6 +277,23 @@ fn support_finds_the_payments_that_ended_before_the_upgrade() {
 }
 
 #[test]
+fn an_equal_payment_from_before_the_upgrade_is_not_paid_again() {
+    let network = release("cut/0.6.2");
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let payee = shell.invoice(&network.wallets("payee-")[0]);
+    shell.fails(&format!("wallet pay -w payer {payee} 50000 --wait 90"), 3, "an equal order");
+}
+
+#[test]
+fn orders_from_before_the_upgrade_are_compared_unless_their_user_gave_an_id() {
+    let network = release("0.6.2");
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let to = crate::leaving::address(shell, "payee");
+    shell.fails(&format!("wallet withdraw -w splicer 20000 {to} --wait 90"), 3, "an equal order");
+    shell.ok(&format!("wallet pay -w payer {} 30000 --wait 90", shell.invoice("victim")));
+}
+
+#[test]
 fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
     let network = release("0.6.2");
     let (shell, _up) = (&network.shell, network.shell.up(""));
