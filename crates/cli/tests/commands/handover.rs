@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
+use crate::leaving::{address, open_phone, worth};
 use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::theft::PENALTY_WINDOW;
 
 /// Kills `line` later and later, until a run ends by itself. `check` follows each run.
 fn kill_until_done(shell: &Shell, line: &str, mut check: impl FnMut()) {
@@ -131,4 +133,25 @@ fn a_wallet_is_not_handed_over_to_a_phone_of_another_network() {
     shell.feed("wallet inherit -w new my.estate", "").ok();
     let is_open = |name| shell.balance(name)["status"] == "open";
     assert!(is_open("old") || is_open("new"), "both phones are read-only");
+}
+
+#[tokio::test]
+async fn a_deposit_that_is_held_back_from_a_leave_stays_after_a_handover() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window {PENALTY_WINDOW}"));
+    shell.alice_and_bob();
+    let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
+    shell.ok("wallet close -w alice --wait 90");
+    shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "has yet to pay out");
+    shell.chain().faucet(vec![(own.key(), 300_000)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+    open_phone(&shell, "alice").find_coins().await.unwrap();
+
+    let code = shell.feed("wallet heir -w new", &shell.ok("wallet words -w alice")).unwrap();
+    shell.ok(&format!("wallet hand-over -w alice {} my.estate --wait 90", code.trim()));
+    shell.ok("wallet inherit -w new my.estate");
+    shell.control().mine(PENALTY_WINDOW).await.unwrap();
+    shell.sync_until("new", |it| it["closing"] == 0 && !open_phone(&shell, "new").is_leaving());
+    assert!(worth(&shell, to).await > 990_000);
+    assert_eq!(worth(&shell, own).await, 300_000, "the deposit has left too");
 }

@@ -151,6 +151,7 @@ impl Phone {
         let void = books.take_back_handover();
         self.chain = ChainClient::on_phone(&wallet.directory().chain);
         (self.wallet, self.books, self.exit, self.radio) = (wallet, books, exit, None);
+        self.deposits = papers.deposits().into();
         let inheritance = Some((will.heir, papers.with_books(&self.books, void)));
         self.finish_turn_with(Extras { inheritance, ..Extras::default() })
     }

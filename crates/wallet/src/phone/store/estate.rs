@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::OutPoint;
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use serde::{Deserialize, Serialize};
@@ -10,11 +11,11 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::upgrade;
 
 use super::tally::Writing;
-use super::{EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
+use super::{DEPOSITS_VERSION, EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
 use crate::phone::{Address, Books, Error, Problem};
 use crate::{Event, Heir, IdSet};
 
-const PAPERS_VERSION: u8 = 2;
+const PAPERS_VERSION: u8 = 3;
 pub(super) const INHERITED_VERSION: u8 = 1;
 
 type PaymentRow = (i64, Option<i64>, bool, i64, Body);
@@ -45,6 +46,9 @@ pub struct Papers {
     bills: Vec<(i64, Vec<u8>, Vec<u8>)>,
     #[serde(with = "upgrade::added")]
     revisions: Vec<(i64, u64, i64, Vec<u8>)>,
+    /// The coins that must not go to `exit`.
+    #[serde(with = "upgrade::added_since_0_7")]
+    deposits: Vec<OutPoint>,
 }
 
 impl Papers {
@@ -53,11 +57,15 @@ impl Papers {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        upgrade::decode_versioned(PAPERS_VERSION, bytes)
+        upgrade::decode_raised(PAPERS_VERSION, bytes)
     }
 
     pub(in crate::phone) fn books_and_exit(&self) -> Result<(Books, Option<Address>), DecodeError> {
         Ok((Books::decode(&self.books)?, self.exit.and_then(Address::of)))
+    }
+
+    pub(in crate::phone) fn deposits(&self) -> &[OutPoint] {
+        &self.deposits
     }
 
     /// `void` is the number of a transfer that `books` no longer have.
@@ -101,6 +109,8 @@ impl Papers {
         }
         put_part(to, cipher, "books", &self.books)?;
         put_part(to, cipher, "exit", &codec::encode_versioned(EXIT_VERSION, &self.exit))?;
+        let deposits = codec::encode_versioned(DEPOSITS_VERSION, &self.deposits);
+        put_part(to, cipher, "deposits", &deposits)?;
         put_part(
             to,
             cipher,
@@ -118,7 +128,8 @@ impl Store {
         let (exit, kept) = (self.exit()?.map(|to| to.key()), self.events(u32::MAX)?);
         let farewell = kept.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
         let events = at(&self.path, || self.rows("events"))?;
-        let mut papers = Papers { exit, events, ..self.history_papers(&self.books()?)? };
+        let deposits = self.deposits()?;
+        let mut papers = Papers { exit, deposits, events, ..self.history_papers(&self.books()?)? };
         papers.events.retain(|row| Some(row.0) != farewell);
         Ok(papers)
     }
@@ -135,6 +146,7 @@ impl Store {
                 last_event: self.last_event()?,
                 books: books.encode(),
                 exit: None,
+                deposits: Vec::new(),
                 past_ids,
                 revisions: self.rows("revisions")?,
                 bills: self.rows("bills")?,
