@@ -89,6 +89,8 @@ struct Names {
 struct Record {
     /// The last that were found. A failed look-up leaves them.
     hosts: Vec<IpAddr>,
+    /// `hosts` are an earlier process's, and no look-up has ended in this one.
+    is_assumed: bool,
     failure: String,
     /// `None` while a look-up is under way.
     ask_from: Option<Instant>,
@@ -109,9 +111,12 @@ impl Names {
         loop {
             let addresses = answers.addresses().await?;
             // A machine that has been given up may not even refuse.
-            tokio::select! {
-                connected = connect_to_any(&addresses, route) => return connected,
-                Some(()) = answers.leave_out(addresses[0].ip()) => {}
+            let connected = tokio::select! {
+                connected = connect_to_any(&addresses, route) => connected,
+                Some(()) = answers.leave_out(addresses[0].ip()) => continue,
+            };
+            if connected.is_ok() || answers.looked_up().await? == addresses {
+                return connected;
             }
         }
     }
@@ -127,7 +132,8 @@ impl Names {
     fn assume(&self, hosts: Hosts) {
         let (mut known, now) = (self.known.lock().expect("no holder panics"), Instant::now());
         for (name, hosts) in hosts.into_iter().take(MAX_NAMES.saturating_sub(known.len())) {
-            let record = Record { hosts, failure: String::new(), ask_from: Some(now) };
+            let record =
+                Record { hosts, is_assumed: true, failure: String::new(), ask_from: Some(now) };
             known.entry(name).or_insert_with(|| (watch::Sender::new(record), now));
         }
     }
@@ -147,7 +153,12 @@ impl Names {
             let oldest = known.values().map(|(_, used)| *used).min();
             known.retain(|_, (_, used)| Some(*used) != oldest);
         }
-        let unknown = || Record { hosts: Vec::new(), failure: String::new(), ask_from: Some(now) };
+        let unknown = || Record {
+            hosts: Vec::new(),
+            is_assumed: false,
+            failure: String::new(),
+            ask_from: Some(now),
+        };
         let (record, used) =
             known.entry(host.into()).or_insert_with(|| (watch::Sender::new(unknown()), now));
         *used = now;
@@ -170,6 +181,7 @@ impl Names {
 impl Record {
     fn take(&mut self, answer: io::Result<Vec<IpAddr>>) {
         self.ask_from = Some(Instant::now() + ASK_AGAIN_AFTER);
+        self.is_assumed = false;
         match answer {
             Ok(hosts) if hosts.is_empty() => self.failure = "the name has no address".into(),
             Ok(hosts) => self.hosts = families_in_turn(hosts),
@@ -195,6 +207,12 @@ impl Answers {
             return Err(io::Error::other(record.failure.clone()));
         }
         Ok(record.hosts.iter().map(|&host| (host, self.port).into()).collect())
+    }
+
+    /// As [`Self::addresses`], but only once this process has asked for itself.
+    async fn looked_up(&mut self) -> io::Result<Vec<SocketAddr>> {
+        self.record.wait_for(|it| !it.is_assumed).await.map_err(io::Error::other)?;
+        self.addresses().await
     }
 
     /// Returns once the name no longer means `host`.
@@ -265,6 +283,23 @@ mod tests {
         assert_eq!(later.reached(&address).await, host);
         drop(later.ask("b:1"));
         assert_eq!([&address, "b:1"].map(|it| later.is_unanswered(it)), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_dial_that_an_old_address_refuses_waits_for_the_look_up() {
+        let ((names, answers), old, new) = (names(), own_loopback(), own_loopback());
+        let server = TcpListener::bind((new, 0)).await.unwrap();
+        let port = server.local_addr().unwrap().port();
+        names.assume([("a".into(), vec![old.into()])].into());
+        let address = &format!("a:{port}");
+        let (reached, ()) = tokio::join!(biased; names.reached(address), async {
+            // By then the dial has met its own refusal.
+            for _ in 0..10 {
+                connect_to_any(&[(old, port).into()], Route::Wired).await.unwrap_err();
+            }
+            answers.send(Ok(new)).unwrap()
+        });
+        assert_eq!(reached, new);
     }
 
     #[tokio::test]
