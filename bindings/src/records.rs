@@ -216,7 +216,7 @@ pub struct HistoryLine {
     transfer: Option<TransferStatus>,
     amount: u64,
     fee: u64,
-    /// Those of all lines add up to `spendable + pending + closing + on_chain`.
+    /// Those of all lines add up to `spendable + purse + pending + closing + on_chain`.
     change: i64,
     /// Of a payment or a withdrawal that this wallet ordered.
     id: Option<u64>,

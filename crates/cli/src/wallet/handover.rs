@@ -69,7 +69,8 @@ pub async fn hand_over(mut online: Online<'_>, heir: Heir, file: &Path) -> anyho
 pub fn write_whole(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = NamedTempFile::new_in(folder)?;
     draft.write_all(bytes)?;
-    draft.persist(file)?.sync_all()?;
+    draft.as_file().sync_all()?;
+    draft.persist(file)?;
     File::open(folder)?.sync_all()
 }
 

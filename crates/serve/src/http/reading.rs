@@ -122,11 +122,15 @@ pub struct Balance {
     pending: Units,
     /// Taken on tickets, and yet to arrive.
     accepted: Units,
+    /// Likewise, in open notes.
+    unconfirmed: Units,
+    /// Locked in notes that are not known to be spent, with their fees.
+    purse: Units,
     withdrawing: Units,
     /// What closed channels have yet to pay out.
     closing: Units,
     on_chain: Units,
-    /// `spendable + pending + closing + on_chain`
+    /// `spendable + purse + pending + closing + on_chain`
     total: Units,
 }
 
@@ -140,6 +144,8 @@ impl Balance {
             sending: Units(it.sending),
             pending: Units(it.pending),
             accepted: Units(it.accepted),
+            unconfirmed: Units(it.unconfirmed),
+            purse: Units(it.purse),
             withdrawing: Units(it.withdrawing),
             closing: Units(it.closing),
             on_chain: Units(it.on_chain),

@@ -110,4 +110,21 @@ mod tests {
         fs::remove_file(path("replaced-wal")).unwrap();
         assert_eq!(count("replaced").unwrap(), 0);
     }
+
+    #[test]
+    #[should_panic = "the old log is replayed"]
+    fn a_log_with_no_stamp_is_not_replayed_over_a_backup() {
+        let (office, folder) = office();
+        let replaced = folder.path().join("replaced");
+        tokens::add(&office, Token::owner()).unwrap();
+        let log = fs::read(folder.path().join("office-wal")).unwrap();
+        tokens::remove(&office, &Token::owner().name).unwrap();
+        office.connection.query_row("PRAGMA wal_checkpoint", [], |_| Ok(())).unwrap();
+        fs::copy(folder.path().join("office"), &replaced).unwrap();
+        fs::write(folder.path().join("replaced-wal"), log).unwrap();
+        let count = Office::at(&replaced, &Secret([1; 32])).and_then(|it| tokens::list(&it));
+        let count = count.map(|it| it.len()).map_err(|it| it.to_string());
+        let is_right = count.as_ref().map_or_else(|it| it.ends_with("-wal"), |it| *it == 0);
+        assert!(is_right, "the old log is replayed: {count:?}");
+    }
 }

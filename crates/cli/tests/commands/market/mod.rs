@@ -1,7 +1,9 @@
 //! A market day, played through the command line. Each code passes as a picture, through a decoder.
 
+mod answers;
 mod daemons;
 mod days;
+mod faults;
 mod late;
 mod names;
 mod notes;

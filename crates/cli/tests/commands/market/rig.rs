@@ -3,6 +3,7 @@
 use std::io::Cursor;
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -68,6 +69,17 @@ impl Market {
         let mut image =
             rqrr::PreparedImage::prepare_from_greyscale(side, side, |x, y| pixels[y * side + x]);
         image.detect_grids()[0].decode().unwrap().1
+    }
+
+    /// A command in which the C functions of `source` stand in for the system's.
+    pub fn preloading(&self, source: &str, line: &str) -> Command {
+        std::fs::write(self.path("own.c"), source).unwrap();
+        let mut build = self.command_of("cc");
+        build.args(["-shared", "-fPIC", "-o", "own.so", "own.c"]);
+        assert!(build.status().unwrap().success());
+        let mut command = self.command(line);
+        command.env("LD_PRELOAD", self.path("own.so"));
+        command
     }
 
     /// One part of a wallet's balance.

@@ -71,6 +71,14 @@ impl Made {
         self.standing().fold(self.paid, |left, (_, amount)| left.saturating_sub(amount))
     }
 
+    /// Whether the refund with this number can have taken all that was left when it was made.
+    /// The others may have failed since.
+    fn may_be_the_rest(&self, number: u8, amount: Amount) -> bool {
+        let before = self.paid.saturating_sub(amount);
+        let others = self.numbered().filter(|it| it.0 != number).filter_map(|it| it.1);
+        others.map(|it| it.face.amount).filter(|&it| it <= before).sum::<Amount>() >= before
+    }
+
     fn free_numbers(&self) -> impl Iterator<Item = u8> {
         self.numbered().filter(|(_, sent)| sent.is_none()).map(|(number, _)| number)
     }
@@ -153,6 +161,9 @@ impl Phone {
         let amount = order.amount.or(earlier.map(|it| it.face.amount)).unwrap_or(made.left());
         let left = match earlier {
             Some(sent) if sent.face.amount != amount || sent.is_to(&payee) == Some(false) => {
+                return Err(SaleError::NumberTaken(number).into());
+            }
+            Some(_) if order.amount.is_none() && !made.may_be_the_rest(number, amount) => {
                 return Err(SaleError::NumberTaken(number).into());
             }
             Some(_) => made.left(),

@@ -1,0 +1,82 @@
+//! Machines with a bad disk, a wrong clock or few files.
+
+use std::net::TcpStream;
+
+use super::rig::Market;
+use crate::business::rig::{Daemon, token};
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+#[test]
+fn a_backup_that_does_not_reach_the_disk_replaces_no_earlier_one() {
+    let (market, line) = (Market::open(), "wallet backup -w bob bob.history");
+    market.ok(line);
+    let read = || std::fs::read(market.path("bob.history")).unwrap();
+    let before = read();
+    market.ok(&format!("wallet pay -w bob {} 5 --offline", market.invoice("alice")));
+    let failing = "#include <errno.h>\nint fsync(int file) { errno = EIO; return -1; }";
+    let said =
+        String::from_utf8(market.preloading(failing, line).output().unwrap().stderr).unwrap();
+    assert!(said.contains("bob.history") && said.contains("os error 5"), "{said}");
+    assert!(read() == before, "the earlier backup is gone");
+}
+
+fn sell_with_a_clock_that_is_ahead(market: &Market, days: u32) {
+    let source = include_str!("../../../../../tools/promises/shift_clock.c");
+    market.ok(&format!("wallet pay -w alice {} 600 --wait 90", market.invoice("bob")));
+    let mut sync = market.preloading(source, "wallet sync -w bob --wait 90");
+    sync.env("SHIFT_CLOCK_S", (days * 86_400).to_string());
+    assert!(sync.output().unwrap().status.success());
+    assert_eq!(market.statuses("bob"), ["received"]);
+}
+
+#[test]
+#[should_panic = "the statement lacks a sale"]
+fn a_statement_closes_at_the_balance_once_a_fast_clock_is_put_right() {
+    let market = Market::open();
+    sell_with_a_clock_that_is_ahead(&market, 365);
+    market.ok(&format!("wallet pay -w alice {} 700 --wait 90", market.invoice("bob")));
+    market.sync_until("bob", |it| it["spendable"] == 1_001_300);
+    let (secret, daemon) = (token(&market, "bob", "a --may read"), Daemon::start(&market, "bob"));
+    let today = daemon.client(&secret).get("/v1/statement?zone=UTC");
+    let closing = today["total"]["closing"].as_str().unwrap();
+    assert_eq!(closing, "1001300", "the statement lacks a sale");
+}
+
+#[test]
+#[should_panic = "the numbers fall"]
+fn event_numbers_rise_on_a_new_machine_though_the_old_ones_clock_was_fast() {
+    let market = Market::open();
+    let number_of_sale = |wallet, amount: &str| {
+        let secret = token(&market, wallet, "a --may read");
+        let daemon = Daemon::start(&market, wallet);
+        let find = |page: &serde_json::Value| {
+            let mut events = page["events"].as_array()?.iter();
+            events.find(|it| it["kind"] == "received" && it["amount"] == amount)?["number"].as_u64()
+        };
+        find(&daemon.client(&secret).get_until("/v1/events", |it| find(it).is_some())).unwrap()
+    };
+    sell_with_a_clock_that_is_ahead(&market, 1);
+    let (first, bob) = (number_of_sale("bob", "600"), market.invoice("bob"));
+    market.feed("wallet restore -w new --wait 90", &market.ok("wallet words -w bob")).unwrap();
+    market.ok(&format!("wallet pay -w alice {bob} 700 --wait 90"));
+    assert!(number_of_sale("new", "700") > first, "the numbers fall");
+}
+
+#[test]
+fn idle_connections_leave_the_servers_their_own_files() {
+    let shell = Shell::new();
+    let mut limited = shell.command_of("prlimit");
+    limited.args(["--nofile=200", env!("CARGO_BIN_EXE_tallyfern"), "up"]);
+    let network = shell.up_with(limited.args(SMALL_CLUSTER.split(' ')));
+    let (bob, directory, nodes) = (shell.alice_and_bob(), shell.directory(), network.children());
+    for (sales, address) in (1..).zip([
+        &directory.relays[1].addresses[0],
+        &directory.towers[0].address,
+        &directory.chain,
+    ]) {
+        let _idle = Vec::from_iter((0..250).map(|_| TcpStream::connect(address).unwrap()));
+        shell.ok(&format!("wallet pay -w alice {bob} 700 --id {sales} --wait 90"));
+        shell.sync_until("bob", |it| it["spendable"] == 1_000_000 + 700 * sales);
+    }
+    assert_eq!(network.children(), nodes);
+}
