@@ -39,4 +39,16 @@ fn a_leader_with_a_wrong_clock_books_into_no_other_day() {
         eventually(|| (paid_in("") == due).then_some(()).ok_or("it is not booked".into()));
         assert_eq!(in_other_days(), before, "with a clock that is off by {days} days");
     }
+
+    // Fast clocks leave a row in the future, as one alone did under 0.7.0. It holds nothing back.
+    let mut restart = shell.command("deploy restart relay-0");
+    restart
+        .env("LD_PRELOAD", shell.path("shift.so"))
+        .env("SHIFT_CLOCK_S", (400 * 86_400).to_string());
+    assert!(restart.output().unwrap().status.success());
+    shell.ok("deploy restart relay-0");
+    let due = paid_in("") + 5_000_000;
+    shell.ok("deploy fund relay-0 5000000");
+    eventually(|| (paid_in("") == due).then_some(()).ok_or("it is not booked".into()));
+    assert_eq!(in_other_days(), before, "once the clocks are right again");
 }

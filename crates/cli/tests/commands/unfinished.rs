@@ -64,8 +64,12 @@ fn a_receipt_from_before_the_upgrade_outlasts_each_disk_in_turn() {
     let shell = &machines.shell;
     // As 0.6.2 noted a delivery at block 9.
     let receipt = [[0xab; 8], [1, 0, 9, 0, 0, 0, 0, 0]].concat();
-    std::fs::write(machines.path(1, "root/data/relay-0.1/receipts"), receipt).unwrap();
+    std::fs::write(machines.path(1, "root/data/relay-0.1/receipts"), &receipt).unwrap();
     machines.deploy("apply");
+    // As 0.7.0 left it, whose nodes are only restarted.
+    std::fs::write(machines.path(1, "root/data/relay-0.1/receipts.old"), receipt).unwrap();
+    machines.deploy("restart relay-0.0");
+    assert!(machines.path(0, "root/data/relay-0.0/receipts.old.1").exists());
     for host in [1, 0, 2] {
         eventually(|| shell.feed(&Machines::line(&format!("stop relay-0.{host}")), ""));
         std::fs::remove_dir_all(machines.path(host, &format!("root/data/relay-0.{host}"))).unwrap();

@@ -36,7 +36,7 @@ retry() {
 }
 
 # These ports are below those that the system hands out, so the tests can use them as they are.
-printf '%s\n' $hosts.{2,3,4} >hosts.txt
+printf '%s\n' "$hosts".{2,3,4} >hosts.txt
 "$program" deploy init hosts.txt --key signing.key --rehearsal --first-port 17000 \
     --block-ms 200 --penalty-window 600 --currency KES:2
 python3 "$powercut/cut.py" tallyfern-data
@@ -77,8 +77,8 @@ pay buyer trader 140 --from-purse --id 4 | grep -o 'tallynotes1[a-z0-9]*' >codes
 wallet accept trader "$(cat codes/bound-notes)"
 
 # An office with a token, a key, a batch and a cursor. Its payments are held.
-wallet token firm add shop --may read,receive,spend --daily-limit 100000 >token
-"${watched[@]}" wallet serve --wallet firm --listen $hosts.2:17420 >/dev/null &
+wallet token firm add shop --may read,receive,spend --daily-limit 100000 >./token
+"${watched[@]}" wallet serve --wallet firm --listen "$hosts.2:17420" >/dev/null &
 daemon=$!
 retry api GET info
 api PUT payments/bill-7 "{\"to\": \"$(cat codes/worker)\", \"amount\": \"900\"}"
@@ -91,7 +91,7 @@ api PUT consumers/till "{\"after\": $(cat cursor)}"
 for name in buyer trader firm worker; do
     { wallet balance $name --json && wallet history $name --json --limit 999; } >shown/$name
 done
-"$program" books --json >books
+"$program" books --json >./books
 if [ "$3" = stopped ]; then
     kill $daemon
     wait $daemon

@@ -237,6 +237,7 @@ impl Operation<'_> {
     }
 
     async fn roll(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.share_old_receipts(nodes)?;
         let restart = |node| self.control("Restarting", "restart", node);
         self.deployment.network().restart(nodes, self.patience, restart).await
     }

@@ -17,6 +17,12 @@ pub(super) fn open_day(open: Day, own: Day, mates: Option<[Option<Day>; 2]>) -> 
     day.max(open)
 }
 
+/// The latest day that can have begun, if a mate's clock bears the leader's out. A row past it was
+/// opened by a fast clock.
+pub(super) fn latest_begun(own: Day, mates: Option<[Option<Day>; 2]>) -> Option<Day> {
+    mates?.into_iter().flatten().max().map(|mate| mate.max(own))
+}
+
 #[cfg(test)]
 mod tests {
     use super::open_day;

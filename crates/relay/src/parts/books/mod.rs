@@ -60,9 +60,13 @@ impl Books {
     }
 
     pub fn set_day(&mut self, own: Day, mates: Option<[Option<Day>; 2]>) {
+        if let Some(begun) = calendar::latest_begun(own, mates).filter(|&it| it < self.today) {
+            let days = self.days.iter().map(|(day, _)| *day);
+            self.today = days.filter(|&day| day <= begun).max().unwrap_or(0);
+        }
         let today = calendar::open_day(self.today, own, mates);
         // A day's row closes the days before it for every later leader, even while it is empty.
-        if today > self.today && self.days.len() > 0 {
+        if today > self.today && self.days.len() > 0 && self.days.get(&today).is_none() {
             self.days.insert(today, Flows::default());
         }
         self.today = today;
