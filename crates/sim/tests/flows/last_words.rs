@@ -1,5 +1,6 @@
 //! A wallet never lets a relay forget what no tower has, and no payment waits for that.
 
+mod fundings;
 mod liveness;
 mod losses;
 
@@ -10,7 +11,7 @@ use tallyfern_relay::Prefix;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, Order, Payment};
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::diary::{DiaryRequest, MIN_PAGE_BYTES};
+use tallyfern_wire::diary::DiaryRequest;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::ToTower;
@@ -166,23 +167,55 @@ fn a_diary_that_comes_after_the_backup_loses_no_delivery() {
 }
 
 #[test]
-fn pages_go_again_as_soon_as_towers_take_records() {
+fn a_file_whose_first_restore_read_no_diary_gets_its_sales_at_the_next() {
     let mut world = world();
-    hold(&mut world, OWNER, OTHER, LONG);
     hold(&mut world, OTHER, OWNER, LONG);
-    refuse_pages(&mut world);
+    visit(&mut world, OWNER);
+    world.partition(&[&[PHONE], &TOWERS]);
+    restore(&mut world);
+    world.sleep(OWNER);
+    world.heal();
+    world.take_over(OWNER);
     world.wake(OWNER);
     world.run_for(60_000);
-    crate::run_until_dropped(&mut world, |it| it.from == PHONE && it.bytes.len() > MIN_PAGE_BYTES);
-    refuse_pages(&mut world);
-    world.run_for(6000);
-    world.remove_taps();
-    hold(&mut world, OTHER, OWNER, LONG);
-    assert!(world.run_until(20_000, |it| it.wallet(OWNER).is_synced()));
-    world.vanish(OWNER);
-    world.kill_relay(0);
-    restore(&mut world);
-    assert_eq!(stages(&world), ["Delivered", "Received", "Received"]);
+    assert_eq!(stages(&world), ["Received"]);
+}
+
+#[test]
+fn a_restored_claim_that_can_only_wait_holds_no_sync_up() {
+    let mut pending = 0;
+    for frames in 3..12 {
+        let mut world = world();
+        let expiry = hold(&mut world, OTHER, OWNER, LONG);
+        world.cut_after(OWNER, frames);
+        visit(&mut world, OWNER);
+        world.run_to_height(world.cutoff(expiry) + 1);
+        world.restore_from_seed(OWNER);
+        world.wake(OWNER);
+        assert!(world.run_until(300_000, |it| it.wallet(OWNER).is_synced()));
+        pending += count(&world, "Pending");
+    }
+    assert!(pending > 0, "each sync has waited for its claim to end");
+}
+
+#[test]
+fn pages_go_again_as_soon_as_towers_take_records() {
+    // At each part of the longest pause.
+    for outage_ms in (60_000..80_000).step_by(4000) {
+        let mut world = world();
+        hold(&mut world, OWNER, OTHER, LONG);
+        hold(&mut world, OTHER, OWNER, LONG);
+        refuse_pages(&mut world);
+        world.wake(OWNER);
+        world.run_for(outage_ms);
+        world.remove_taps();
+        hold(&mut world, OTHER, OWNER, LONG);
+        assert!(world.run_until(20_000, |it| it.wallet(OWNER).is_synced()));
+        world.vanish(OWNER);
+        world.kill_relay(0);
+        restore(&mut world);
+        assert_eq!(stages(&world), ["Delivered", "Received", "Received"], "{outage_ms}");
+    }
 }
 
 #[test]

@@ -11,13 +11,15 @@ use crate::parts::payee::unopened::is_mortal;
 use crate::records::debts::Debt;
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict};
+use crate::records::receipts::Kind;
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
 const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 
 impl ReceivingHandler<'_> {
     pub fn time_verdicts(&mut self) {
-        let is_claiming = self.incoming.has_unfinished_claims();
+        let is_claiming =
+            self.incoming.has_unfinished_claims(|line| self.channels.is_restored_line(line));
         let due_ms = self.waits.time_verdicts(is_claiming, self.context.now_ms());
         if due_ms < u64::MAX && self.incoming.len() > 0 {
             self.effects.is_due(self.context, due_ms);
@@ -96,10 +98,18 @@ impl ReceivingHandler<'_> {
 
     pub fn show_received(&mut self, hash: &PaymentHash) {
         let pending = self.incoming.get(hash).filter(|got| got.stage == IncomingStage::Pending);
-        if let Some((is_told, line)) = pending.map(|got| (got.delivered, got.line)) {
+        if let Some(&Incoming { delivered: is_told, line, face, .. }) = pending {
             // Its letter may have come again while it was pending.
             self.acknowledging().decline_repeat(*hash);
             if is_told && self.conversation().is_here(line) {
+                // It stands for the page until towers have that, whatever the phone signs meanwhile.
+                if let Some(home) = self.channels.usable_home().filter(|it| it.line == line) {
+                    let (kind, seed) = (Kind::Received(face.amount), &self.settings.seed);
+                    self.link.say(&ToRelay::Receipt(
+                        *hash,
+                        kind.receipt(seed, home.ticket.tag, *hash, 0),
+                    ));
+                }
                 self.acknowledging().acknowledge(&ToRelay::VerdictStored(*hash));
             }
         }

@@ -81,7 +81,9 @@ impl SellingHandler<'_> {
         let now_ms = self.context.now_ms();
         let Some(since_ms) = self.contests.time(leaders, now_ms) else { return };
         let until_ms = since_ms + ORDER_TURN_MS + self.speed().patience_ms(2);
-        if self.effects.is_due(self.context, until_ms) && !self.incoming.has_unfinished_claims() {
+        if self.effects.is_due(self.context, until_ms)
+            && !self.incoming.has_unfinished_claims(|line| self.channels.is_restored_line(line))
+        {
             self.contests.pass_leaders_over(now_ms);
             self.redialling().redial();
         }

@@ -163,6 +163,11 @@ impl SpendingHandler<'_> {
             wish.coins = chosen.len() as u8;
             self.funds.choose_payout_coins(wish, chosen);
         }
+        // No relay has this withdrawal's id, so a restored wallet knows it only by its page.
+        let writer = &self.diary.writer;
+        if wish.amount.is_some() && writer.ticket().is_some() && !writer.is_written() {
+            return;
+        }
         let package = self.payout_tx(wish).map(|tx| vec![tx]);
         self.chain.broadcast(package);
     }

@@ -13,6 +13,7 @@ use crate::borrows::WritingHandler;
 use crate::io::{Event, LinkId, Output};
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::towers::route::Route;
+use crate::records::coins::Wish;
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
@@ -89,8 +90,11 @@ impl WritingHandler<'_> {
         if writer.is_written() {
             return self.send_notices(session);
         }
-        // A restore has no session, and a later one must find its generation.
-        let patience_ms = if self.recovery.restore.is_some() { 0 } else { SESSION_PATIENCE_MS };
+        // A restore has no session, and a later one must find its generation. A withdrawal from plain
+        // coins waits for its page, and may have no relay.
+        let is_urgent =
+            self.recovery.restore.is_some() || matches!(self.funds.wish, Some(Wish::PayOut(_)));
+        let patience_ms = if is_urgent { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.diary_calls.courier;
         let (route, mut due_ms) = (courier.route(), courier.not_before_ms());
         if session.is_none() && !route.is_direct() {
@@ -103,7 +107,9 @@ impl WritingHandler<'_> {
 
     fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
         // With no session or channel the link's width is not known, and a relay carries little.
+        // A page may have failed because the link is narrow.
         let is_slow = self.link.slow_round_trip_ms().is_some()
+            || self.diary_calls.courier.has_failed()
             || session.is_none()
             || self.channels.home.is_none();
         if self.diary.writer.is_cut_due(is_slow) {

@@ -3,6 +3,7 @@
 use tallyfern_wire::backup::Generation;
 
 use crate::borrows::BackupsQuery;
+use crate::records::coins::Wish;
 use crate::records::home::Home;
 use crate::records::outgoing::OutgoingStage;
 
@@ -50,11 +51,13 @@ impl BackupsQuery<'_> {
     }
 
     /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.
+    /// But a withdrawal waits for its page.
     pub fn is_reopening_after_restore(&self) -> bool {
         self.channels.home.is_none()
             && (self.recovery.restore.is_some() || self.funds.stays)
             && self.channels.ended.iter().any(Home::is_restored)
             && self.diary.writer.has_stored_volume()
+            && !matches!(self.funds.wish, Some(Wish::PayOut(_)))
             && self.link.session().is_none_or(|session| !session.application.is_committed())
     }
 

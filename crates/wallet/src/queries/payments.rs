@@ -195,14 +195,7 @@ impl<'a> PaymentsQuery<'a> {
     }
 
     pub fn receipt(&self, kind: Kind, tag: Tag, hash: PaymentHash, state: StateNumber) -> Receipt {
-        let subject = (tag, hash, state);
-        let (purpose, text) = match kind {
-            Kind::ReturnedHold => ("returned hold", codec::encode(&subject)),
-            Kind::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
-            Kind::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
-        };
-        let secret = self.settings.seed.derive(purpose, &[&text]);
-        Receipt { state, mac: *secret.0.first_chunk().expect("a secret is longer") }
+        kind.receipt(&self.settings.seed, tag, hash, state)
     }
 
     fn relay_entry(&self) -> &'a RelayEntry {

@@ -49,7 +49,7 @@ impl<'a> PurseQuery<'a> {
                 && self.funds.wish.is_none()
                 // Letters come first, as a purse can fill a narrow link for half a minute.
                 && session.inbox.is_empty()
-                && !self.incoming.has_unfinished_claims()
+                && !self.incoming.has_unfinished_claims(|line| self.channels.is_restored_line(line))
                 && self.money().farewell_payout().is_none()
         });
         let mut amounts = may_refill.then(|| wish.amounts()).flatten().unwrap_or_default();

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::backup::{MAX_RECEIPTS, Receipt};
-use tallyfern_wire::{Amount, PaymentHash};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{Amount, PaymentHash, StateNumber, Tag, codec};
 
 /// Those of claims name the amount, as a payer can write two letters with one hash.
 #[derive(Clone, Copy)]
@@ -13,6 +14,28 @@ pub(crate) enum Kind {
     Claim(Amount),
     /// A lock of this channel pays it in full. That names no state, and the chain must prove the rest.
     FairLock(Amount),
+    /// The phone has shown it as received, so no later state or channel hands it back.
+    Received(Amount),
+}
+
+impl Kind {
+    pub fn receipt(
+        self,
+        seed: &Secret,
+        tag: Tag,
+        hash: PaymentHash,
+        state: StateNumber,
+    ) -> Receipt {
+        let subject = (tag, hash, state);
+        let (purpose, text) = match self {
+            Self::ReturnedHold => ("returned hold", codec::encode(&subject)),
+            Self::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
+            Self::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
+            Self::Received(amount) => ("received amount", codec::encode(&(hash, amount))),
+        };
+        let secret = seed.derive(purpose, &[&text]);
+        Receipt { state, mac: *secret.0.first_chunk().expect("a secret is longer") }
+    }
 }
 
 /// Those of one backup, by payment.

@@ -66,7 +66,8 @@ impl Wallet {
     fn has_receiving_work(&self) -> bool {
         let is_early = !self.parts.context.is_online()
             || self.parts.context.now_ms() < self.parts.waits.verdicts_due_ms();
-        self.parts.incoming.has_unfinished_claims() || (self.parts.incoming.len() > 0 && is_early)
+        self.parts.incoming.has_unfinished_claims(|line| self.parts.channels.is_restored_line(line))
+            || (self.parts.incoming.len() > 0 && is_early)
     }
 
     /// Whether the phone has yet to learn if its silent relay was replaced, or is leaving one that was.

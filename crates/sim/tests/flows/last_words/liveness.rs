@@ -31,7 +31,6 @@ fn wake(world: &mut World, letters: usize, link: (u64, Option<u64>)) -> [u64; 2]
 }
 
 #[test]
-#[should_panic(expected = "the sync does not end")]
 fn endings_that_wait_for_a_page_hold_no_payment_up() {
     for seed in seeds(0..1) {
         let mut dice = StdRng::seed_from_u64(seed);

@@ -285,7 +285,8 @@ impl RecallingHandler<'_> {
             }
             return None;
         }
-        if is_known {
+        // The history itself shows whether it has a received one.
+        if is_known && (is_open || got.stage != IncomingStage::Received) {
             return None;
         }
         if got.stage == IncomingStage::Pending {

@@ -24,8 +24,9 @@ impl RestoringHandler<'_> {
         for (hash, letter) in letters {
             let amount = letter.face.amount;
             let vouched = |kind| self.vouched_from((kind, home.ticket.tag), receipts, hash);
+            let received = vouched(Kind::Received(amount));
             let paid_from = vouched(Kind::Claim(amount))
-                .or_else(|| vouched(Kind::FairLock(amount)).map(|_| NO_STATE));
+                .or_else(|| vouched(Kind::FairLock(amount)).or(received).map(|_| NO_STATE));
             let kind = (Kind::Claim(amount), home.ticket.tag);
             let paid_until = self.vouched_states(kind, receipts, hash).max();
             let is_restored = |line| self.channels.line(line).is_some_and(Home::is_restored);
@@ -48,6 +49,9 @@ impl RestoringHandler<'_> {
                 paid_until.filter(|_| self.incoming.get(&hash).is_some_and(is_this))
             {
                 self.incoming.note_kept(&hash, state);
+            }
+            if received.is_some() && self.incoming.get(&hash).is_some_and(is_this) {
+                self.effects.emit_all(self.incoming.receive(&hash));
             }
         }
     }

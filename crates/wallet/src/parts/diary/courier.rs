@@ -71,6 +71,10 @@ impl Courier {
         self.last_request > 0
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failures > 0
+    }
+
     pub fn is_stuck(&self) -> bool {
         self.failures >= QUICK_FAILURES
     }
@@ -95,9 +99,10 @@ impl Courier {
         self.has_pages && !self.is_stuck()
     }
 
-    /// Towers have taken a record, so a page that has failed gets one more try at once.
+    /// Towers have taken a record, so a page that has failed gets another try at once, beside
+    /// any that is under way.
     pub fn on_towers_heard(&mut self) {
-        (self.failures, self.not_before_ms) = (self.failures.min(QUICK_FAILURES - 1), 0);
+        (self.failures, self.not_before_ms) = (self.failures.min(QUICK_FAILURES - 2), 0);
     }
 
     pub fn is_carrying(&self, page: &DiaryPage) -> bool {

@@ -24,6 +24,7 @@ use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::note::NotePlace;
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
+use crate::records::payment::Direction;
 use crate::records::purchase::Purchase;
 use crate::records::revision::Revision;
 use crate::records::transfer::{Transfer, TransferStatus};
@@ -217,6 +218,16 @@ impl Step {
         Self::Claimed { stage, settled, guarded, delivered, known_to_relay, paid_from }
     }
 
+    /// Whether it has an outcome other than *elsewhere*.
+    pub fn is_proved(self) -> bool {
+        self.has_outcome()
+            && !matches!(
+                self,
+                Self::Sent { stage: OutgoingStage::Elsewhere, .. }
+                    | Self::Claimed { stage: IncomingStage::Elsewhere, .. }
+            )
+    }
+
     /// Whether its user has been shown how it ended.
     pub fn has_outcome(self) -> bool {
         !matches!(
@@ -318,6 +329,15 @@ impl Begun {
             slip: slip.clone(),
         })
     }
+}
+
+/// What the diary says of a payment that has finished.
+pub(crate) fn finished_line(payment: &Direction) -> (Begun, Progress) {
+    let (begun, line, step) = match payment {
+        Direction::Outgoing(it) => (Begun::of_sent(it), it.line, Step::of_sent(it)),
+        Direction::Incoming(it) => (Begun::of_claimed(it), it.line, Step::of_claimed(it)),
+    };
+    (begun, Progress { line, is_open: false, step })
 }
 
 /// The books of a restored wallet work the other kinds out again.

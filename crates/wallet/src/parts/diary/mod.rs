@@ -130,11 +130,12 @@ pub(crate) type StoredDiary = Stored<Diary>;
 impl StoredDiary {
     /// The turn's finished payments have been noted for the last time.
     pub fn end_in_diary(&mut self, payments: &[Payment]) {
-        let ended = payments.iter().filter(|it| !it.is_open()).map(|it| it.number);
-        let writer = &self.writer;
-        let ended: Vec<_> =
-            ended.filter(|&it| writer.print(Subject::Progress(it)).is_some()).collect();
-        ended.into_iter().for_each(|number| self.edit().writer.end(number));
+        for Payment { number, direction, .. } in payments.iter().filter(|it| !it.is_open()) {
+            if self.writer.print(Subject::Progress(*number)).is_some() {
+                let (begun, progress) = entry::finished_line(direction);
+                self.edit().writer.end_payment(*number, begun, progress);
+            }
+        }
     }
 
     /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.

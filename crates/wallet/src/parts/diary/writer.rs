@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Nonce, sha256};
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{GroupId, Height, codec};
+use tallyfern_wire::{GroupId, Height, codec, upgrade};
 
-use crate::parts::diary::entry::{ChannelName, Entry, Subject};
+use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progress, Subject};
 use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
 use crate::parts::diary::retelling::Retelling;
 use crate::records::ids::IdSet;
@@ -66,8 +66,11 @@ pub(crate) struct Writer {
     unwritten: BTreeMap<Subject, Entry>,
     haste: Haste,
     retelling: Option<Retelling>,
-    /// Each with the channels that it begins.
+    /// Each with the channels whose fundings wait for it.
     unstored: VecDeque<(DiaryPage, Vec<ChannelName>)>,
+    /// The lines of finished payments until towers have them, each with the page that follows its cut.
+    #[serde(with = "upgrade::added_since_0_7")]
+    finished: Vec<(Option<PageId>, [Entry; 2])>,
     /// Of the latest channel. Towers take no diary without one.
     ticket: Option<Ticket>,
     /// The last page that each group has been seen to store.
@@ -85,11 +88,14 @@ impl Writer {
         self.ticket
     }
 
-    /// What is not yet on a page goes into the new volume. Its pages are left to their writer.
+    /// Each payment that towers lack goes into the new volume. Its pages are left to their writer.
     pub fn begin_volume(&mut self, volume: u64) {
         self.next = PageId { volume, number: 0 };
         self.unstored.clear();
         self.begin_chapter(None);
+        self.finished.iter_mut().for_each(|(end, _)| *end = None);
+        let lines = Vec::from_iter(self.finished.iter().flat_map(|(_, line)| line.clone()));
+        lines.into_iter().for_each(|entry| self.tell(entry, None, Haste::Soon));
     }
 
     /// Takes up what a restore has read.
@@ -214,6 +220,18 @@ impl Writer {
         self.began.remove(&number);
     }
 
+    /// A file that keeps no diary just now has not told this end. Its next volume does.
+    pub fn end_payment(&mut self, number: u64, begun: Begun, progress: Progress) {
+        let is_told = self.print(Subject::Progress(number)) == Some(Print::of(&progress));
+        let is_owed = if is_told { !self.is_written() } else { progress.step.is_proved() };
+        if let Some(&began_s) = self.began.get(&number).filter(|_| is_owed && !begun.is_in_purse())
+        {
+            let line = [Entry::Payment(number, began_s, begun), Entry::Progress(number, progress)];
+            self.finished.push((self.sealed_end().filter(|_| is_told), line));
+        }
+        self.end(number);
+    }
+
     /// Whether two towers have all that needs a page.
     pub fn is_written(&self) -> bool {
         self.haste == Haste::None && self.unstored.is_empty()
@@ -236,8 +254,11 @@ impl Writer {
     }
 
     pub fn unstored_channels(&self) -> usize {
-        let on_pages: usize = self.unstored.iter().map(|(_, channels)| channels.len()).sum();
-        on_pages + self.unwritten.range(CHANNELS).count()
+        self.channels_on_pages() + self.unwritten.range(CHANNELS).count()
+    }
+
+    fn channels_on_pages(&self) -> usize {
+        BTreeSet::from_iter(self.unstored.iter().flat_map(|(_, channels)| channels)).len()
     }
 
     /// On a slow link a cut follows the last one, unless a funding waits for it.
@@ -245,9 +266,7 @@ impl Writer {
         let has_channel = self.unwritten.range(CHANNELS).next().is_some();
         match self.haste {
             Haste::None => false,
-            Haste::Now if has_channel => {
-                self.unstored.iter().filter(|(_, channels)| !channels.is_empty()).count() < WINDOW
-            }
+            Haste::Now if has_channel => self.channels_on_pages() < WINDOW,
             Haste::Now if !is_slow => self.unstored.len() < WINDOW,
             Haste::Soon | Haste::Now => self.unstored.is_empty(),
         }
@@ -276,14 +295,26 @@ impl Writer {
         most_bytes: usize,
     ) {
         let most_bytes = if self.fits_two_small_pages() { FEW_ENTRY_BYTES } else { most_bytes };
-        let channel =
-            |it: &Entry| if let Entry::Channel(name, _) = it { Some(*name) } else { None };
+        let new = BTreeSet::from_iter(self.unwritten.range(CHANNELS).map(|(subject, _)| *subject));
+        // A restore can follow a channel only with its first state.
+        let channel = |it: &Entry| match *it {
+            Entry::Channel(name, _) | Entry::Standing(name, _) => {
+                new.contains(&Subject::Channel(name)).then_some(name)
+            }
+            _ => None,
+        };
+        let withdraws = |it: &&Entry| matches!(it, Entry::Standing(_, it) if it.stage == ChannelStage::Withdrawing);
+        let withdrawing =
+            Vec::from_iter(self.unwritten.values().filter(withdraws).filter_map(channel));
         while !self.unwritten.is_empty() {
             let entries = self.take_page(most_bytes);
             let page = keys.seal([self.next, self.keep_from], &entries, nonce());
             self.next.number += 1;
             self.unstored.push_back((page, entries.iter().filter_map(channel).collect()));
         }
+        self.finished.iter_mut().for_each(|(end, _)| *end = end.or(Some(self.next)));
+        // The withdrawal's id may be on any earlier page.
+        self.unstored.iter_mut().for_each(|(_, channels)| channels.extend(&withdrawing));
         self.haste = Haste::None;
     }
 
@@ -346,6 +377,8 @@ impl Writer {
                 self.notice = Some((page, self.groups.keys().copied().chain([home]).collect()));
             }
             self.note_group(group, id);
+            let unstored = self.first_unstored();
+            self.finished.retain(|(end, _)| end.is_none_or(|end| end > unstored));
         }
         if let Some((page, groups)) = &mut self.notice
             && id >= page.id

@@ -286,8 +286,12 @@ impl IncomingPayments {
         }
     }
 
-    pub fn has_unfinished_claims(&self) -> bool {
-        !self.iter().all(|got| awaits_only_verdict(got) || is_owed_back(got))
+    /// Only the chain ends one in a restored channel.
+    pub fn has_unfinished_claims(&self, is_restored: impl Fn(Line) -> bool) -> bool {
+        !self
+            .iter()
+            .filter(|got| !is_restored(got.line))
+            .all(|got| awaits_only_verdict(got) || is_owed_back(got))
     }
 
     pub fn show_lapsed(&mut self, hash: &PaymentHash, effects: &mut Effects) {

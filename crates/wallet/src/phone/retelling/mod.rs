@@ -3,12 +3,11 @@
 #[cfg(test)]
 mod tests;
 
-use crate::parts::diary::entry::{Begun, Entry, Progress, Step, is_told};
+use crate::parts::diary::entry::{Entry, finished_line, is_told};
 use crate::parts::diary::retelling::{Portion, Retelling};
 use crate::phone;
 use crate::phone::{Books, Error, HistoryLine, Store};
 use crate::records::ids::{IdSet, OrderId};
-use crate::records::payment::Direction;
 use crate::wallet::Wallet;
 
 /// Of a file from before 0.7.0. Older lines give only their ids.
@@ -92,13 +91,10 @@ fn id_of(line: &HistoryLine) -> Option<OrderId> {
 fn entries_of(line: HistoryLine) -> Vec<Entry> {
     match line {
         HistoryLine::Payment(phone::Entry { created_ms, payment }) => {
-            let (begun, line, step) = match &payment.direction {
-                Direction::Outgoing(it) => (Begun::of_sent(it), it.line, Step::of_sent(it)),
-                Direction::Incoming(it) => (Begun::of_claimed(it), it.line, Step::of_claimed(it)),
-            };
+            let (begun, progress) = finished_line(&payment.direction);
             vec![
                 Entry::Payment(payment.number, created_ms / 1000, begun),
-                Entry::Progress(payment.number, Progress { line, is_open: false, step }),
+                Entry::Progress(payment.number, progress),
             ]
         }
         HistoryLine::Transfer { created_ms, transfer } => Vec::from_iter(

@@ -8,6 +8,7 @@ use tallyfern_wire::{GroupId, Height, PaymentHash};
 use super::*;
 use crate::io::Turn;
 use crate::parts::diary::entry::Head;
+use crate::parts::diary::entry::{Begun, Progress, Step};
 use crate::parts::diary::keys::DiaryKeys;
 use crate::parts::diary::reading::Reading;
 use crate::parts::diary::writer::{Haste, KEPT_BLOCKS, Print, Writer};
