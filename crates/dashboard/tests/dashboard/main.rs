@@ -114,7 +114,7 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     (1..100).step_by(2).for_each(|relay| nodes.stop(&format!("relay-{relay}.1")));
     (3..50).step_by(2).for_each(|group| nodes.stop(&format!("tower-{}", 3 * group + 1)));
     sees("#problems li", "host b1 in site north is down");
-    sees("#problems li", "To do: Check the machine");
+    sees("#problems li", "To do: Check its power and network, and bring it back with its disks.");
     sees("#sites", "north 74 of 150");
     browser.screenshot("host-down");
 
