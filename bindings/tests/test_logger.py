@@ -120,3 +120,12 @@ over.set()
 syncing.join()
 """
     assert run_server(make, tmp_path / "shop", PRINT_THE_LOG + body) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fork can hang")
+def test_the_logger_runs_on_a_thread_of_pythons_own(make: Make) -> None:
+    """A foreign thread takes a lock of Python's for each line, and a child can inherit it held."""
+    wallet, threads = make("alice"), Queue()
+    set_logger(Calling(lambda _: threads.put(threading.current_thread())), LogLevel.INFO)
+    wallet.sync(PATIENCE_MS)
+    assert not threads.get(timeout=PATIENCE_S).name.startswith("Dummy")

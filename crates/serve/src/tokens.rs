@@ -307,6 +307,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "the charge still counts"]
+    fn a_charge_under_a_fast_clock_ends_a_day_after_the_clock_is_put_right() {
+        let (office, _folder) = office();
+        let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };
+        let charge = |total, day: u64| {
+            token.charge(&office, total, Time::from_unix_ms(day * 24 * HOUR_MS)).is_ok()
+        };
+        assert!(charge(90, 365) && charge(10, 0));
+        assert!(charge(100, 3), "the charge still counts");
+    }
+
+    #[test]
     fn no_24_hours_see_more_than_the_daily_limit() {
         let (office, _folder) = office();
         let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };

@@ -267,7 +267,7 @@ fn read_input(what: &str) -> anyhow::Result<String> {
 
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     online.hear_of(Payments::All);
-    if online.phone.is_shared() && !stay {
+    if online.phone.is_shared() {
         // A daemon notices a dead link only after seconds. A new one shows what the relay holds now.
         Phone::go_offline(&mut online.phone).await;
     }

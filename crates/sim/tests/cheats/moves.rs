@@ -318,3 +318,38 @@ fn a_phone_cannot_fill_its_relays_log_by_raising_its_count() {
     let logged = |it: &ToPeer| if let ToPeer::Forwardings(_, it) = it { Some(*it) } else { None };
     assert_eq!(told.borrow().iter().filter_map(logged).max(), Some(129));
 }
+
+#[test]
+#[should_panic = "the payments do not follow"]
+fn held_payments_follow_their_payee_though_the_payers_relay_ignores_the_forwarding_record() {
+    let mut world = robbed_payee(3, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.tap(|frame, _| {
+        if frame.to == RELAY && matches!(frame.from, Party::Replica(..)) {
+            let mut said: Vec<ToPeer> = frame.messages();
+            if said.extract_if(.., |it| matches!(it, ToPeer::Forwardings(..))).count() > 0 {
+                frame.set_messages(&said);
+            }
+        }
+        Action::Pass
+    });
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    wait(&mut world, |it| it.wallet(PAYEE).relay() == RelayId(2) && it.wallet(PAYEE).is_synced());
+    assert!(world.run_until(60_000, |it| received(it) == 3), "the payments do not follow");
+}
+
+#[test]
+#[should_panic = "the payment is rejected"]
+fn a_payment_waits_for_a_payee_that_is_in_mid_move_from_a_retired_relay() {
+    let mut world = World::new(shape(2));
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(PAYEE);
+    wait(&mut world, |it| it.wallet(PAYEE).relay() == RelayId(0));
+    world.vanish(PAYEE);
+    world.pay(PAYER, PAYEE, 5000, Expiry::After(FAR)).unwrap();
+    visit(&mut world, PAYER);
+    let rejection = world.events(PAYER).find(|it| matches!(it, Event::Rejected { .. }));
+    assert!(rejection.is_none(), "the payment is rejected: {rejection:?}");
+    world.finish();
+    assert_eq!(received(&world), 1);
+}

@@ -375,6 +375,20 @@ fn after_a_close_several_purses_come_back_before_their_expiry() {
 }
 
 fn assert_three_purses_come_back(sales: u8) {
+    let world = close_with_three_purses(sales);
+    let locked: Amount = world.wallet(BUYER).purses().iter().map(|it| it.locked).sum();
+    assert!(locked < PURSE, "{locked} is still locked");
+}
+
+#[test]
+#[should_panic = "small notes are still counted"]
+fn after_a_close_the_balance_counts_no_notes_past_their_cutoff() {
+    let world = close_with_three_purses(PurseWish::USUAL_SALES);
+    assert_eq!(world.wallet(BUYER).holdings().purse, 0, "small notes are still counted");
+}
+
+/// Runs until 20 blocks past their cutoff.
+fn close_with_three_purses(sales: u8) -> World {
     let mut world = World::new(Shape::default());
     for payee in [None, Some(TRADER), Some(NEIGHBOUR)] {
         let payee = payee.map(|it| world.wallet(it).invoice().payee);
@@ -395,6 +409,39 @@ fn assert_three_purses_come_back(sales: u8) {
         world.run_for(1500);
         world.sleep(BUYER);
     }
-    let locked: Amount = world.wallet(BUYER).purses().iter().map(|it| it.locked).sum();
-    assert!(locked < PURSE, "{locked} is still locked");
+    world
+}
+
+#[test]
+#[should_panic = "three purses cost"]
+fn three_purses_of_a_lost_phone_each_cost_about_as_much_as_one() {
+    let cost = |world| cost_of(|it| it.restore_from_seed(BUYER), world);
+    let mut world = market(None);
+    for trader in [TRADER, NEIGHBOUR] {
+        world.keep_purse(BUYER, PURSE, BLOCKS, Some(trader)).unwrap();
+        sync(&mut world, BUYER);
+    }
+    let base = cost(World::new(Shape::default()));
+    let [one, three] = [market(None), world].map(|it| cost(it) - base);
+    assert!(three <= 4 * one, "three purses cost {three}, and one {one}");
+}
+
+#[test]
+#[should_panic = "the purse is not refilled"]
+fn a_bound_purse_is_refilled_after_its_trader_has_left_a_retired_relay() {
+    let mut world = market(Some(TRADER));
+    sell(&mut world, TRADER, PRICE);
+    sync(&mut world, TRADER);
+    world.set_status(1, RelayStatus::Draining);
+    world.wake(TRADER);
+    assert!(world.run_until(120_000, |world| {
+        let trader = world.wallet(TRADER);
+        trader.relay().0 == 0 && trader.channel().is_some() && trader.is_synced()
+    }));
+    world.set_status(1, RelayStatus::Retired);
+    world.run_for(5000);
+    world.pay(BUYER, TRADER, 7, crate::LONG).unwrap();
+    (0..3).for_each(|_| visit(&mut world, BUYER));
+    assert_eq!(gain(&world, TRADER), PRICE + 7);
+    assert_eq!(in_purse(&world), PURSE, "the purse is not refilled");
 }

@@ -271,3 +271,34 @@ fn two_orders_with_one_name_are_each_paid() {
     assert_eq!(world.wallet(TRADER).holdings().total(), BALANCE + 4 * AMOUNT);
     world.finish();
 }
+
+#[test]
+#[should_panic = "an order is paid in part"]
+fn a_sale_in_notes_is_paid_whole_or_not_at_all_though_its_trader_loses_a_narrow_link() {
+    const PRICES: [Amount; 4] = [31_237, 24_411, 18_979, 25_373];
+    let (mut world, orders) = (world(), (0..8).zip(PRICES.into_iter().cycle()));
+    // Together they are more notes than one batch holds.
+    for (buyer, first) in [(FAR, 0), (2, PRICES.len())] {
+        world.keep_purse(buyer, 100_000, 200, None).unwrap();
+        visit(&mut world, buyer);
+        for order in orders.clone().skip(first).take(PRICES.len()) {
+            world.pay_order_from_purse((buyer, TRADER), order).unwrap();
+        }
+        visit(&mut world, buyer);
+    }
+    world.env.shape.phone_kbit_s = Some(8);
+    world.wake(TRADER);
+    assert!(world.run_until(120_000, |it| shown!(it, TRADER, Pending) > 0));
+    world.vanish(TRADER);
+    world.env.shape.phone_kbit_s = None;
+    world.run_to_height(world.height() + 210);
+    (0..2).for_each(|_| visit(&mut world, TRADER));
+    for (number, price) in orders {
+        let part = |it: &Event| match it {
+            Event::Received { amount, memo, .. } if *memo == format!("sale {number}") => *amount,
+            _ => 0,
+        };
+        let paid: Amount = world.events(TRADER).map(part).sum();
+        assert!(paid == 0 || paid == price, "an order is paid in part: {paid} of {price}");
+    }
+}

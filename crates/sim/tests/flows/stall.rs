@@ -310,3 +310,50 @@ fn the_time_left_is_judged_by_the_clocks_progress_and_a_clock_that_went_back_jud
     assert!(matches!(after(2, &second), Some(AcceptError::TooLate { .. })));
     assert_eq!(after(-10, &second), Some(AcceptError::Clock));
 }
+
+/// The trader's clock stands still until the ticket's cutoff is long past.
+fn outlast_a_ticket_with_a_stopped_clock(world: &mut World) -> PaymentTicket {
+    let (ticket, start_ms) = (buy(world, Expiry::After(120)), world.now_ms());
+    pass_blocks(world, 130);
+    world.shift_clock(TRADER, -(world.now_ms() - start_ms).cast_signed());
+    ticket
+}
+
+#[test]
+#[should_panic = "she accepts a ticket that has run out"]
+fn a_trader_whose_clock_has_stood_still_accepts_no_ticket_that_has_run_out() {
+    let mut world = World::new(Shape::default());
+    let ticket = outlast_a_ticket_with_a_stopped_clock(&mut world);
+    assert!(accept(&mut world, &ticket).is_err(), "she accepts a ticket that has run out");
+}
+
+/// Only the chain answers the trader, who is left awake.
+fn miss_a_ticket_with_a_stopped_clock() -> (World, PaymentTicket) {
+    let mut world = World::new(Shape::default());
+    let first = buy(&mut world, Expiry::After(120));
+    accept(&mut world, &first).unwrap();
+    outlast_a_ticket_with_a_stopped_clock(&mut world);
+    world.kill_relay(1);
+    world.tap(|frame, _| match (frame.from, frame.to) {
+        (Party::Tower(_), Party::Phone(_)) => tallyfern_sim::Action::Drop,
+        _ => tallyfern_sim::Action::Pass,
+    });
+    world.wake(TRADER);
+    assert!(world.run_until(60_000, |it| shown!(it, TRADER, Missed) == 1));
+    (world, first)
+}
+
+#[test]
+fn a_trader_who_has_read_the_chain_past_a_tickets_end_does_not_accept_it() {
+    let (mut world, ticket) = miss_a_ticket_with_a_stopped_clock();
+    assert!(matches!(accept(&mut world, &ticket), Err(AcceptError::TooLate { .. })));
+}
+
+#[test]
+#[should_panic = "she has forgotten the chain's height"]
+fn a_trader_who_has_read_the_chain_past_a_tickets_end_refuses_it_after_a_restart_too() {
+    let (mut world, ticket) = miss_a_ticket_with_a_stopped_clock();
+    world.sleep(TRADER);
+    world.restart_phone(TRADER);
+    assert!(accept(&mut world, &ticket).is_err(), "she has forgotten the chain's height");
+}

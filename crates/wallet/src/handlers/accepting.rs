@@ -138,7 +138,8 @@ impl AcceptingHandler<'_> {
         };
         let since_sale = self.accepted.reckoned().map_or(Some(0), count_from)?;
         let by_clock = count_from((**self.last_height)?)?.max(since_sale);
-        (signed_at <= by_clock.saturating_add(USUAL_LEAST_BLOCKS)).then(|| by_clock.max(signed_at))
+        let seen = signed_at.max(self.chain.covered_tip().unwrap_or(0));
+        (signed_at <= by_clock.saturating_add(USUAL_LEAST_BLOCKS)).then(|| by_clock.max(seen))
     }
 
     fn timed(

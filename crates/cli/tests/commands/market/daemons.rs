@@ -126,6 +126,16 @@ fn the_events_of_a_sale_in_notes_name_its_order_and_call_it_paid_once() {
 }
 
 #[test]
+fn a_sync_that_stays_does_not_trust_a_daemons_old_link() {
+    let market = Market::open();
+    let _daemon = Daemon::start(&market, "bob");
+    market.ok("wallet sync -w bob --wait 90");
+    let stay = "wallet sync -w bob --stay --wait 1";
+    crate::rig::eventually(|| market.feed(stay, ""));
+    market.with_silent(("relay", 2), || market.fails(stay, 1, "did not finish"));
+}
+
+#[test]
 fn a_sync_through_a_daemon_succeeds_only_if_the_relay_answers() {
     let market = Market::open();
     let _daemon = Daemon::start(&market, "bob");

@@ -80,3 +80,14 @@ fn idle_connections_leave_the_servers_their_own_files() {
     }
     assert_eq!(network.children(), nodes);
 }
+
+#[test]
+#[should_panic = "a mistyped zone is taken for UTC"]
+fn a_statement_refuses_a_mistyped_zone_in_the_environment() {
+    let market = Market::open();
+    let works_in = |zone| {
+        market.command("wallet statement -w bob").env("TZ", zone).output().unwrap().status.success()
+    };
+    assert!(works_in("UTC"));
+    assert!(!works_in("Africa/Nairoby"), "a mistyped zone is taken for UTC");
+}
