@@ -13,4 +13,4 @@ For jitter that is new, the two callers a second that pass during a queue double
 
 **Still open** (K46): callers that are turned away keep no place. `a_caller_that_was_turned_away_goes_before_newcomers` shows it.
 
-**Cost.** A network that is truly short seems to drain more slowly. In three alternating runs of `packet_budget.py` on a busy machine, 460, 5,115 and 1,219 payments were overdue at the end. With 0.7.0 there were 176, 1,960 and 0. None collapsed. The cause was not traced.
+**Cost.** A network that is truly short seems to drain more slowly. In three alternating runs of `packet_budget.py` on a busy machine, 460, 5,115 and 1,219 payments were overdue at the end. With 0.7.0 there were 176, 1,960 and 0. None collapsed. [4450](4450-the-brake-wore-off-while-it-was-needed.md) traces that.

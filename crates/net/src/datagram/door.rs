@@ -15,7 +15,8 @@ use crate::Switchboard;
 const LEAST_RATE: f64 = 20.0;
 /// And while it is not. Those who are in must finish first, or they turn to their towers as well.
 const TRICKLE: f64 = 2.0;
-/// It doubles this often once the jam is over, as a queue may be none of the callers' making.
+/// It doubles each time that it has held for this long since the jam, as a queue that outlasts it is
+/// none of the callers' making. Clear time does not count, or a network that is short would lose its brake.
 const TRICKLE_DOUBLES: Duration = Duration::from_secs(15);
 /// What a report of a queue leaves of the rate.
 const CUT: f64 = 0.85;
@@ -48,6 +49,8 @@ struct Limit {
     free_at: Instant,
     reported_at: Instant,
     jammed_at: Instant,
+    /// For how long only the trickle has passed since then.
+    trickled: Duration,
     queued_at: Instant,
     turned_away_at: Instant,
 }
@@ -93,7 +96,7 @@ impl Door {
     fn report(&self, network: Network, now: Instant) -> Option<u32> {
         let mut limit = self.limit();
         if network == Network::Jammed {
-            limit.get_or_insert(Limit::least(now)).jammed_at = now;
+            limit.get_or_insert(Limit::least(now));
         }
         limit.as_mut()?.adapt(network, now);
         limit.take_if(|it| now >= it.ends_at());
@@ -109,6 +112,7 @@ impl Limit {
             free_at: now,
             reported_at: now,
             jammed_at: now,
+            trickled: Duration::ZERO,
             queued_at: now,
             turned_away_at: now,
         }
@@ -120,13 +124,18 @@ impl Limit {
     }
 
     fn rate_now(&self) -> f64 {
-        let doublings = (self.reported_at - self.jammed_at).div_duration_f64(TRICKLE_DOUBLES);
+        let doublings = self.trickled.div_duration_f64(TRICKLE_DOUBLES);
         let trickle = TRICKLE * doublings.floor().exp2();
         if self.is_clear { self.rate.max(trickle) } else { trickle }
     }
 
     fn adapt(&mut self, network: Network, now: Instant) {
         let passed = now - std::mem::replace(&mut self.reported_at, now);
+        match network {
+            Network::Jammed => (self.jammed_at, self.trickled) = (now, Duration::ZERO),
+            Network::Queueing => self.trickled += passed,
+            Network::Clear => {}
+        }
         self.is_clear = network == Network::Clear;
         if !self.is_clear {
             (self.rate, self.queued_at) = (LEAST_RATE.max(self.rate * CUT), now);
@@ -171,6 +180,16 @@ mod tests {
             assert!(door.is_limited() && let_in(&door, now, 1, network)[1] >= 30, "{network:?}");
             let_in(&door, now, 60, network);
             assert!(!door.is_limited(), "{network:?}");
+        }
+    }
+
+    #[test]
+    fn a_queue_that_the_callers_make_stops_them_however_long_ago_the_jam_was() {
+        let (door, now) = (Door::default(), &mut Instant::now());
+        let_in(&door, now, 1, Network::Jammed);
+        for _ in 0..10 {
+            let_in(&door, now, 9, Network::Clear);
+            assert!(let_in(&door, now, 1, Network::Queueing)[1] <= 3);
         }
     }
 

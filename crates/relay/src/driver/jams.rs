@@ -51,7 +51,7 @@ impl Jams {
         let has_lasted = self.late_looks == JAM_LOOKS && self.late_answers >= JAM_ANSWERS;
         match chain.min(commit) {
             both if both >= VERY_LATE && has_lasted => Network::Jammed,
-            both if both >= QUEUED && chain >= QUEUED + self.jitter() => Network::Queueing,
+            both if both >= QUEUED && chain >= self.past_jitter() => Network::Queueing,
             _ => Network::Clear,
         }
     }
@@ -59,6 +59,12 @@ impl Jams {
     /// Tells whether phones were let in slowly until now.
     pub fn set_limited(&mut self, is_limited: bool) -> bool {
         std::mem::replace(&mut self.is_limited, is_limited)
+    }
+
+    /// The margin shrinks with the jitter, so that a quiet link's first sign of a queue still counts.
+    fn past_jitter(&self) -> Duration {
+        let jitter = self.jitter();
+        jitter + QUEUED.min(jitter / 2)
     }
 
     /// Nine calm answers in ten were no later than this.
@@ -84,6 +90,14 @@ mod tests {
         queues(&mut jams, 0);
         jams.set_limited(true);
         assert_eq!([0, 110].map(|more_ms| queues(&mut jams, more_ms)), [0, 200]);
+    }
+
+    #[test]
+    fn a_little_jitter_does_not_hide_the_first_sign_of_a_queue() {
+        let mut jams = Jams::default();
+        let mut look = |ms| jams.look([0, ms, ms].map(Duration::from_millis), QUEUED);
+        assert!((0..200).all(|ms| look(ms % 16) == Network::Clear));
+        assert_eq!(look(25), Network::Queueing);
     }
 
     #[test]
