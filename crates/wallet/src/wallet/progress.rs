@@ -6,6 +6,7 @@ use crate::parts::link::session::Session;
 use crate::records::coins::Wish;
 use crate::records::doubt::Doubt;
 use crate::records::home::Custody;
+use crate::records::incoming::is_owed_back;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -96,7 +97,10 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             return true;
         }
-        self.parts.outgoing.len() + self.parts.incoming.len() == 0
+        // A wallet that has left keeps its debts until it has a channel again.
+        let can_wait = |got| is_owed_back(got) && self.parts.channels.home.is_none();
+        self.parts.outgoing.len() == 0
+            && self.parts.incoming.iter().all(can_wait)
             && self.parts.funds.wish.is_none()
             && !self.parts.channels.is_closing()
             && !self.parts.backups().awaits_backups()

@@ -167,3 +167,28 @@ fn a_payee_that_is_restored_after_its_close_does_not_keep_a_refunded_payment() {
     assert!(!is_kept || stage(&world) == Some(IncomingStage::Elsewhere), "it is shown wrongly");
     assert!(!is_kept, "it is both refunded and kept");
 }
+
+/// The payee takes all its money out before the token comes.
+fn left_with_a_debt() -> World {
+    let mut world = moved_with_pending_money();
+    world.leave(PAYEE).unwrap();
+    world.run_for(120_000);
+    mend(&mut world);
+    assert_eq!((shown!(world, PAYER, Refunded), stage(&world)), (1, Some(IncomingStage::Lapsed)));
+    assert!(world.wallet(PAYEE).channel().is_none());
+    world
+}
+
+#[test]
+fn a_debt_is_no_unfinished_work_for_a_wallet_that_has_left() {
+    assert!(left_with_a_debt().wallet(PAYEE).is_settled());
+}
+
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_has_left_does_not_keep_a_refunded_payment() {
+    let world = left_with_a_debt();
+    let banked: Amount =
+        world.ledger().coins(&world.bank_key(PAYEE)).iter().map(|it| it.amount).sum();
+    assert!(worth(&world) + banked <= BALANCE, "it is both refunded and kept");
+}
