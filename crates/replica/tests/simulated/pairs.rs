@@ -265,3 +265,27 @@ fn the_operators_word_to_either_of_two_emptied_replicas_is_enough_beside_an_unco
         assert!(cluster.reaches(5000, |it| all_recovered(it) && it.leader().is_some()));
     }
 }
+
+#[test]
+#[should_panic(expected = "the two wait for the third")]
+fn two_serve_though_one_restarts_just_after_the_third_falls_silent() {
+    let (mut cluster, leader) = serving(0);
+    let [silent, restarted] = [1, 2].map(|place| (leader + place) % 3);
+    cluster.isolate(silent);
+    assert!(commits_within(&mut cluster, AWAY_MS / 2));
+    cluster.crash(restarted);
+    cluster.start(restarted);
+    assert!(commits_within(&mut cluster, 3 * AWAY_MS), "the two wait for the third");
+}
+
+/// A replica that hears nobody closes its links after 3 s, which the others take for its end.
+#[test]
+#[should_panic(expected = "it is marked early")]
+fn a_deaf_replica_is_marked_no_sooner_than_a_silent_one() {
+    let (mut cluster, leader) = serving(0);
+    let deaf = (leader + 1) % 3;
+    (0..3).for_each(|from| cluster.cut[from][deaf] = true);
+    assert!(!cluster.reaches(3000, |it| !has_no_mark(it)));
+    cluster.close_links(deaf);
+    assert!(!cluster.reaches(AWAY_MS - 3200, |it| !has_no_mark(it)), "it is marked early");
+}

@@ -34,6 +34,7 @@ mod renewals;
 mod reorgs;
 mod rollbacks;
 mod round_trips;
+mod shortfalls;
 mod slow_links;
 mod stall;
 mod summons;

@@ -427,3 +427,11 @@ fn control_a_payee_is_paid_in_time_after_a_reorg_of_its_top_up() {
 fn a_payee_is_paid_in_time_after_a_reorg_of_a_close_that_funded_its_top_up() {
     assert_paid_in_time_after_a_reorg(true);
 }
+
+#[test]
+#[should_panic(expected = "the relay closes the channel")]
+fn a_payee_keeps_its_channel_though_a_reorg_voids_the_only_coin_of_its_top_up() {
+    let mut world = top_up_from_a_void_coin(AMOUNT, &[36_000], 1);
+    assert_paid_on_waking(&mut world);
+    assert_eq!(closers(&world), [], "the relay closes the channel");
+}

@@ -311,3 +311,26 @@ fn control_a_relay_keeps_what_has_crossed_a_trunk() {
 fn a_relay_keeps_what_has_crossed_a_void_trunk() {
     assert_a_relay_keeps_what_has_crossed(true);
 }
+
+#[test]
+#[should_panic(expected = "the payee waits for a refunded payment")]
+fn an_early_refund_in_doubt_does_not_hold_up_its_payees_sync() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    let revoked = Job::new(world.wallet(0).channel().unwrap());
+    let expiry = hold(&mut world, 0, 1, LONG);
+    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
+    world.sleep(1);
+    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 8);
+    assert!(world.confirm_instead(revoked.commitment(world.ledger())));
+    pass_blocks(&mut world, 10);
+    world.wake(1);
+    let is_synced = world.run_until(30_000, |world| world.wallet(1).is_synced());
+    assert!(world.height() < world.cutoff(expiry));
+    assert!(is_synced, "the payee waits for a refunded payment");
+}

@@ -1,0 +1,103 @@
+//! Open bugs: an honest user who is in time loses a payment, its outcome or a channel.
+
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::Amount;
+use tallyfern_wire::directory::RelayStatus;
+
+use crate::overloads::slow_commits;
+use crate::{BALANCE, LONG, closers, hold, left_elsewhere, shown, visit};
+
+const PAYER: usize = 0;
+const PAYEE: usize = 1;
+
+/// Wakes both, and waits for the payment to end in either way.
+fn assert_delivered(world: &mut World, payee: usize) {
+    world.wake(payee);
+    world.wake(PAYER);
+    let ends = |world: &World| shown!(world, PAYER, Delivered) + shown!(world, PAYER, Refunded);
+    assert!(world.run_until(500_000, |world| ends(world) == 1), "it never ends");
+    assert_eq!(shown!(world, PAYER, Refunded), 0, "it is refunded though its payee is in time");
+}
+
+#[test]
+#[should_panic(expected = "the payee's channel is closed")]
+fn a_payee_in_mid_claim_keeps_its_channel_though_its_relay_is_down_across_the_cutoff() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    world.run_to_height(world.cutoff(expiry) - 5);
+    world.wake(PAYEE);
+    assert!(world.run_until(5000, |world| shown!(world, PAYEE, Pending) == 1));
+    world.kill_relay(0);
+    world.run_for(120_000);
+    world.start_relay(0);
+    world.run_for(30_000);
+    assert_eq!(closers(&world), [], "the payee's channel is closed");
+}
+
+#[test]
+#[should_panic(expected = "it is neither delivered nor refunded")]
+fn a_restored_payer_learns_of_a_refund_though_its_relay_is_gone() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, LONG);
+    world.kill_relay(0);
+    world.restore_from_seed(PAYER);
+    world.wake(PAYER);
+    assert!(world.run_until(60_000, |world| world.wallet(PAYER).exit_height().is_some()));
+    world.sleep(PAYER);
+    world.run_to_height(expiry.max(world.wallet(PAYER).exit_height().unwrap()));
+    world.wake(PAYER);
+    let ends = |world: &World| shown!(world, PAYER, Refunded) + left_elsewhere(world, PAYER);
+    assert!(world.run_until(120_000, |world| ends(world) == 1), "it never ends");
+    assert_eq!(shown!(world, PAYER, Refunded), 1, "it is neither delivered nor refunded");
+}
+
+#[test]
+#[should_panic(expected = "the refund waits for a penalty window")]
+fn a_restored_payer_has_its_refund_by_the_expiry() {
+    let mut world = World::new(Shape { phones: 2, penalty_window: 200, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    world.restore_from_seed(PAYER);
+    world.wake(PAYER);
+    assert!(world.run_until(600_000, |world| shown!(world, PAYER, Refunded) == 1));
+    assert!(world.height() <= expiry, "the refund waits for a penalty window");
+}
+
+#[test]
+#[should_panic(expected = "it is refunded though its payee is in time")]
+fn a_saved_payment_over_its_relays_most_room_is_delivered() {
+    const LARGE: Amount = 10_000_000_001;
+    let shape =
+        Shape { phones: 2, relays: 1, phone_balance: LARGE + LARGE / 10, ..Shape::default() };
+    let mut world = World::new(Shape { relay_funds: Some(10 * LARGE), ..shape });
+    world.pay(PAYER, PAYEE, LARGE, LONG).unwrap();
+    visit(&mut world, PAYER);
+    assert_eq!(shown!(world, PAYER, Saved), 1);
+    assert_delivered(&mut world, PAYEE);
+}
+
+#[test]
+#[should_panic(expected = "it is refunded though its payee is in time")]
+fn a_payment_too_large_for_a_trunk_follows_its_payee() {
+    const NEIGHBOUR: usize = 2;
+    let shape = Shape { trunk_balance: BALANCE, phone_balance: 50 * BALANCE, ..Shape::default() };
+    let mut world = World::new(Shape { relay_funds: Some(1000 * BALANCE), ..shape });
+    world.pay(PAYER, NEIGHBOUR, 40 * BALANCE, LONG).unwrap();
+    visit(&mut world, PAYER);
+    assert_eq!(shown!(world, PAYER, Saved), 1);
+    world.set_status(0, RelayStatus::Draining);
+    world.close(NEIGHBOUR).unwrap();
+    world.wake(NEIGHBOUR);
+    assert!(world.run_until(200_000, |world| shown!(world, NEIGHBOUR, Moved) == 1));
+    assert_delivered(&mut world, NEIGHBOUR);
+}
+
+#[test]
+#[should_panic(expected = "it is refunded though its payee is in time")]
+fn a_payee_that_wakes_just_before_the_cutoff_is_paid_though_commits_are_slow() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, replicas: 3, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    slow_commits(&mut world, 0, 1200);
+    world.run_to_height(world.cutoff(expiry) - 1);
+    assert_delivered(&mut world, PAYEE);
+}
