@@ -93,3 +93,25 @@ fn a_relay_admits_every_small_payment_that_a_wallet_takes() {
     let is_delivered = |it: &&Event| matches!(it, Event::Delivered { .. });
     wait(&mut world, |world| world.events(PAYER).filter(is_delivered).count() == PAYMENTS);
 }
+
+#[test]
+#[should_panic(expected = "the refund waits for a penalty window")]
+fn a_refund_in_a_closed_channel_of_an_older_kind_comes_by_the_expiry() {
+    let (payer, payee) = (PAYEE, PAYER);
+    let shape = tallyfern_sim::Shape { penalty_window: 1800, ..shape(1) };
+    let mut world = crate::upgrades::solo_claims::aged(tallyfern_sim::World::new(shape));
+    let expiry = world.height() + life(30);
+    world.pay(payer, payee, 5000, Expiry::At(expiry)).unwrap();
+    world.wake(payer);
+    wait(&mut world, |world| world.events(payer).any(|it| matches!(it, Event::Saved { .. })));
+    world.sleep(payer);
+    assert!(!own_channel(&world, payer).terms().kind.waives_holds());
+    world.close(payer).unwrap();
+    world.wake(payer);
+    let is_refund = |it: &Event| matches!(it, Event::Refunded { .. });
+    world.run_to_height(expiry + 10);
+    let is_in_time = world.events(payer).any(is_refund);
+    world.run_to_height(expiry + 2 * 1800);
+    assert!(world.events(payer).any(is_refund));
+    assert!(is_in_time, "the refund waits for a penalty window");
+}
