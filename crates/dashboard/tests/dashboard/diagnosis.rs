@@ -136,3 +136,14 @@ fn trouble_is_buried_neither_among_sound_nodes_nor_under_detours() {
     assert!(["relay-2", "relay-0", "relay-1", "group-1", "group-0"].map(place).is_sorted());
     assert!(page.matches("through replica").count() == 3 && page.contains("and 147 more"));
 }
+
+#[test]
+#[should_panic(expected = "the sound chain is blamed")]
+fn a_chain_that_all_but_one_tower_follow_is_not_to_be_stopped() {
+    let nodes = Nodes::start(1, 1);
+    edit_tower(&nodes, "tower-0", |it| (it.chain_lacks_blocks, it.is_fresh) = (true, false));
+    let diagnosis = nodes.diagnosis();
+    assert!(diagnosis.service.paid == Paid::Everybody && !diagnosis.is_well());
+    let stops_chain = diagnosis.findings().iter().any(|it| it.action.starts_with("Stop the chain"));
+    assert!(!stops_chain, "the sound chain is blamed");
+}

@@ -2,6 +2,9 @@
 //!
 //! `DOUBT_SEEDS=1000..2000 cargo test --workspace --test flows no_paid_id` runs other seeds.
 
+mod outcomes;
+mod traceless;
+
 use std::cell::Cell;
 use std::rc::Rc;
 

@@ -1,5 +1,7 @@
 //! Half a year is too long for a network to run, so these carry the pages between real files by hand.
 
+mod sales;
+
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::diary::DiaryPage;
 use tallyfern_wire::payment::Face;

@@ -1,0 +1,64 @@
+//! What is left once an operator has mended an outage or drained a relay.
+
+use tallyfern_sim::{Death, Shape, World};
+use tallyfern_simchain::{Ledger, Params};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::RelayStatus;
+
+use crate::{BALANCE, LONG, closers, hold, shown, visit};
+
+fn stay(world: &mut World, phone: usize) {
+    world.wake(phone);
+    world.run_for(15_000);
+    world.sleep(phone);
+}
+
+#[test]
+#[should_panic(expected = "the channel is given up")]
+fn a_phone_keeps_its_channel_beside_a_chain_on_empty_disks() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let true_chain = std::mem::replace(&mut world.env.chain.ledger, Ledger::new(Params::default()));
+    // Servers follow no such chain, and so serve nobody.
+    world.env.shape.servers().into_iter().for_each(|it| world.kill(it, Death::Crash));
+    for _ in 0..2 {
+        world.mine(120);
+        stay(&mut world, 0);
+    }
+    assert_eq!(world.wallet(0).holdings().total(), BALANCE, "the channel is given up");
+    world.env.chain.ledger = true_chain;
+    stay(&mut world, 0);
+    assert_eq!(closers(&world), []);
+}
+
+#[test]
+#[should_panic(expected = "the payee still counted as waiting")]
+fn a_sleeping_payee_does_not_count_as_waiting_once_the_outage_is_mended() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.kill_relay(0);
+    stay(&mut world, 1);
+    assert_eq!(world.leader_status(1).phones_waiting.phones, 1);
+    world.start_relay(0);
+    world.run_for(60_000);
+    let waiting = world.leader_status(1).phones_waiting.phones;
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    assert_eq!(waiting, 0, "the payee still counted as waiting");
+}
+
+#[test]
+#[should_panic(expected = "the payer has not moved")]
+fn a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay() {
+    let mut world = World::new(Shape::default());
+    let payees = [1, 3];
+    hold(&mut world, 0, payees[0], LONG);
+    world.set_status(0, RelayStatus::Draining);
+    for wake in 1..=12 {
+        stay(&mut world, 0);
+        hold(&mut world, 0, payees[wake % 2], LONG);
+        visit(&mut world, payees[(wake - 1) % 2]);
+    }
+    stay(&mut world, 0);
+    assert!(shown!(world, 0, Delivered) > 0);
+    assert_eq!(world.wallet(0).relay(), RelayId(1), "the payer has not moved");
+}
