@@ -14,3 +14,15 @@
 **Tests.** `a_queue_that_the_callers_make_stops_them`, `a_little_jitter_does_not_hide`.
 
 **Cost.** Jitter that begins with a jam, and looks like a queue only part of the time, is outgrown more slowly. The limit still ends after two minutes.
+
+**Measured.** Payments overdue at the end of the script, on a busy machine. Runs differ more than builds do, so the gain is not proved.
+
+| Build | Overdue |
+| --- | --- |
+| Before this fix | 4,838, 6,636, 4,124, 897, 979 |
+| 0.7.0, beside the first two | 3,488 |
+| This fix, with the log | 11,012, 0, 0 |
+| This fix, each run beside one of 0.7.0 | 746, 4,249, 0, 0 |
+| 0.7.0 in those pairs | 232, 3,649, 0, 0 |
+
+**Still open.** The run with 11,012 collapsed again. At both relays a replica with no limit took the lead, and let every caller in for about 10 s. A follower sees no commits, so it sets no limit, or lifts its own after 10 s. That rule is as in 0.7.0.
