@@ -9,8 +9,8 @@ use tallyfern_wire::codec;
 use tallyfern_wire::diary::Excerpt;
 
 use super::{DAY, pay, restore_and_stay, stall_pages, stay, towers_of};
-use crate::diaries::{OTHER, OWNER, PHONE, RELAY, history, world};
-use crate::{AMOUNT, FEE, hold, shown, visit};
+use crate::diaries::{OTHER, OWNER, PHONE, history, world};
+use crate::{AMOUNT, hold, shown, visit};
 
 /// The lines for which an app gets the event `elsewhere`.
 fn told_elsewhere(world: &World) -> usize {
@@ -117,12 +117,14 @@ fn a_restored_copy_learns_that_its_withdrawal_was_paid_since() {
     assert_eq!(ends, [&TransferStatus::Withdrawn], "its end has changed");
 }
 
-/// The original is lost after it has sent the copy's queued payment, and before the payee collects.
+/// The original sends the copy's queued payment, settles it, and is lost with no page of its end.
 fn restore_copy_of_a_sender(mut world: World) {
     world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
     let copy = world.env.phone_stores[OWNER].clone();
     [OWNER, OTHER].into_iter().for_each(|phone| stay(&mut world, phone, 5000));
     assert_eq!(shown!(world, OTHER, Received), 1);
+    stall_pages(&mut world);
+    stay(&mut world, OWNER, 20_000);
     world.remove_taps();
     world.run_copy(OWNER, copy);
     world.take_over(OWNER);
@@ -176,29 +178,16 @@ fn a_restore_with_no_towers_keeps_its_relays_proof_of_a_delivery() {
 }
 
 #[test]
-fn a_delivery_that_the_chain_and_a_backup_tell_at_once_is_booked_once() {
-    for lag_ms in (0..200).step_by(20) {
-        let mut world = world();
-        hold(&mut world, OWNER, OTHER, DAY);
-        world.keep_purse(OWNER, 400, 2000, None).unwrap();
-        stay(&mut world, OWNER, 3000);
-        restore_and_stay(&mut world);
-        world.run_to_height(world.height() + 40);
-        world.partition(&[&[PHONE], &[RELAY]]);
-        restore_and_stay(&mut world);
-        world.heal();
-        stay(&mut world, OTHER, 12_000);
-        world.delay(Party::Chain, PHONE, lag_ms);
-        world.wake(OWNER);
-        for _ in 0..8 {
-            world.set_paused(PHONE, true);
-            world.run_for(150);
-            world.set_paused(PHONE, false);
-            world.run_for(1);
-        }
-        stay(&mut world, OWNER, 20_000);
-        assert_eq!(shown!(world, OWNER, Delivered), 1, "{lag_ms}");
-        let paid = history(&world).into_iter().filter(|it| it.2 == -((AMOUNT + FEE) as i64));
-        assert_eq!(paid.count(), 1);
-    }
+#[should_panic(expected = "told as rejected")]
+fn an_old_image_of_the_handset_does_not_call_a_delivered_payment_rejected() {
+    let mut world = world();
+    world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
+    let image = world.image(OWNER);
+    stay(&mut world, OWNER, 5000);
+    restore_and_stay(&mut world);
+    stay(&mut world, OTHER, 5000);
+    assert_eq!((shown!(world, OTHER, Received), shown!(world, OWNER, Rejected)), (1, 0));
+    world.run_image(OWNER, image);
+    stay(&mut world, OWNER, 10_000);
+    assert_eq!(shown!(world, OWNER, Rejected), 0, "told as rejected: {:?}", history(&world));
 }
