@@ -53,9 +53,10 @@ pub(super) fn check(
     let (mut orders, mut refused, mut cause) = (orders.iter().peekable(), Vec::new(), None);
     for (row, report) in kept.rows.iter().zip(&before.rows) {
         let is_its = |it: &&Order| it.id - it.id % SENDINGS == row.first_id;
-        let Some(&Order { id, .. }) = orders.next_if(is_its) else { continue };
+        let Some(&Order { id, amount, .. }) = orders.next_if(is_its) else { continue };
         let doubts = phone.wallet().doubts_about(AskedId::Row(id));
-        if !phone.allows_row(id) && (report.status == Status::Unknown || !doubts.is_empty()) {
+        if !phone.allows_row(id, amount) && (report.status == Status::Unknown || !doubts.is_empty())
+        {
             refused.push((id, row.clone()));
             cause = Some(doubts).filter(|it| !it.is_empty());
         }
@@ -98,7 +99,7 @@ pub fn allow(office: &Office, phone: &mut Phone, key: &Key) -> Result<Batch, Ref
     let use_of = phone.store().id_uses(phone.wallet())?;
     for (id, row) in rows {
         if use_of(AskedId::Row(id))? != IdUse::Used {
-            unknown.push((id, RowReport::of(&row, None, Status::Unknown)));
+            unknown.push(((id, row.amount.0), RowReport::of(&row, None, Status::Unknown)));
         }
     }
     drop(use_of);

@@ -1,6 +1,8 @@
 //! Whether an id has been used. Every order and every read asks here.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+
+use tallyfern_wire::Amount;
 
 use super::{Error, Phone, Store};
 use crate::{AskedId, Doubts, IdSet, IdUse, Order, OrderId, Wallet};
@@ -101,7 +103,9 @@ impl Phone {
                 (IdUse::Used, _) => return Err(Error::IdPast(asked.id().number())),
                 // The wallet refuses it for that cause.
                 (IdUse::Unknown(_), _) if self.wallet.read_only().is_some() => {}
-                (IdUse::Unknown(_), AskedId::Row(id)) if grants.has_row(id) => permit.rows.push(id),
+                (IdUse::Unknown(_), AskedId::Row(id)) if grants.row(id).is_some() => {
+                    permit.rows.push(id)
+                }
                 (IdUse::Unknown(doubts), AskedId::Row(_)) => return Err(Error::IdUnknown(doubts)),
                 (IdUse::Unknown(doubts), _) => {
                     permit.orders += 1;
@@ -134,15 +138,15 @@ impl Phone {
         self.finish_turn().map(|()| doubts)
     }
 
-    /// Likewise for these rows of a batch, in place of any that were allowed before.
-    pub fn allow_rows(&mut self, ids: BTreeSet<u64>) -> Result<(), Error> {
+    /// Likewise for these rows of a batch at these amounts, in place of any that were allowed before.
+    pub fn allow_rows(&mut self, rows: BTreeMap<u64, Amount>) -> Result<(), Error> {
         self.wallet.check_writer()?;
-        self.wallet.parts.diary.grants_mut().allow_rows(ids);
+        self.wallet.parts.diary.grants_mut().allow_rows(rows);
         self.finish_turn()
     }
 
-    pub fn allows_row(&self, id: u64) -> bool {
-        self.wallet.parts.diary.grants().has_row(id)
+    pub fn allows_row(&self, id: u64, amount: Amount) -> bool {
+        self.wallet.parts.diary.grants().row(id) == Some(amount)
     }
 
     /// As [`Self::check_orders`], for a batch.

@@ -65,6 +65,7 @@ fn rows_that_the_towers_have_lost_are_unknown_and_only_their_own_grant_frees_the
     let lines = shell.json("wallet allow-orders -w found --batch next");
     assert_eq!([&lines[0]["status"], &lines[1]["kind"]], ["unknown", "orders_allowed"]);
     assert_eq!([&lines[1]["count"], &lines[1]["amount"]], [1, 500]);
+    pay_batch(&shell, "-w found --batch next", &[(&bob, 900)]).expect_err("it was never shown");
     repeat("next").unwrap();
     repeat("week").unwrap_err();
     shell.sync_until("bob", |it| it["spendable"] == 1_001_000);

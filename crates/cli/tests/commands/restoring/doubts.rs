@@ -45,6 +45,11 @@ fn a_sale_that_only_the_lost_phone_knew_is_not_paid_again() {
     shell.ok(&pay("found", &bob, 200, 9));
     shell.fails(&pay("found", &bob, 300, 7), 1, DOUBT);
     shell.sync_until("bob", |it| it["spendable"] == 1_000_850);
+
+    shell.ok("wallet backup -w found saved.history");
+    restore(&shell, "again --history saved.history");
+    shell.sync_until("again", |it| it["spendable"].as_u64() > Some(1000));
+    shell.fails(&pay("again", &bob, 300, 7), 1, "in notes");
 }
 
 #[test]

@@ -47,8 +47,7 @@ fn a_withdrawals_splice_is_signed_only_once_towers_have_its_id() {
     assert!(knows_withdrawal(&world), "its repeat would be paid");
 }
 
-#[test]
-fn a_withdrawal_from_plain_coins_is_broadcast_only_once_towers_have_its_id() {
+fn with_a_withdrawal_from_plain_coins_whose_page_is_refused() -> tallyfern_sim::World {
     let mut world = world();
     (0..2).for_each(|relay| world.kill_relay(relay));
     world.close(OWNER).unwrap();
@@ -58,7 +57,21 @@ fn a_withdrawal_from_plain_coins_is_broadcast_only_once_towers_have_its_id() {
     refuse_pages(&mut world);
     world.withdraw(OWNER, AMOUNT).unwrap();
     world.run_for(60_000);
+    world
+}
+
+#[test]
+fn a_withdrawal_from_plain_coins_is_broadcast_only_once_towers_have_its_id() {
+    let mut world = with_a_withdrawal_from_plain_coins_whose_page_is_refused();
     assert_eq!(world.ledger().coins(&world.bank_key(OWNER)), []);
     world.remove_taps();
     assert!(world.run_until(60_000, |it| shown!(it, OWNER, Spliced) == 1));
+}
+
+#[test]
+#[should_panic(expected = "the sync never ends")]
+fn a_sync_ends_while_a_withdrawal_from_plain_coins_waits_for_towers() {
+    let mut world = with_a_withdrawal_from_plain_coins_whose_page_is_refused();
+    (0..2).for_each(|relay| world.start_relay(relay));
+    assert!(world.run_until(60_000, |it| it.wallet(OWNER).is_synced()), "the sync never ends");
 }

@@ -128,7 +128,7 @@ fn lose_after(seed: u64, frames: u32) -> bool {
 
 #[test]
 fn a_phone_that_is_lost_after_any_frame_pays_nothing_twice_and_loses_no_line() {
-    for seed in seeds(0..4) {
+    for seed in seeds(0..8) {
         let cuts = (1..).take_while(|&frames| lose_after(seed, frames)).count();
         assert!(cuts > 1, "seed {seed}");
     }

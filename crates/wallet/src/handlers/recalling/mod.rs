@@ -238,6 +238,10 @@ impl RecallingHandler<'_> {
         if !is_open && sent.is_unspent_note() {
             return None;
         }
+        // A history that the restore began with has its line, but not the doubt about its sale.
+        if is_known && !is_open && sent.is_note() {
+            self.diary.judge_notes([&sent].into_iter());
+        }
         // The history itself shows whether it has a delivery or a refund.
         if is_known && matches!(sent.stage, OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere) {
             return None;

@@ -1,8 +1,9 @@
 //! The orders that the user has allowed, though the wallet cannot tell whether they are new.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::Amount;
 
 use crate::records::doubt::Doubts;
 
@@ -13,8 +14,8 @@ pub(crate) struct Grants {
     shown: Doubts,
     /// When the user was first shown those.
     shown_ms: u64,
-    /// Of the last batch that was allowed.
-    rows: BTreeSet<u64>,
+    /// Of the last batch that was allowed, with the amounts that the user was shown.
+    rows: BTreeMap<u64, Amount>,
 }
 
 impl Grants {
@@ -26,8 +27,8 @@ impl Grants {
         (self.orders, self.shown) = (count, shown);
     }
 
-    pub fn allow_rows(&mut self, ids: BTreeSet<u64>) {
-        self.rows = ids;
+    pub fn allow_rows(&mut self, rows: BTreeMap<u64, Amount>) {
+        self.rows = rows;
     }
 
     pub fn orders_despite(&self, doubts: &Doubts) -> u32 {
@@ -38,8 +39,8 @@ impl Grants {
         self.shown.covers(doubts) && self.shown_ms <= by_ms
     }
 
-    pub fn has_row(&self, id: u64) -> bool {
-        self.rows.contains(&id)
+    pub fn row(&self, id: u64) -> Option<Amount> {
+        self.rows.get(&id).copied()
     }
 
     pub fn spend(&mut self, orders: u32, rows: &[u64]) {
