@@ -146,6 +146,7 @@ async fn a_deposit_that_is_held_back_from_a_leave_stays_after_a_handover() {
     shell.chain().faucet(vec![(own.key(), 300_000)]).await.unwrap();
     shell.control().mine(1).await.unwrap();
     open_phone(&shell, "alice").find_coins().await.unwrap();
+    shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "has yet to pay out");
 
     let code = shell.feed("wallet heir -w new", &shell.ok("wallet words -w alice")).unwrap();
     shell.ok(&format!("wallet hand-over -w alice {} my.estate --wait 90", code.trim()));

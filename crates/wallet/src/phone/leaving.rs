@@ -51,7 +51,10 @@ impl Phone {
             }
         }
         self.errands = Errands::default();
-        self.set_exit(Some(to))?;
+        // A repeat carries the same leave on, so the deposits that it has held back stay.
+        if self.exit != Some(to) {
+            self.set_exit(Some(to))?;
+        }
         self.finish_turn()
     }
 
