@@ -79,10 +79,19 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 - Older data is read field by field, with no frozen copies of its types ([2040](2040-old-layouts-field-by-field.md)).
 - A simulator runs the real logic from one seed ([045](045-simulator-design.md)), and a second checker shares no code with the audit ([071](071-a-second-checker.md)).
 
+## Rules that ended families of bugs
+
+- A relay forgets only what towers have ([4100](4100-a-relay-forgets-only-what-towers-have.md)), and a restore that cannot prove an id free refuses it ([4200](4200-doubts-after-a-restore.md)).
+- One join merges a restore's transfers ([4700](4700-one-join-for-transfers.md)).
+- A debt follows the wallet to its next channel ([4406](4406-a-debt-follows-the-wallet.md)).
+- One plan moves a relay's money ([4800](4800-one-plan-for-a-relays-money.md)).
+- A tower's salvage trusts only checksums ([4001](4001-damage-costs-only-what-it-touches.md)).
+
 ## All entries
 
 | Numbers | Entries |
 | --- | --- |
 | 0 to 399 | The design, from the baseline ([000](000-baseline.md)) to 0.4.0 |
 | 400 to 1998 | Fixes: from 400 for 0.5.0, from 700 for 0.6.0, from 1000 for 0.6.1, and from 1400 for 0.6.2. [1999](1999-index-of-the-fixes-up-to-0.6.2.md) is their index |
-| From 2000 | 0.7.0 |
+| 2000 to 3999 | 0.7.0 |
+| From 4000 | Fixes since 0.7.0 |
