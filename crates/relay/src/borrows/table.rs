@@ -15,8 +15,8 @@ query! {
 
 query! {
     room: RoomQuery;
-    reads chain, channels, liquidity, loans, mail, members, sessions, utxos;
-    calls budget;
+    reads chain, channels, liquidity, loans, mail, members, payments, peers, recent, sessions, utxos;
+    calls budget, capacity;
 }
 
 query! {
@@ -179,7 +179,7 @@ handler! {
 handler! {
     inviting: InvitingHandler;
     changes liquidity, sessions;
-    reads chain, channels, loans, mail, members, pace, recent, utxos;
+    reads chain, channels, loans, mail, members, pace, payments, peers, recent, utxos;
     calls room;
 }
 

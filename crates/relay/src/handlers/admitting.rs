@@ -15,28 +15,19 @@ use crate::plan::TRUNK_RESERVE;
 const LARGEST_PART: Amount = 10;
 /// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
 const SLACK_PART: Amount = 6;
-/// A fuller mailbox is not read for one offer.
-const MOST_SUMMED_LETTERS: usize = 256;
 
 impl AdmittingHandler<'_> {
-    /// For a payment to one of the relay's own phones. Peers' letters do not count against the relay's
-    /// money, or a peer could have it rejected for nothing.
+    /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
+    /// have it rejected.
     fn can_make_room(&mut self, offer: &Offered) -> bool {
         let face = offer.face;
-        let held = self.held_for_peers() + self.payments.held_for(self.settings.id) + face.amount;
-        let payee = || {
+        let room = || {
             let (payee, _) = offer.address()?.notice.open_for(&self.settings.link_keys, face)?;
             let record = self.channels.get(&self.channels.current(&payee)?)?;
-            Some((payee, record.channel.newest_state().balances.host))
+            Some(record.channel.newest_state().balances.host)
         };
-        let has_room = |(payee, room): (PhoneId, Amount)| {
-            held <= self.capacity().outside_phones() + room
-                || (self.mail.count_for(&payee) <= MOST_SUMMED_LETTERS
-                    && self.mail.waiting_for(payee).saturating_add(face.amount) <= room)
-        };
-        let fits = self.utxos.can_spare(held)
-            || held <= self.capacity().outside_phones()
-            || payee().is_some_and(has_room);
+        let fits = self.utxos.can_spare(face.amount)
+            || face.amount <= self.capacity().outside_phones() + room().unwrap_or(0);
         if !fits {
             self.liquidity.note_shortage(self.chain.height());
         }

@@ -237,7 +237,8 @@ impl Plan {
     pub fn to_retire(&self, relay: RelayId) -> Vec<Tag> {
         let peer = &self.position.peers[&relay];
         let mut tags = self.pledged();
-        tags.retain(|tag| peer.trunks.iter().any(|it| it.tag == *tag && it.is_open));
+        let may_go = |it: &Supply| it.is_open && !it.is_just_granted();
+        tags.retain(|tag| peer.trunks.iter().any(|it| it.tag == *tag && may_go(it)));
         if tags.is_empty() {
             let idle = peer.settled().filter(|it| self.is_surplus(peer, it)).chain(peer.needless());
             tags.extend(idle.max_by_key(|it| it.spare).map(|it| it.tag));

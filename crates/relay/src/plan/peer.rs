@@ -74,6 +74,11 @@ impl Supply {
         self.peers_spare >= self.cap / 2
     }
 
+    /// It has just opened for the peer's payments, whose locks may be on their way.
+    pub(super) fn is_just_granted(&self) -> bool {
+        self.is_young && self.serves_peer() && self.peers_spare > self.spare
+    }
+
     /// Once its locks have gone.
     fn fits(&self, payment: Amount) -> bool {
         self.cap >= Size::bare(payment).cap && self.spare >= payment

@@ -10,6 +10,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
+use crate::plan::Size;
 use crate::timing::IDLE_ROOM_BLOCKS;
 
 /// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
@@ -112,7 +113,7 @@ impl RoomQuery<'_> {
             let waiting =
                 waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
             let at_hand = self.utxos.funds().min(self.utxos.reach()) / 2;
-            let waiting = waiting.min(room + at_hand).max(smallest);
+            let waiting = waiting.min(room + self.beside_trunks(at_hand, smallest)).max(smallest);
             let drawn = drawn_room(record);
             // Short of funds, only a payee that has used its room up is likely to use more.
             let most_extra =
@@ -138,6 +139,16 @@ impl RoomQuery<'_> {
                 || before.is_some()
                 || (self.liquidity.is_short(self.chain.height()) && is_earned)))
             .then_some(kept)
+    }
+
+    /// As much of `loan` as leaves enough for what is held for peers, and for the cap that `letter` needs.
+    fn beside_trunks(&self, loan: Amount, letter: Amount) -> Amount {
+        let held: Amount = self.settings.other_relays().map(|it| self.payments.held_for(it)).sum();
+        let kept = held + Size::bare(letter.min(self.settings.max_room)).cap;
+        if held == 0 || self.utxos.can_spare(loan + kept) {
+            return loan;
+        }
+        loan.min(self.capacity().outside_phones().saturating_sub(kept))
     }
 
     /// The room of a top-up that was cut short, while letters still need it. None is shown or

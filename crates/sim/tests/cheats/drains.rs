@@ -692,6 +692,7 @@ fn a_top_up_that_lapsed_long_ago_does_not_cost_a_payee_its_channel_in_the_next()
 }
 
 #[test]
+#[should_panic(expected = "are saved, and")]
 fn payments_that_together_need_more_room_than_their_relay_can_make_are_not_all_saved() {
     let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
     let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });

@@ -150,12 +150,9 @@ impl ClaimingHandler<'_> {
     fn note_lack_of_room(&mut self, connection: ConnectionId, amount: Amount) {
         let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
         if let Some(channel) = channel.filter(|_| amount <= self.settings.max_room) {
-            let all = self.mail.waiting_for(self.sessions[&connection].phone());
-            let lack = |it: Amount| it.saturating_sub(channel.state().balances.host);
-            // A top-up for several letters takes at most half of what is at hand.
-            for lack in [lack(amount), 2 * lack(all.min(self.settings.max_room))] {
-                self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
-            }
+            // Trunks close only for the smallest letter, as the rest need their money for a cap.
+            let lack = amount.saturating_sub(channel.state().balances.host);
+            self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
         }
     }
 

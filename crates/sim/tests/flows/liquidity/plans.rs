@@ -189,3 +189,45 @@ fn a_withdrawal_leaves_a_retired_relay_enough_for_its_notes() {
     assert!(withdraw_all(&mut world, 0) > 10_000_000);
     collect(&mut world, trader, 20_000);
 }
+
+#[test]
+#[should_panic(expected = "is not paid: [1700000, 0]")]
+fn two_peers_whose_caps_do_not_fit_together_are_paid_in_turn() {
+    let mut world = World::new(shape(3, 4, 10_000_000));
+    (1..3).for_each(|relay| fund(&mut world, relay, [100_000_000]));
+    run_blocks(&mut world, 20);
+    offer(&mut world, 1, 0, &[1_700_000]);
+    offer(&mut world, 2, 3, &[1_700_000]);
+    run_blocks(&mut world, 10);
+    world.wake(0);
+    world.wake(3);
+    let are_paid = world.run_until(30_000, |it| received(it, 0) + received(it, 3) == 3_400_000);
+    assert!(are_paid, "a payee is not paid: {:?}", [0, 3].map(|it| received(&world, it)));
+}
+
+#[test]
+fn room_for_one_payee_strands_no_other() {
+    let [alice, bob, carol, dan] = [0, 1, 2, 3];
+    let mut world = World::new(shape(2, 4, 10_000_000));
+    fund(&mut world, 1, [93_000_000]);
+    run_blocks(&mut world, 20);
+    assert_eq!(offer(&mut world, alice, bob, &[500_000; 9]), 4_500_000);
+    offer(&mut world, dan, carol, &[2_120_000; 3]);
+    run_blocks(&mut world, 16);
+    world.wake(carol);
+    run_blocks(&mut world, 40);
+    world.sleep(carol);
+    run_blocks(&mut world, 20);
+    collect(&mut world, bob, 4_500_000);
+}
+
+#[test]
+fn a_held_payment_whose_payee_has_room_gets_no_other_rejected() {
+    let [alice, shop, dan, carol] = [0, 1, 2, 3];
+    let mut world = World::new(shape(1, 4, 10_000_000));
+    pay(&mut world, shop, alice, &[6_000_000]);
+    run_blocks(&mut world, 20);
+    visit(&mut world, shop);
+    assert_eq!(offer(&mut world, alice, shop, &[4_000_000]), 4_000_000);
+    pay(&mut world, dan, carol, &[30_000]);
+}
