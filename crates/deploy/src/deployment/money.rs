@@ -241,7 +241,9 @@ impl Deployment {
             let Some(coin) = books.quiet_coin else { return Ok((books, false)) };
             let is_unspent =
                 matches!(self.status_of(coin.outpoint).await?, OutputStatus::Unspent { .. });
-            if is_unspent || !patience.lasts().await {
+            // A relay's only coin is about to be split, which would end the order.
+            let will_stay = is_unspent && Amount::try_from(books.holdings.coins) != Ok(coin.amount);
+            if will_stay || !patience.lasts().await {
                 return Ok((books, is_unspent));
             }
         }

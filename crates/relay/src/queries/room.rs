@@ -148,7 +148,9 @@ impl RoomQuery<'_> {
         if held == 0 || self.utxos.can_spare(loan + kept) {
             return loan;
         }
-        loan.min(self.capacity().outside_phones().saturating_sub(kept))
+        // With no floor, small letters would take the same money, at one splice each.
+        let outside = self.capacity().outside_phones();
+        loan.min(outside.saturating_sub(kept).max(outside / 10))
     }
 
     /// The room of a top-up that was cut short, while letters still need it. None is shown or
