@@ -179,6 +179,10 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     if online.phone.is_leaving() && online.phone.awaits_payout() {
         return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));
     }
+    if let held @ 1.. = online.phone.held_back() {
+        let held = online.printer.money(held);
+        return Err(unfinished("leaving")(format!("{held} is pending, and may have to go back")));
+    }
     let rest = online.phone.wallet().holdings().on_chain;
     if rest > 0 && to != own {
         online.printer.warn(format_args!(

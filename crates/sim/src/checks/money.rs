@@ -298,15 +298,6 @@ impl World {
                 && it.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0))
         };
         let kept = trails.values().filter(lacks_token).map(|it| it.order.amount).sum::<Amount>();
-        // A restored payee cannot tell whether a lost phone has handed these back (R5).
-        let is_unprovable = |it: &&Trail| {
-            (it.order.to == phone
-                && self.has_lost_a_store(crate::Party::Phone(phone))
-                && !it.is_delivered())
-                && it.count(IncomingStage::Pending) + it.count(IncomingStage::Elsewhere) > 0
-        };
-        let kept =
-            kept + trails.values().filter(is_unprovable).map(|it| it.order.amount).sum::<Amount>();
         // And its side of a channel in which it left a summons unanswered.
         let forfeit = |channel: &Channel| {
             let own = channel.live_states().map(|live| live.state.balances.guest).min()?;

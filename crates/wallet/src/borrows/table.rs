@@ -107,10 +107,11 @@ handler! {
 
 handler! {
     repaying: RepayingHandler;
-    changes channels, incoming, link, waits;
-    reads chain, directory, funds, outgoing, ownership, recovery, relays, unburied, visits,
-        wake_token;
-    calls conversation, money;
+    changes channels, diary, funds, incoming, link, waits;
+    lends diary_calls, unopened;
+    reads chain, directory, outgoing, ownership, recovery, relays, silences, towers,
+        unburied, visits, wake_token;
+    calls acknowledging, conversation, money;
 }
 
 handler! {
@@ -440,7 +441,7 @@ handler! {
         last_height, link, numbers, offered_early, outgoing, ownership, recovery, relays, search,
         silences, towers, unopened, visits, waits;
     reads accepted, link_history, purses, wake_token;
-    calls choosing, closing, money, rechecking, redialling, scanning;
+    calls backups, choosing, closing, money, rechecking, redialling, scanning;
 }
 
 handler! {
@@ -475,8 +476,8 @@ handler! {
     changes channels, incoming, link, patience;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, last_height, numbers,
         offered_early, outgoing, towers, unopened, visits, waits;
-    reads accepted, chain, directory, funds, link_history, ownership, purses, recovery, relays,
-        silences, unburied, wake_token;
+    reads accepted, chain, diary, directory, funds, link_history, ownership, purses, recovery,
+        relays, silences, unburied, wake_token;
     calls claiming, claims, conversation, heights, offering, paying, receiving, redialling, speed,
         vouching;
 }

@@ -10,7 +10,7 @@ use crate::parts::payee::Progress;
 use crate::parts::payee::unopened::is_mortal;
 use crate::records::debts::Debt;
 use crate::records::home::Home;
-use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict};
+use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict, is_owed_back};
 use crate::records::receipts::Kind;
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
@@ -26,7 +26,8 @@ impl ReceivingHandler<'_> {
         }
     }
 
-    pub fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
+    /// See [`Debt::by_diary`] for `has_all_pages`.
+    pub fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict, has_all_pages: Option<bool>) {
         match (verdict, self.incoming.get(&hash)) {
             // A backup that is still to come may have the payment.
             (_, None)
@@ -45,14 +46,17 @@ impl ReceivingHandler<'_> {
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
                     return self.effects.emit(Event::Trouble("a refund token is forged".into()));
                 }
-                let debt = self.channels.debt(got, self.recovery.restored_at());
+                let debt =
+                    self.channels.debt(got, self.recovery.restored_at()).by_diary(has_all_pages);
                 let home = self.channels.line(got.line);
                 // R19: a lock that stands opens only with all its preimages. The chain ends it.
                 let is_unpaid = !got.settled && home.is_none_or(Home::is_closed);
                 if got.refund_hash.is_none() || debt == Debt::Unprovable {
                     self.leave_unproved(&hash);
-                } else if debt == Debt::Undecided && home.is_some_and(Home::is_restored) {
-                    // The wallet asks again once it has read the close.
+                } else if debt == Debt::OwedAtClose
+                    || (debt == Debt::Undecided && home.is_some_and(Home::is_restored))
+                {
+                    // The wallet asks again once it has read the close and the diary.
                     return;
                 } else {
                     let is_open = self.channels.is_open(got.line);
@@ -143,7 +147,9 @@ impl ReceivingHandler<'_> {
             let is_overdue = height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS);
             // Only releases before 0.5.0 have claimed such a letter.
             let never_expires = !is_mortal(got.face, height);
-            awaits_only_verdict(got)
+            let is_unread = is_owed_back(got)
+                && self.channels.debt(got, self.recovery.restored_at()) == Debt::OwedAtClose;
+            (awaits_only_verdict(got) || is_unread)
                 && (is_overdue || never_expires)
                 && !self.channels.line(got.line).is_some_and(is_paying_out)
         };

@@ -13,21 +13,38 @@ impl RepayingHandler<'_> {
             is_owed_back(got) && matches!(self.debt(got), Debt::NotOwed | Debt::Unprovable)
         };
         self.incoming.select(is_over).iter().for_each(|hash| self.incoming.finish(hash));
+        let debts = self.incoming.iter().filter(|got| is_owed_back(got));
+        let debts = Vec::from_iter(debts.filter(|got| self.debt(got) == Debt::Owed).cloned());
+        if debts.is_empty() || self.ownership.read_only().is_some() {
+            return;
+        }
+        self.diary.follow_debts();
+        debts.iter().for_each(|got| self.follow_state(got));
         if self.conversation().trading_session().is_some() {
-            self.offer_debts();
+            self.offer_debts(debts);
+        } else if self.channels.home.is_none() && self.funds.wish.is_none() && !self.funds.stays {
+            // A wallet that has left has kept the money, and only a channel can hand it back.
+            self.funds.want_channel(true);
+        }
+    }
+
+    /// A restore takes a debt for unpaid only in the state that it names. A later one may have repaid it.
+    fn follow_state(&mut self, got: &Incoming) {
+        let Some(home) = self.channels.line(got.line).filter(|it| !it.is_restored()) else {
+            return;
+        };
+        let published = home.report().and_then(|report| report.ending?.commitment);
+        let state = published.map_or(home.channel.state().number, |it| it.state);
+        if got.paid_from != Some(state) {
+            self.incoming.rejoin(&got.face.hash, got.line, Some(state));
         }
     }
 
     fn debt(&self, got: &Incoming) -> Debt {
-        self.channels.debt(got, self.recovery.restored_at())
+        self.channels.debt(got, self.recovery.restored_at()).by_diary(self.diary.has_all_pages())
     }
 
-    fn offer_debts(&mut self) {
-        let debts = self.incoming.iter().filter(|got| is_owed_back(got));
-        let debts = Vec::from_iter(debts.filter(|got| self.debt(got) == Debt::Owed).cloned());
-        if debts.is_empty() {
-            return;
-        }
+    fn offer_debts(&mut self, debts: Vec<Incoming>) {
         let home = self.channels.home();
         let (line, state) = (home.line, home.channel.state().number);
         let owed: Amount = debts.iter().map(|got| got.face.amount).sum();
@@ -40,19 +57,23 @@ impl RepayingHandler<'_> {
             || !home.channel.is_at_rest();
         for got in debts {
             let (hash, amount) = (got.face.hash, got.face.amount.min(free));
+            if got.line != line {
+                self.channels.note_shown(got.line, hash);
+                self.incoming.carry_debt(&hash, line, state);
+                self.diary.note_debt(hash);
+                // Its bookmark shows a restore that has read the diary too early that a page is missing.
+                self.acknowledging().acknowledge(&ToRelay::VerdictStored(hash));
+            }
             if amount < got.face.amount && expects_more {
                 continue;
             }
             free -= amount;
-            if got.line != line {
-                self.channels.note_shown(got.line, hash);
-                self.incoming.carry_debt(&hash, line, state);
-            }
             // In the channel that paid it, the answer to the verdict has offered all of it already.
             let is_carried = self.channels.ended.iter().any(|home| home.shown.contains(&hash));
             if amount == 0 {
                 self.incoming.finish(&hash);
             } else if (is_carried || amount < got.face.amount)
+                && self.diary.has_debt(&hash)
                 && !is_repaying(self.channels.home(), &got)
                 && self.link.talk().answers.hand_back(hash)
             {

@@ -18,6 +18,8 @@ use crate::records::orders::FundsError;
 const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// Only a close gets rid of a splice, and it costs the phone a penalty window.
 const STUCK_SPLICE_BLOCKS: Height = 30;
+const OVERTAKEN: &str =
+    "the withdrawal is cancelled, as it waits for the watchtowers and the wallet is leaving";
 
 impl SpendingHandler<'_> {
     /// The coins that a payout would spend, of those that pass `test`.
@@ -30,21 +32,31 @@ impl SpendingHandler<'_> {
         coins.filter(pays_its_way).take(MAX_PAYOUT_COINS).collect()
     }
 
+    /// The wallet's other coins cover what is held back as far as they can.
+    fn keeping_back(&self, wish: Payout, chosen: &[OwnCoin]) -> Payout {
+        let others = OwnCoin::sum(&self.funds.plain_coins()) - OwnCoin::sum(chosen);
+        Payout { keeps: self.money().kept_from(wish.to).saturating_sub(others), ..wish }
+    }
+
     /// `withdraw`, or with no amount `leave`, for a wallet that has no channel.
     pub fn pay_out(&mut self, amount: Option<Amount>, to: VerifyKey) -> Result<(), FundsError> {
-        let wish = Payout { amount, to, coins: 0 };
+        let wish = Payout { amount, to, coins: 0, keeps: 0 };
         let wants_channel = self.funds.stays || self.funds.opening.is_some();
         let coins = self.coins_for(wish, |_| true);
-        let (spendable, needed) = (OwnCoin::sum(&coins), wish.needs(&coins));
+        let spendable = OwnCoin::sum(&coins).saturating_sub(self.keeping_back(wish, &coins).keeps);
+        let needed = wish.needs(&coins);
         let ends_opening = amount.is_none() && wants_channel;
         to.point().ok_or(FundsError::Key)?;
         match self.funds.wish {
             Some(Wish::PayOut(it)) if (it.amount, amount, it.to) == (None, None, to) => {
                 return Ok(());
             }
+            Some(_) if amount.is_none() && self.backups().is_withdrawal_stuck() => {
+                self.effects.emit(Event::Trouble(OVERTAKEN.into()));
+            }
             Some(_) => return Err(FundsError::Busy),
             None if ends_opening => {}
-            None if spendable == 0 => return Err(FundsError::NoChannel),
+            None if OwnCoin::sum(&coins) == 0 => return Err(FundsError::NoChannel),
             None if amount == Some(0) || needed > spendable => {
                 return Err(FundsError::Funds { needed, spendable });
             }
@@ -57,10 +69,11 @@ impl SpendingHandler<'_> {
     }
 
     /// Always the same transaction, so that no crash can make it pay twice.
-    fn payout_tx(&self, Payout { amount, to, coins }: Payout) -> Option<Transaction> {
-        let coins = self.funds.coins.get(..coins.into()).filter(|coins| !coins.is_empty())?;
+    fn payout_tx(&self, wish: Payout) -> Option<Transaction> {
+        let coins = self.funds.coins.get(..wish.coins.into()).filter(|coins| !coins.is_empty())?;
+        let amount = wish.paid_from(coins);
         let coins: Vec<_> = coins.iter().map(|own| (own.coin, self.money().key_of(own))).collect();
-        payout(&coins, amount, &to)
+        payout(&coins, amount, &wish.to)
     }
 
     /// Takes note of the wallet's own transactions, before their coins are forgotten.
@@ -147,6 +160,7 @@ impl SpendingHandler<'_> {
             let may_spend =
                 |own: &OwnCoin| wish.amount.is_none() || !self.unburied.may_vanish(own, facts);
             let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin) && may_spend(own));
+            wish = self.keeping_back(wish, &chosen);
             if !wish.is_covered_by(&chosen) {
                 // Another copy may have put the coins into that channel.
                 let is_paying_out = |home: &Home| home.is_restored() && !home.is_closed();
@@ -160,13 +174,13 @@ impl SpendingHandler<'_> {
                 }
                 return;
             }
+            // No relay has this withdrawal's id, so a restored wallet knows it only by its page.
+            let writer = &self.diary.writer;
+            if wish.amount.is_some() && writer.ticket().is_some() && !writer.is_written() {
+                return;
+            }
             wish.coins = chosen.len() as u8;
             self.funds.choose_payout_coins(wish, chosen);
-        }
-        // No relay has this withdrawal's id, so a restored wallet knows it only by its page.
-        let writer = &self.diary.writer;
-        if wish.amount.is_some() && writer.ticket().is_some() && !writer.is_written() {
-            return;
         }
         let package = self.payout_tx(wish).map(|tx| vec![tx]);
         self.chain.broadcast(package);

@@ -27,6 +27,7 @@ pub(super) struct Errands {
 struct Belongings {
     coins: Vec<OutPoint>,
     has_channel: bool,
+    held_back: Amount,
 }
 
 impl Errands {
@@ -45,8 +46,12 @@ impl Phone {
                 self.wallet.status(),
                 Status::NoChannel | Status::Closing | Status::Closed
             );
+            let wish = self.wallet.parts.funds.wish;
+            let is_unsigned = matches!(wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal());
             match self.wallet.leave(to.0) {
                 Err(FundsError::NoChannel | FundsError::Funds { .. }) if is_idle => {}
+                // It follows that withdrawal, or takes its place if no towers store its id.
+                Err(FundsError::Busy) if is_unsigned => {}
                 wished => wished?,
             }
         }
@@ -84,6 +89,11 @@ impl Phone {
             && (closing + pending > 0
                 || is_sending
                 || self.wallet.parts.channels.homes().any(is_open_ended))
+    }
+
+    /// What [`Self::leave`] does not send yet, as it may have to go back to its payers.
+    pub fn held_back(&self) -> Amount {
+        self.wallet.parts.money().held_back()
     }
 
     /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.
@@ -135,9 +145,14 @@ impl Phone {
         let all = || Belongings {
             coins: wallet.coins().map(|coin| coin.outpoint).collect(),
             has_channel: status == Status::Open,
+            held_back: self.held_back(),
         };
         let must_collect = wallet.has_unshown_letters() && !errands.has_reopened;
+        let is_stuck = wallet.parts.backups().is_withdrawal_stuck();
         match (status, self.exit) {
+            (_, Some(to)) if is_stuck && errands.tried != Some(all()) => {
+                Some(Errand::Send(to, all()))
+            }
             _ if wallet.parts.funds.wish.is_some() || wallet.read_only().is_some() => None,
             (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
                 Some(Errand::Look)
@@ -146,10 +161,12 @@ impl Phone {
             (Status::Closed, None) if self.must_move() => Some(Errand::Move),
             // It has come back for a payment, and leaves again with that.
             (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
+            (Status::Reopening, _) if wallet.parts.money().has_debts() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(all()) => Some(Errand::Send(to, all())),
             (Status::Closed | Status::NoChannel, _)
                 if !self.awaits_payout()
+                    && self.held_back() == 0
                     && wallet.parts.accepted.is_empty()
                     && wallet.unanswered_relay().is_none() =>
             {

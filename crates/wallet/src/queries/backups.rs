@@ -30,6 +30,13 @@ impl BackupsQuery<'_> {
             && !self.diary_calls.courier.is_stuck()
     }
 
+    /// Whether a withdrawal from plain coins is unsigned, and no towers take its page just now.
+    pub fn is_withdrawal_stuck(&self) -> bool {
+        matches!(self.funds.wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal())
+            && !self.diary.writer.is_written()
+            && self.diary_calls.courier.is_stuck()
+    }
+
     /// On a slow link, payments that wait for their turn come before any page but a new channel's.
     /// Outcomes come in portions from the greeting on, before the link's width is known.
     pub fn is_link_needed(&self) -> bool {

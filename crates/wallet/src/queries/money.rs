@@ -11,7 +11,7 @@ use crate::borrows::MoneyQuery;
 use crate::records::balance::Balance;
 use crate::records::coins::{OwnCoin, Wish, largest, payout_secret};
 use crate::records::home::{Home, Line, was_cheated, was_freed};
-use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
 impl<'a> MoneyQuery<'a> {
@@ -55,6 +55,10 @@ impl<'a> MoneyQuery<'a> {
         let home = self.channels.usable_home()?;
         let is_draining = self.directory.status(self.relays.relay) != RelayStatus::Serving;
         match self.funds.wish {
+            // A friendly close has one output for the phone, so the leave goes on from that coin.
+            Some(Wish::Leave { to }) if self.kept_from(to) > 0 => {
+                Some(home.channel.terms().keys.guest)
+            }
             Some(Wish::Leave { to }) => Some(to),
             None if is_draining && self.serving_relays().next().is_some() => {
                 Some(home.channel.terms().keys.guest)
@@ -124,7 +128,7 @@ impl<'a> MoneyQuery<'a> {
         let sent = undecided().filter(|it| !it.is_unspent_note()).filter(is_away);
         let notes =
             undecided().filter(|it| it.is_unspent_note() && self.ownership.read_only().is_none());
-        let is_apart = |got: &&Incoming| !got.settled || self.channels.may_go_back(got);
+        let is_apart = |got: &&Incoming| !got.settled || self.may_go_back(got);
         let pending =
             self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending).filter(is_apart);
         let stuck = self.channels.ended.iter().filter(|home| home.is_stuck() || home.is_stranded());
@@ -169,10 +173,25 @@ impl<'a> MoneyQuery<'a> {
         self.incoming.iter().filter(unsettled).map(|got| got.face.amount).sum()
     }
 
-    /// Money in the channel's balance that may have to go back to its payer (R5).
+    fn may_go_back(&self, got: &Incoming) -> bool {
+        self.channels.may_go_back(got, self.recovery.restored_at())
+    }
+
+    /// Whether a refunded payment has yet to be handed back.
+    pub fn has_debts(&self) -> bool {
+        self.incoming.iter().any(is_owed_back)
+    }
+
+    /// What must stay with the wallet, when money goes to `to`.
+    pub fn kept_from(&self, to: VerifyKey) -> Amount {
+        let held = self.held_back();
+        if held > 0 && to == self.settings.seed.coin_key().public() { 0 } else { held }
+    }
+
+    /// Money that may have to go back to its payer. Wherever it lies, no payment, withdrawal or
+    /// leave takes it (R5).
     pub fn held_back(&self) -> Amount {
-        let doubtful =
-            self.incoming.iter().filter(|got| got.settled && self.channels.may_go_back(got));
+        let doubtful = self.incoming.iter().filter(|got| got.settled && self.may_go_back(got));
         doubtful.map(|got| got.face.amount).sum()
     }
 

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, payout_fee};
-use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, upgrade};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Wish {
@@ -23,6 +23,9 @@ pub(crate) struct Payout {
     pub to: VerifyKey,
     /// It spends this many of the account's first coins. 0 until they are chosen.
     pub coins: u8,
+    /// So much of those coins may have to go back to a payer, and stays with the wallet.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub keeps: Amount,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,11 +43,22 @@ impl OwnCoin {
 
 impl Payout {
     pub fn fee(&self, coins: &[OwnCoin]) -> Amount {
-        payout_fee(coins.len(), OwnCoin::sum(coins), self.amount)
+        let part = self.amount.or((self.keeps > 0).then_some(self.keeps));
+        payout_fee(coins.len(), OwnCoin::sum(coins), part)
+    }
+
+    /// What it pays from these coins. `None` for all of them.
+    pub fn paid_from(&self, coins: &[OwnCoin]) -> Option<Amount> {
+        let rest = || OwnCoin::sum(coins).saturating_sub(self.fee(coins) + self.keeps);
+        self.amount.or_else(|| (self.keeps > 0).then(rest))
+    }
+
+    pub fn is_unsigned_withdrawal(&self) -> bool {
+        self.amount.is_some() && self.coins == 0
     }
 
     pub fn needs(&self, coins: &[OwnCoin]) -> Amount {
-        self.amount.unwrap_or(1).saturating_add(self.fee(coins))
+        self.amount.unwrap_or(1).saturating_add(self.fee(coins) + self.keeps)
     }
 
     pub fn is_covered_by(&self, coins: &[OwnCoin]) -> bool {

@@ -11,6 +11,8 @@ pub(crate) enum Debt {
     /// The close has yet to be read.
     Undecided,
     Owed,
+    /// The close came before the restore. Only the diary knows whether a lost phone has repaid since.
+    OwedAtClose,
     /// The close never paid it, or its channel was forfeited whole.
     NotOwed,
     /// An earlier phone may have handed it back, or may have kept it.
@@ -29,8 +31,6 @@ impl Debt {
             return Self::NotOwed;
         } else if !(got.settled && got.guarded) {
             return if home.is_closed() { Self::NotOwed } else { Self::Undecided };
-        } else if ending.height <= restored_at {
-            return Self::Unprovable;
         }
         let (hash, published) = (got.face.hash, ending.commitment.map(|it| it.state));
         if home.is_restored() {
@@ -39,10 +39,28 @@ impl Debt {
                 got.paying_state_up_to(number).is_some_and(|from| from <= number)
                     || states.any(|state| state.claimed_hashes().any(|it| *it == hash))
             });
-            return if is_kept { Self::Owed } else { Self::Unprovable };
+            return match is_kept {
+                true if ending.height <= restored_at => Self::OwedAtClose,
+                true => Self::Owed,
+                false => Self::Unprovable,
+            };
         }
         let is_repaid = published > Some(home.channel.state().number) && is_repaying(home, got);
-        if is_repaid { Self::NotOwed } else { Self::Owed }
+        match is_repaid {
+            true => Self::NotOwed,
+            false if ending.height <= restored_at => Self::OwedAtClose,
+            false => Self::Owed,
+        }
+    }
+
+    /// No phone repays in a later channel before towers have a page that says so. `has_all_pages` is
+    /// `None` while some server that could tell is silent.
+    pub fn by_diary(self, has_all_pages: Option<bool>) -> Self {
+        match (self, has_all_pages) {
+            (Self::OwedAtClose, Some(true)) => Self::Owed,
+            (Self::OwedAtClose, Some(false)) => Self::Unprovable,
+            _ => self,
+        }
     }
 }
 

@@ -67,4 +67,6 @@ pub enum Obstacle {
     Locked(usize),
     #[error("{0} has not answered since the restore, and may have this wallet's money")]
     Unanswered(RelayId),
+    #[error("a withdrawal waits until the watchtowers store its id, and too few of them do")]
+    Withdrawal,
 }

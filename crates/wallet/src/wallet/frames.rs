@@ -74,7 +74,10 @@ impl Wallet {
             ToPhone::Welcome(status) => self.parts.greeting().on_welcome(status),
             ToPhone::Outcome(outcome) => self.parts.paying().on_outcome(outcome),
             ToPhone::Deliveries(all) => self.parts.paying().on_deliveries(all),
-            ToPhone::Verdict(hash, verdict) => self.parts.receiving().on_verdict(hash, verdict),
+            ToPhone::Verdict(hash, verdict) => {
+                let has_all_pages = self.parts.diary.has_all_pages();
+                self.parts.receiving().on_verdict(hash, verdict, has_all_pages)
+            }
             ToPhone::Revealed(preimage) => self.parts.receiving().on_revealed(&preimage),
             ToPhone::Unclaimed(hash) => self.parts.inquiring().on_unclaimed(&hash),
             ToPhone::LockedLetter(hash, letter) => {

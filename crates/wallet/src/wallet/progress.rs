@@ -6,7 +6,6 @@ use crate::parts::link::session::Session;
 use crate::records::coins::Wish;
 use crate::records::doubt::Doubt;
 use crate::records::home::Custody;
-use crate::records::incoming::is_owed_back;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -97,10 +96,8 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             return true;
         }
-        // A wallet that has left keeps its debts until it has a channel again.
-        let can_wait = |got| is_owed_back(got) && self.parts.channels.home.is_none();
         self.parts.outgoing.len() == 0
-            && self.parts.incoming.iter().all(can_wait)
+            && self.parts.incoming.len() == 0
             && self.parts.funds.wish.is_none()
             && !self.parts.channels.is_closing()
             && !self.parts.backups().awaits_backups()
@@ -123,6 +120,8 @@ impl Wallet {
                 .home
                 .as_ref()
                 .is_some_and(|home| !self.parts.money().has_payments(home.line));
+        let has_moved_funds = !self.has_funding_work()
+            && self.parts.funds.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }));
         self.parts.link.session().is_some_and(Session::is_idle)
             && !self.parts.conversation().is_visiting()
             && !self.parts.standing().owes_first_visit()
@@ -131,8 +130,7 @@ impl Wallet {
             && self.parts.conversation().owed_wake_token().is_none()
             && !can_leave
             && !self.awaits_tickets()
-            && self.parts.funds.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
-            && !self.has_funding_work()
+            && (has_moved_funds || self.parts.backups().is_withdrawal_stuck())
             && !self.parts.channels.has_channel_work()
             && !self.has_payment_work()
             && !self.parts.notes().has_work()

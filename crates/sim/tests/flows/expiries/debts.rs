@@ -156,39 +156,73 @@ fn a_restored_payee_that_is_shown_the_token_again_does_not_hand_it_back_twice() 
     }
 }
 
-/// The lost phone may have handed it back in a later channel.
 #[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_is_restored_after_its_close_does_not_keep_a_refunded_payment() {
     let mut world = moved_with_pending_money();
     world.restore_from_seed(PAYEE);
-    mend(&mut world);
-    let is_kept = worth(&world) > BALANCE;
-    assert!(!is_kept || stage(&world) == Some(IncomingStage::Elsewhere), "it is shown wrongly");
-    assert!(!is_kept, "it is both refunded and kept");
+    assert_not_kept(world);
 }
 
-/// The payee takes all its money out before the token comes.
-fn left_with_a_debt() -> World {
-    let mut world = moved_with_pending_money();
-    world.leave(PAYEE).unwrap();
-    world.run_for(120_000);
+/// The world's own checks show that it has not been handed back twice.
+fn assert_not_kept(mut world: World) {
     mend(&mut world);
-    assert_eq!((shown!(world, PAYER, Refunded), stage(&world)), (1, Some(IncomingStage::Lapsed)));
-    assert!(world.wallet(PAYEE).channel().is_none());
+    assert!(worth(&world) + banked(&world) <= BALANCE, "it is both refunded and kept");
+    assert_eq!(stage(&world), Some(IncomingStage::Lapsed));
+    assert!(world.wallet(PAYEE).is_settled());
+    world.finish();
+}
+
+fn banked(world: &World) -> Amount {
+    world.ledger().coins(&world.bank_key(PAYEE)).iter().map(|it| it.amount).sum()
+}
+
+#[test]
+fn a_restored_payee_cannot_spend_a_pending_payment() {
+    let (mut world, expiry) = paid_unheard();
+    world.run_to_height(expiry + 10);
+    world.start_relay(1);
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    world.run_for(240_000);
+    let balance = world.wallet(PAYEE).balance();
+    assert_eq!((balance.pending, balance.channel - balance.spendable), (AMOUNT, AMOUNT));
+    assert_not_kept(world);
+}
+
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_is_lost_at_any_frame_of_its_repayment_hands_it_back_once() {
+    for has_moved in [false, true] {
+        for lost_ms in (0..1000).step_by(100) {
+            let mut world = if has_moved { moved_with_pending_money() } else { refunded_unheard() };
+            world.sleep(PAYEE);
+            bring_relay_back(&mut world);
+            assert!(world.run_until(60_000, |it| shown!(it, PAYEE, Lapsed) == 1));
+            world.run_for(lost_ms);
+            world.vanish(PAYEE);
+            world.restore_from_seed(PAYEE);
+            println!("moved: {has_moved}, lost after {lost_ms} ms");
+            assert_not_kept(world);
+        }
+    }
+}
+
+fn refunded_unheard() -> World {
+    let (mut world, expiry) = paid_unheard();
+    world.run_to_height(expiry + 10);
+    visit(&mut world, PAYER);
     world
 }
 
 #[test]
-fn a_debt_is_no_unfinished_work_for_a_wallet_that_has_left() {
-    assert!(left_with_a_debt().wallet(PAYEE).is_settled());
-}
-
-#[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_has_left_does_not_keep_a_refunded_payment() {
-    let world = left_with_a_debt();
-    let banked: Amount =
-        world.ledger().coins(&world.bank_key(PAYEE)).iter().map(|it| it.amount).sum();
-    assert!(worth(&world) + banked <= BALANCE, "it is both refunded and kept");
+    let mut world = moved_with_pending_money();
+    // The first leave ends the channel, and the second sends the coins that it has paid.
+    for _ in 0..2 {
+        _ = world.leave(PAYEE);
+        world.run_for(60_000);
+    }
+    assert_eq!(banked(&world) + world.wallet(PAYEE).chain_fees(), BALANCE);
+    assert!(world.withdraw(PAYEE, 1).is_err(), "it withdraws pending money");
+    assert_not_kept(world);
 }

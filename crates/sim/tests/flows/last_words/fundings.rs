@@ -69,9 +69,19 @@ fn a_withdrawal_from_plain_coins_is_broadcast_only_once_towers_have_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "the sync never ends")]
 fn a_sync_ends_while_a_withdrawal_from_plain_coins_waits_for_towers() {
     let mut world = with_a_withdrawal_from_plain_coins_whose_page_is_refused();
     (0..2).for_each(|relay| world.start_relay(relay));
     assert!(world.run_until(60_000, |it| it.wallet(OWNER).is_synced()), "the sync never ends");
+    assert!(world.wallet(OWNER).lasting_obstacle().is_some(), "it names no cause");
+}
+
+#[test]
+fn a_leave_takes_the_place_of_a_withdrawal_that_waits_for_towers() {
+    let mut world = with_a_withdrawal_from_plain_coins_whose_page_is_refused();
+    world.leave(OWNER).unwrap();
+    assert!(world.run_until(60_000, |it| it.wallet(OWNER).holdings().total() == 0));
+    world.remove_taps();
+    world.run_for(60_000);
+    assert_eq!(world.ledger().coins(&world.bank_key(OWNER)).len(), 1);
 }

@@ -27,7 +27,8 @@ impl UpdatingHandler<'_> {
         let is_offered = changes.added.iter().all(|hold| self.is_offered(line, hold));
         require(is_offered, "it adds a hold that was not offered")?;
         let is_owed = changes.repaid.is_sorted_by(|a, b| a.hash < b.hash)
-            && changes.repaid.iter().all(|repayment| self.incoming.is_owed(line, repayment));
+            && changes.repaid.iter().all(|repayment| self.incoming.is_owed(line, repayment))
+            && changes.repaid.iter().all(|repayment| self.diary.has_debt(&repayment.hash));
         require(is_owed, "it takes a repayment that is not owed")?;
         let is_paid = keeps_split_paid(home.channel.state(), changes);
         require(is_paid, "it leaves holds that cannot pay for their split")

@@ -174,12 +174,14 @@ impl Channels {
         self.home.as_ref().map(|home| &home.channel)
     }
 
-    /// A restored wallet's backup may list payments as pending that were spent long ago.
-    pub fn may_go_back(&self, got: &Incoming) -> bool {
+    /// A backup may list payments as pending that were spent long ago, so those of a restored
+    /// channel count once its close has proved them.
+    pub fn may_go_back(&self, got: &Incoming, restored_at: Option<Height>) -> bool {
         match got.stage {
             IncomingStage::Received => false,
             IncomingStage::Lapsed => true,
-            _ => !self.line(got.line).is_some_and(|home| home.is_restored()),
+            _ if !self.is_restored_line(got.line) => true,
+            _ => matches!(self.debt(got, restored_at), Debt::Owed | Debt::OwedAtClose),
         }
     }
 

@@ -1,9 +1,11 @@
 //! What a restored wallet does not know, and how its diary tells the next restore of that.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::diary::PageId;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use super::assurance::{Assurance, Sighting};
 use super::entry::{Entry, Subject};
@@ -25,6 +27,8 @@ pub(crate) struct Doubting {
     grants: Grants,
     rewriting: Rewriting,
     has_warned: bool,
+    /// The debts that have moved into another channel, until towers have the page that says so.
+    untold_debts: BTreeSet<PaymentHash>,
 }
 
 /// Writing all that the wallet knows again, as towers may have lost pages.
@@ -57,6 +61,11 @@ impl Diary {
         self.doubts(false).contains(&Doubt::LostPages)
     }
 
+    /// `None` while towers are unread, or a relay that may have a later bookmark is silent.
+    pub fn has_all_pages(&self) -> Option<bool> {
+        (self.is_proved_whole() || self.has_lost_pages()).then(|| self.is_proved_whole())
+    }
+
     /// With `has_all_backups`, the relays' bookmarks stand in for the groups that are silent.
     pub fn doubts(&self, has_all_backups: bool) -> Vec<Doubt> {
         let mut doubts = self.proof.doubts();
@@ -67,6 +76,11 @@ impl Diary {
             doubts.push(Doubt::UnreadTowers);
         }
         doubts
+    }
+
+    /// Whether a restore would know in which channel this debt may have been repaid.
+    pub fn has_debt(&self, hash: &PaymentHash) -> bool {
+        !self.doubting.untold_debts.contains(hash)
     }
 
     pub fn suspect_notes(&self) -> &SuspectNotes {
@@ -150,6 +164,18 @@ impl StoredDiary {
         }
     }
 
+    pub fn note_debt(&mut self, hash: PaymentHash) {
+        self.edit().doubting.untold_debts.insert(hash);
+    }
+
+    /// Call it before the turn notes any debt.
+    pub fn follow_debts(&mut self) {
+        let is_stored = self.writer.has_told_all() && self.writer.is_written();
+        if is_stored && !self.doubting.untold_debts.is_empty() {
+            self.edit().doubting.untold_debts.clear();
+        }
+    }
+
     /// Once in each restore.
     pub fn warn_of_doubts(&mut self) -> Option<Event> {
         let is_due = !self.doubting.has_warned && !self.awaits_groups();
@@ -157,7 +183,8 @@ impl StoredDiary {
             let doubts = Doubts::from_iter(self.doubts(false));
             self.edit().doubting.has_warned = true;
             Event::Delayed(format!(
-                "{doubts}. So this wallet cannot tell which orders it has paid, and takes no new                  one until it can, or you allow that"
+                "{doubts}. So this wallet cannot tell which orders it has paid, and takes no new \
+                 one until it can, or you allow that"
             ))
         })
     }
