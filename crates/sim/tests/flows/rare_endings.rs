@@ -44,12 +44,33 @@ fn a_claim_outlasts_a_second_restore_after_the_others_of_its_lock_were_shown() {
 
     world.restore_from_seed(1);
     world.finish();
-    // It keeps the money, as the phone before it may have handed that back (R5).
     let stages = world.env.phone_stores[1].payments.values().filter_map(|it| match &it.direction {
         Direction::Incoming(got) if got.face.expiry == expiry => Some(got.stage),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(stages), [IncomingStage::Elsewhere]);
+    assert_eq!(Vec::from_iter(stages), [IncomingStage::Lapsed]);
+}
+
+#[test]
+fn a_payee_that_is_restored_in_mid_claim_claims_before_its_sync_ends() {
+    for (frames, pause_ms) in (3..9).flat_map(|it| [(it, 0), (it, 1000)]) {
+        let mut world = World::new(one_relay());
+        let expiry = hold(&mut world, 0, 1, Expiry::After(100));
+        world.cut_after(1, frames);
+        visit(&mut world, 1);
+        world.run_for(pause_ms);
+        world.restore_from_seed(1);
+        world.wake(1);
+        assert!(world.run_until(60_000, |it| shown!(it, 1, Restored) == 1));
+        // With no channel to open, nothing else keeps the phone online.
+        _ = world.leave(1);
+        assert!(world.run_until(60_000, |it| it.wallet(1).is_synced()));
+        world.vanish(1);
+        world.run_to_height(expiry + 5);
+        visit(&mut world, 0);
+        let is_lost = shown!(world, 1, Pending) > 0 && shown!(world, 0, Delivered) == 0;
+        assert!(!is_lost, "a claim that was cut after {frames} frames has gone back");
+    }
 }
 
 #[test]

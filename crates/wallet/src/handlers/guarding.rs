@@ -24,6 +24,10 @@ use crate::records::home::Line;
 const MAX_DOUBLINGS: u32 = 6;
 
 impl GuardingHandler<'_> {
+    pub fn note_owed_claim(&mut self, line: Line, is_owed: bool) {
+        self.closed_claims.note_owed(line, is_owed);
+    }
+
     /// For each reading of the chain, until a quorum has the record. `preimages` open all of `live`'s locks.
     pub fn send_closed_claim(&mut self, line: Line, live: &LiveState, preimages: &[Preimage]) {
         let (now_ms, directory) = (self.context.now_ms(), self.directory.clone());
@@ -40,7 +44,7 @@ impl GuardingHandler<'_> {
         let gate = (stamp_key.public(), home.covered_hash, &pairs[..]);
         let record = gated_claim_record((&home.channel, live), preimages, directory.margins, gate);
         // A backup may lack the relay's signatures.
-        let Some(record) = record else { return };
+        let Some(record) = record else { return self.note_owed_claim(line, false) };
         let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, Vec::new(), Some(record));
         let (Envelope { body, keys }, subject) = Envelope::seal(fresh, &parcel, &pairs);
 

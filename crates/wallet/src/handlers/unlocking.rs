@@ -34,10 +34,16 @@ impl UnlockingHandler<'_> {
         });
         // A relay that the phone has left must hold up no sync over a lock that stays shut.
         locks.retain(|_| is_in_time || home.ticket.relay == self.relays.relay);
+        let is_unfinal = resolution.has_unopened
+            && resolution.ending.is_some_and(|it| !is_final(it.height, tip));
         if self.channels.home.as_ref().is_some_and(|it| it.line == line) {
-            let is_unfinal = resolution.ending.is_some_and(|it| !is_final(it.height, tip));
-            self.unopened.await_finality(line, resolution.has_unopened && is_unfinal);
+            self.unopened.await_finality(line, is_unfinal);
         }
+        // A relay that has given its backup is closing the channel.
+        let is_coming = home.has_had_backup
+            && resolution.ending.is_none()
+            && home.report().is_none_or(|it| it.exit_height.is_none());
+        self.guarding().note_owed_claim(line, is_unfinal || is_coming);
         self.unopened.find(line, Found { locks, tip, is_in_time });
         self.open_fair_locks(line);
         self.guard_opened_locks(line, resolution, tip);
@@ -56,9 +62,8 @@ impl UnlockingHandler<'_> {
         // A backup may show a claim lock that was cancelled, and only towers can tell. A penalty bids
         // patiently, so a relay could keep it out for a while.
         let crowded_at = self.chain.crowded_at();
-        let has_stood =
-            resolution.penalty_taken == 0 && tip >= published.max(crowded_at) + SETTLE_BLOCKS;
-        let may_begin = (has_stood || !home.is_restored())
+        let has_stood = tip >= published.max(crowded_at) + SETTLE_BLOCKS || !home.is_restored();
+        let may_begin = (resolution.penalty_taken == 0 || !home.is_restored())
             && self.claims().may_begin_claim(locks, published, tip)
             && payments().all(|got| is_mortal(got.face, tip));
         // A diary lacks the relay's signatures on second stages, so towers could not use the record.
@@ -66,7 +71,10 @@ impl UnlockingHandler<'_> {
         let is_usable = publisher == Some(Side::Host) || live.their_commitment.is_some();
         if is_usable && (has_revealed || may_begin) {
             let live = live.clone();
-            self.guarding().send_closed_claim(line, &live, &preimages.concat());
+            self.guarding().note_owed_claim(line, true);
+            if has_revealed || has_stood {
+                self.guarding().send_closed_claim(line, &live, &preimages.concat());
+            }
         }
     }
 

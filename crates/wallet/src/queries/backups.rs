@@ -30,11 +30,16 @@ impl BackupsQuery<'_> {
             && !self.diary_calls.courier.is_stuck()
     }
 
-    /// Whether a withdrawal from plain coins is unsigned, and no towers take its page just now.
+    /// Whether no towers take a waiting withdrawal's page just now.
     pub fn is_withdrawal_stuck(&self) -> bool {
+        self.withdrawal_awaits_page() && self.diary_calls.courier.is_stuck()
+    }
+
+    /// Whether a withdrawal from plain coins is unsigned for want of its page.
+    pub fn withdrawal_awaits_page(&self) -> bool {
         matches!(self.funds.wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal())
             && !self.diary.writer.is_written()
-            && self.diary_calls.courier.is_stuck()
+            && self.diary.writer.ticket().is_some()
     }
 
     /// On a slow link, payments that wait for their turn come before any page but a new channel's.

@@ -1,8 +1,9 @@
 //! Where each frame and each of the relay's messages goes.
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::PaymentHash;
 use tallyfern_wire::frame;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, Verdict};
 
 use crate::io::{LinkId, Output};
 use crate::parts::link::connection::Connection;
@@ -74,10 +75,7 @@ impl Wallet {
             ToPhone::Welcome(status) => self.parts.greeting().on_welcome(status),
             ToPhone::Outcome(outcome) => self.parts.paying().on_outcome(outcome),
             ToPhone::Deliveries(all) => self.parts.paying().on_deliveries(all),
-            ToPhone::Verdict(hash, verdict) => {
-                let has_all_pages = self.parts.diary.has_all_pages();
-                self.parts.receiving().on_verdict(hash, verdict, has_all_pages)
-            }
+            ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => self.parts.receiving().on_revealed(&preimage),
             ToPhone::Unclaimed(hash) => self.parts.inquiring().on_unclaimed(&hash),
             ToPhone::LockedLetter(hash, letter) => {
@@ -169,5 +167,10 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
+        let has_all_pages = self.parts.diary.has_all_pages();
+        self.parts.receiving().on_verdict(hash, verdict, has_all_pages)
     }
 }

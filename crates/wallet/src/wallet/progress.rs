@@ -67,6 +67,11 @@ impl Wallet {
         let is_early = !self.parts.context.is_online()
             || self.parts.context.now_ms() < self.parts.waits.verdicts_due_ms();
         self.parts.incoming.has_unfinished_claims(|line| self.parts.channels.is_restored_line(line))
+            || self
+                .parts
+                .incoming
+                .iter()
+                .any(|it| !it.guarded && !it.settled && self.parts.closed_claims.is_owed(it.line))
             || (self.parts.incoming.len() > 0 && is_early)
     }
 

@@ -139,7 +139,7 @@ impl Wallet {
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
         (self.silent_relay().map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
-            .or(self.parts.backups().is_withdrawal_stuck().then_some(Obstacle::Withdrawal))
+            .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
             .filter(|_| self.parts.ownership.read_only().is_none())
     }
 

@@ -63,7 +63,8 @@ impl Diary {
 
     /// `None` while towers are unread, or a relay that may have a later bookmark is silent.
     pub fn has_all_pages(&self) -> Option<bool> {
-        (self.is_proved_whole() || self.has_lost_pages()).then(|| self.is_proved_whole())
+        let doubts = self.doubts(false);
+        (doubts.is_empty() || doubts.contains(&Doubt::LostPages)).then_some(doubts.is_empty())
     }
 
     /// With `has_all_backups`, the relays' bookmarks stand in for the groups that are silent.

@@ -11,7 +11,11 @@ use crate::records::home::Line;
 
 /// The tries of one coverage.
 #[derive(Default)]
-pub(crate) struct ClosedClaims(BTreeMap<Line, Try>);
+pub(crate) struct ClosedClaims {
+    tries: BTreeMap<Line, Try>,
+    /// The channels whose record the phone can still send, now or in a few blocks.
+    owed: BTreeSet<Line>,
+}
 
 pub(crate) struct Try {
     pub number: u32,
@@ -29,29 +33,37 @@ pub(crate) struct Try {
 }
 
 impl ClosedClaims {
+    pub fn is_owed(&self, line: Line) -> bool {
+        self.owed.contains(&line)
+    }
+
+    pub fn note_owed(&mut self, line: Line, is_owed: bool) {
+        _ = if is_owed { self.owed.insert(line) } else { self.owed.remove(&line) };
+    }
+
     pub fn has_link(&self, link: LinkId) -> bool {
-        self.0.values().any(|it| it.links.contains_key(&link))
+        self.tries.values().any(|it| it.links.contains_key(&link))
     }
 
     /// The number of the try that is due, if one is.
     pub fn due(&self, line: Line, now_ms: u64) -> Option<u32> {
-        let Some(last) = self.0.get(&line) else { return Some(0) };
+        let Some(last) = self.tries.get(&line) else { return Some(0) };
         let at_ms = if last.links.is_empty() { last.rests_until_ms } else { last.until_ms };
         (now_ms >= at_ms).then_some(last.number + 1)
     }
 
     /// Gives the links that the last try still had.
     pub fn begin(&mut self, line: Line, new: Try) -> Vec<LinkId> {
-        self.0.insert(line, new).into_iter().flat_map(|old| old.links.into_keys()).collect()
+        self.tries.insert(line, new).into_iter().flat_map(|old| old.links.into_keys()).collect()
     }
 
     pub fn on_closed(&mut self, link: LinkId) {
-        self.0.values_mut().for_each(|it| _ = it.links.remove(&link));
+        self.tries.values_mut().for_each(|it| _ = it.links.remove(&link));
     }
 
     /// Gives the links that are done with, and the payments whose record a quorum now has.
     pub fn on_frame(&mut self, link: LinkId, bytes: &[u8]) -> (Vec<LinkId>, Vec<PaymentHash>) {
-        let own = self.0.values_mut().find(|it| it.links.contains_key(&link));
+        let own = self.tries.values_mut().find(|it| it.links.contains_key(&link));
         let Some(own) = own else { return Default::default() };
         // A tower's first frame answers the dial.
         if own.greeted.insert(link) {
@@ -73,6 +85,6 @@ impl ClosedClaims {
     }
 
     pub fn into_links(self) -> impl Iterator<Item = LinkId> {
-        self.0.into_values().flat_map(|it| it.links.into_keys())
+        self.tries.into_values().flat_map(|it| it.links.into_keys())
     }
 }
