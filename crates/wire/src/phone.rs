@@ -200,6 +200,8 @@ pub enum ToRelay {
     Bookmark(Bookmark),
     /// Wrapped. As `Repay`, for this amount, whichever channel and relay had paid it.
     HandBack(PaymentHash, Amount),
+    /// Wrapped, before their releases. These letters are one sale's notes, and go in one update.
+    Together(Vec<PaymentHash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,10 +98,9 @@ impl AdmittingHandler<'_> {
                 Rejection::ExpiryTooFar,
             ),
             (directory.relay(payee_relay).is_some(), Rejection::UnknownRelay),
-            (
-                [payee_relay, self.settings.id].iter().all(|&it| !directory.status(it).has_ended()),
-                Rejection::RetiredRelay,
-            ),
+            (!directory.status(own).has_ended(), Rejection::RetiredRelay),
+            // A bound note names its invoice's relay, and follows its payee once it is spent.
+            (is_note || !directory.status(payee_relay).has_ended(), Rejection::RetiredRelay),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
             (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
             (!self.notes.has(&face.hash), Rejection::Duplicate),

@@ -75,6 +75,11 @@ impl BackingHandler<'_> {
         }
     }
 
+    /// It can reserve nothing, and a payee who has left it counts the notes as open.
+    fn is_gone(&self, relay: RelayId) -> bool {
+        self.settings.directory.status(relay).has_ended() && self.peers.link_to(relay).is_none()
+    }
+
     /// `None` unless these are different notes of one purse, all irrevocable, funded and unspent.
     fn unspent(&self, hashes: &[PaymentHash]) -> Option<(Purse, Vec<Leaf>)> {
         let note = |&hash| {
@@ -86,7 +91,7 @@ impl BackingHandler<'_> {
             let purse = Purse {
                 name: PurseName { relay, key: terms.purse, expiry: face.expiry },
                 payer: payment.payer,
-                bound_at: binding.map(|it| it.relay).filter(|&it| it != relay),
+                bound_at: binding.map(|it| it.relay).filter(|&it| it != relay && !self.is_gone(it)),
             };
             Some((
                 purse,

@@ -142,6 +142,7 @@ impl Relay {
             }
             ToRelay::Repay(hash) => session.on_repay(hash, &self.parts.mail),
             ToRelay::HandBack(hash, amount) => session.agenda_mut().add_repayment(hash, amount),
+            ToRelay::Together(notes) => return session.on_sale_named(notes),
             ToRelay::Release(release) => session.on_phone_release(release, &self.parts.mail),
             ToRelay::Ask(question) => drop(self.parts.carrying().ask_towers(connection, question)),
             ToRelay::Upload(upload) => {

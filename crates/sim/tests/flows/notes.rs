@@ -427,8 +427,11 @@ fn three_purses_of_a_lost_phone_each_cost_about_as_much_as_one() {
 }
 
 #[test]
-#[should_panic = "the purse is not refilled"]
 fn a_bound_purse_is_refilled_after_its_trader_has_left_a_retired_relay() {
+    [true, false].into_iter().for_each(refill_past_a_retired_relay);
+}
+
+fn refill_past_a_retired_relay(still_runs: bool) {
     let mut world = market(Some(TRADER));
     sell(&mut world, TRADER, PRICE);
     sync(&mut world, TRADER);
@@ -440,8 +443,14 @@ fn a_bound_purse_is_refilled_after_its_trader_has_left_a_retired_relay() {
     }));
     world.set_status(1, RelayStatus::Retired);
     world.run_for(5000);
+    if !still_runs {
+        world.kill_relay(1);
+        world.run_for(20_000);
+    }
     world.pay(BUYER, TRADER, 7, crate::LONG).unwrap();
     (0..3).for_each(|_| visit(&mut world, BUYER));
     assert_eq!(gain(&world, TRADER), PRICE + 7);
     assert_eq!(in_purse(&world), PURSE, "the purse is not refilled");
+    sell(&mut world, TRADER, PURSE);
+    assert!(world.run_until(60_000, |world| gain(world, TRADER) == PRICE + 7 + PURSE));
 }

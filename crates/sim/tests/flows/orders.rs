@@ -273,7 +273,6 @@ fn two_orders_with_one_name_are_each_paid() {
 }
 
 #[test]
-#[should_panic = "an order is paid in part"]
 fn a_sale_in_notes_is_paid_whole_or_not_at_all_though_its_trader_loses_a_narrow_link() {
     const PRICES: [Amount; 4] = [31_237, 24_411, 18_979, 25_373];
     let (mut world, orders) = (world(), (0..8).zip(PRICES.into_iter().cycle()));

@@ -350,7 +350,6 @@ fn a_trader_who_has_read_the_chain_past_a_tickets_end_does_not_accept_it() {
 }
 
 #[test]
-#[should_panic = "she has forgotten the chain's height"]
 fn a_trader_who_has_read_the_chain_past_a_tickets_end_refuses_it_after_a_restart_too() {
     let (mut world, ticket) = miss_a_ticket_with_a_stopped_clock();
     world.sleep(TRADER);

@@ -171,9 +171,6 @@ impl AcceptingHandler<'_> {
         let is_informed = self.ownership.check_writer().is_ok() && !self.diary.is_unread();
         let height = self.heights().height().map(|it| it.low).or(self.chain.covered_tip());
         let Some(height) = height.filter(|_| is_informed) else { return };
-        if self.heights().height().is_some() {
-            self.accepted.forget_reckoning();
-        }
         self.accepted.forget_releases(|it| height > it.expiry);
         // A close may yet bring a claim lock to light, which is paid on chain.
         let last_chance = |face: Face| match self.channels.is_closing() {
@@ -183,7 +180,10 @@ impl AcceptingHandler<'_> {
         let is_missed =
             |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
         for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
-            self.effects.emit_all(self.accepted.miss(face.hash, height));
+            self.effects.emit_all(self.accepted.miss(face.hash, height, self.context.now_ms()));
+        }
+        if self.heights().height().is_some() {
+            self.accepted.forget_reckoning();
         }
     }
 }

@@ -6,7 +6,7 @@ use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, ConnectionId, Height, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Tag};
 
 use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
@@ -20,16 +20,11 @@ impl ClaimingHandler<'_> {
         tag: Tag,
         mut room: Amount,
     ) -> Vec<ClaimLock> {
-        // An empty batch must not count as a narrow link's small first one.
-        if self.sessions[&connection].letters().nearest_ready().is_none() {
-            return Vec::new();
-        }
         let mut batch = ClaimBatch::new(self.settings.margins());
-        let mut places = self.sessions[&connection].shown_mut().begin_batch();
+        let (places, mut taken) = (self.sessions[&connection].shown().most_in_a_batch(), 0);
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
         while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
-            && places > 0
-            && self.mail.get(&hash).is_none_or(|mail| batch.has_place(mail.letter.face.amount))
+            && taken < places
         {
             start = Bound::Excluded((expiry, hash));
             let in_time = self.is_in_time(expiry, blocks);
@@ -40,27 +35,67 @@ impl ClaimingHandler<'_> {
                 self.effects.is_due(at_ms, Timer::Session(connection));
                 continue;
             }
-            self.sessions[&connection].letters_mut().unready(expiry, hash);
-            let Some(mail) = self.mail.get(&hash).filter(|mail| mail.claim.is_none()) else {
-                continue;
-            };
-            let face @ Face { amount, .. } = mail.letter.face;
-            // A lock that was kept from an earlier session must not spoil a second update.
-            let session = &self.sessions[&connection];
-            let is_wanted = session.shown().token(&hash).is_some()
-                || !session.presence().is_wary(self.context.now_ms);
-            let is_backed = amount <= room && mail.upstream.is_some();
-            if !(in_time && is_wanted && is_backed && self.chain.is_fresh(self.context.now_ms)) {
-                self.mailing().give_back(hash);
-                let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
-                self.sessions[&connection].letters_mut().try_again(hash, at_ms);
-                continue;
+            let sale = self.whole_sale(connection, (expiry, hash));
+            if taken > 0 && taken + sale.len() > places {
+                break;
             }
-            batch.add(face);
-            (room, places) = (room - amount, places - 1);
-            self.mail.begin_claim(&hash, tag);
+            for hash in sale {
+                if self.mail.get(&hash).is_some_and(|it| !batch.has_place(it.letter.face.amount)) {
+                    return batch.into_locks();
+                }
+                self.sessions[&connection].shown_mut().begin_batch();
+                self.sessions[&connection].letters_mut().unready(expiry, hash);
+                if let Some(face) = self.keep_or_give_back(connection, hash, in_time, room) {
+                    batch.add(face);
+                    (room, taken) = (room - face.amount, taken + 1);
+                    self.mail.begin_claim(&hash, tag);
+                }
+            }
         }
         batch.into_locks()
+    }
+
+    /// A ready letter, with the other notes of its sale. None while any of those is on its way.
+    fn whole_sale(
+        &mut self,
+        connection: ConnectionId,
+        (expiry, hash): (Height, PaymentHash),
+    ) -> Vec<PaymentHash> {
+        let session = &self.sessions[&connection];
+        let Some(sale) = session.letters().sale_of(&hash) else { return vec![hash] };
+        let others = sale.notes.iter().filter(|it| **it != hash).filter_map(|it| self.mail.get(it));
+        let others = others.filter(|it| it.claim.is_none()).map(|it| it.letter.face);
+        let others = Vec::from_iter(others.filter(|it| it.expiry == expiry));
+        if others.iter().any(|&it| session.letters().is_on_its_way(it))
+            && !self.effects.is_due(sale.waits_until_ms, Timer::Session(connection))
+        {
+            return Vec::new();
+        }
+        let ready = others.iter().filter(|&&it| session.letters().is_ready(it)).map(|it| it.hash);
+        std::iter::once(hash).chain(ready).take(session.shown().most_in_any_batch()).collect()
+    }
+
+    /// Gives the face of a letter that can go in a claim lock now. Any other loses its lock upstream.
+    fn keep_or_give_back(
+        &mut self,
+        connection: ConnectionId,
+        hash: PaymentHash,
+        in_time: bool,
+        room: Amount,
+    ) -> Option<Face> {
+        let mail = self.mail.get(&hash).filter(|mail| mail.claim.is_none())?;
+        // A lock that was kept from an earlier session must not spoil a second update.
+        let session = &self.sessions[&connection];
+        let is_wanted = session.shown().token(&hash).is_some()
+            || !session.presence().is_wary(self.context.now_ms);
+        let is_backed = mail.letter.face.amount <= room && mail.upstream.is_some();
+        if in_time && is_wanted && is_backed && self.chain.is_fresh(self.context.now_ms) {
+            return Some(mail.letter.face);
+        }
+        self.mailing().give_back(hash);
+        let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
+        self.sessions[&connection].letters_mut().try_again(hash, at_ms);
+        None
     }
 
     /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.

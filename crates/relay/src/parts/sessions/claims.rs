@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_channel::{Violation, require};
 use tallyfern_wire::phone::{Release, ToPhone};
+use tallyfern_wire::purse::MAX_PURSE_NOTES;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::Session;
@@ -78,6 +80,13 @@ impl Session {
             self.letters.gathering.on_release(&hash, self.presence.heard_ms());
             self.letters.want_letter(hash, mail);
         }
+    }
+
+    pub fn on_sale_named(&mut self, mut notes: Vec<PaymentHash>) -> Result<(), Violation> {
+        require(notes.len() <= MAX_PURSE_NOTES, "a sale has too many notes")?;
+        notes.retain(|hash| self.letters.shown.has(hash));
+        self.letters.sales.name(notes.into(), self.presence.heard_ms());
+        Ok(())
     }
 
     /// The greeting can offer a top-up, though no letter has been released yet.

@@ -8,6 +8,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, Release
 
 use super::gathering::Gathering;
 use super::obstacles::Obstacles;
+use super::sales::{Sale, Sales};
 use super::showing::{Appetite, Showing, WHOLE_BACKLOG};
 use crate::config::Settings;
 use crate::parts::chain::Chain;
@@ -23,7 +24,7 @@ type DueRelease = (Face, ReleaseToken, RelayId);
 
 /// Letters that have a lock upstream, and are in no claim lock.
 #[derive(Default)]
-pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>);
+pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>, Sales);
 
 impl Locked {
     pub fn into_hashes(self) -> impl Iterator<Item = PaymentHash> {
@@ -52,6 +53,7 @@ pub(crate) struct Letters {
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     ready: BTreeSet<(Height, PaymentHash)>,
     pub(super) gathering: Gathering,
+    pub(super) sales: Sales,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,12 +73,26 @@ impl Attempt {
 }
 
 impl Letters {
-    pub fn inheriting(Locked(ready): Locked) -> Self {
-        Self { ready, ..Self::default() }
+    pub fn inheriting(Locked(ready, sales): Locked) -> Self {
+        Self { ready, sales, ..Self::default() }
     }
 
     pub fn take_locked(&mut self) -> Locked {
-        Locked(std::mem::take(&mut self.ready))
+        let ready = std::mem::take(&mut self.ready);
+        let hashes = BTreeSet::from_iter(ready.iter().map(|&(_, hash)| hash));
+        Locked(ready, self.sales.take(|hash| hashes.contains(hash)))
+    }
+
+    pub fn sale_of(&self, hash: &PaymentHash) -> Option<&Sale> {
+        self.sales.of(hash)
+    }
+
+    /// Whether a letter that is shown needs only time to get its lock upstream.
+    pub fn is_on_its_way(&self, face: Face) -> bool {
+        self.shown.has(&face.hash)
+            && !self.is_ready(face)
+            && !self.failed.contains(&face.hash)
+            && self.blocked.is_none()
     }
 
     pub(super) fn want(&mut self, face: Face) {
@@ -188,6 +204,7 @@ impl Letters {
     /// Tells whether the phone had been shown the letter.
     pub fn forget(&mut self, face @ Face { hash, expiry, .. }: Face) -> bool {
         self.failed.remove(&hash);
+        self.sales.forget(&hash);
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
         self.gathering.forget(&hash);
@@ -201,9 +218,10 @@ impl Letters {
         appetite: Appetite,
         in_claims: usize,
     ) -> Locked {
-        let (shown, locked) = (self.shown.afresh(waiting, appetite, in_claims), self.take_locked());
-        *self = Self { shown, has_told_of_more: self.has_told_of_more, ..Self::default() };
-        locked
+        let Self { shown, ready, sales, has_told_of_more, .. } = std::mem::take(self);
+        let shown = shown.afresh(waiting, appetite, in_claims);
+        *self = Self { shown, sales, has_told_of_more, ..Self::default() };
+        Locked(ready, Sales::default())
     }
 
     /// The letter has kept its lock upstream from an earlier draft or session.

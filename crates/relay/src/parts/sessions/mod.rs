@@ -11,6 +11,7 @@ mod overdrafts;
 mod pages;
 mod presence;
 mod reminders;
+mod sales;
 mod session;
 mod showing;
 mod splice;

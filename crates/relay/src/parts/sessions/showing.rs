@@ -132,18 +132,17 @@ impl Showing {
     }
 
     /// The link must carry a batch's claim record before the phone gives its relay up.
-    pub fn most_in_a_batch(&self) -> usize {
-        match self.most {
-            _ if self.is_starting_small() && !self.has_batched => FIRST_BATCH,
-            most => most.unwrap_or(usize::MAX).min(MAX_CLAIMED_PAYMENTS),
-        }
+    pub fn most_in_any_batch(&self) -> usize {
+        self.most.unwrap_or(usize::MAX).min(MAX_CLAIMED_PAYMENTS)
     }
 
-    /// Gives its places.
-    pub fn begin_batch(&mut self) -> usize {
-        let most = self.most_in_a_batch();
+    pub fn most_in_a_batch(&self) -> usize {
+        let is_first = self.is_starting_small() && !self.has_batched;
+        if is_first { FIRST_BATCH } else { self.most_in_any_batch() }
+    }
+
+    pub fn begin_batch(&mut self) {
         self.has_batched = true;
-        most
     }
 
     /// How long a batch waits for a flight's next release: the round trip that another batch would

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::payment::Letter;
+use tallyfern_wire::phone::ToRelay;
 
 use crate::borrows::ClaimingHandler;
 use crate::records::home::Claims;
@@ -47,7 +48,11 @@ impl ClaimingHandler<'_> {
         let claimed = home.channel.newest_state().claimed_hashes();
         let claimed: BTreeSet<_> =
             claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
-        let releases = self.link.talk().inbox.release_all_but(&claimed);
-        releases.iter().for_each(|release| self.link.say(release));
+        for message in self.link.talk().inbox.release_all_but(&claimed) {
+            match message {
+                ToRelay::Together(_) => self.link.talk().say_wrapped(&message),
+                _ => self.link.say(&message),
+            }
+        }
     }
 }

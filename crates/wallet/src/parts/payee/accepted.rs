@@ -16,7 +16,7 @@ use crate::records::accepted::{Accepted, MAX_ACCEPTED};
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct AcceptedRecord {
     payments: BTreeMap<PaymentHash, Accepted>,
-    /// The height as it was reckoned for the last of them, until towers give one again.
+    /// The height at which the last of them was accepted or missed, until towers give one again.
     reckoned: Option<LastHeight>,
     /// When one for an order was last missed. Until then, others for that order were declined.
     order_missed_at: Option<Height>,
@@ -97,11 +97,12 @@ impl AcceptedPayments {
 
     /// It can no longer be collected at `height`.
     #[must_use]
-    pub fn miss(&mut self, hash: PaymentHash, height: Height) -> Option<Event> {
+    pub fn miss(&mut self, hash: PaymentHash, height: Height, at_ms: u64) -> Option<Event> {
         if self.get(&hash)?.slip.bill().is_some() {
             // Its relay's tip may be a block ahead.
             self.edit().order_missed_at = Some(height + 1);
         }
+        self.edit().reckoned = Some(LastHeight { height, at_ms });
         self.end(hash, None)
     }
 

@@ -8,6 +8,7 @@ use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay};
+use tallyfern_wire::purse::MAX_PURSE_NOTES;
 use tallyfern_wire::sale::Bill;
 
 use crate::invariants::{Broken, holds};
@@ -36,6 +37,14 @@ impl OpenLetter {
     /// A bound note's letter can lack the words of its code, or have others.
     pub fn take_words_of(&mut self, accepted: &Accepted) {
         (self.note.memo, self.note.slip) = (accepted.memo.clone(), accepted.slip.clone());
+    }
+
+    fn is_note(&self) -> bool {
+        self.note.slip.details().part_of.is_some()
+    }
+
+    fn sale(&self) -> PaymentHash {
+        sale_hash(self.face, &self.note.slip)
     }
 
     fn bill(&self) -> Option<&Bill> {
@@ -190,15 +199,30 @@ impl Inbox {
         self.unreleased.iter().any(|hash| !self.waiting.contains(hash))
     }
 
-    /// Each letter is released once.
+    /// Each letter is released once. A sale's notes follow each other, in the place of its last.
     #[must_use]
     pub fn release_all_but(&mut self, kept: &BTreeSet<PaymentHash>) -> Vec<ToRelay> {
-        let release =
-            |hash| Some(Release { hash, token: self.letters.get(&hash)?.secret.release_token() });
         let due = self
             .unreleased
             .extract_if(.., |hash| !kept.contains(hash) && !self.waiting.contains(hash));
-        due.filter_map(release).map(ToRelay::Release).collect()
+        let mut due = Vec::from_iter(due.filter_map(|hash| self.letters.get(&hash)));
+        let places = BTreeMap::from_iter(due.iter().map(|it| it.sale()).zip(0..));
+        due.sort_by_cached_key(|it| places[&it.sale()]);
+        let mut sales = BTreeMap::<_, Vec<_>>::new();
+        if due.iter().any(|it| it.is_note()) {
+            for note in self.letters.values().filter(|it| it.is_note()) {
+                sales.entry(note.sale()).or_default().push(note.face.hash);
+            }
+        }
+        let mut messages = Vec::new();
+        for letter in due {
+            // Anybody can call any number of payments one sale.
+            let is_sale = |notes: &Vec<_>| (2..=MAX_PURSE_NOTES).contains(&notes.len());
+            messages.extend(sales.remove(&letter.sale()).filter(is_sale).map(ToRelay::Together));
+            let (hash, token) = (letter.face.hash, letter.secret.release_token());
+            messages.push(ToRelay::Release(Release { hash, token }));
+        }
+        messages
     }
 
     /// No other lock can be paid by it after this.
