@@ -1,8 +1,8 @@
 //! The thread on which the app's logger runs, so that nothing it does can reach a wallet's call.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 use std::{io, mem, process};
@@ -27,16 +27,38 @@ pub struct LogThread {
     is_given_up: Arc<AtomicBool>,
     /// Closed as the thread ends.
     ended: Receiver<()>,
-    thread: ThreadId,
+    thread: Arc<OnceLock<ThreadId>>,
     process: u32,
+}
+
+/// Only the library's own Python code uses it.
+#[derive(uniffi::Object)]
+pub struct LogLoop(Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+#[uniffi::export]
+impl LogLoop {
+    /// Gives the logger its lines, until it is replaced.
+    fn run(&self) {
+        let work = self.0.lock().ok().and_then(|mut it| it.take());
+        work.into_iter().for_each(|work| work());
+    }
 }
 
 impl LogThread {
     pub fn start(logger: Arc<dyn WalletLogger>) -> io::Result<Self> {
+        let (log, work) = Self::unstarted(logger);
+        thread::Builder::new().name("tallyfern-log".into()).spawn(move || work.run())?;
+        Ok(log)
+    }
+
+    /// The caller finds a thread for the loop.
+    pub fn unstarted(logger: Arc<dyn WalletLogger>) -> (Self, LogLoop) {
         let ((lines, waiting), (running, ended)) = (sync_channel(MAX_WAITING_LINES), channel());
-        let is_given_up = Arc::new(AtomicBool::new(false));
-        let (its_logger, must_stop) = (logger.clone(), is_given_up.clone());
-        let thread = thread::Builder::new().name("tallyfern-log".into()).spawn(move || {
+        let (is_given_up, thread) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::new()));
+        let (its_logger, must_stop, its_thread) =
+            (logger.clone(), is_given_up.clone(), thread.clone());
+        let work = move || {
+            its_thread.get_or_init(|| thread::current().id());
             let wanted = waiting.iter().take_while(|_| !must_stop.load(Ordering::Relaxed));
             for Line { lost_before, level, text } in wanted {
                 if lost_before > 0 {
@@ -47,9 +69,10 @@ impl LogThread {
             }
             // Freeing the logger runs the app's code too.
             drop((its_logger, running));
-        })?;
-        let (thread, process) = (thread.thread().id(), process::id());
-        Ok(Self { logger, lines, lost: 0, is_given_up, ended, thread, process })
+        };
+        let log =
+            Self { logger, lines, lost: 0, is_given_up, ended, thread, process: process::id() };
+        (log, LogLoop(Mutex::new(Some(Box::new(work)))))
     }
 
     /// It never waits.
@@ -69,7 +92,7 @@ impl LogThread {
             return mem::forget(self);
         }
         drop(self.lines);
-        if thread::current().id() != self.thread {
+        if self.thread.get() != Some(&thread::current().id()) {
             let _ = self.ended.recv_timeout(PATIENCE);
             self.is_given_up.store(true, Ordering::Relaxed);
             let _ = self.ended.recv_timeout(PATIENCE);

@@ -9,7 +9,7 @@ use tracing::subscriber::Interest;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
 use crate::forks::{CallsUnderWay, Held};
-use crate::log_thread::LogThread;
+use crate::log_thread::{LogLoop, LogThread};
 
 /// A field with any other name is left out, so that a new one cannot leak before it is listed.
 const SHOWN_FIELDS: [&str; 11] = [
@@ -75,11 +75,22 @@ pub trait WalletLogger: Send + Sync {
 /// most for the last logger to take its lines.
 #[uniffi::export]
 fn set_logger(logger: Option<Arc<dyn WalletLogger>>, level: LogLevel) {
+    replace_log(logger.and_then(|it| LogThread::start(it).ok()).map(|it| (it, level)));
+}
+
+/// As `set_logger`, for the library's own Python code, which runs the loop on a thread of Python's.
+#[uniffi::export]
+fn set_logger_with_loop(logger: Arc<dyn WalletLogger>, level: LogLevel) -> LogLoop {
+    let (log, work) = LogThread::unstarted(logger);
+    replace_log(Some((log, level)));
+    work
+}
+
+fn replace_log(next: Option<(LogThread, LogLevel)>) {
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| {
         tracing::subscriber::set_global_default(ToApp).expect("the library has no other log");
     });
-    let next = logger.and_then(|it| LogThread::start(it).ok()).map(|it| (it, level));
     let last = log().and_then(|mut log| std::mem::replace(&mut *log, next));
     // This runs the app's code, which must not find the lock taken.
     if let Some((thread, _)) = last {

@@ -339,10 +339,14 @@ pub enum EventKind {
     },
     Deposited {
         fee: u64,
+        /// The fee comes off it. An event that 0.7.0 stored has none.
+        amount: Option<u64>,
     },
     Withdrawn {
         amount: u64,
         fee: u64,
+        /// A leave has none, and nor has an event that 0.7.0 stored.
+        id: Option<u64>,
     },
     /// The wallet has another relay. Old invoices keep working.
     Moved,
@@ -378,6 +382,16 @@ pub enum EventKind {
         amount: u64,
         memo: String,
         proof: String,
+    },
+    /// The channel has closed first, and no money has moved.
+    WithdrawalCancelled {
+        id: u64,
+        amount: u64,
+    },
+    /// The wallet cannot tell whether it was paid, or will be.
+    WithdrawalElsewhere {
+        id: u64,
+        amount: u64,
     },
 }
 
@@ -418,8 +432,22 @@ impl Event {
             Happened::HandedOver => EventKind::HandedOver,
             Happened::OpenRefused(reason) => EventKind::OpenRefused { reason },
             Happened::Restored { found } => EventKind::Restored { found },
-            Happened::Spliced { fee, withdrawn: 0 } => EventKind::Deposited { fee },
-            Happened::Spliced { fee, withdrawn: amount } => EventKind::Withdrawn { amount, fee },
+            Happened::Spliced { fee, withdrawn: 0 } => EventKind::Deposited { fee, amount: None },
+            Happened::Deposited { amount, fee } => {
+                EventKind::Deposited { fee, amount: Some(amount) }
+            }
+            Happened::Spliced { fee, withdrawn: amount } => {
+                EventKind::Withdrawn { amount, fee, id: None }
+            }
+            Happened::Withdrawn { id, amount, fee } => {
+                EventKind::Withdrawn { amount, fee, id: Some(id) }
+            }
+            Happened::WithdrawalCancelled { id, amount } => {
+                EventKind::WithdrawalCancelled { id, amount }
+            }
+            Happened::WithdrawalElsewhere { id, amount } => {
+                EventKind::WithdrawalElsewhere { id, amount }
+            }
             Happened::Moved { .. } => EventKind::Moved,
             Happened::Closing => EventKind::Closing,
             Happened::Closed => EventKind::Closed,

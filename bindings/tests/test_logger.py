@@ -96,13 +96,15 @@ def test_a_forked_worker_logs_to_its_last_line(make: Make, tmp_path: Path) -> No
     assert printed[-1] == "a sync has ended outcome=Finished"
 
 
-def test_children_that_are_forked_while_a_thread_logs_can_end(make: Make, tmp_path: Path) -> None:
-    """The logger stays in one call: Python 3.11's own fork can hang while a thread enters it."""
+@pytest.mark.parametrize("stay", ["over.wait()", "None"])
+def test_children_that_are_forked_while_a_thread_logs_can_end(
+    make: Make, tmp_path: Path, stay: str
+) -> None:
     body = f"""
 inside, over = threading.Event(), threading.Event()
 class Waiting(tallyfern.WalletLogger):
     def log(self, level, line):
-        inside.set(), over.wait()
+        inside.set(), {stay}
 tallyfern.set_logger(Waiting(), tallyfern.LogLevel.TRACE)
 def keep_syncing():
     while not over.is_set():
@@ -122,7 +124,6 @@ syncing.join()
     assert run_server(make, tmp_path / "shop", PRINT_THE_LOG + body) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fork can hang")
 def test_the_logger_runs_on_a_thread_of_pythons_own(make: Make) -> None:
     """A foreign thread takes a lock of Python's for each line, and a child can inherit it held."""
     wallet, threads = make("alice"), Queue()

@@ -12,14 +12,16 @@ use tallyfern_wallet::phone::{BatchId, Error, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Order, OrderId};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::limits::MAX_HOLDS;
+use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 use utoipa::ToSchema;
 
 pub use self::doubts::allow;
 use crate::office::Record;
-use crate::payments::{Names, Status, Terms, Voucher};
+use crate::payments::{Names, Status, Terms};
 use crate::refusal::Code;
 use crate::tokens::Token;
+use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
 
 pub const MAX_ROWS: usize = MAX_HOLDS;
@@ -33,6 +35,12 @@ pub struct Row {
     pub number: usize,
     pub name: String,
     pub terms: Terms,
+}
+
+impl Row {
+    fn purpose(&self) -> (Amount, &str, Option<&Bill>) {
+        (self.terms.amount, &self.terms.memo, self.terms.invoice.bill())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -155,10 +163,14 @@ impl Kept {
         let taken = |cause: &str| {
             Refusal::new(Code::KeyTaken, format!("this key was used before, {cause}"))
         };
-        let known: BTreeSet<_> = self.rows.iter().map(KeptRow::terms).collect();
+        let names = BTreeMap::from_iter(self.rows.iter().map(|it| (it.terms(), &it.name)));
         let check = |row: &KeptRow| {
-            let cause = || taken("for a batch with no row of this payee, amount and memo");
-            (row.number, known.get(&row.terms()).ok_or_else(cause))
+            let verdict = match names.get(&row.terms()) {
+                Some(name) if **name == row.name => Ok(()),
+                Some(_) => Err(taken("with another name in this row")),
+                None => Err(taken("for a batch with no row of this payee, amount and memo")),
+            };
+            (row.number, verdict)
         };
         Refusal::unless_any(new.rows.iter().map(check))?;
         if new.rows.len() != self.rows.len() {
@@ -175,22 +187,24 @@ impl KeptRow {
     }
 }
 
-/// A payee's rows are told apart by their order of amount and memo.
+/// A payee's rows are told apart by their order of amount, memo and bill.
 fn first_ids(office: &Office, key: &Key, rows: &[Row]) -> Vec<Result<u64, Refusal>> {
     let payee = |row: &Row| row.terms.invoice.payee.payment_key.0;
     let mut sorted: Vec<_> = rows.iter().enumerate().collect();
-    sorted.sort_by_key(|(_, row)| (payee(row), row.terms.amount, &row.terms.memo));
+    sorted.sort_by_key(|(_, row)| (payee(row), row.purpose()));
     let mut ids = vec![Ok(0); rows.len()];
     for of_payee in sorted.chunk_by(|a, b| payee(a.1) == payee(b.1)) {
-        let mut before = None::<&Row>;
+        let (mut before, mut bills) = (None::<&Row>, BTreeMap::new());
         for (rank, &(at, row)) in (0_u64..).zip(of_payee) {
-            let is_twin = |it: &&Row| {
-                (it.terms.amount, &it.terms.memo) == (row.terms.amount, &row.terms.memo)
-            };
+            let is_twin = |it: &&Row| it.purpose() == row.purpose();
             let id = office.id("batch", &[key.as_ref(), &payee(row), &rank.to_le_bytes()]);
-            ids[at] = match before.replace(row).filter(is_twin) {
-                None => Ok(id - id % SENDINGS),
-                Some(twin) => Err(Refusal::invalid(format!(
+            let rival = row.terms.invoice.bill().and_then(|bill| bills.insert(bill, row.number));
+            ids[at] = match (rival, before.replace(row).filter(is_twin)) {
+                (None, None) => Ok(id - id % SENDINGS),
+                (Some(rival), _) => Err(Refusal::invalid(format!(
+                    "row {rival} is for the same order, which can be paid only once"
+                ))),
+                (None, Some(twin)) => Err(Refusal::invalid(format!(
                     "row {} has the same payee, amount and memo. If both are meant, make their \
                      memos differ",
                     twin.number
@@ -255,6 +269,7 @@ pub fn put(
         names: Names::of_row(key.clone(), row.name.clone()),
         expiry: Some(wishes.expiry),
         total: row.amount.0.saturating_add(row.fee.0),
+        is_the_rest: None,
     };
     let next_sending = |row: &Row, kept: &KeptRow, report: &RowReport| {
         let order = |id| row.terms.clone().order(id, wishes.expiry);

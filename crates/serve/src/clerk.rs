@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::desk::Desk;
 use crate::following::{catch_up, forget_old_events};
 use crate::jobs::{Jobs, Round, stopping};
-use crate::{Office, Refusal, Time};
+use crate::{Office, Refusal, Time, tokens};
 
 const TIDYING_PAUSE: Duration = Duration::from_secs(60);
 
@@ -43,6 +43,9 @@ pub async fn work(
                 catch_up(&office, &store)?;
                 if tidies {
                     forget_old_events(&office, &store, Time::now())?;
+                    tokens::list(&office)?
+                        .iter()
+                        .try_for_each(|it| it.follow_clock(&office, Time::now()))?;
                 }
                 round.work(&office, &mut store)
             })?;

@@ -59,6 +59,10 @@ pub enum EventKind {
     Warning,
     /// Follows `refunded`, if the payee had another payment for the order.
     Declined,
+    /// The channel has closed first, and no money has moved.
+    WithdrawalCancelled,
+    /// The wallet cannot tell whether it was paid, or will be.
+    WithdrawalElsewhere,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -118,9 +122,10 @@ impl Subject {
         let names = Names::of_payment(office, id)?;
         // A damaged row must not hold up every later event.
         let Ok(Some(entry)) = store.order(id) else { return Ok(Self { names, ..Self::default() }) };
-        let PaymentSummary { hash, amount, fee, memo, .. } = entry.into();
+        let PaymentSummary { hash, amount, fee, memo, sale, .. } = entry.into();
+        let part_of = sale.part_of.map(|it| it.to_string());
         let (amount, fee) = (Some(Units(amount)), Some(Units(fee)));
-        Ok(Self { names, amount, fee, memo: Some(memo), ..Self::payment(hash) })
+        Ok(Self { names, part_of, amount, fee, memo: Some(memo), ..Self::payment(hash) })
     }
 
     fn got(store: &Store, hash: PaymentHash, amount: Option<Amount>, memo: Option<String>) -> Self {
@@ -184,6 +189,14 @@ pub(crate) fn take_in(
     let ticket = |hash, amount, memo| {
         got(hash, Some(amount), Some(memo)).with_accepted_order(office, store, hash)
     };
+    let moved = |amount, fee: Option<Amount>| Subject {
+        amount: Some(Units(amount)),
+        fee: fee.map(Units),
+        ..Subject::default()
+    };
+    let withdrawal = |id, amount, fee| {
+        Names::of_payment(office, id).map(|names| Subject { names, ..moved(amount, fee) })
+    };
     let (kind, subject) = match kept.event {
         Happened::Queued { id, .. } => (EventKind::Queued, sent(id)?),
         Happened::Saved { id, .. } => (EventKind::Saved, sent(id)?),
@@ -216,9 +229,16 @@ pub(crate) fn take_in(
         Happened::Spliced { fee, withdrawn: 0 } => {
             (EventKind::Deposited, Subject { fee: Some(Units(fee)), ..plain })
         }
-        Happened::Spliced { fee, withdrawn } => {
-            let (amount, fee) = (Some(Units(withdrawn)), Some(Units(fee)));
-            (EventKind::Withdrawn, Subject { amount, fee, ..plain })
+        Happened::Spliced { fee, withdrawn } => (EventKind::Withdrawn, moved(withdrawn, Some(fee))),
+        Happened::Deposited { amount, fee } => (EventKind::Deposited, moved(amount, Some(fee))),
+        Happened::Withdrawn { id, amount, fee } => {
+            (EventKind::Withdrawn, withdrawal(id, amount, Some(fee))?)
+        }
+        Happened::WithdrawalCancelled { id, amount } => {
+            (EventKind::WithdrawalCancelled, withdrawal(id, amount, None)?)
+        }
+        Happened::WithdrawalElsewhere { id, amount } => {
+            (EventKind::WithdrawalElsewhere, withdrawal(id, amount, None)?)
         }
         Happened::Opened => (EventKind::Opened, plain),
         Happened::Closing => (EventKind::Closing, plain),

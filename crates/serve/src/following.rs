@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{KeptEvent, Store};
 use tallyfern_wire::{Height, codec};
 
+use crate::events::Event;
 use crate::office::Record;
 use crate::{Office, Refusal, Time, events};
 
@@ -36,13 +37,22 @@ pub(crate) fn catch_up(office: &Office, store: &Store) -> Result<(), Refusal> {
     if reached == known { Ok(()) } else { office.put("", &reached) }
 }
 
+/// The lost machine's clock may have been fast, so a restored wallet's numbers lie above all that a
+/// clock can give, and those of each later restore higher still. `own` is the wallet's for the event.
+fn number_after_restore(height: Height, own: u64) -> u64 {
+    /// So that every number stays under 2^53.
+    const LAST_HEIGHT: Height = 500_000_000;
+    (1 << 52) + (u64::from(height.min(LAST_HEIGHT)) << 23) + own
+}
+
 /// Takes in all after `mark`, if the file has that, or else all. Gives the next mark.
 fn follow_events(
     office: &Office,
     store: &Store,
     mark: Option<(u64, u64)>,
 ) -> Result<Option<(u64, u64)>, Refusal> {
-    let take_in = |kept: KeptEvent| {
+    let take_in = |kept: KeptEvent, restore: Option<Height>| {
+        let number = restore.map_or(0, |height| number_after_restore(height, kept.number));
         let content = codec::encode(&(kept.number, &kept.event));
         // The time comes first, so that the index grows at its end.
         let source = [&kept.created_ms.to_be_bytes()[..], &office.digest("event", &[&content])];
@@ -50,7 +60,7 @@ fn follow_events(
         if !office.has_event(&source)?
             && let Some(event) = events::take_in(office, store, kept)?
         {
-            office.add_event(&source, &event)?;
+            office.add_event(&source, &Event { number, ..event })?;
         }
         Ok::<_, Refusal>(())
     };
@@ -61,7 +71,8 @@ fn follow_events(
         let page = store.events_from(mark.map_or(0, |it| it.0 + 1), PAGE)?;
         let Some(last) = page.last() else { return Ok(mark) };
         mark = Some(mark_of(last));
-        page.into_iter().try_for_each(take_in)?;
+        let restore = store.restore_rank()?;
+        page.into_iter().try_for_each(|kept| take_in(kept, restore))?;
     }
 }
 

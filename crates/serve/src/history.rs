@@ -63,7 +63,8 @@ impl Transfer {
 }
 
 pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<History, Refusal> {
-    let lines = store.select(selection)?;
+    let mut lines = store.select(selection)?;
+    store.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
     let is_full = lines.len() == selection.limit as usize;
     let next = lines.last().map(HistoryLine::number).filter(|_| is_full);
     let show = |line| match line {
@@ -78,5 +79,7 @@ pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<His
 }
 
 pub fn find(office: &Office, store: &Store, reference: Reference) -> Result<Payment, Refusal> {
-    Payment::of(office, store.payment(reference)?.ok_or_else(|| Refusal::not_found("payment"))?)
+    let mut entry = store.payment(reference)?.ok_or_else(|| Refusal::not_found("payment"))?;
+    store.show_withheld([&mut entry])?;
+    Payment::of(office, entry)
 }

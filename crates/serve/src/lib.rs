@@ -23,6 +23,7 @@ mod seat;
 pub mod sheet;
 pub mod tokens;
 mod values;
+mod vouchers;
 pub mod webhooks;
 mod withdrawals;
 

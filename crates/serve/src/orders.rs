@@ -8,9 +8,10 @@ use tallyfern_wire::{PaymentHash, Reference};
 use utoipa::ToSchema;
 
 use crate::outline::Outline;
-use crate::payments::{Names, Payment, Voucher, lifetime};
+use crate::payments::{Names, Payment, lifetime};
 use crate::tokens::Token;
 use crate::values::AmountText;
+use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
 
 #[derive(Deserialize, ToSchema)]
@@ -187,8 +188,16 @@ pub(crate) fn refund(
     token: &Token,
     order: RefundOrder,
 ) -> Result<phone::Refund, Refusal> {
-    phone.queue_refund(order, |id, total| {
-        let voucher = Voucher { names: Names::default(), expiry: None, total };
-        voucher.charge(office, token, id)
-    })
+    let (expiry, is_the_rest) = (Some(order.expiry), Some(order.amount.is_none()));
+    let admit = |id, total, made| {
+        Voucher { names: Names::default(), expiry, total, is_the_rest }
+            .admit(office, token, id, made)
+    };
+    let refund = phone.queue_refund(order, |id, total| admit(id, total, None))?;
+    if refund.is_repeat {
+        let stored = phone.store().order(refund.id)?.map(|it| Time::from_unix_ms(it.created_ms));
+        let total = refund.amount.saturating_add(phone.wallet().fee(refund.amount));
+        admit(refund.id, total, Some(stored.unwrap_or_else(Time::now)))?;
+    }
+    Ok(refund)
 }

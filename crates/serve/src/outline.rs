@@ -1,7 +1,7 @@
 //! What callers need to know of the wallet, and that seldom changes.
 
-use tallyfern_wallet::Wallet;
 use tallyfern_wallet::phone::{Sale, Status, Store};
+use tallyfern_wallet::{Profile, Wallet};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
@@ -15,6 +15,7 @@ pub struct Outline {
     directory: Directory,
     relay: RelayId,
     status: Status,
+    profile: Profile,
     /// `None` while payments to it would not reach the wallet.
     invoice: Option<Invoice>,
 }
@@ -29,6 +30,7 @@ impl Outline {
             directory: wallet.directory().clone(),
             relay: wallet.relay(),
             status: wallet.status(),
+            profile: wallet.profile().clone(),
             invoice: can_be_paid(wallet).then(|| wallet.invoice()),
         }
     }
@@ -36,6 +38,7 @@ impl Outline {
     pub fn fits(&self, wallet: &Wallet) -> bool {
         (self.directory.serial, self.relay, self.status, self.invoice.is_some())
             == (wallet.directory().serial, wallet.relay(), wallet.status(), can_be_paid(wallet))
+            && self.profile == *wallet.profile()
     }
 
     pub fn directory(&self) -> &Directory {

@@ -14,10 +14,9 @@ use tallyfern_wire::name::KnownName;
 use tallyfern_wire::request::PaymentRequest;
 use utoipa::ToSchema;
 
-use crate::office::Record;
-use crate::refusal::Code;
 use crate::tokens::Token;
 use crate::values::AmountText;
+use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
 
 #[derive(Deserialize, ToSchema)]
@@ -114,9 +113,9 @@ impl Status {
         format!("{self:?}").to_lowercase()
     }
 
-    /// Whether the payer is sure to have its money back.
+    /// Whether the money is back, though the payer meant to pay it.
     pub fn has_failed(self) -> bool {
-        matches!(self, Self::Refunded | Self::Rejected | Self::Cancelled)
+        matches!(self, Self::Refunded | Self::Rejected)
     }
 }
 
@@ -165,59 +164,6 @@ impl Names {
     pub fn of_payment(office: &Office, id: u64) -> Result<Self, Refusal> {
         let names = Voucher::get(office, id)?.map(|it| it.names).unwrap_or_default();
         Ok(Self { id: Some(id.to_string()), ..names })
-    }
-}
-
-/// It is stored before its payment or withdrawal, so after a crash the wallet may lack that.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Voucher {
-    pub names: Names,
-    pub expiry: Option<Expiry>,
-    /// With the fee.
-    pub total: Amount,
-}
-
-impl Record for Voucher {
-    const KIND: &'static str = "voucher";
-}
-
-impl Voucher {
-    fn get(office: &Office, id: u64) -> Result<Option<Self>, Refusal> {
-        office.get(id.to_le_bytes())
-    }
-
-    /// For a repeat of what the wallet made at `time`. An office from a backup may not know of it.
-    pub fn put_if_lost(
-        &self,
-        office: &Office,
-        token: &Token,
-        id: u64,
-        time: Time,
-    ) -> Result<(), Refusal> {
-        if Self::get(office, id)?.is_some() {
-            return Ok(());
-        }
-        office.put(id.to_le_bytes(), self)?;
-        token.charge_late(office, self.total, time)
-    }
-
-    /// Gives what `token` is to be charged for it `now`.
-    pub fn put(
-        &self,
-        office: &Office,
-        token: &Token,
-        id: u64,
-        now: Time,
-    ) -> Result<Amount, Refusal> {
-        office.put(id.to_le_bytes(), self)?;
-        token.replace_charge(office, id, self.total, now).map(|()| self.total)
-    }
-
-    /// For one payment or withdrawal that is about to be queued.
-    pub fn charge(&self, office: &Office, token: &Token, id: u64) -> Result<(), Refusal> {
-        let now = Time::now();
-        token.check_payment(self.total)?;
-        token.charge(office, self.put(office, token, id, now)?, now)
     }
 }
 
@@ -323,28 +269,15 @@ pub(crate) fn put(
     let order = terms.order(id(office, &key), lifetime.expiry());
     let (id, expiry) = (order.id, Some(order.expiry));
     let total = order.amount.saturating_add(phone.wallet().fee(order.amount));
-    let voucher = Voucher { names: Names::of_key(key), expiry, total };
+    let voucher = Voucher { names: Names::of_key(key), expiry, total, is_the_rest: None };
     let stored = phone.store().order(id)?.map(|it| Time::from_unix_ms(it.created_ms));
     // One of this round is in the outbox, and not yet stored.
     let unstored = || phone.wallet().outbox().any(|it| it == id).then(Time::now);
-    if let Some(made) = stored.or_else(unstored) {
-        match Voucher::get(office, id)? {
-            // This call sends the withheld notes, and so becomes the one that its key stands for.
-            Some(known) if phone.wallet().is_withheld(id) => {
-                office.put(id.to_le_bytes(), &Voucher { expiry, ..known })?;
-            }
-            Some(known) if known.expiry != expiry => {
-                phone.made(&order)?;
-                let cause = "this key was used before, with another time to collect";
-                return Err(Refusal::new(Code::KeyTaken, cause));
-            }
-            _ => {}
-        }
-        phone.queue(vec![order])?;
-        return voucher.put_if_lost(office, token, id, made).map(|()| false);
-    }
-    voucher.charge(office, token, id)?;
-    Ok(phone.queue(vec![order]).map(|()| true)?)
+    let made = stored.or_else(unstored);
+    phone.made(&order)?;
+    // A call that sends withheld notes is the one that pays, and that its key stands for from now on.
+    voucher.admit(office, token, id, made.filter(|_| !phone.wallet().is_withheld(id)))?;
+    Ok(phone.queue(vec![order]).map(|()| made.is_none())?)
 }
 
 pub(crate) fn get(office: &Office, store: &Store, key: &Key) -> Result<Payment, Refusal> {

@@ -159,6 +159,7 @@ impl From<Error> for Refusal {
             Error::Purse(_) => Code::Invalid,
             Error::Sale(cause) if cause.is_clash() => Code::KeyTaken,
             Error::Sale(SaleError::NotReceived(_)) => Code::NotFound,
+            Error::Sale(SaleError::NotWholeYet) => Code::NotReady,
             Error::Sale(_) => Code::Invalid,
             Error::UnknownPayment(_) | Error::UnknownChannel(_) => Code::NotFound,
             _ => Code::NotReady,

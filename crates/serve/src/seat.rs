@@ -1,6 +1,7 @@
 //! Sharing the one phone between the daemon and the commands that run inside it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tallyfern_wallet::Event;
@@ -14,13 +15,20 @@ const MAX_UNSEEN_TURNS: usize = 1024;
 pub(crate) struct SharedPhone {
     phone: Arc<Mutex<Phone>>,
     wanted: Notify,
+    /// How often a command has found the phone up to date, and has had it dial again.
+    redials: Arc<AtomicU64>,
     turns: broadcast::Sender<Arc<[Event]>>,
 }
 
 impl SharedPhone {
     pub fn new(phone: Phone) -> Arc<Self> {
         let turns = broadcast::Sender::new(MAX_UNSEEN_TURNS);
-        Arc::new(Self { phone: Arc::new(Mutex::new(phone)), wanted: Notify::new(), turns })
+        Arc::new(Self {
+            phone: Arc::new(Mutex::new(phone)),
+            wanted: Notify::new(),
+            redials: Arc::default(),
+            turns,
+        })
     }
 
     /// For the daemon, which must let go once the phone is [wanted](Self::wanted).
@@ -71,6 +79,25 @@ impl Seat {
     /// Leaves the phone to the daemon until `wait` is over.
     pub async fn meanwhile<T>(&mut self, wait: impl Future<Output = T>) -> T {
         step_aside(&self.shared, &mut self.phone, wait).await
+    }
+
+    /// A daemon notices a dead link only after seconds. A new one shows what the relay holds now.
+    /// It ends no link that has work, and gives whether a link from after this call has been up to date.
+    pub async fn renew_link(
+        &mut self,
+        budget: Duration,
+        on_event: impl FnMut(Event),
+    ) -> Box<dyn Fn(&Phone) -> bool> {
+        let redials = self.shared.redials.clone();
+        let before = redials.load(Ordering::Relaxed);
+        let since = move || redials.load(Ordering::Relaxed) - before;
+        if self.run_until(budget, on_event, |it| since() > 0 || it.is_up_to_date()).await
+            && since() == 0
+        {
+            self.shared.redials.fetch_add(1, Ordering::Relaxed);
+            self.phone_mut().go_offline().await;
+        }
+        Box::new(move |phone| since() > 1 || (since() == 1 && phone.is_up_to_date()))
     }
 
     /// As [`Phone::run_until`], while the daemon does the running.

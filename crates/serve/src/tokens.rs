@@ -73,6 +73,14 @@ impl Record for Spent {
     const KIND: &'static str = "spent";
 }
 
+/// By the token's name: each of its hours that lies ahead of the clock, and since which hour.
+#[derive(Default, Serialize, Deserialize)]
+struct Ahead(BTreeMap<u64, u64>);
+
+impl Record for Ahead {
+    const KIND: &'static str = "hours ahead";
+}
+
 /// By the token's name and an order's id: what the token was last charged for that order.
 #[derive(Serialize, Deserialize)]
 struct Charge {
@@ -133,6 +141,7 @@ impl Token {
     }
 
     pub(crate) fn charge(&self, office: &Office, total: Amount, now: Time) -> Result<(), Refusal> {
+        self.follow_clock(office, now)?;
         self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
     }
 
@@ -205,6 +214,24 @@ impl Token {
         let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
         *hours.entry(hour).or_default() += total;
         office.put(&self.name, &Spent(hours))
+    }
+
+    /// What a fast clock has dated counts for a day from when that is put right.
+    pub(crate) fn follow_clock(&self, office: &Office, now: Time) -> Result<(), Refusal> {
+        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
+        let (Ahead(known), hour) =
+            (office.get(&self.name)?.unwrap_or_default(), now.unix_ms() / HOUR_MS);
+        let since = |later| known.get(later).map_or(hour, |&it| hour.min(it));
+        let mut ahead =
+            BTreeMap::from_iter(hours.range(hour + 1..).map(|(it, _)| (*it, since(it))));
+        for (over, _) in ahead.extract_if(.., |_, since| *since + 24 < hour) {
+            hours.remove(&over);
+        }
+        if ahead == known {
+            return Ok(());
+        }
+        office.put(&self.name, &Spent(hours))?;
+        office.put(&self.name, &Ahead(ahead))
     }
 
     /// An hour counts until all of it is over 24 hours ago. `None` if there is no limit.
@@ -281,7 +308,7 @@ pub(crate) fn no_token() -> Refusal {
 mod tests {
     use super::*;
     use crate::office::tests::office;
-    use crate::payments::{Names, Voucher};
+    use crate::vouchers::Voucher;
 
     #[test]
     fn an_order_that_was_lost_counts_once_and_for_the_token_and_day_that_pay_it() {
@@ -292,10 +319,8 @@ mod tests {
             ..Token::owner()
         };
         let charge = |token: &Token, id, total, hour: u64| {
-            let (voucher, now) = (
-                Voucher { names: Names::default(), expiry: None, total },
-                Time::from_unix_ms(hour * HOUR_MS),
-            );
+            let (voucher, now) =
+                (Voucher { total, ..Voucher::default() }, Time::from_unix_ms(hour * HOUR_MS));
             office
                 .transact(|| token.charge(&office, voucher.put(&office, token, id, now)?, now))
                 .is_ok()
@@ -307,7 +332,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "the charge still counts"]
     fn a_charge_under_a_fast_clock_ends_a_day_after_the_clock_is_put_right() {
         let (office, _folder) = office();
         let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };

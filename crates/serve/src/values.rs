@@ -149,7 +149,11 @@ impl TryFrom<String> for Time {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let moment = humantime::parse_rfc3339(&text);
-        moment.map(Self::from).or(Err("a time is in UTC, as in 2027-01-08T10:02:11Z"))
+        let unix_ms = text.parse().map(|it: jiff::Timestamp| it.as_millisecond().max(0));
+        let moment = unix_ms.map(|it| Self::from_unix_ms(it.cast_unsigned()));
+        // The last day of the year 9999 is past the library's range.
+        moment.or_else(|_| humantime::parse_rfc3339(&text).map(Self::from)).or(Err(
+            "a time looks like 2027-01-08T10:02:11Z or 2027-01-08T13:02:11+03:00. In a URL, write + as %2B",
+        ))
     }
 }

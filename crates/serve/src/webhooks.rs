@@ -11,7 +11,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Secret, sha256};
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use ureq::Agent;
 use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
@@ -137,9 +137,15 @@ pub(crate) async fn deliver_all(desk: Desk) {
 
 /// Ends once the webhook has been removed.
 async fn deliver(desk: Desk, agent: Agent, name: Key) {
+    repeat(&name, || post_next(&desk, &agent, &name)).await;
+}
+
+/// A pause counts from the start of the post that failed, which may have hung.
+async fn repeat<F: Future<Output = Result<(), Refusal>>>(name: &Key, mut post: impl FnMut() -> F) {
     let mut pause = FIRST_PAUSE;
     loop {
-        match post_next(&desk, &agent, &name).await {
+        let started = Instant::now();
+        match post().await {
             Ok(()) => pause = FIRST_PAUSE,
             Err(refusal) if refusal.code() == Code::NotFound => return,
             Err(refusal) => {
@@ -148,7 +154,7 @@ async fn deliver(desk: Desk, agent: Agent, name: Key) {
                         "the webhook {name} fails, and is tried until it works: {refusal}"
                     );
                 }
-                sleep(pause).await;
+                sleep_until(started + pause).await;
                 pause = LONGEST_PAUSE.min(pause * 2);
             }
         }
@@ -173,4 +179,24 @@ async fn post_next(desk: &Desk, agent: &Agent, name: &Key) -> Result<(), Refusal
     };
     desk.with_clerk(note).await?;
     posted.map_err(Refusal::invalid)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_webhook_that_hangs_is_tried_at_least_once_a_minute() {
+        let mut starts = Vec::new();
+        let hang = || {
+            starts.push(Instant::now());
+            let code = if starts.len() < 20 { Code::Invalid } else { Code::NotFound };
+            async move {
+                sleep(POST_TIMEOUT).await;
+                Err(Refusal::new(code, "it hangs"))
+            }
+        };
+        repeat(&"shop".parse().unwrap(), hang).await;
+        assert_eq!(starts.windows(2).map(|it| (it[1] - it[0]).as_secs()).max(), Some(60));
+    }
 }

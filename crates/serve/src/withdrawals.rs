@@ -7,9 +7,10 @@ use tallyfern_wire::channel::SPLICE_FEE;
 use utoipa::ToSchema;
 
 use crate::history::Transfer;
-use crate::payments::{Names, Voucher, absence};
+use crate::payments::{Names, absence};
 use crate::tokens::Token;
 use crate::values::AmountText;
+use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time};
 
 #[derive(Deserialize, ToSchema)]
@@ -36,12 +37,10 @@ pub fn put(
     let to: Address = new.address.parse().map_err(Refusal::invalid)?;
     let (id, amount) = (id(office, &key), new.amount.worth(phone.directory().currency.as_ref())?);
     let is_new = phone.withdrawal_terms(id)?.is_none();
-    let voucher = Voucher { names: Names::of_key(key), expiry: None, total: amount + SPLICE_FEE };
-    if is_new {
-        voucher.charge(office, token, id)?;
-    } else {
-        voucher.put_if_lost(office, token, id, Time::now())?;
-    }
+    let stored = phone.store().dated_withdrawal(id)?.map(|(at_ms, _)| Time::from_unix_ms(at_ms));
+    let voucher =
+        Voucher { names: Names::of_key(key), total: amount + SPLICE_FEE, ..Voucher::default() };
+    voucher.admit(office, token, id, stored.or((!is_new).then(Time::now)))?;
     Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
 }
 

@@ -231,6 +231,28 @@ pub enum Event {
         memo: String,
         proof: String,
     },
+    /// Follows a `Spliced` that has taken in coins worth `amount`, and in a [`crate::phone::Phone`]
+    /// takes its place. The fee comes off that.
+    Deposited {
+        amount: Amount,
+        fee: Amount,
+    },
+    /// Only `Phone` gives it, in place of `Spliced`, and likewise the next two.
+    Withdrawn {
+        id: u64,
+        amount: Amount,
+        fee: Amount,
+    },
+    /// The channel has closed first, and no money has moved.
+    WithdrawalCancelled {
+        id: u64,
+        amount: Amount,
+    },
+    /// This wallet cannot tell whether it was paid, or will be.
+    WithdrawalElsewhere {
+        id: u64,
+        amount: Amount,
+    },
 }
 
 impl Event {

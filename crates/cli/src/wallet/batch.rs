@@ -226,5 +226,11 @@ fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
         "this wallet cannot tell how {} ended: ask the payees",
         count(unknown, "row")
     );
+    let cancelled = those(|it| it == Status::Cancelled);
+    ensure!(
+        cancelled == 0,
+        "you have cancelled {}, which only a new batch pays",
+        count(cancelled, "row")
+    );
     Ok(())
 }

@@ -149,13 +149,15 @@ pub enum Command {
         file: PathBuf,
     },
     /// Set the token that the relay posts to the operator's push gateway when a payment waits.
-    #[command(after_help = "Examples:
+    #[command(mut_arg("wait", |it| it.hide(true)), after_help = "Examples:
   tallyfern wallet wake-token till-17
   tallyfern wallet wake-token ''    # no pushes")]
     WakeToken {
         /// Up to 512 bytes that mean something to that gateway.
         #[arg(value_parser = wake_token)]
         token: WakeToken,
+        #[command(flatten)]
+        budget: Budget,
     },
     /// Take some orders that a restored wallet cannot tell from those of the lost phone.
     AllowOrders(super::allowing::Options),
@@ -274,7 +276,9 @@ impl Command {
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }
             | Self::Leave { budget, .. }
+            | Self::WakeToken { budget, .. }
             | Self::Close { budget, .. } => Some(budget),
+            Self::Name(options) if options.is_change() => Some(&options.budget),
             _ => None,
         }
     }

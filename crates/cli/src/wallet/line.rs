@@ -68,6 +68,11 @@ pub enum Line {
     Spliced {
         fee: Amount,
         withdrawn: Amount,
+        /// Of a withdrawal.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        id: Option<Id>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        deposited: Option<Amount>,
     },
     Delayed {
         reason: String,
@@ -178,6 +183,8 @@ pub enum Line {
     Payment(Row),
     Transfer(Row),
     #[serde(untagged)]
+    Withdrawal(Unwithdrawn),
+    #[serde(untagged)]
     Custody(Custody),
     #[serde(untagged)]
     Upkeep(Upkeep),
@@ -208,6 +215,13 @@ impl Display for Times {
             [self.collect_within_seconds, self.expiry_seconds].map(Span::from_seconds);
         write!(f, "The payee has {collect} to collect it, and it expires after {expiry}.")
     }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Unwithdrawn {
+    WithdrawalCancelled { id: Id, amount: Amount },
+    WithdrawalElsewhere { id: Id, amount: Amount },
 }
 
 impl Line {
@@ -254,7 +268,21 @@ impl Line {
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
-            Event::Spliced { fee, withdrawn } if fee > 0 => Self::Spliced { fee, withdrawn },
+            Event::Spliced { fee, withdrawn } if fee > 0 => {
+                Self::Spliced { fee, withdrawn, id: None, deposited: None }
+            }
+            Event::Deposited { amount, fee } => {
+                Self::Spliced { fee, withdrawn: 0, id: None, deposited: Some(amount) }
+            }
+            Event::Withdrawn { id, amount, fee } => {
+                Self::Spliced { fee, withdrawn: amount, id: Some(Id(id)), deposited: None }
+            }
+            Event::WithdrawalCancelled { id, amount } => {
+                Self::Withdrawal(Unwithdrawn::WithdrawalCancelled { id: Id(id), amount })
+            }
+            Event::WithdrawalElsewhere { id, amount } => {
+                Self::Withdrawal(Unwithdrawn::WithdrawalElsewhere { id: Id(id), amount })
+            }
             Event::Delayed(reason) => Self::Delayed { reason },
             Event::Moved { from, to } => Self::Moved { from, to },
             Event::Restored { found } => Self::Custody(Custody::Restored { found }),

@@ -124,15 +124,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             offline::quote(&store, &request.invoice, amount, options.life(), printer)
         }
         Command::Order(options) => orders::show(&store()?, options, printer),
-        Command::Name(options) if options.is_change() => {
-            names::change(open_phone(common).map_err(explain)?, options, printer)
-        }
-        Command::Name(_) => names::show(&store()?.wallet()?, printer),
+        Command::Name(options) if !options.is_change() => names::show(&store()?.wallet()?, printer),
         Command::Directory { file } => {
             upkeep::take_directory(open_phone(common).map_err(explain)?, file, printer)
-        }
-        Command::WakeToken { token } => {
-            upkeep::set_wake_token(open_phone(common).map_err(explain)?, token, printer)
         }
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
@@ -167,7 +161,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
 }
 
 /// The commands that run in the daemon if there is one, and else in their own process.
-async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyhow::Result<()> {
+async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> anyhow::Result<()> {
     let printer = online.printer;
     let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
@@ -180,6 +174,10 @@ async fn move_money(online: Online<'_>, command: &Command, input: &str) -> anyho
         }
         Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap),
         Command::AllowOrders(options) => allowing::allow(online, options),
+        Command::Name(options) => names::change(&mut online.phone, options, printer),
+        Command::WakeToken { token, .. } => {
+            upkeep::set_wake_token(&mut online.phone, token, printer)
+        }
         Command::Accept(accept) => accept.run(online, input),
         Command::Sync { stay, .. } => sync(online, *stay).await,
         Command::Deposit { faucet, id, .. } => {
@@ -267,11 +265,7 @@ fn read_input(what: &str) -> anyhow::Result<String> {
 
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     online.hear_of(Payments::All);
-    if online.phone.is_shared() {
-        // A daemon notices a dead link only after seconds. A new one shows what the relay holds now.
-        Phone::go_offline(&mut online.phone).await;
-    }
-    let is_done = Phone::is_up_to_date;
+    let is_done = online.renew_link().await;
     let synced = if stay {
         let cause = online.until(Needs::Nobody, |_| false).await?;
         if is_done(&online.phone) { Ok(()) } else { cause }

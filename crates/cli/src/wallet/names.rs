@@ -17,10 +17,10 @@ use tallyfern_wire::sale::OrderName;
 use super::Printer;
 use super::history::time;
 use super::line::Line;
-use super::options::Pay;
+use super::options::{Budget, Pay};
 
 #[derive(Args)]
-#[command(after_help = "Examples:
+#[command(mut_arg("wait", |it| it.hide(true)), after_help = "Examples:
   tallyfern wallet name 'Corner Tea Stall'
   tallyfern wallet name 'Corner Tea Stall' --certificate tallyname1...
   tallyfern wallet name --payments anonymous")]
@@ -38,6 +38,8 @@ pub struct Options {
     /// Whether your payments tell their payees who you are.
     #[arg(long, value_name = "HOW")]
     payments: Option<Payments>,
+    #[command(flatten)]
+    pub budget: Budget,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
@@ -98,7 +100,7 @@ pub fn show(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn change(mut phone: Phone, options: &Options, printer: &Printer) -> anyhow::Result<()> {
+pub fn change(phone: &mut Phone, options: &Options, printer: &Printer) -> anyhow::Result<()> {
     let mut profile = phone.wallet().profile().clone();
     let old = profile.card.take().filter(|_| !options.remove);
     profile.card = match options.name.clone() {

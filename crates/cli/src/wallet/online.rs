@@ -176,6 +176,15 @@ impl<'a> Online<'a> {
         self.until(Needs::RelayAndChain, |it| (is_shared && has_its_part(it)) || is_idle(it)).await
     }
 
+    /// Gives whether the phone has been up to date with what its relay held at this call.
+    pub async fn renew_link(&mut self) -> Box<dyn Fn(&Phone) -> bool> {
+        let (printer, budget) = (self.printer, self.deadline - Instant::now());
+        match &mut self.phone {
+            Held::Alone(_) => Box::new(Phone::is_up_to_date),
+            Held::Shared(seat) => seat.renew_link(budget, |it| printer.event(it)).await,
+        }
+    }
+
     /// Until these payments have left the outbox.
     pub async fn until_sent(&mut self, ids: &BTreeSet<u64>) -> anyhow::Result<Result<(), String>> {
         let are_sent = |it: &Phone| {

@@ -1,8 +1,8 @@
 //! `pay`.
 
 use anyhow::{Context, bail};
-use tallyfern_wallet::Order;
 use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
+use tallyfern_wallet::{Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
 
@@ -46,7 +46,11 @@ pub async fn pay(
     let order = Order { id, invoice, amount, memo, expiry: lifetime.expiry() };
     if options.from_purse && is_repeat && online.phone.wallet().paid_in_notes(id).is_none() {
         // It has no code any more, so it is reported as any other repeat is.
-        online.phone.made(&order)?;
+        if online.phone.made(&order)?.is_some_and(|it| it.stage == OutgoingStage::Queued) {
+            bail!(
+                "this is payment {id}, which waits in the outbox. To pay in notes, cancel it first"
+            );
+        }
         see_through(&mut online, id, true, true).await?;
     } else if options.from_purse {
         purse::pay(&mut online, order, &options.picture)?;
@@ -54,8 +58,8 @@ pub async fn pay(
         online.phone.pay_with(order, options.wishes())?;
         see_through(&mut online, id, is_repeat, options.offline).await?;
     }
-    let Some(entry) = online.phone.store().order(id)?.filter(|_| is_taken) else { return Ok(()) };
-    let PaymentSummary { created_ms, status, sale, .. } = entry.into();
+    let earlier = online.phone.store().payment_as_ordered(id)?.filter(|_| is_taken);
+    let Some(PaymentSummary { created_ms, status, sale, .. }) = earlier else { return Ok(()) };
     // An order is never meant to be paid again, so its repeat leaves no doubt.
     if sale.order.is_some() {
         return Ok(());

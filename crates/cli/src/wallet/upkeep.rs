@@ -88,7 +88,7 @@ pub fn wake_token(text: &str) -> Result<WakeToken, WakeTokenTooLong> {
 }
 
 pub fn set_wake_token(
-    mut phone: Phone,
+    phone: &mut Phone,
     token: &WakeToken,
     printer: &Printer,
 ) -> anyhow::Result<()> {

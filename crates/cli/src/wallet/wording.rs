@@ -7,7 +7,7 @@ use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wire::currency::{Currency, shown};
 
 use super::custody::read_only_advice;
-use super::line::{Line, with_memo};
+use super::line::{Line, Unwithdrawn, with_memo};
 use crate::terminal::harmless;
 
 impl Line {
@@ -20,10 +20,8 @@ impl Line {
         match self {
             Self::Opening { wallet, relay, resumed } => {
                 let start = if *resumed { "Carrying on with" } else { "Made" };
-                write!(
-                    f,
-                    "{start} {wallet}. Opening its channel with {relay} takes a few blocks..."
-                )
+                write!(f, "{start} {wallet}. ")?;
+                write!(f, "Opening its channel with {relay} takes a few blocks...")
             }
             Self::Opened => write!(f, "The channel is open."),
             Self::Invoice { invoice, uri, qr, as_uri } => {
@@ -44,10 +42,10 @@ impl Line {
                  a lost phone:\n\n  {words}\n"
             ),
             Self::Address { address } => write!(f, "{address}"),
-            Self::Spliced { fee, withdrawn: 0 } => {
+            Self::Spliced { fee, withdrawn: 0, .. } => {
                 write!(f, "Coins were taken in from the chain, for a fee of {}.", money(*fee))
             }
-            Self::Spliced { fee, withdrawn } => {
+            Self::Spliced { fee, withdrawn, .. } => {
                 write!(f, "Withdrew {}, for a fee of {}.", money(*withdrawn), money(*fee))
             }
             Self::Delayed { reason } => write!(f, "Delayed: {}.", harmless(reason)),
@@ -105,6 +103,7 @@ impl Line {
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
+            Self::Withdrawal(line) => line.write(currency, f),
             Self::Sale(line) => line.write(currency, f),
             Self::Naming(line) => line.fmt(f),
             Self::Upkeep(upkeep) => upkeep.fmt(f),
@@ -116,6 +115,20 @@ impl Line {
             Self::Balance(holdings) => write_balance(holdings, currency, f),
             Self::Payment(row) | Self::Transfer(row) => row.write(currency, f),
         }
+    }
+}
+
+impl Unwithdrawn {
+    fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (id, amount, end) = match self {
+            Self::WithdrawalCancelled { id, amount } => {
+                (id, amount, "is cancelled. No money moved")
+            }
+            Self::WithdrawalElsewhere { id, amount } => {
+                (id, amount, "may be paid or not. This wallet cannot tell")
+            }
+        };
+        write!(f, "Withdrawal {id} of {} {end}.", shown(*amount, currency))
     }
 }
 

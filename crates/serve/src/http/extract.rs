@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use futures_util::StreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -20,33 +21,62 @@ const USUAL_BODY_BYTES: usize = 64 * 1024;
 pub const BATCH_BODY_BYTES: usize = 8 * 1024 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The bytes that all bodies together may have beyond the usual.
+static ROOM: Semaphore = Semaphore::const_new(16 * BATCH_BODY_BYTES);
+
+/// It keeps its share of the room for as long as it is in memory.
+#[derive(Default)]
+struct HeldBody(Vec<u8>, Vec<SemaphorePermit<'static>>);
+
+impl HeldBody {
+    fn add(&mut self, chunk: &[u8]) -> Result<(), Refusal> {
+        self.0.extend(chunk);
+        while self.0.len() > (1 + self.1.len()) * USUAL_BODY_BYTES {
+            let busy = |_| Refusal::new(Code::Busy, "too many large bodies are on their way");
+            self.1.push(ROOM.try_acquire_many(USUAL_BODY_BYTES as u32).map_err(busy)?);
+        }
+        Ok(())
+    }
+}
+
+impl AsRef<[u8]> for HeldBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 fn malformed(cause: impl std::fmt::Display) -> Refusal {
     Refusal::new(Code::Malformed, cause)
 }
 
 pub async fn read_body(request: Request, most: usize) -> Result<Bytes, Refusal> {
     let read = async {
-        let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
+        let (mut chunks, mut body) = (request.into_body().into_data_stream(), HeldBody::default());
         while let Some(chunk) = chunks.next().await {
-            body.extend(chunk.map_err(malformed)?);
-            if body.len() > most {
+            body.add(&chunk.map_err(malformed)?)?;
+            if body.as_ref().len() > most {
                 return Err(Refusal::new(Code::TooLarge, format!("the body is over {most} bytes")));
             }
         }
-        Ok(body.into())
+        Ok(Bytes::from_owner(body))
     };
     let slow = |_| Refusal::new(Code::TooSlow, format!("the body took over {BODY_TIMEOUT:?}"));
     timeout(BODY_TIMEOUT, read).await.map_err(slow)?
 }
 
 /// A JSON object, whatever its content type says.
-pub struct Body<T, const MOST: usize = USUAL_BODY_BYTES>(pub T);
+pub struct Body<T>(pub T);
 
-impl<S: Sync, T: DeserializeOwned, const MOST: usize> FromRequest<S> for Body<T, MOST> {
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
-        let body = read_body(request, MOST).await?;
+        Self::parse(read_body(request, USUAL_BODY_BYTES).await?)
+    }
+}
+
+impl<T: DeserializeOwned> Body<T> {
+    pub fn parse(body: Bytes) -> Result<Self, Refusal> {
         // Serde would take a list for the fields in their order.
         if !body.trim_ascii_start().starts_with(b"{") {
             return Err(malformed("the body must be a JSON object"));

@@ -20,6 +20,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
@@ -46,7 +47,7 @@ use crate::{Caller, Refusal};
 )]
 struct Document;
 
-fn routes() -> (Router<Desk>, openapi::OpenApi) {
+fn routes() -> (Router<Desk>, Value) {
     let parts = [
         reading::routes(),
         selling::routes(),
@@ -61,12 +62,38 @@ fn routes() -> (Router<Desk>, openapi::OpenApi) {
         parts.into_iter().fold(start, OpenApiRouter::merge).split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let mut document = json!(document);
+    let nested = document.clone();
+    let schemas = document["components"]["schemas"].as_object_mut().expect("it has schemas");
+    schemas.values_mut().for_each(|it| *it = flattened(it, &nested));
     (router, document)
+}
+
+/// Makes one object of an `allOf` of objects. Client generators fail on one that lies within another.
+fn flattened(schema: &Value, document: &Value) -> Value {
+    let mut whole = schema.clone();
+    if let Some(Value::Array(choices)) = whole.get_mut("oneOf") {
+        choices.iter_mut().for_each(|it| *it = flattened(it, document));
+    }
+    let Some(Value::Array(parts)) = whole.as_object_mut().and_then(|it| it.remove("allOf")) else {
+        return whole;
+    };
+    let mut required = Vec::new();
+    for part in &parts {
+        let named = part["$ref"].as_str().and_then(|it| document.pointer(&it[1..]));
+        let part = flattened(named.unwrap_or(part), document);
+        required.extend(part["required"].as_array().into_iter().flatten().cloned());
+        for (name, property) in part["properties"].as_object().expect("each part is an object") {
+            whole["properties"][name] = property.clone();
+        }
+    }
+    (whole["type"], whole["required"]) = ("object".into(), required.into());
+    whole
 }
 
 /// The OpenAPI document, as JSON.
 pub fn openapi() -> String {
-    routes().1.to_pretty_json().expect("the document is plain data")
+    format!("{:#}", routes().1)
 }
 
 pub(crate) fn router(
@@ -153,5 +180,17 @@ impl IntoResponses for Refusal {
             (status.into(), response.content("application/json", body).into())
         };
         meanings.map(response).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_lines_of_a_history_are_built_from_plain_objects() {
+        let schemas = super::routes().1["components"]["schemas"].take();
+        for line in [0, 1].map(|at| &schemas["Line"]["oneOf"][at]) {
+            let has = |field| line["properties"][field].is_object();
+            assert!(["kind", "time", "key", "amount"].into_iter().all(has), "{line}");
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait};
+use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait, read_body};
 use super::made;
 use crate::batches::{self, Batch, Row, Wishes};
 use crate::desk::Desk;
@@ -161,8 +161,6 @@ impl NewBatch {
     }
 }
 
-type BatchBody = Body<NewBatch, BATCH_BODY_BYTES>;
-
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -198,8 +196,9 @@ async fn put_batch(
     request: Request,
 ) -> Result<(StatusCode, Json<Batch>), Refusal> {
     token.needs_any(&[Spend])?;
+    let body = read_body(request, BATCH_BODY_BYTES).await?;
     let permit = desk.admit_batch().await?;
-    let Body(mut new) = BatchBody::from_request(request, &()).await?;
+    let Body(mut new) = Body::<NewBatch>::parse(body)?;
     let (outline, its_key) = (desk.outline(), key.clone());
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.

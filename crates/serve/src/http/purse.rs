@@ -18,12 +18,14 @@ use super::extract::{Body, Keyed, Path};
 use super::made;
 use super::stall::alone;
 use crate::desk::Desk;
-use crate::payments::{self, Names, Terms, Voucher};
+use crate::office::Record;
+use crate::payments::{self, Names, Status, Terms};
 use crate::seat::SharedPhone;
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
-use crate::{Key, Office, Refusal, Units};
+use crate::vouchers::Voucher;
+use crate::{Key, Office, Refusal, Time, Units};
 
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(put_purse, get_purses)).routes(routes!(pay_in_notes)))
@@ -155,18 +157,24 @@ struct NewNotes {
     memo: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 struct Notes {
     /// Show it to the payee, as a QR code in upper case.
     code: String,
     fee: Units,
     bound: bool,
+    /// The code is good only while this is `queued` or `saved`.
+    status: Status,
+}
+
+/// By the sale's id. The wallet forgets a code once its notes have ended.
+impl Record for Notes {
+    const KIND: &'static str = "notes";
 }
 
 /// Pay once from the purse, with or without coverage
 ///
-/// A repeat gives the same code until the notes have ended, and then 409. The key's payment is the
-/// whole sale. It needs `spend`.
+/// A repeat gives the same code. The key's payment is the whole sale. It needs `spend`.
 #[utoipa::path(put, path = "/v1/payments/{key}/notes", tag = "paying", params(Keyed),
     request_body = NewNotes,
     responses(
@@ -186,27 +194,42 @@ async fn pay_in_notes(
     let pay = alone(&desk, &shared, move |office, phone| {
         let order = terms.order(payments::id(office, &key), expiry);
         let is_new = phone.made(&order)?.is_none();
-        if is_new {
-            charge(office, phone, &token, key, &order)?;
-        }
-        let paid = phone.pay_from_purse(order)?;
-        let (code, fee) = (paid.code.to_string(), Units(paid.fee));
-        Ok(made(is_new, Notes { code, fee, bound: paid.is_bound }))
+        Ok(made(is_new, sell(office, phone, &token, key, order)?))
     });
     pay.await
 }
 
-/// Before the notes are spent, so that a crash cannot lift a limit.
-fn charge(
+fn sell(
     office: &Office,
     phone: &mut Phone,
     token: &Token,
     key: Key,
-    order: &Order,
-) -> Result<(), Refusal> {
-    let total = order.amount.saturating_add(phone.fee_from_purse(order)?);
-    let voucher = Voucher { names: Names::of_key(key), expiry: None, total };
-    office.transact(|| voucher.charge(office, token, order.id))
+    order: Order,
+) -> Result<Notes, Refusal> {
+    let (id, amount) = (order.id, order.amount);
+    let voucher = |fee| Voucher {
+        names: Names::of_key(key.clone()),
+        total: amount.saturating_add(fee),
+        ..Voucher::default()
+    };
+    let status = |phone: &Phone| payments::get(office, phone.store(), &key).map(|it| it.status);
+    let made = phone.store().order(id)?.map(|it| Time::from_unix_ms(it.created_ms));
+    if made.is_none() {
+        // Before the notes are spent, so that a crash cannot lift a limit.
+        let voucher = voucher(phone.fee_from_purse(&order)?);
+        office.transact(|| voucher.admit(office, token, id, None))?;
+    } else if phone.wallet().paid_in_notes(id).is_none()
+        && let Some(first) = office.get(id.to_le_bytes())?
+    {
+        return Ok(Notes { status: status(phone)?, ..first });
+    }
+    let paid = phone.pay_from_purse(order)?;
+    let (code, fee) = (paid.code.to_string(), Units(paid.fee));
+    let notes = Notes { code, fee, bound: paid.is_bound, status: status(phone)? };
+    office.transact(|| {
+        made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made))?;
+        office.put(id.to_le_bytes(), &notes).map(|()| notes)
+    })
 }
 
 /// Withhold notes whose code the payee has refused

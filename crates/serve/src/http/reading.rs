@@ -174,7 +174,7 @@ struct HistoryPage {
     /// The last page's `next`.
     before: Option<Number>,
     limit: Limit,
-    /// Only lines from this time on, in UTC.
+    /// Only lines from this time on. It ends in `Z` or an offset.
     #[param(example = "2027-01-08T00:00:00Z")]
     from: Option<String>,
     /// Only lines before this time.

@@ -15,7 +15,9 @@ use super::extract::{Body, Keyed, Path, Patience, Query};
 use super::made;
 use super::paying::payment;
 use crate::desk::Desk;
+use crate::office::Record;
 use crate::payments::{self, Payment};
+use crate::refusal::Code;
 use crate::seat::SharedPhone;
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
@@ -24,6 +26,7 @@ use crate::{Office, Refusal, Time, Units};
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(cancel_payment)).routes(routes!(get_ticket)))
         .routes(routes!(accept, list_accepted))
+        .routes(routes!(accept_once))
 }
 
 /// For work that stores a turn. In a round of jobs, that would store other callers' payments before their keys.
@@ -97,7 +100,7 @@ struct Shown {
 }
 
 /// It is no part of the balance until it is `received`. If it never is, the event `missed` follows.
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 struct Accepted {
     hash: String,
     reference: String,
@@ -125,7 +128,8 @@ impl From<&tallyfern_wallet::Accepted> for Accepted {
 
 /// Accept a buyer's ticket or notes, with or without coverage
 ///
-/// A payment is accepted once, so a repeat gets 422 and says how long ago that was. It needs `receive`.
+/// A payment is accepted once, so a repeat gets 422 and says how long ago that was. A call with a key
+/// can be repeated. It needs `receive`.
 #[utoipa::path(post, path = "/v1/accepted", tag = "selling", request_body = Shown,
     responses((status = 201, description = "It is held for this wallet.", body = Accepted), Refusal))]
 async fn accept(
@@ -138,6 +142,49 @@ async fn accept(
     let least = payments::span(collect_within)?;
     let accepted = alone(&desk, &shared, move |_, phone| Ok(phone.accept(&code, least)?)).await?;
     Ok(made(true, Accepted::from(&accepted)))
+}
+
+/// By the caller's key: a digest of the call's body, and its answer.
+#[derive(Serialize, Deserialize)]
+struct Acceptance([u8; 16], Accepted);
+
+impl Record for Acceptance {
+    const KIND: &'static str = "acceptance";
+}
+
+/// Accept a buyer's ticket or notes under a key
+///
+/// Give each sale its own key. A repeat gets the first answer, and the same code under another key
+/// gets 422. It needs `receive`.
+#[utoipa::path(put, path = "/v1/accepted/{key}", tag = "selling", params(Keyed), request_body = Shown,
+    responses(
+        (status = 201, description = "It is held for this wallet.", body = Accepted),
+        (status = 200, description = "It was accepted before, under this key.", body = Accepted),
+        Refusal))]
+async fn accept_once(
+    State(desk): State<Desk>,
+    Extension(shared): Extension<Arc<SharedPhone>>,
+    Extension(token): Extension<Token>,
+    Path(Keyed { key }): Path<Keyed>,
+    Body(Shown { code, collect_within }): Body<Shown>,
+) -> Result<(StatusCode, Json<Accepted>), Refusal> {
+    token.needs_any(&[Receive])?;
+    let least = payments::span(collect_within)?;
+    let accept = alone(&desk, &shared, move |office, phone| {
+        let least_s = least.map_or(0, |it| it.seconds());
+        let body = office.digest("acceptance", &[code.as_bytes(), &least_s.to_le_bytes()]);
+        match office.get(&key)? {
+            Some(Acceptance(first, answer)) if first == body => Ok(made(false, answer)),
+            Some(_) => {
+                Err(Refusal::new(Code::KeyTaken, "this key was used before, with another body"))
+            }
+            None => {
+                let answer = Accepted::from(&phone.accept(&code, least)?);
+                office.put(&key, &Acceptance(body, answer.clone())).map(|()| made(true, answer))
+            }
+        }
+    });
+    accept.await
 }
 
 #[derive(Serialize, ToSchema)]

@@ -29,9 +29,10 @@ impl Office {
             .exists([source])?)
     }
 
+    /// It gets at least the number that it has.
     pub(crate) fn add_event(&self, source: &[u8], event: &Event) -> Result<(), Refusal> {
         let insert = "INSERT INTO feed VALUES (?, ?, ?, ?)";
-        let number = number_at(event.time).max(self.last_event()? + 1);
+        let number = number_at(event.time).max(event.number).max(self.last_event()? + 1);
         let row = (number, source, event.time.unix_ms(), self.seal(source, event));
         Ok(self.connection.prepare_cached(insert)?.execute(row).map(drop)?)
     }

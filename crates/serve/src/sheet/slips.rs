@@ -143,10 +143,10 @@ impl Sheet<'_> {
     fn split_of(&self, row: &Cells) -> Option<Split> {
         let (amount, next) = (row.get(self.heading.amount), row.get(self.heading.amount + 1));
         let in_lakhs = format!("{next},{}", row.get(self.heading.amount + 2));
-        // `1,250 shillings` is likelier than a wage of 1 for "250 shillings".
-        let is_grouped = [next.trim_end_matches(char::is_alphabetic), &in_lakhs]
-            .iter()
-            .any(|rest| self.split(amount, rest) == Some(Split::Thousands));
+        // `1,250 per week` is likelier than a wage of 1 for "250 per week".
+        let group = if row.is_quoted(next) { String::new() } else { leading_digits(next) };
+        let is_grouped =
+            [group, in_lakhs].iter().any(|rest| self.split(amount, rest) == Some(Split::Thousands));
         match () {
             () if row.is_quoted(amount) => None,
             () if is_grouped => Some(Split::Thousands),
@@ -198,4 +198,16 @@ impl Sheet<'_> {
                     .is_none_or(|it| it == Split::Anywhere)
         })
     }
+}
+
+/// Those that a cell starts with, unless it is a phone number. An O or an l among them is mistyped.
+fn leading_digits(cell: &str) -> String {
+    let cell = numeral(cell);
+    if is_phone_number(&cell) || !cell.starts_with(|it: char| it.is_ascii_digit()) {
+        return String::new();
+    }
+    let word = String::from_iter(cell.chars().take_while(|it| it.is_alphanumeric()));
+    let mended = word.replace(['O', 'o', 'I', 'l'], "0");
+    let is_mistyped = mended.len() == 3 && mended.bytes().all(|it| it.is_ascii_digit());
+    if is_mistyped { mended } else { word.chars().take_while(char::is_ascii_digit).collect() }
 }

@@ -339,7 +339,6 @@ fn held_payments_follow_their_payee_though_the_payers_relay_ignores_the_forwardi
 }
 
 #[test]
-#[should_panic = "the payment is rejected"]
 fn a_payment_waits_for_a_payee_that_is_in_mid_move_from_a_retired_relay() {
     let mut world = World::new(shape(2));
     world.set_status(1, RelayStatus::Retired);
@@ -351,5 +350,6 @@ fn a_payment_waits_for_a_payee_that_is_in_mid_move_from_a_retired_relay() {
     let rejection = world.events(PAYER).find(|it| matches!(it, Event::Rejected { .. }));
     assert!(rejection.is_none(), "the payment is rejected: {rejection:?}");
     world.finish();
-    assert_eq!(received(&world), 1);
+    let is_it = |it: &&Event| matches!(it, Event::Received { amount: 5000, .. });
+    assert_eq!(world.events(PAYEE).filter(is_it).count(), 1);
 }

@@ -100,10 +100,14 @@ impl FundingHandler<'_> {
         let (old, fee, withdrawn) = self.channels.move_to_next();
         let is_plain = old.replaced && old.owed.is_empty() && old.is_usable();
         let (line, tag) = (self.channels.home().line, self.channels.home().ticket.tag);
+        let [before, after] =
+            [&old, self.channels.home()].map(|it| it.channel.state().balances.guest);
+        let deposit = Event::Deposited { amount: (after + fee).saturating_sub(before), fee };
         self.incoming.count_states_afresh(line);
         self.unburied.keep_spliced(old);
         self.funds.on_spliced(fee, withdrawn);
         self.effects.emit(Event::Spliced { fee, withdrawn });
+        self.effects.emit_all((fee > 0 && withdrawn == 0).then_some(deposit));
         if !is_plain || !self.may_switch() {
             self.towers.forget_towers(self.context, self.effects);
             return self.redialling().redial();

@@ -1,5 +1,6 @@
 //! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
 
+mod announcing;
 mod books;
 mod clock;
 mod coins;
@@ -428,8 +429,10 @@ impl Phone {
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
         let stored = self.store.transfers_for(&turn).inspect_err(|_| self.write_failed = true)?;
-        let transfers =
-            &books.follow(&mut self.wallet, &mut turn, self.queued_withdrawal.take(), &stored);
+        let ordered = self.queued_withdrawal.take();
+        let transfers = &books.follow(&mut self.wallet, &mut turn, ordered, &stored);
+        (self.store.announce_transfers(&mut turn.events, transfers, ordered))
+            .inspect_err(|_| self.write_failed = true)?;
         let revisions = (self.store.revise(&mut turn, transfers, now_ms))
             .inspect_err(|_| self.write_failed = true)?;
         self.wallet.note_revisions(revisions, &mut turn);

@@ -112,9 +112,13 @@ impl Phone {
     /// `None` if `id` is free. False if its order has other terms, or has ended with its money back.
     fn is_live(&self, intent: &Intent, id: u64) -> Result<Option<bool>, Error> {
         Ok(match &intent.0 {
-            Kind::Pay { amount, memo, .. } | Kind::PayOrder { amount, memo, .. } => self
-                .sent(id)?
-                .map(|sent| (sent.price(), &sent.memo) == (*amount, memo) && !sent.has_failed()),
+            Kind::Pay { amount, memo, .. } | Kind::PayOrder { amount, memo, .. } => {
+                let Some(sent) = self.sent(id)? else { return Ok(None) };
+                // The other notes of its sale may have been delivered.
+                let has_paid = !sent.has_failed()
+                    || self.store.payment_as_ordered(id)?.is_some_and(|it| it.change != 0);
+                Some((sent.price(), &sent.memo) == (*amount, memo) && has_paid)
+            }
             Kind::Withdraw { amount, to } => self.store.withdrawal(id)?.map(|known| {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled

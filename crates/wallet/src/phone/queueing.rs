@@ -52,7 +52,8 @@ impl Phone {
         self.check_disk()?;
         let (mut unstored, mut places, mut repeats) = (Vec::new(), BTreeMap::new(), Vec::new());
         for order in orders {
-            if self.made(&order)?.is_some() {
+            if let Some(sent) = self.made(&order)? {
+                self.check_can_send_notes(&sent)?;
                 repeats.push(order.id);
             } else if places.insert(order.id, unstored.len()).is_some() {
                 return Err(Error::IdTaken(order.id));

@@ -115,7 +115,7 @@ impl<'a> PaymentsQuery<'a> {
         let lingers = |hash| self.link.session().is_some_and(|it| it.offers.lingers(&hash));
         let moving = |sent: &Outgoing| {
             (sent.outcome.is_some() && !lingers(sent.face.hash))
-                || sent.stage == OutgoingStage::Queued
+                || (sent.stage == OutgoingStage::Queued && !self.is_put_aside(sent))
         };
         // An earlier relay may be gone for good, so it is tried once.
         let can_tell = |sent: &Outgoing| {
@@ -129,6 +129,12 @@ impl<'a> PaymentsQuery<'a> {
             || self.channels.usable_home().is_some_and(|home| {
                 self.outgoing.iter().any(|sent| sent.line == home.line && moving(sent))
             })
+    }
+
+    fn is_put_aside(&self, sent: &Outgoing) -> bool {
+        self.link
+            .session()
+            .is_some_and(|it| it.offers.is_put_aside(&sent.face.hash, self.context.now_ms()))
     }
 
     pub fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
@@ -156,6 +162,7 @@ impl<'a> PaymentsQuery<'a> {
                 && sent.outcome.is_none()
                 && sent.line == home.line
                 && !sent.is_being_called_off()
+                && !self.is_put_aside(sent)
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =
             self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));

@@ -9,7 +9,7 @@ use crate::business::rig::{Client, Daemon, token};
 use crate::leaving::address;
 use crate::rig::Shell;
 
-fn serve(shell: &Shell, wallet: &str) -> (Daemon, Client) {
+pub fn serve(shell: &Shell, wallet: &str) -> (Daemon, Client) {
     let secret = token(shell, wallet, "all --may read,receive,spend --no-limit");
     let daemon = Daemon::start(shell, wallet);
     let client = daemon.client(&secret);
@@ -50,7 +50,6 @@ fn a_refund_of_all_that_is_left_is_no_repeat_of_a_refund_of_a_part() {
 }
 
 #[test]
-#[should_panic = "other terms count as a repeat"]
 fn a_refund_with_another_time_to_collect_is_no_repeat() {
     let market = Market::open();
     let refund = format!("{}/1", sell(&market));
@@ -62,7 +61,6 @@ fn a_refund_with_another_time_to_collect_is_no_repeat() {
 }
 
 #[test]
-#[should_panic = "no event tells of the withdrawal"]
 fn a_cancelled_withdrawal_has_an_event() {
     let (market, mut served) = (Market::open(), None);
     let rent = json!({"address": address(&market, "alice").to_string(), "amount": "5000"});
@@ -82,7 +80,6 @@ fn a_cancelled_withdrawal_has_an_event() {
 }
 
 #[test]
-#[should_panic = "the event does not say which withdrawal"]
 fn a_withdrawals_event_has_its_key() {
     let market = Market::open();
     let rent = json!({"address": address(&market, "alice").to_string(), "amount": "5000"});
@@ -94,7 +91,6 @@ fn a_withdrawals_event_has_its_key() {
 }
 
 #[test]
-#[should_panic = "a withheld sale is shown as saved"]
 fn the_history_does_not_call_a_withheld_sale_saved() {
     let market = Market::open();
     market.ok("wallet purse -w alice --keep 5000 --wait 90");
@@ -105,7 +101,6 @@ fn the_history_does_not_call_a_withheld_sale_saved() {
 }
 
 #[test]
-#[should_panic = "a time with an offset is refused"]
 fn the_history_takes_a_time_with_an_offset() {
     let market = Market::open();
     let (_daemon, till) = serve(&market, "bob");
@@ -116,7 +111,6 @@ fn the_history_takes_a_time_with_an_offset() {
 }
 
 #[test]
-#[should_panic = "an unpaid order is called paid"]
 fn a_batch_with_one_order_twice_is_refused_for_that_cause() {
     let market = Market::open();
     let (to, (_daemon, firm)) = (request(&market, "A"), serve(&market, "alice"));
@@ -127,7 +121,6 @@ fn a_batch_with_one_order_twice_is_refused_for_that_cause() {
 }
 
 #[test]
-#[should_panic = "a changed row counts as a repeat"]
 fn a_batch_with_a_changed_name_is_no_repeat() {
     let market = Market::open();
     let (to, (_daemon, firm)) = (market.invoice("bob"), serve(&market, "alice"));
@@ -138,7 +131,6 @@ fn a_batch_with_a_changed_name_is_no_repeat() {
 }
 
 #[test]
-#[should_panic = "the same payee, amount and memo"]
 fn two_orders_at_one_price_share_a_batch() {
     let market = Market::open();
     let rows = ["A", "B"].map(|it| json!({"to": request(&market, it), "amount": "2500"}));
@@ -147,7 +139,6 @@ fn two_orders_at_one_price_share_a_batch() {
 }
 
 #[test]
-#[should_panic = "the batch waits for idle calls"]
 fn two_batches_whose_bodies_do_not_come_hold_up_no_third() {
     /// Well short of the minute after which the daemon gives an idle call up.
     const PATIENCE: Duration = Duration::from_secs(5);

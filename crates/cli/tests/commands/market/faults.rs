@@ -6,6 +6,8 @@ use super::rig::Market;
 use crate::business::rig::{Daemon, token};
 use crate::rig::{SMALL_CLUSTER, Shell};
 
+pub const SHIFT_CLOCK: &str = include_str!("../../../../../tools/promises/shift_clock.c");
+
 #[test]
 fn a_backup_that_does_not_reach_the_disk_replaces_no_earlier_one() {
     let (market, line) = (Market::open(), "wallet backup -w bob bob.history");
@@ -21,16 +23,14 @@ fn a_backup_that_does_not_reach_the_disk_replaces_no_earlier_one() {
 }
 
 fn sell_with_a_clock_that_is_ahead(market: &Market, days: u32) {
-    let source = include_str!("../../../../../tools/promises/shift_clock.c");
     market.ok(&format!("wallet pay -w alice {} 600 --wait 90", market.invoice("bob")));
-    let mut sync = market.preloading(source, "wallet sync -w bob --wait 90");
+    let mut sync = market.preloading(SHIFT_CLOCK, "wallet sync -w bob --wait 90");
     sync.env("SHIFT_CLOCK_S", (days * 86_400).to_string());
     assert!(sync.output().unwrap().status.success());
     assert_eq!(market.statuses("bob"), ["received"]);
 }
 
 #[test]
-#[should_panic = "the statement lacks a sale"]
 fn a_statement_closes_at_the_balance_once_a_fast_clock_is_put_right() {
     let market = Market::open();
     sell_with_a_clock_that_is_ahead(&market, 365);
@@ -43,7 +43,6 @@ fn a_statement_closes_at_the_balance_once_a_fast_clock_is_put_right() {
 }
 
 #[test]
-#[should_panic = "the numbers fall"]
 fn event_numbers_rise_on_a_new_machine_though_the_old_ones_clock_was_fast() {
     let market = Market::open();
     let number_of_sale = |wallet, amount: &str| {
@@ -82,7 +81,6 @@ fn idle_connections_leave_the_servers_their_own_files() {
 }
 
 #[test]
-#[should_panic = "a mistyped zone is taken for UTC"]
 fn a_statement_refuses_a_mistyped_zone_in_the_environment() {
     let market = Market::open();
     let works_in = |zone| {

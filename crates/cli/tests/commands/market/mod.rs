@@ -8,6 +8,7 @@ mod late;
 mod names;
 mod notes;
 mod orders;
+mod repeats;
 mod rig;
 mod second_thoughts;
 mod statements;

@@ -11,6 +11,7 @@ use tallyfern_wire::purse::{NoteOffer, NoteTerms};
 use tallyfern_wire::{Height, PaymentHash, StateNumber, codec};
 
 use crate::borrows::OfferingHandler;
+use crate::io::Event;
 use crate::parts::link::presigning::Cue;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::towers::heights::Reckoning;
@@ -19,9 +20,16 @@ use crate::timing::NEWS_MS;
 
 /// The kinds of label have different keys, as one payment may be offered with each.
 pub(crate) const MARKED: &str = "marked label key";
+/// Between the offers of a payment whose payee has yet to move.
+const MOVE_PAUSE_MS: u64 = 10_000;
+const PAYEE_IS_MOVING: &str = "a payee's relay has been retired, so its payment stays in the outbox until that wallet has moved";
 
 impl OfferingHandler<'_> {
     pub fn offer_payments(&mut self) {
+        let now_ms = self.context.now_ms();
+        if let Some(at_ms) = self.link.session().and_then(|it| it.offers.next_return_ms(now_ms)) {
+            self.effects.is_due(self.context, at_ms);
+        }
         let (Some(session), Some(home)) =
             (self.conversation().trading_session(), self.channels.usable_home())
         else {
@@ -56,7 +64,7 @@ impl OfferingHandler<'_> {
             }
         }
         let is_full = before < most && self.link.talk().offers.standing().len() == most;
-        let (now_ms, link_ms) = (self.context.now_ms(), self.link.dial_and_round_trip_ms());
+        let link_ms = self.link.dial_and_round_trip_ms();
         if let Some((_, round_trip_ms)) = link_ms.filter(|_| is_full && most < MAX_BATCH)
             && self.link.talk().offers.on_full_batch(now_ms, round_trip_ms)
         {
@@ -194,8 +202,24 @@ impl OfferingHandler<'_> {
     }
 
     pub fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {
-        if !self.channels.is_locked(&hash) && self.link.talk().offers.forget(&hash) {
+        if !self.channels.is_locked(&hash)
+            && self.link.talk().offers.forget(&hash)
+            && !(reason == Rejection::RetiredRelay && self.await_payees_move(&hash))
+        {
             self.outgoing.show_rejected(&hash, reason, self.effects);
         }
+    }
+
+    /// Tells whether the payment stays queued. It does for as long as the relay would have held it.
+    fn await_payees_move(&mut self, hash: &PaymentHash) -> bool {
+        let own = self.channels.usable_home().map(|it| self.directory.status(it.ticket.relay));
+        let is_for_payee = |it: &&Outgoing| !it.is_note() && own.is_some_and(|it| !it.has_ended());
+        let Some(face) = self.outgoing.get(hash).filter(is_for_payee).map(|it| it.face) else {
+            return false;
+        };
+        let first = self.link.talk().offers.put_aside(face, self.context.now_ms() + MOVE_PAUSE_MS);
+        self.effects.emit_all(first.is_none().then(|| Event::Delayed(PAYEE_IS_MOVING.into())));
+        let height = self.heights().reckoned_height().map(|it| it.heights.low);
+        first.is_none_or(|expiry| height <= Some(self.directory.margins.cutoff(expiry)))
     }
 }

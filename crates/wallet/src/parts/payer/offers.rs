@@ -1,9 +1,10 @@
 //! What one session has offered, and what it has been told of the outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::Changes;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Height, PaymentHash};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payer::OutgoingPayments;
@@ -17,6 +18,9 @@ pub(crate) struct Offers {
     told: BTreeSet<PaymentHash>,
     /// Delivered since the greeting. A busy relay leaves their holds for its next update.
     lingering: BTreeSet<PaymentHash>,
+    /// Their payees' relay has ended, and no record tells of a move. Each is offered again at its time.
+    /// The height is its first offer's expiry.
+    put_aside: BTreeMap<PaymentHash, (u64, Height)>,
     /// The relay has outcomes that it has yet to tell.
     has_more_outcomes: bool,
     /// The standing holds whose outcome it has told in this session.
@@ -72,6 +76,21 @@ impl Offers {
     /// Tells whether it stood.
     pub fn forget(&mut self, hash: &PaymentHash) -> bool {
         self.standing.remove(hash)
+    }
+
+    /// Gives the first offer's expiry, unless this is the first.
+    pub fn put_aside(&mut self, face: Face, until_ms: u64) -> Option<Height> {
+        let first = self.put_aside.get(&face.hash).map(|it| it.1);
+        self.put_aside.insert(face.hash, (until_ms, first.unwrap_or(face.expiry)));
+        first
+    }
+
+    pub fn is_put_aside(&self, hash: &PaymentHash, now_ms: u64) -> bool {
+        self.put_aside.get(hash).is_some_and(|&(until_ms, _)| now_ms < until_ms)
+    }
+
+    pub fn next_return_ms(&self, now_ms: u64) -> Option<u64> {
+        self.put_aside.values().map(|it| it.0).filter(|&until_ms| now_ms < until_ms).min()
     }
 
     pub fn on_step_answered(&mut self) {

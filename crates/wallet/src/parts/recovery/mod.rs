@@ -63,8 +63,11 @@ impl Recovery {
 
     /// The height of the last restore, once that has stopped waiting for relays.
     pub fn restored_at(&self) -> Option<Height> {
-        let blocks = (self.generation >> 32) as Height;
-        self.restore.is_none().then(|| blocks.saturating_sub(CLOCK_ERA_BLOCKS))
+        self.restore.is_none().then(|| self.generations_height())
+    }
+
+    pub fn generations_height(&self) -> Height {
+        ((self.generation >> 32) as Height).saturating_sub(CLOCK_ERA_BLOCKS)
     }
 
     pub fn awaits_generation(&self) -> bool {

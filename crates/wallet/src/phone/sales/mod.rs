@@ -39,6 +39,11 @@ pub enum SaleError {
         "nothing was paid: by this phone's clock, order {0} has expired. Ask for a new request"
     )]
     Expired(OrderName),
+    #[error(
+        "nothing more was paid: payment {0} is in notes from before the restore, which this wallet \
+         cannot send. Unless its payee collects them, they come back at their cutoff"
+    )]
+    NotesOfLostPhone(u64),
     #[error("this wallet has received no payment with the reference {0}")]
     NotReceived(Reference),
     #[error("that payment has no return address, so the refund needs the buyer's invoice")]
@@ -49,6 +54,10 @@ pub enum SaleError {
     OtherWallet,
     #[error("nothing was refunded: only {left} of that payment is left to refund")]
     TooMuch { left: Amount },
+    #[error(
+        "nothing was refunded: some notes of that sale are still to come. Sync, or give an amount"
+    )]
+    NotWholeYet,
     #[error("refund {0} of that payment was made with another amount or invoice")]
     NumberTaken(u8),
     #[error("a payment's refunds are numbered from 1 to {MAX_REFUNDS}, and it can have no more")]
@@ -233,10 +242,27 @@ impl Phone {
                 let cause = RequestError::OtherAmount { asked: bill.amount(), given: *amount };
                 return Err(SaleError::from(cause).into());
             }
-            if bill.has_expired(Moment::of_ms(Clock::now().unix_ms())) {
-                return Err(SaleError::Expired(order).into());
-            }
+            check_is_open(bill)?;
         }
         Ok(())
     }
+
+    /// For an order that repeats `sent`, and so promises to send it if that is an unsent sale in notes.
+    pub(super) fn check_can_send_notes(&self, sent: &Outgoing) -> Result<(), SaleError> {
+        if self.wallet.is_withheld(sent.id) {
+            sent.purchase.slip.bill().map_or(Ok(()), check_is_open)
+        } else if sent.is_note()
+            && sent.is_undecided()
+            && self.wallet.paid_in_notes(sent.id).is_none()
+        {
+            Err(SaleError::NotesOfLostPhone(sent.id))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn check_is_open(bill: &Bill) -> Result<(), SaleError> {
+    let has_expired = bill.has_expired(Moment::of_ms(Clock::now().unix_ms()));
+    if has_expired { Err(SaleError::Expired(bill.order().clone())) } else { Ok(()) }
 }

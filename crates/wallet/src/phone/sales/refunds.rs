@@ -14,7 +14,7 @@ use crate::phone::store::Topic;
 use crate::phone::{Entry, Error, Phone, Store};
 use crate::records::doubt::AskedId;
 use crate::records::ids::OrderId;
-use crate::records::incoming::Incoming;
+use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::orders::Order;
 use crate::records::outgoing::{Expiry, Outgoing};
 
@@ -158,6 +158,9 @@ impl Phone {
         if sender.is_some_and(|it| it.payment_key != payee.payment_key) {
             return Err(SaleError::OtherWallet.into());
         }
+        if order.amount.is_none() && earlier.is_none() && self.awaits_notes_of(&sale) {
+            return Err(SaleError::NotWholeYet.into());
+        }
         let amount = order.amount.or(earlier.map(|it| it.face.amount)).unwrap_or(made.left());
         let left = match earlier {
             Some(sent) if sent.face.amount != amount || sent.is_to(&payee) == Some(false) => {
@@ -178,6 +181,17 @@ impl Phone {
         Ok((refund, Invoice::unsigned(payee)))
     }
 
+    fn awaits_notes_of(&self, sale: &Incoming) -> bool {
+        let Some(name) = sale.slip.details().part_of else { return false };
+        let parts = &self.wallet.parts;
+        let pending = parts.incoming.iter().filter(|it| it.stage == IncomingStage::Pending);
+        let mut coming = pending.map(|it| &it.slip).chain(parts.accepted.iter().map(|it| &it.slip));
+        let cutoff = self.directory().margins.cutoff(sale.face.expiry);
+        coming.any(|it| it.details().part_of == Some(name))
+            || (sale.bill().is_some_and(|it| sale.face.amount < it.amount())
+                && self.wallet.last_height() <= Some(cutoff))
+    }
+
     fn refunds_made(&self, sale: &Incoming) -> Result<Made, Error> {
         let (mut places, mut unknown) = (Vec::new(), Vec::new());
         for (number, stored) in (1..).zip(self.store.refunds_of(&sale.face.hash)?) {
@@ -191,5 +205,35 @@ impl Phone {
             return Err(SaleError::RefundForgotten.into());
         }
         Ok(Made { paid: sale.face.amount, places })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::sale::{Bill, Details, Slip};
+
+    use super::*;
+    use crate::Direction;
+    use crate::phone::store::Booked;
+    use crate::phone::tests::{Rig, turn};
+
+    #[test]
+    fn a_refund_of_all_waits_for_the_sales_other_notes() {
+        let (mut rig, mut turn) = (Rig::new(), turn(50..51, &[50]));
+        let Direction::Incoming(note) = &mut turn.payments[0].direction else { unreachable!() };
+        let (sale, key) = (note.face.hash.reference(), rig.phone.store.seed().payment_key());
+        let bill = Some(Bill::new(&key, "A".parse().unwrap(), 80, None));
+        note.slip = Slip::new(
+            Default::default(),
+            Details { bill, part_of: Some(sale), ..Details::default() },
+        );
+        note.stage = IncomingStage::Received;
+        rig.phone.store.write(&turn, &Booked::default(), 1).unwrap();
+        let to = Some(rig.phone.wallet.invoice());
+        let order =
+            RefundOrder { sale, amount: None, number: None, to, expiry: Expiry::After(9999) };
+        let plan = |amount| rig.phone.plan_refund(RefundOrder { amount, ..order.clone() });
+        assert!(matches!(plan(None), Err(Error::Sale(SaleError::NotWholeYet))));
+        assert!(plan(Some(50)).is_ok());
     }
 }

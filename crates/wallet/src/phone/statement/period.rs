@@ -21,6 +21,8 @@ pub enum PeriodError {
     Backwards,
     #[error("this device knows no such time zone; give one like Africa/Nairobi, or like +03:00")]
     Zone,
+    #[error("the variable TZ names no time zone that this device knows, such as Africa/Nairobi")]
+    DevicesZone,
 }
 
 impl Period {
@@ -30,8 +32,7 @@ impl Period {
         last: Option<&str>,
         zone: Option<&str>,
     ) -> Result<Self, PeriodError> {
-        let zone =
-            zone.map_or_else(|| Some(TimeZone::system()), read_zone).ok_or(PeriodError::Zone)?;
+        let zone = zone.map_or_else(devices_zone, |it| read_zone(it).ok_or(PeriodError::Zone))?;
         let date = |text: Option<&str>, default| {
             let read =
                 |it| Date::strptime("%Y-%m-%d", numeral(it)).ok().filter(|it| it.year() >= 1970);
@@ -64,6 +65,14 @@ impl Period {
         let offset =
             || Timestamp::now().to_zoned_datetime(self.zone.clone()).strftime("%:z").to_string();
         self.zone.iana_name().map_or_else(offset, str::to_owned)
+    }
+}
+
+/// A device that names none is on UTC.
+fn devices_zone() -> Result<TimeZone, PeriodError> {
+    match std::env::var_os("TZ") {
+        Some(_) => TimeZone::try_system().or(Err(PeriodError::DevicesZone)),
+        None => Ok(TimeZone::system()),
     }
 }
 

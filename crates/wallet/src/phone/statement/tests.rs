@@ -88,6 +88,18 @@ fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
 }
 
 #[test]
+fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right() {
+    let mut rig = Rig::new();
+    store(&mut rig, 0, 10, IncomingStage::Pending, "");
+    store(&mut rig, 8 * 24 - 1, 50, IncomingStage::Pending, "");
+    store(&mut rig, 8 * 24 - 1, 10, IncomingStage::Lapsed, "");
+    store(&mut rig, 24, 70, IncomingStage::Pending, "");
+    store(&mut rig, 9 * 24, 80, IncomingStage::Pending, "");
+    assert_eq!(figures(&statement(&rig, 16, 16, "UTC").total), [10, 120, 10, 120]);
+    assert_eq!(figures(&statement(&rig, 23, 24, "UTC").total), [120, 80, 0, 200]);
+}
+
+#[test]
 fn a_line_that_came_to_nothing_and_comes_back_changes_no_past_day() {
     let mut rig = Rig::new();
     for (hours, amount) in [(0, 500), (1, 0), (24, 7), (48, 0)] {

@@ -41,6 +41,10 @@ impl HistoryLine {
         }
     }
 
+    pub fn payment_mut(&mut self) -> Option<&mut Entry> {
+        if let Self::Payment(entry) = self { Some(entry) } else { None }
+    }
+
     fn created_ms(&self) -> u64 {
         let (Self::Payment(Entry { created_ms, .. }) | Self::Transfer { created_ms, .. }) = self;
         *created_ms
@@ -116,6 +120,7 @@ impl Store {
         limit: u32,
     ) -> Result<Vec<HistoryLine>, Error> {
         let (mut lines, mut wallet) = (self.history(before, limit)?, self.wallet_on(keystore)?);
+        self.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
         if wallet.parts.ownership.is_disowned {
             let mut turn = Turn { account: Some(Vec::new()), ..Turn::default() };
             let created_ms = lines.first().map_or(0, HistoryLine::created_ms);
@@ -137,8 +142,12 @@ impl Store {
 
     /// The withdrawal that this wallet made under `id`, finished or not.
     pub fn withdrawal(&self, id: u64) -> Result<Option<Transfer>, Error> {
-        let find = |filter: &str| Ok(self.transfers(filter, [id.cast_signed()])?.pop());
-        Ok(self.find_order("transfers", find)?.map(|(_, transfer)| transfer))
+        Ok(self.dated_withdrawal(id)?.map(|(_, transfer)| transfer))
+    }
+
+    /// With the Unix time at which it was ordered.
+    pub fn dated_withdrawal(&self, id: u64) -> Result<Option<(u64, Transfer)>, Error> {
+        self.find_order("transfers", |filter| Ok(self.transfers(filter, [id.cast_signed()])?.pop()))
     }
 
     pub(in crate::phone) fn books(&self) -> Result<Books, Error> {
