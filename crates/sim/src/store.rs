@@ -34,6 +34,12 @@ impl PhoneStore {
         Self { directory, account, payments, books, transfers, began_ms }
     }
 
+    /// A wallet's file keeps no note that has ended unspent. Payments have no dates here.
+    pub(crate) fn lines_of(&self, told: &Payment) -> Vec<(u64, Payment)> {
+        let kept = self.payments.values().filter(|it| it.is_open() || !it.is_unspent_note());
+        kept.filter(|it| it.key() == told.key()).map(|it| (0, it.clone())).collect()
+    }
+
     pub(crate) fn keep_books(&mut self, wallet: &mut Wallet, turn: &mut Turn, now_ms: u64) {
         let needed = self.transfers.values().take_while(|_| turn.tells_of_transfers());
         let stored = Vec::from_iter(needed.map(|it| (self.began_ms[&it.number], *it)));

@@ -104,6 +104,8 @@ layout! {
     purses: PursesRecord = purses,
     #[serde(with = "upgrade::added")]
     till: TillRecord = till,
+    #[serde(with = "upgrade::added_since_0_7")]
+    awaits_diary: bool = recovery.awaits_diary,
 }
 
 impl Account {
@@ -133,6 +135,7 @@ impl Account {
             role: Role::Writer,
             marks: Marks::default(),
             generation: 0,
+            awaits_diary: false,
             unburied: Unburied::default(),
             round_trip: RoundTrip::default(),
             attempts: 0,
@@ -215,6 +218,7 @@ impl Parts {
                 scanned: account.scanned,
                 named_indexes: account.named_indexes,
                 generation: account.generation,
+                awaits_diary: account.awaits_diary,
             }),
             ownership: Stored::new(OwnershipRecord {
                 role: account.role,

@@ -10,7 +10,7 @@ use tallyfern_wire::phone::Hello;
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
 use crate::records::ids::IdSet;
-use crate::records::payment::Direction;
+use crate::records::payment::Payment;
 use crate::records::revision::Revision;
 use crate::records::transfer::TransferFact;
 
@@ -119,16 +119,25 @@ impl Effects {
         self.turn.revisions.extend(revisions.iter().map(|&it| Revision { number, ..it.clone() }));
     }
 
-    pub fn tell_late(&mut self, began_ms: u64, payment: Direction) {
-        self.turn.told_late.push((began_ms, payment));
+    /// The diary has this line's end already, and its user has been told of it.
+    pub fn note_old_news(&mut self, number: u64) {
+        self.turn.old_news.insert(number);
     }
 
-    pub fn is_recalled(&self, number: u64) -> bool {
-        self.turn.recalled_ms.contains_key(&number)
+    pub fn is_old_news(&self, number: u64) -> bool {
+        self.turn.old_news.contains(&number)
     }
 
-    pub fn recall_ids(&mut self, ids: IdSet) {
-        self.turn.recalled_ids = IdSet::union([&self.turn.recalled_ids, &ids]);
+    pub fn revise_afresh(&mut self, number: u64) {
+        self.turn.revised_afresh.insert(number);
+    }
+
+    pub fn replace_line(&mut self, finished: Payment) {
+        self.turn.replaced.push(finished);
+    }
+
+    pub fn recall_ids(&mut self, ids: &IdSet) {
+        self.turn.recalled_ids = IdSet::union([&self.turn.recalled_ids, ids]);
     }
 
     pub fn learn_of_transfer(&mut self, fact: TransferFact) {

@@ -1,6 +1,6 @@
 //! What goes into the wallet, and what comes out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
@@ -13,7 +13,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId}
 
 use crate::records::ids::IdSet;
 use crate::records::mark::Mark;
-use crate::records::payment::{Direction, Payment};
+use crate::records::payment::Payment;
 use crate::records::revision::Revision;
 use crate::records::transfer::TransferFact;
 
@@ -78,6 +78,9 @@ pub struct ChainAnswer {
     pub coins: Vec<Vec<Coin>>,
 }
 
+/// See [`crate::Wallet::join_history`].
+pub(crate) type StoredLines<'a> = &'a mut dyn FnMut(&Payment) -> Vec<(u64, Payment)>;
+
 /// Store `account` and `payments` atomically and durably, and then `mark`. Only then act on the
 /// rest (R7, R8).
 #[derive(Default)]
@@ -96,9 +99,12 @@ pub struct Turn {
     pub(crate) transfer_facts: Vec<TransferFact>,
     /// For statements. The wallet gives those that a restore has found in the diary, oldest first.
     pub(crate) revisions: Vec<Revision>,
-    /// Payments from a diary that came late, each with when it began. A relay's backup may have put
-    /// them in the history meanwhile, but it has no dates, and no sale for a note.
-    pub(crate) told_late: Vec<(u64, Direction)>,
+    /// The stored records of the finished payments that a restore has learnt more of.
+    pub(crate) replaced: Vec<Payment>,
+    /// The numbers of the stored payments whose revisions give way to the diary's.
+    pub(crate) revised_afresh: BTreeSet<u64>,
+    /// The numbers of the payments whose ends a restore has only read again.
+    pub(crate) old_news: BTreeSet<u64>,
     /// Ids that a restore has found in the diary, perhaps without their orders. They add to those stored.
     pub recalled_ids: IdSet,
     pub outputs: Vec<Output>,
@@ -256,6 +262,18 @@ pub enum Event {
 }
 
 impl Event {
+    /// Whether it tells how that payment stands.
+    pub(crate) fn is_about(&self, payment: &Payment) -> bool {
+        match self {
+            Self::Pending { hash, .. }
+            | Self::Received { hash, .. }
+            | Self::Lapsed { hash, .. } => {
+                payment.incoming().is_some_and(|got| got.face.hash == *hash)
+            }
+            _ => self.order_id().is_some() && self.order_id() == payment.order_id(),
+        }
+    }
+
     /// Of the payment that it is about, if this wallet has made that.
     pub fn order_id(&self) -> Option<u64> {
         match *self {

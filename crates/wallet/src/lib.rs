@@ -10,7 +10,7 @@
 //! ```no_run
 //! use std::io::Result;
 //!
-//! use tallyfern_wallet::{Event, Incoming, Input, Output, Payment, Turn, Wallet};
+//! use tallyfern_wallet::{Event, Incoming, Input, Output, Payment, PaymentKey, Turn, Wallet};
 //! use tallyfern_wire::PaymentHash;
 //! use tallyfern_wire::sale::OrderName;
 //!
@@ -19,7 +19,8 @@
 //!     /// `None` if `wake_at_ms` comes first.
 //!     fn next_input(&mut self, wake_at_ms: Option<u64>) -> Option<Input>;
 //!     fn has_stored(&self, repeat_key: &PaymentHash) -> Result<bool>;
-//!     fn order(&self, id: u64) -> Option<Payment>;
+//!     /// Each with the Unix time at which it began.
+//!     fn payments_with(&self, key: PaymentKey) -> Vec<(u64, Payment)>;
 //!     fn payments_towards(&self, order: &OrderName) -> Result<Vec<Incoming>>;
 //!     /// Writes the account, directory and payments in one transaction, and then the mark.
 //!     fn store(&mut self, turn: &Turn) -> Result<()>;
@@ -31,7 +32,7 @@
 //! fn drive(io: &mut impl Surroundings, mut wallet: Wallet) -> Result<()> {
 //!     wallet.handle(io.now_ms(), Input::Online);
 //!     loop {
-//!         wallet.decline_ended_orders(|sent| io.order(sent.id).is_some_and(|it| it.is_end_of(sent)));
+//!         wallet.join_history(|told| io.payments_with(told.key()));
 //!         wallet.sort_order_payments(io.now_ms(), |order| io.payments_towards(order))?;
 //!         let turn = wallet.poll(io.now_ms(), |key| io.has_stored(key))?;
 //!         // Nothing of a turn is sent or shown until its writes are on the disk.
@@ -49,8 +50,8 @@
 //! ```
 //!
 //! For `has_stored`, index each payment by its `repeat_key`. A full driver makes two more calls
-//! before each `poll`. [`Wallet::decline_ended_orders`] keeps a backup from reopening a payment
-//! that the store has finished. Without [`Wallet::sort_order_payments`], no order is collected.
+//! before each `poll`. [`Wallet::join_history`] keeps a restore from giving a stored payment a
+//! second line. Without [`Wallet::sort_order_payments`], no order is collected.
 //!
 //! # Inside
 //!
@@ -110,6 +111,7 @@ pub use records::doubt::{AskedId, Doubt, Doubts, IdUse};
 pub use records::handling::Wishes;
 pub use records::ids::{IdSet, OrderId};
 pub use records::incoming::{Incoming, IncomingStage};
+pub use records::joining::PaymentKey;
 pub use records::life::{Life, LifeError, Lifetime, Span, SpanError};
 pub use records::mark::Mark;
 pub use records::orders::CloseError;

@@ -154,7 +154,7 @@ fn the_repeat_of_a_payment_that_a_restore_has_dropped_from_the_outbox_fails() {
     shell.ok(&format!("{pay} --offline"));
     std::fs::remove_dir_all(shell.path("state")).unwrap();
     shell.feed("wallet restore -w alice --wait 90", &shell.ok("wallet words -w alice")).unwrap();
-    shell.fails(&pay, 1, "cannot tell whether the payment was made");
+    shell.fails(&pay, 1, "the channel closed before the payment was saved");
 }
 
 #[test]

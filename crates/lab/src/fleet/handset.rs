@@ -6,8 +6,8 @@ use std::mem::{Discriminant, discriminant};
 
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{
-    AcceptError, Accepted, Direction, Event, Mark, OutgoingStage, Payment, Setup, Span, Turn,
-    Wallet,
+    AcceptError, Accepted, Direction, Event, Mark, OutgoingStage, Payment, PaymentKey, Setup, Span,
+    Turn, Wallet,
 };
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::purse::SealedTender;
@@ -83,8 +83,8 @@ pub(super) struct Spy {
 pub(super) struct Shown {
     by_lost_wallets: HashSet<(Discriminant<history::Event>, PaymentId)>,
     by_this_wallet: HashSet<(Discriminant<history::Event>, PaymentId)>,
-    /// The finished orders in this wallet's history, by their ids. Only a restore asks for them.
-    orders: BTreeMap<u64, Payment>,
+    /// The finished payments in this wallet's history, each by its number. Only a restore asks for them.
+    finished: BTreeMap<PaymentKey, BTreeMap<u64, Payment>>,
 }
 
 impl Handset {
@@ -132,8 +132,9 @@ impl Handset {
     pub fn turn(&mut self, now_ms: u64, phone: Phone, recorder: &Recorder) -> Turn {
         let wallet = self.wallet.as_mut().expect("the caller has started it");
         let shown = self.spy.as_ref().and_then(|spy| spy.shown.as_ref());
-        wallet.decline_ended_orders(|sent| {
-            shown.and_then(|it| it.orders.get(&sent.id)).is_some_and(|it| it.is_end_of(sent))
+        wallet.join_history(|told| {
+            let lines = shown.and_then(|it| it.finished.get(&told.key())).into_iter().flatten();
+            lines.map(|(_, line)| (0, line.clone())).collect()
         });
         let Ok(mut turn) =
             wallet.poll(now_ms, |hash| Ok::<_, Infallible>(self.received.contains(hash)));
@@ -196,7 +197,11 @@ impl Handset {
             } else {
                 self.payments.remove(&payment.number);
                 if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
-                    shown.orders.extend(payment.order_id().map(|id| (id, payment)));
+                    shown
+                        .finished
+                        .entry(payment.key())
+                        .or_default()
+                        .insert(payment.number, payment);
                 }
             }
         }
@@ -223,7 +228,7 @@ impl Handset {
         self.wallet.iter().for_each(|wallet| self.purse.note_closes(wallet));
         if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
             shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
-            shown.orders.clear();
+            shown.finished.clear();
         }
         (self.account, self.mark, self.payments, self.received) = Default::default();
         self.undecided.values_mut().for_each(|payment| payment.is_lost = true);

@@ -197,8 +197,7 @@ impl Phone {
     pub(crate) fn turn(&mut self, env: &mut Env) {
         let store = &env.phone_stores[self.number];
         let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
-        self.wallet
-            .decline_ended_orders(|sent| store.payments.values().any(|it| it.is_end_of(sent)));
+        self.wallet.join_history(|told| store.lines_of(told));
         let Ok(()) =
             self.wallet.sort_order_payments(now_ms, |it| Ok::<_, Infallible>(towards(store, it)));
         let Ok(mut turn) =

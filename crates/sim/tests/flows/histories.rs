@@ -501,8 +501,7 @@ fn a_penalty_is_listed_once_though_the_diary_comes_after_the_backup() {
 }
 
 /// The file has heard of the refund, and a later copy has let the relay forget it.
-#[test]
-fn a_refund_that_waits_for_a_backup_ends_though_the_backup_lacks_it() {
+fn restore_beside_a_forgotten_refund(silence_diary: fn(&mut World)) -> World {
     let mut world = World::new(Shape::default());
     let expiry = hold(&mut world, PHONE, 0, Expiry::After(40));
     world.run_to_height(expiry);
@@ -518,17 +517,48 @@ fn a_refund_that_waits_for_a_backup_ends_though_the_backup_lacks_it() {
 
     let latest = world.hosted_channel(PHONE);
     world.kill_relay(1);
-    world.partition(&[&[link.1], &[0, 1, 2].map(Party::Tower)]);
+    silence_diary(&mut world);
     world.run_copy(PHONE, file);
     world.take_over(PHONE);
     world.wake(PHONE);
     world.run_for(10_000);
     assert!(world.confirm_instead(Job::new(&latest).commitment(world.ledger())));
     assert!(world.run_until(400_000, |world| shown!(world, PHONE, Closed) > 0));
-    let is_open = |it: &World| it.env.phone_stores[PHONE].payments.values().any(|it| it.is_open());
-    assert!(is_open(&world));
+    assert!(has_open_payment(&world));
     world.start_relay(1);
-    assert!(world.run_until(120_000, |world| !is_open(world)));
+    world
+}
+
+fn has_open_payment(world: &World) -> bool {
+    world.env.phone_stores[PHONE].payments.values().any(|it| it.is_open())
+}
+
+fn cut_towers_off(world: &mut World) {
+    world.partition(&[&[Party::Phone(PHONE)], &[0, 1, 2].map(Party::Tower)]);
+}
+
+#[test]
+fn a_refund_that_waits_for_a_backup_ends_though_the_backup_lacks_it() {
+    let mut world = restore_beside_a_forgotten_refund(|world| world.erase_diary(PHONE));
+    assert!(world.run_until(120_000, |world| !has_open_payment(world)));
+}
+
+#[test]
+fn a_refund_that_only_silent_towers_know_waits_for_them() {
+    let mut world = restore_beside_a_forgotten_refund(cut_towers_off);
+    assert!(!world.run_until(120_000, |world| !has_open_payment(world)), "it is given up");
+    world.heal();
+    assert!(world.run_until(120_000, |world| !has_open_payment(world)));
+    assert_eq!(shown!(world, PHONE, Refunded), 2);
+}
+
+#[test]
+fn a_refund_waits_for_silent_towers_no_longer_than_a_day() {
+    let mut world = restore_beside_a_forgotten_refund(cut_towers_off);
+    world.sleep(PHONE);
+    world.mine(43_200);
+    world.wake(PHONE);
+    assert!(world.run_until(120_000, |world| !has_open_payment(world)));
 }
 
 #[test]

@@ -4,7 +4,6 @@ mod fundings;
 mod liveness;
 mod losses;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tallyfern_relay::Prefix;
@@ -67,11 +66,7 @@ fn lines(world: &World, phone: usize) -> Vec<(PaymentHash, String)> {
         Direction::Outgoing(sent) => (sent.face.hash, name(format!("{:?}", sent.stage))),
         Direction::Incoming(got) => (got.face.hash, name(format!("{:?}", got.stage))),
     };
-    // A wallet's file has one row for an id, which a later record replaces.
-    let payments = world.env.phone_stores[phone].payments.values();
-    let rows = BTreeMap::from_iter(payments.clone().map(|it| (it.order_id(), it.number)));
-    let is_kept = |it: &&Payment| it.order_id().is_none() || rows[&it.order_id()] == it.number;
-    payments.filter(is_kept).map(line).collect()
+    world.env.phone_stores[phone].payments.values().map(line).collect()
 }
 
 fn stages(world: &World) -> Vec<String> {

@@ -79,7 +79,7 @@ impl AbandoningHandler<'_> {
                 sent.awaits_outcome() || matches!(sent.stage, OutgoingStage::Refunded { .. });
             awaits_relay && self.has_last_word(sent.line)
         });
-        sent.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
+        sent.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash, self.effects));
         let got = self.incoming.select(|got| {
             let is_paid = got.stage == IncomingStage::Pending && got.settled && got.guarded;
             is_paid && self.has_last_word(got.line)
@@ -101,7 +101,8 @@ impl AbandoningHandler<'_> {
 
     /// Whether the line's relay is given up, and has had its chance to tell what it knows.
     fn has_last_word(&self, line: Line) -> bool {
-        self.channels.ended.iter().filter(|home| home.line == line).any(|home| {
+        let is_it = |home: &&Home| home.line == line && !self.recovery.may_read_of(Some(home));
+        self.channels.ended.iter().filter(is_it).any(|home| {
             self.is_given_up(home)
                 && !self.visits.has_yet_to_visit(home.ticket.relay, self.context)
                 && !(self.conversation().is_here(line) && self.link.session().is_some())

@@ -1,38 +1,18 @@
 //! Declining the letter of a payment that has been paid before. A relay that offers one again
-//! would pay it again, and the user would take one payment for two. Nor does a backup bring back
-//! what the history has ended.
+//! would pay it again, and the user would take one payment for two.
 
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::payment::Face;
 
 use crate::borrows::DecliningHandler;
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage};
-use crate::records::outgoing::Outgoing;
 use crate::records::repeats::{is_kept, kept_key};
 
 impl DecliningHandler<'_> {
-    pub fn decline_ended_orders(&mut self, mut has_ended: impl FnMut(&Outgoing) -> bool) {
-        self.reading().recall_if_due();
-        for listed in self.outgoing.take_restored().into_iter().filter(|it| has_ended(it)) {
-            self.outgoing.discard(&listed.face.hash);
-            self.effects.retain_events(|event| event.order_id() != Some(listed.id));
-        }
-    }
-
     pub fn decline_repeats<E>(
         &mut self,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<(), E> {
-        self.reading().recall_if_due();
-        for Incoming { face: Face { hash, .. }, stage, .. } in self.incoming.take_restored() {
-            // One that is received already is from the diary, and no claim that is made again.
-            if (stage == IncomingStage::Received || !self.claims().may_be_undone(hash))
-                && is_stored(&hash)?
-            {
-                self.incoming.discard_repeat(hash, self.effects);
-            }
-        }
         self.incoming.doubt_second_lapses(&mut is_stored, self.effects)?;
         let mut hashes = self.unopened.new_locked_letters();
         hashes.extend(self.link.session_mut().into_iter().flat_map(|it| it.inbox.take_new()));

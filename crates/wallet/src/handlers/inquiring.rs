@@ -80,7 +80,11 @@ impl InquiringHandler<'_> {
     }
 
     pub fn on_unclaimed(&mut self, hash: &PaymentHash) {
-        let is_unproved = |got| self.awaits_verdict(got) && !(got.delivered && got.settled);
+        let is_unproved = |got| {
+            self.awaits_verdict(got)
+                && !(got.delivered && got.settled)
+                && !self.recovery.may_read_of(self.channels.line(got.line))
+        };
         if self.incoming.get(hash).is_some_and(is_unproved) {
             if self.incoming.get(hash).is_some_and(|got| self.channels.is_paid_by_relay(got)) {
                 self.receiving().on_paid_claim_denied(hash);

@@ -129,6 +129,7 @@ impl JudgingHandler<'_> {
             Some(ClaimProof::Settled) => self.receiving().on_claim_settled(hash),
             Some(ClaimProof::PaidOut) => self.receiving().on_claim_guarded(hash),
             Some(ClaimProof::Lost) => self.incoming.on_claim_lost(hash, self.effects),
+            Some(ClaimProof::Unproved) if end.is_restored && self.recovery.awaits_diary => {}
             Some(ClaimProof::Unproved) => self.receiving().leave_unproved(hash),
             Some(ClaimProof::Unprovable) => {
                 self.receiving().leave_unproved(hash);

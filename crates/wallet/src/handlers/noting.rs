@@ -32,7 +32,7 @@ impl News<'_> {
         begun: impl FnOnce() -> Begun,
     ) {
         // The history that a restore has just read is in the diary already.
-        if !progress.is_open && self.wallet.effects.is_recalled(number) {
+        if !progress.is_open && self.wallet.effects.is_old_news(number) {
             return;
         }
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));

@@ -17,11 +17,13 @@ impl PayingHandler<'_> {
             return;
         }
         let is_open = line.and_then(|line| self.channels.line(line)).is_some_and(Home::is_usable);
-        let is_unsigned = |it: &Outgoing| it.payee.is_some() && self.channels.is_unsigned(it);
+        let is_unsigned = |it: &Outgoing| {
+            !self.channels.is_restored_line(it.line) && self.channels.is_unsigned(it)
+        };
         let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
         if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) {
             // Another copy has made it, on terms that this one does not know.
-            return self.outgoing.leave_to_other_copy(&hash);
+            return self.outgoing.leave_to_other_copy(&hash, self.effects);
         }
         match (line, outcome.ending) {
             (None, Ending::RefundedInDoubt(_)) => {}
@@ -176,15 +178,17 @@ impl PayingHandler<'_> {
         let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
         let restored = self.channels.line(sent.line).filter(|home| home.is_restored());
         let unproved_at = restored.filter(|_| sent.back_from.is_none()).map(|it| it.ticket.relay);
-        // A backup that is still to come may prove that the money came back.
-        if unproved_at.is_some_and(|relay| self.recovery.unasked.contains_key(&relay)) {
+        // A backup or a page that is still to come may prove that the money came back.
+        let may_tell =
+            |relay| self.recovery.awaits_diary || self.recovery.unasked.contains_key(&relay);
+        if unproved_at.is_some_and(may_tell) {
             return;
         }
         if !is_in_doubt && self.conversation().is_here(sent.line) {
             self.acknowledging().acknowledge(&ToRelay::OutcomeStored(*hash));
         }
         if unproved_at.is_some() {
-            return self.outgoing.leave_to_other_copy(hash);
+            return self.outgoing.leave_to_other_copy(hash, self.effects);
         }
         if is_unsaved {
             return self.outgoing.show_rejected(hash, Rejection::Lapsed, self.effects);
@@ -198,12 +202,13 @@ impl PayingHandler<'_> {
     }
 
     pub fn on_forgotten(&mut self, hash: &PaymentHash) {
-        if self
-            .outgoing
-            .get(hash)
-            .is_some_and(|it| it.awaits_outcome() && self.conversation().is_here(it.line))
-        {
-            self.outgoing.leave_to_other_copy(hash);
+        let is_last_word = |it: &Outgoing| {
+            it.awaits_outcome()
+                && self.conversation().is_here(it.line)
+                && !self.recovery.may_read_of(self.channels.line(it.line))
+        };
+        if self.outgoing.get(hash).is_some_and(is_last_word) {
+            self.outgoing.leave_to_other_copy(hash, self.effects);
         }
     }
 

@@ -26,7 +26,7 @@ const MOVES_IN_A_BLOCK: u32 = 10;
 impl RecoveringHandler<'_> {
     fn begin_reading_diary(&mut self) {
         let open = self.channels.homes().filter(|it| !it.is_closed());
-        self.diary.begin_reading(self.numbers.next_number, open.map(|it| it.ticket.relay));
+        self.diary.begin_reading(open.map(|it| it.ticket.relay));
     }
 
     pub fn begin_recovery(&mut self) {

@@ -11,6 +11,7 @@ impl YieldingHandler<'_> {
         if let Some(home) = &self.channels.home {
             self.incoming.doubt_guards(home.line);
         }
+        self.strand_outbox();
         let is_known_old = self.ownership.role == Role::Outdated;
         let spliced_line = self.channels.forswear(is_known_old);
         self.unburied.forswear(is_known_old);
@@ -22,9 +23,21 @@ impl YieldingHandler<'_> {
         }
         self.scanning().drop_opening();
         let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
-        let over =
-            self.outgoing.select(|sent| self.channels.is_unsigned(sent) || is_delivered(sent));
-        over.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
+        self.outgoing.select(is_delivered).iter().for_each(|hash| self.outgoing.finish(hash));
+    }
+
+    /// Another copy of this file may have sent any of it.
+    fn strand_outbox(&mut self) {
+        let unsigned = self.outgoing.select(|sent| {
+            self.channels.is_unsigned(sent) && !self.channels.is_restored_line(sent.line)
+        });
+        for hash in &unsigned {
+            if self.outgoing.get(hash).is_some_and(Outgoing::is_note) {
+                self.outgoing.leave_to_other_copy(hash, self.effects);
+            } else {
+                self.outgoing.strand(hash);
+            }
+        }
     }
 
     /// `proof` must be something that only another copy of this file can have brought about.
@@ -41,6 +54,7 @@ impl YieldingHandler<'_> {
         self.ownership.take_role(Role::Superseded);
         self.funds.drop_wish();
         self.recovery.ask_nobody();
+        self.strand_outbox();
         self.relays.forget_owed_visits();
         self.scanning().drop_opening();
         self.redialling().hang_up();
@@ -63,7 +77,7 @@ impl YieldingHandler<'_> {
             self.outgoing
                 .select(|_| true)
                 .iter()
-                .for_each(|hash| self.outgoing.leave_to_other_copy(hash));
+                .for_each(|hash| self.outgoing.leave_to_other_copy(hash, self.effects));
             self.incoming
                 .select(|_| true)
                 .iter()

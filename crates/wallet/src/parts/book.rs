@@ -11,8 +11,8 @@ pub(crate) struct Book<T> {
     open: BTreeMap<PaymentHash, (u64, T)>,
     changed: BTreeSet<PaymentHash>,
     finished: Vec<(u64, T)>,
-    /// Those that a backup has brought in this turn, until they are compared with the history.
-    restored: Vec<T>,
+    /// Those that a backup has brought in this turn, until they are joined with the history.
+    restored: BTreeMap<u64, PaymentHash>,
 }
 
 impl<T> Default for Book<T> {
@@ -21,7 +21,7 @@ impl<T> Default for Book<T> {
             open: BTreeMap::new(),
             changed: BTreeSet::new(),
             finished: Vec::new(),
-            restored: Vec::new(),
+            restored: BTreeMap::new(),
         }
     }
 }
@@ -37,11 +37,29 @@ impl<T: Clone> Book<T> {
     }
 
     pub fn note_restored(&mut self, hash: &PaymentHash) {
-        self.restored.extend(self.get(hash).cloned());
+        self.restored.extend(self.numbered(hash).map(|(number, _)| (number, *hash)));
     }
 
-    pub fn take_restored(&mut self) -> Vec<T> {
-        std::mem::take(&mut self.restored)
+    /// As they stand now.
+    pub fn take_restored(&mut self, direction: fn(T) -> Direction) -> Vec<Payment> {
+        let restored = std::mem::take(&mut self.restored);
+        if restored.is_empty() {
+            return Vec::new();
+        }
+        let open = restored.values().filter_map(|hash| self.record(hash, direction));
+        let all = open.chain(self.finished_records(direction));
+        all.filter(|it| restored.contains_key(&it.number)).collect()
+    }
+
+    pub fn record(&self, hash: &PaymentHash, direction: fn(T) -> Direction) -> Option<Payment> {
+        let (number, payment) = self.open.get(hash)?.clone();
+        Some(Payment { number, open: true, direction: direction(payment) })
+    }
+
+    pub fn finished_records(&self, direction: fn(T) -> Direction) -> impl Iterator<Item = Payment> {
+        let record =
+            move |(number, payment)| Payment { number, open: false, direction: direction(payment) };
+        self.finished.iter().cloned().map(record)
     }
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&T> {
@@ -61,13 +79,19 @@ impl<T: Clone> Book<T> {
         open.map(|(number, it)| (*number, it, true)).chain(finished)
     }
 
-    /// Takes in one that only the diary knows. The history may yet show that it has ended.
-    pub fn recall(&mut self, hash: PaymentHash, number: u64, payment: T, is_open: bool) {
-        self.add(hash, number, payment);
-        self.note_restored(&hash);
-        if !is_open {
-            self.finish(&hash);
+    /// In place of the record with its number. A finished one leaves any other with its hash open.
+    pub fn put(&mut self, hash: PaymentHash, number: u64, payment: T, is_open: bool) {
+        if is_open {
+            return self.add(hash, number, payment);
         }
+        if self.numbered(&hash).is_some_and(|it| it.0 == number) {
+            self.open.remove(&hash);
+        }
+        self.finished.push((number, payment));
+    }
+
+    pub fn remove(&mut self, hash: &PaymentHash) -> Option<(u64, T)> {
+        self.open.remove(hash)
     }
 
     pub fn edit(&mut self, hash: &PaymentHash) -> Option<&mut T> {
@@ -80,10 +104,13 @@ impl<T: Clone> Book<T> {
         self.finished.extend(self.open.remove(hash));
     }
 
-    /// Leaves no record of it, even if it has finished in this turn.
-    pub fn discard(&mut self, hash: &PaymentHash, is_it: impl Fn(&T) -> bool) {
-        self.open.remove(hash);
-        self.finished.retain(|(_, payment)| !is_it(payment));
+    /// Leaves no record of it. Tells whether it had finished in this turn.
+    pub fn discard(&mut self, number: u64, hash: &PaymentHash) -> bool {
+        if self.numbered(hash).is_some_and(|it| it.0 == number) {
+            self.open.remove(hash);
+            return false;
+        }
+        self.finished.extract_if(.., |it| it.0 == number).count() > 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {

@@ -19,10 +19,8 @@ use tallyfern_wire::{Amount, Tag, upgrade};
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::records::coins::Wish;
 use crate::records::home::{Home, Line};
-use crate::{
-    CloseReport, Direction, Event, Incoming, IncomingStage, Outgoing, Payment, ReadOnly, Turn,
-    Wallet,
-};
+use crate::records::joining::NO_LINE;
+use crate::{CloseReport, Event, Incoming, IncomingStage, Outgoing, ReadOnly, Turn, Wallet};
 
 const BOOKS_VERSION: u8 = 3;
 
@@ -85,6 +83,35 @@ struct CloseSight {
     /// What its open payments explain.
     #[serde(with = "upgrade::added_since_0_7")]
     open: i64,
+}
+
+/// What a turn has done to the finished payments.
+struct Finished {
+    /// What those of each channel have added to the history's sum.
+    by_line: BTreeMap<Line, i64>,
+    is_left_to_others: bool,
+    /// A restore has learnt more of some.
+    is_corrected: bool,
+}
+
+impl Finished {
+    fn of(turn: &Turn) -> Self {
+        let (mut by_line, all) = (BTreeMap::new(), || turn.payments.iter());
+        let new = all().filter(|it| !it.is_open()).map(|it| (it.line(), it.change()));
+        for (line, change) in new.chain(turn.replaced.iter().map(|it| (it.line(), -it.change()))) {
+            *by_line.entry(line).or_default() += change;
+        }
+        let is_recalled = all().any(|it| turn.recalled_ms.contains_key(&it.number));
+        Self {
+            by_line,
+            is_left_to_others: all().any(|it| it.status() == PaymentStatus::Elsewhere),
+            is_corrected: is_recalled || !turn.replaced.is_empty(),
+        }
+    }
+
+    fn in_line(&self, line: Line) -> i64 {
+        self.by_line.get(&line).copied().unwrap_or(0)
+    }
 }
 
 impl CloseSight {
@@ -157,8 +184,8 @@ impl Books {
         if turn.account.is_none() && turn.payments.is_empty() {
             return Vec::new();
         }
-        let finished = turn.payments.iter().filter(|payment| !payment.is_open());
-        self.sum += finished.map(Payment::change).sum::<i64>();
+        let finished = Finished::of(turn);
+        self.sum += finished.by_line.values().sum::<i64>();
         // A close has gained nothing by a debt that has left it.
         for (line, debt) in wallet.parts.incoming.take_carried() {
             self.seen.closes.entry(line).and_modify(|it| it.worth += debt.cast_signed());
@@ -176,11 +203,8 @@ impl Books {
         page.add(None, TransferStatus::ChainFee, 0, fees);
         page.follow_shortfall();
         // History that comes late explains a part of what was brought forward.
-        let ended = turn.payments.iter().filter(|it| turn.recalled_ms.contains_key(&it.number));
-        let explained = ended.filter(|it| !it.is_open()).map(Payment::change);
-        let explained = explained.sum::<i64>() + recalled_sum;
-        page.bring_forward(-explained);
-        page.explain_rest(&now, &turn.payments);
+        page.bring_forward(-finished.in_line(NO_LINE) - recalled_sum);
+        page.explain_rest(&now, &finished);
         page.book_found_deposits();
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
@@ -429,7 +453,7 @@ impl<'a> Page<'a> {
     }
 
     /// Gives a close that has begun in this turn, or whose channel has changed.
-    fn explain_closes(&mut self, now: &Sight, payments: &[Payment]) -> Option<Line> {
+    fn explain_closes(&mut self, now: &Sight, payments: &Finished) -> Option<Line> {
         let mut fresh = None;
         for (&line, close) in &now.closes {
             let seen = self.books.seen.closes.get(&line).filter(|it| it.channel == close.channel);
@@ -437,8 +461,7 @@ impl<'a> Page<'a> {
                 fresh = Some(line);
                 continue;
             };
-            let finished = payments.iter().filter(|it| !it.is_open() && line_of(it) == line);
-            let finished = finished.map(Payment::change).sum::<i64>();
+            let finished = payments.in_line(line);
             let mut gain = close.worth - seen.worth - finished;
             if self.books.open.contains_key(&Topic::Penalty(line)) {
                 let refunded = (close.open + finished - seen.open).max(0);
@@ -450,7 +473,7 @@ impl<'a> Page<'a> {
         fresh
     }
 
-    fn explain_rest(&mut self, now: &Sight, payments: &[Payment]) {
+    fn explain_rest(&mut self, now: &Sight, payments: &Finished) {
         if now.is_old_copy || self.books.seen.is_old_copy {
             // A handover can finish in the turn in which a close does.
             self.explain_closes(now, payments);
@@ -489,8 +512,8 @@ impl<'a> Page<'a> {
         self.add(None, TransferStatus::Deposited, arrived - found, 0);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
-        let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
-        let is_restoring = seen.scans || self.wallet.status() == Status::Restoring;
+        let is_restoring =
+            seen.scans || payments.is_corrected || self.wallet.status() == Status::Restoring;
         let is_read = |home: &Home| {
             home.is_restored()
                 && (!home.is_closed() || seen.closes.get(&home.line) != now.closes.get(&home.line))
@@ -500,7 +523,9 @@ impl<'a> Page<'a> {
             None if is_restoring || self.wallet.parts.channels.homes().any(is_read) => {
                 self.bring_forward(rest)
             }
-            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
+            None if payments.is_left_to_others => {
+                self.add(None, TransferStatus::Elsewhere, rest, 0)
+            }
             None if now.on_chain != seen.on_chain => {
                 self.add(None, TransferStatus::Reversed, rest, 0)
             }
@@ -520,13 +545,6 @@ impl<'a> Page<'a> {
         // New transfers have taken numbers.
         self.wallet.store_account(turn);
         self.written.into_values().collect()
-    }
-}
-
-fn line_of(payment: &Payment) -> Line {
-    match &payment.direction {
-        Direction::Outgoing(sent) => sent.line,
-        Direction::Incoming(got) => got.line,
     }
 }
 

@@ -160,7 +160,7 @@ impl Phone {
         self.queue_as(rows, |it| AskedId::Row(it.id))?;
         if is_new {
             let ids = IdSet::from_iter([batch.key, batch.rows].map(OrderId::Batch));
-            self.wallet.parts.effects.recall_ids(ids.clone());
+            self.wallet.parts.effects.recall_ids(&ids);
             self.wallet.parts.diary.tell_ids(ids);
         }
         Ok(())

@@ -420,13 +420,14 @@ impl Phone {
         }
         let now_ms = self.clock.unix_ms();
         retelling::retell(&mut self.wallet, &self.store, &self.books);
-        self.wallet.decline_ended_orders(|sent| self.store.has_end_of(sent));
+        self.wallet.join_history(|told| self.store.lines_of(told));
         // A letter that could not be looked up must not be claimed in a later turn.
         (self.wallet.sort_order_payments(now_ms, |order| self.store.payments_towards(order)))
             .inspect_err(|_| self.write_failed = true)?;
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
-        turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
+        let news = turn.payments.iter().filter(|it| !turn.old_news.contains(&it.number));
+        turn.events.extend(news.filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
         let stored = self.store.transfers_for(&turn).inspect_err(|_| self.write_failed = true)?;
         let ordered = self.queued_withdrawal.take();

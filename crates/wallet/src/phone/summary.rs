@@ -60,7 +60,8 @@ impl From<IncomingStage> for PaymentStatus {
 
 impl Outgoing {
     pub(super) fn change(&self) -> i64 {
-        let is_spent = self.is_undecided() || matches!(self.stage, OutgoingStage::Delivered { .. });
+        let is_spent = (self.is_undecided() && !self.is_stranded)
+            || matches!(self.stage, OutgoingStage::Delivered { .. });
         if is_spent { -self.total().cast_signed() } else { 0 }
     }
 }

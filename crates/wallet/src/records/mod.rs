@@ -13,6 +13,7 @@ pub(crate) mod handling;
 pub(crate) mod home;
 pub(crate) mod ids;
 pub(crate) mod incoming;
+pub(crate) mod joining;
 pub(crate) mod life;
 pub(crate) mod mark;
 pub(crate) mod note;

@@ -48,6 +48,10 @@ pub struct Outgoing {
     pub purchase: Purchase,
     #[serde(with = "upgrade::added")]
     pub(crate) handling: Handling,
+    /// It was only queued when this file lost its channel. It holds no money and is never offered,
+    /// but another copy may have sent it.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub(crate) is_stranded: bool,
 }
 
 /// The first two are stored as the two cases of an `Option` once were.
@@ -129,14 +133,17 @@ impl Outgoing {
         self.purse().is_some() && !matches!(self.stage, OutgoingStage::Delivered { .. })
     }
 
-    /// Whether `other`, a record of the same payment, has the sale that this note lacks.
-    pub(crate) fn lacks_sale(&self, other: &Self) -> bool {
-        self.purse().is_some() && other.purse().is_none()
-    }
-
-    pub(crate) fn take_sale(&mut self, sold: &Self) {
-        Self { id: self.id, memo: self.memo, purchase: self.purchase, origin: self.origin, .. } =
-            sold.clone();
+    /// From another record of the same payment.
+    pub(crate) fn take_terms(&mut self, other: &Self) {
+        Self {
+            id: self.id,
+            payee: self.payee,
+            memo: self.memo,
+            origin: self.origin,
+            purchase: self.purchase,
+            handling: self.handling,
+            ..
+        } = other.clone();
     }
 
     /// What was ordered: for a note, its whole sale.

@@ -4,7 +4,6 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::crypto::digest;
 
 use crate::records::incoming::{Incoming, IncomingStage};
-use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::payment::{Direction, Payment};
 
 impl Payment {
@@ -20,16 +19,6 @@ impl Payment {
             Direction::Incoming(got) if got.stage == IncomingStage::Received => Some(got.face.hash),
             _ => None,
         }
-    }
-
-    /// What `Wallet::decline_ended_orders` asks of a stored payment.
-    pub fn is_end_of(&self, listed: &Outgoing) -> bool {
-        let Direction::Outgoing(sent) = &self.direction else { return false };
-        sent.face.hash == listed.face.hash
-            && matches!(
-                sent.stage,
-                OutgoingStage::Delivered { .. } | OutgoingStage::Refunded { .. }
-            )
     }
 }
 

@@ -78,6 +78,8 @@ impl Wallet {
         now_ms: u64,
         is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<Turn, E> {
+        // A driver that keeps no history has nothing to join.
+        self.join_history(|_| Vec::new());
         self.parts.declining().decline_repeats(is_received)?;
         Ok(self.take_turn(now_ms))
     }
@@ -161,6 +163,7 @@ impl Wallet {
         self.parts.inquiring().ask_for_news();
 
         // 7. End the payments that will get no more news, and plan the calls to other relays.
+        self.parts.reading().end_untold_payments();
         self.parts.paying().end_unproved_refunds();
         self.parts.yielding().leave_news_to_successor();
         self.parts.visiting().owe_visits();

@@ -17,7 +17,7 @@ use crate::records::custody::{HandoverError, Heir, ReadOnly};
 use crate::records::incoming::Incoming;
 use crate::records::mark::Mark;
 use crate::records::orders::{CloseError, FundsError, OpenError, Opening, Order, PayError};
-use crate::records::outgoing::Outgoing;
+use crate::records::payment::Payment;
 use crate::records::purchase::Purchase;
 use crate::records::revision::Revision;
 use crate::records::transfer::Transfer;
@@ -158,13 +158,14 @@ impl Wallet {
         self.parts.scanning().keep_found_coins(coins)
     }
 
-    /// Call it before each `poll`. `has_ended` tells whether a stored payment `is_end_of` one that a
-    /// backup has just listed, which is then left as the history has it.
-    pub fn decline_ended_orders(&mut self, has_ended: impl FnMut(&Outgoing) -> bool) {
-        self.parts.declining().decline_ended_orders(has_ended)
+    /// Call it before each `poll`, so that each payment that a restore hears of has one line.
+    /// `stored` gives the stored payments with that one's [`Payment::key`], each with the Unix time
+    /// at which it began.
+    pub fn join_history(&mut self, mut stored: impl FnMut(&Payment) -> Vec<(u64, Payment)>) {
+        self.parts.reading().join_history(&mut stored);
     }
 
-    /// Call it before each `poll`, after `decline_ended_orders`, or no payment for an order is ever
+    /// Call it before each `poll`, after `join_history`, or no payment for an order is ever
     /// collected. `stored` gives the stored payments whose [`Incoming::bill`] is for that order.
     /// If it fails, drop the wallet.
     pub fn sort_order_payments<E>(

@@ -9,7 +9,7 @@ use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{TowerId, codec};
 
 use crate::borrows::ReadingHandler;
-use crate::io::{LinkId, Output};
+use crate::io::{LinkId, Output, StoredLines};
 use crate::parts::diary::reader::Stage;
 use crate::timing::{ALL_SILENT_MS, READ_PATIENCE_MS, READ_STRAGGLERS_MS};
 
@@ -55,9 +55,14 @@ impl ReadingHandler<'_> {
         self.give_turn(&directory);
     }
 
-    pub fn recall_if_due(&mut self) {
+    pub fn end_untold_payments(&mut self) {
+        self.recalling().end_untold_payments();
+    }
+
+    pub fn join_history(&mut self, stored: StoredLines) {
+        self.recalling().join_backups(stored);
         if let Some(is_whole) = self.diary_calls.reader.take_recall() {
-            self.recalling().recall_diary(is_whole);
+            self.recalling().recall_diary(is_whole, stored);
         }
     }
 

@@ -1,25 +1,22 @@
 //! Giving the books what a diary tells of transfers, and what the chain shows of them.
 
-use tallyfern_wire::Tag;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use crate::borrows::RecallingHandler;
 use crate::parts::chain::facts::Facts;
 use crate::parts::diary::DoubtedWithdrawal;
-use crate::parts::diary::reading::{RecalledChannel, RecalledLine};
+use crate::parts::diary::reading::{RecalledChannel, RecalledTransfer};
 use crate::records::home::Home;
-use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
+use crate::records::transfer::{TransferFact, TransferStatus};
 
 impl RecallingHandler<'_> {
     pub(super) fn recall_transfer(
         &mut self,
-        line: &RecalledLine,
-        mut transfer: Transfer,
-        closed: Option<Tag>,
+        RecalledTransfer { mut transfer, closed, place, dating }: RecalledTransfer,
         channels: &[RecalledChannel],
     ) {
-        let (place @ (volume, _), began_s) = (line.place, line.shown_from_ms() / 1000);
+        let (volume, began_s) = (place.0, dating.shown_from_ms() / 1000);
         self.diary.recall_close(closed.filter(|_| !transfer.is_under_way()));
         transfer.number = self.numbers.take();
         if transfer.status == TransferStatus::Withdrawing {
@@ -35,8 +32,8 @@ impl RecallingHandler<'_> {
                 self.diary.doubt_splice(doubt, old.collect());
             }
         }
-        let began_ms = line.began_s.saturating_mul(1000);
-        self.effects.recall_line(transfer.number, began_ms.max(began_s * 1000), &line.revisions);
+        let began_ms = dating.began_s.saturating_mul(1000);
+        self.effects.recall_line(transfer.number, began_ms.max(began_s * 1000), &dating.revisions);
         self.effects.learn_of_transfer(TransferFact {
             transfer,
             closed,

@@ -24,7 +24,7 @@ use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::note::NotePlace;
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage, PayeeMark};
-use crate::records::payment::Direction;
+use crate::records::payment::{Direction, Payment};
 use crate::records::purchase::Purchase;
 use crate::records::revision::Revision;
 use crate::records::transfer::{Transfer, TransferStatus};
@@ -279,6 +279,12 @@ impl Begun {
         }
     }
 
+    pub fn payment(&self, number: u64, progress: Progress) -> Option<Payment> {
+        let sent = self.sent(progress).map(|it| Direction::Outgoing(it.into()));
+        let direction = sent.or_else(|| self.claimed(progress).map(Direction::Incoming))?;
+        Some(Payment { number, open: progress.is_open, direction })
+    }
+
     pub fn sent(&self, Progress { line, step, .. }: Progress) -> Option<Outgoing> {
         let (
             &Self::Sent { id, face, fee, ref memo, payee, ref purchase },
@@ -291,6 +297,7 @@ impl Begun {
             id,
             payee: None,
             handling: Default::default(),
+            is_stranded: false,
             face,
             fee,
             memo: memo.clone(),

@@ -22,8 +22,6 @@ pub(crate) mod suspects;
 pub(crate) mod transfers;
 pub(crate) mod writer;
 
-use std::collections::BTreeSet;
-
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
@@ -222,18 +220,13 @@ impl StoredDiary {
         possible.push(home);
     }
 
-    /// The history has the lines before `next_number` already. The file has open channels at `relays`.
-    pub fn begin_reading(&mut self, next_number: u64, relays: impl Iterator<Item = RelayId>) {
+    /// The file has open channels at `relays`.
+    pub fn begin_reading(&mut self, relays: impl Iterator<Item = RelayId>) {
         let diary = self.edit();
         diary.begin_doubting(relays);
-        diary.reading = Some(Box::new(Reading::new((diary.writer.volume(), next_number))));
+        diary.reading = Some(Box::default());
         diary.names_all = false;
         diary.transfers.forget_closes();
-    }
-
-    /// The history has the lines before that volume and number already, but for those `left_out`.
-    pub fn read_beside_backup(&mut self, end: (u64, u64), left_out: BTreeSet<u64>) {
-        self.edit().reading = Some(Box::new(Reading::new(end).lacking(left_out)));
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {

@@ -2,6 +2,7 @@
 //! goes on where a short wake has left it.
 
 mod evidence;
+mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,19 +13,16 @@ use tallyfern_wire::diary::{DiaryPage, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, PaymentHash, Tag, TowerId, upgrade};
+use tallyfern_wire::{GroupId, Tag, TowerId, upgrade};
 
+pub(crate) use self::history::{Dating, RecalledTransfer};
 use crate::parts::diary::entry::{
-    Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Progress, Standing, Step, Subject,
+    Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Standing, Subject,
 };
 use crate::parts::diary::states::BriefState;
 use crate::parts::profile::DatedProfile;
 use crate::records::home::Line;
 use crate::records::ids::IdSet;
-use crate::records::incoming::IncomingStage;
-use crate::records::outgoing::OutgoingStage;
-use crate::records::revision::Revision;
-use crate::records::transfer::Transfer;
 
 /// A volume, and the number that its writer gave a payment or a transfer.
 pub(super) type Place = (u64, u64);
@@ -41,12 +39,10 @@ pub(crate) struct Reading {
     towers: BTreeSet<TowerId>,
     /// The last page that each group has given.
     groups: BTreeMap<GroupId, PageId>,
-    /// A file that is restored has had all that lies before this place.
-    known_before: Place,
-    /// It lacks the lines of that volume with these numbers.
-    lacked: BTreeSet<u64>,
-    /// What the wallet has taken in. `None` until it has taken in anything.
-    recalled: Option<BTreeSet<Place>>,
+    known_before: upgrade::DroppedSince07<Place>,
+    lacked: upgrade::DroppedSince07<BTreeSet<u64>>,
+    /// `None` until the wallet has taken in anything.
+    recalled: Option<upgrade::DroppedSince07<BTreeSet<Place>>>,
     has_recalled_ids: upgrade::DroppedSince07<bool>,
     /// The restore has all the rest, and looks only for a state that the lost phone has published since.
     is_for_close: bool,
@@ -67,68 +63,9 @@ pub(crate) struct RecalledChannel<'a> {
     pub withdraws_in: Option<u64>,
 }
 
-pub(crate) enum Recalled<'a> {
-    Payment(&'a Begun, Progress),
-    /// With the channel whose close it is.
-    Transfer(Transfer, Option<Tag>),
-}
-
-/// What makes lines of different volumes one line.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Identity {
-    Sent(PaymentHash),
-    Claimed(PaymentHash),
-}
-
-impl Recalled<'_> {
-    fn is_in_purse(&self) -> bool {
-        matches!(self, Self::Payment(begun, _) if begun.is_in_purse())
-    }
-
-    fn identity(&self) -> Option<Identity> {
-        match *self {
-            Self::Payment(Begun::Sent { face, .. }, _) => Some(Identity::Sent(face.hash)),
-            Self::Payment(claimed, _) => Some(Identity::Claimed(claimed.face().hash)),
-            Self::Transfer(..) => None,
-        }
-    }
-}
-
-/// A line of the history.
-pub(crate) struct RecalledLine<'a> {
-    pub place: Place,
-    pub began_s: u64,
-    pub line: Recalled<'a>,
-    /// Oldest first.
-    pub revisions: Vec<&'a Revision>,
-    /// The restored file has had this line, though perhaps not its end.
-    pub is_known: bool,
-}
-
-impl RecalledLine<'_> {
-    /// That is after it began if its writer's clock was behind.
-    pub fn shown_from_ms(&self) -> u64 {
-        let put_off = self.revisions.first().filter(|it| !it.old.is_shown());
-        put_off.map_or(self.began_s.saturating_mul(1000), |it| it.revised_ms)
-    }
-}
-
 impl Reading {
-    pub fn new(known_before: Place) -> Self {
-        Self { known_before, ..Self::default() }
-    }
-
-    pub fn lacking(self, lacked: BTreeSet<u64>) -> Self {
-        Self { lacked, ..self }
-    }
-
-    fn is_known(&self, place @ (volume, number): Place) -> bool {
-        place < self.known_before
-            && !(volume == self.known_before.0 && self.lacked.contains(&number))
-    }
-
     pub fn for_close() -> Self {
-        Self { recalled: Some(BTreeSet::new()), is_for_close: true, ..Self::default() }
+        Self { recalled: Some(Default::default()), is_for_close: true, ..Self::default() }
     }
 
     pub fn is_for_close(&self) -> bool {
@@ -139,8 +76,8 @@ impl Reading {
         self.recalled.is_some()
     }
 
-    pub fn note_recalled(&mut self, places: impl IntoIterator<Item = Place>) {
-        self.recalled.get_or_insert_default().extend(places);
+    pub fn note_recalled(&mut self) {
+        self.recalled.get_or_insert_default();
     }
 
     pub fn wanted(&self, from: PageId) -> Wanted {
@@ -210,8 +147,14 @@ impl Reading {
         &self.profile
     }
 
-    pub fn take_ids(&mut self) -> IdSet {
-        std::mem::take(&mut self.ids)
+    pub fn ids(&self) -> &IdSet {
+        &self.ids
+    }
+
+    /// Whether a group has shown some pages, and none of its towers has come to their end.
+    pub fn is_broken_off(&self, directory: &Directory) -> bool {
+        let is_read = |&group| directory.group(group).any(|it| self.towers.contains(&it.id));
+        !self.groups.keys().all(is_read)
     }
 
     pub fn last_volume(&self) -> u64 {
@@ -247,12 +190,6 @@ impl Reading {
         };
         let whole = brief.whole(hold_of, |number| Some(begun(number)?.face().hash));
         whole.unwrap_or_else(|| brief.without_locks())
-    }
-
-    fn revisions(&self, (volume, number): Place) -> Vec<&Revision> {
-        let at = |revised_ms| (volume, Subject::Revision(number, revised_ms));
-        let all = self.entries.range(at(0)..=at(u64::MAX)).map(|(_, (_, entry))| entry);
-        all.filter_map(|it| if let Entry::Revision(it) = it { Some(it) } else { None }).collect()
     }
 
     fn standing(&self, volume: u64, name: ChannelName) -> Option<&Standing> {
@@ -291,77 +228,8 @@ impl Reading {
         channels.sort_by_key(|it| it.index);
         channels
     }
-
-    /// Those that the wallet has yet to take in, oldest first. One that several volumes tell of
-    /// is given once, with the most that any of them knows of its end. Every entry of a transfer
-    /// is always given, as the books join those.
-    pub fn lines(&self) -> Vec<RecalledLine<'_>> {
-        let (mut lines, mut latest) = (BTreeMap::<Place, RecalledLine>::new(), BTreeMap::new());
-        for (volume, entry) in self.kept() {
-            let (number, mut began_s, mut line) = match *entry {
-                Entry::Transfer(began_s, it, closed) => {
-                    (it.number, began_s, Recalled::Transfer(it, closed))
-                }
-                Entry::Payment(number, began_s, ref begun) => {
-                    let progress = self.get(volume, Subject::Progress(number));
-                    let Some(&Entry::Progress(_, progress)) = progress else { continue };
-                    (number, began_s, Recalled::Payment(begun, progress))
-                }
-                _ => continue,
-            };
-            let place = (volume, number);
-            let seemed_unspent = line.is_in_purse();
-            let (identity, mut revisions) = (line.identity(), Vec::new());
-            let before = identity.as_ref().and_then(|it| latest.get(it)).copied();
-            if let Some(before) = before.filter(|it: &Place| it.0 < volume) {
-                let replaced = match (&lines[&before].line, &mut line) {
-                    (&Recalled::Payment(_, earlier), _) if is_lapsed(earlier) => None,
-                    (&Recalled::Payment(first, earlier), Recalled::Payment(begun, progress)) => {
-                        // The later writer may have had it only from a relay's backup.
-                        if !first.is_in_purse() {
-                            began_s = lines[&before].began_s;
-                            *begun = if begun.is_in_purse() { first } else { begun };
-                        }
-                        *progress = if is_proved(earlier) { earlier } else { *progress };
-                        lines.remove(&before)
-                    }
-                    _ => lines.remove(&before),
-                };
-                revisions.extend(replaced.into_iter().flat_map(|it| it.revisions));
-            }
-            // A writer that lacked a note's sale counted it only from its delivery.
-            if seemed_unspent == line.is_in_purse() {
-                revisions.extend(self.revisions(place));
-            }
-            latest.extend(identity.map(|it| (it, place)));
-            lines.insert(
-                place,
-                RecalledLine { place, began_s, line, revisions, is_known: self.is_known(place) },
-            );
-        }
-        let is_new = |it: &RecalledLine| self.recalled.iter().all(|all| !all.contains(&it.place));
-        lines
-            .into_values()
-            .filter(|it| matches!(it.line, Recalled::Transfer(..)) || is_new(it))
-            .collect()
-    }
 }
 
 fn removed_groups(directory: &Directory) -> usize {
     directory.group_ids().filter(|&it| directory.group_status(it).is_retired()).count()
-}
-
-/// Its payer may have had it claimed again.
-fn is_lapsed(Progress { step, is_open, .. }: Progress) -> bool {
-    !is_open && matches!(step, Step::Claimed { stage: IncomingStage::Lapsed, .. })
-}
-
-/// Whether it has finished, and not as *elsewhere*.
-fn is_proved(Progress { step, is_open, .. }: Progress) -> bool {
-    !is_open
-        && !matches!(
-            step,
-            Step::Sent { stage: OutgoingStage::Elsewhere, .. }
-                | Step::Claimed { stage: IncomingStage::Elsewhere, .. }
-        )
 }

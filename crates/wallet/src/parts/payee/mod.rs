@@ -204,27 +204,26 @@ impl IncomingPayments {
         self.book.note_restored(&hash);
     }
 
-    pub fn recall(&mut self, number: u64, got: Incoming, is_open: bool) {
-        self.book.recall(got.face.hash, number, got, is_open);
+    /// See [`Book::put`].
+    pub fn put(&mut self, number: u64, got: Incoming, is_open: bool) {
+        self.book.put(got.face.hash, number, got, is_open);
     }
 
-    /// Ends one as received or lapsed, as the diary has it, since a later copy has seen that.
-    #[must_use]
-    pub fn end_as(&mut self, ended: Incoming) -> Option<Event> {
-        let (hash, is_received) = (ended.face.hash, ended.stage == IncomingStage::Received);
-        let event = if is_received { self.receive(&hash) } else { self.lapse(&hash) };
-        self.book.edit(&hash).into_iter().for_each(|got| got.settled |= ended.settled);
-        self.book.finish(&hash);
-        event
+    pub fn record(&self, hash: &PaymentHash) -> Option<Payment> {
+        self.book.record(hash, Direction::Incoming)
     }
 
-    pub fn take_restored(&mut self) -> Vec<Incoming> {
-        self.book.take_restored()
+    pub fn finished_records(&self) -> impl Iterator<Item = Payment> {
+        self.book.finished_records(Direction::Incoming)
     }
 
-    /// For one that has not been stored yet.
-    pub fn discard(&mut self, hash: &PaymentHash) {
-        self.book.discard(hash, |got| got.face.hash == *hash);
+    pub fn take_restored(&mut self) -> Vec<Payment> {
+        self.book.take_restored(Direction::Incoming)
+    }
+
+    /// See [`Book::discard`].
+    pub fn discard(&mut self, number: u64, hash: &PaymentHash) -> bool {
+        self.book.discard(number, hash)
     }
 
     /// A splice starts again at state 0, with all that the old channel had settled.
@@ -318,17 +317,6 @@ impl IncomingPayments {
             }
         }
         Ok(())
-    }
-
-    /// A backup has brought it back. Other inputs of this turn may have ended it already.
-    pub fn discard_repeat(&mut self, repeat: PaymentHash, effects: &mut Effects) {
-        self.discard(&repeat);
-        effects.retain_events(|event| match event {
-            Event::Pending { hash, .. }
-            | Event::Received { hash, .. }
-            | Event::Lapsed { hash, .. } => *hash != repeat,
-            _ => true,
-        });
     }
 
     /// A preimage opens every lock with its hash.

@@ -31,8 +31,9 @@ use crate::records::outgoing::{Expiry, Origin, Outgoing, OutgoingStage, Sealing}
 use crate::records::payment::{Direction, Payment};
 use crate::records::purchase::Purchase;
 
+/// The second book has the stranded ones, which no step of a channel may touch.
 #[derive(Default)]
-pub(crate) struct OutgoingPayments(Book<Outgoing>);
+pub(crate) struct OutgoingPayments(Book<Outgoing>, Book<Outgoing>);
 
 /// What an order and a backup both say of a payment.
 pub(crate) struct Terms {
@@ -62,6 +63,7 @@ impl Terms {
             safe: false,
             back_from: None,
             handling: Handling::default(),
+            is_stranded: false,
         }
     }
 }
@@ -76,19 +78,52 @@ impl Deref for OutgoingPayments {
 
 impl OutgoingPayments {
     pub fn load(&mut self, number: u64, sent: Outgoing) {
-        self.0.load(sent.face.hash, number, sent);
+        let book = if sent.is_stranded { &mut self.1 } else { &mut self.0 };
+        book.load(sent.face.hash, number, sent);
     }
 
     pub fn to_records(&self) -> impl Iterator<Item = Payment> {
-        self.0.records(direction)
+        self.0.records(direction).chain(self.1.records(direction))
+    }
+
+    pub fn record(&self, hash: &PaymentHash) -> Option<Payment> {
+        self.0.record(hash, direction)
+    }
+
+    pub fn finished_records(&self) -> impl Iterator<Item = Payment> {
+        self.0.finished_records(direction)
+    }
+
+    pub fn stranded(&self, hash: &PaymentHash) -> Option<Payment> {
+        self.1.record(hash, direction)
+    }
+
+    /// Each with its line and its id.
+    pub fn all_stranded(&self) -> Vec<(PaymentHash, Line, u64)> {
+        self.1.iter().map(|it| (it.face.hash, it.line, it.id)).collect()
+    }
+
+    pub fn strand(&mut self, hash: &PaymentHash) {
+        if let Some((number, sent)) = self.0.remove(hash) {
+            self.1.add(*hash, number, Outgoing { is_stranded: true, ..sent });
+        }
+    }
+
+    /// The caller ends it in the same turn.
+    pub fn take_stranded(&mut self, hash: &PaymentHash) {
+        if let Some((number, sent)) = self.1.remove(hash) {
+            self.0.add(*hash, number, Outgoing { is_stranded: false, ..sent });
+        }
     }
 
     pub fn store_all(&mut self) {
         self.0.store_all();
+        self.1.store_all();
     }
 
     pub fn take_writes(&mut self, writes: &mut Vec<Payment>) {
         self.0.take_writes(direction, writes);
+        self.1.take_writes(direction, writes);
     }
 
     fn selected(&mut self, hash: &PaymentHash) -> &mut Outgoing {
@@ -121,16 +156,10 @@ impl OutgoingPayments {
     /// Ends an unspent note's record, so that [`Self::add_part`] can put it in the history at its sale.
     pub fn take_note(&mut self, hash: &PaymentHash) -> Outgoing {
         let note = self.selected(hash).clone();
-        self.leave_to_other_copy(hash);
+        let ended = self.selected(hash);
+        (ended.stage, ended.outcome, ended.returned_after) = (OutgoingStage::Elsewhere, None, None);
+        self.0.finish(hash);
         note
-    }
-
-    /// Gives `sold` to its note, if that is delivered and has no sale yet.
-    pub fn name_delivered_note(&mut self, sold: &Outgoing) {
-        if self.get(&sold.face.hash).is_some_and(|it| it.lacks_sale(sold) && !it.is_unspent_note())
-        {
-            self.selected(&sold.face.hash).take_sale(sold);
-        }
     }
 
     pub fn add_part(&mut self, number: u64, part: Outgoing) {
@@ -261,8 +290,9 @@ impl OutgoingPayments {
         self.0.finish(hash);
     }
 
-    /// One that is undecided ends as *elsewhere*.
-    pub fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
+    /// One that is undecided ends as *elsewhere*, unless its delivery has been heard of.
+    pub fn leave_to_other_copy(&mut self, hash: &PaymentHash, effects: &mut Effects) {
+        effects.emit_all(self.deliver(hash));
         let undecided = self.0.edit(hash).filter(|sent| sent.is_undecided());
         undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
         self.0.finish(hash);
@@ -281,38 +311,19 @@ impl OutgoingPayments {
         self.0.note_restored(&hash);
     }
 
-    pub fn recall(&mut self, number: u64, sent: Outgoing, is_open: bool) {
-        self.0.recall(sent.face.hash, number, sent, is_open);
+    /// In place of the record with its number, even a stranded one.
+    pub fn put(&mut self, number: u64, sent: Outgoing, is_open: bool) {
+        self.1.remove(&sent.face.hash);
+        self.0.put(sent.face.hash, number, sent, is_open);
     }
 
-    /// Ends one that is undecided as the diary has it, since a later copy has seen that.
-    #[must_use]
-    pub fn end_as(&mut self, ended: Outgoing) -> Option<Event> {
-        let (id, hash, sent) = (ended.id, ended.face.hash, self.selected(&ended.face.hash));
-        *sent = Outgoing {
-            payee: sent.payee,
-            origin: sent.origin,
-            line: sent.line,
-            purchase: std::mem::take(&mut sent.purchase),
-            ..ended
-        };
-        let event = match sent.stage {
-            OutgoingStage::Delivered { decided } => Some(Event::Delivered { id, decided }),
-            OutgoingStage::Refunded { decided } => Some(Event::Refunded { id, decided }),
-            OutgoingStage::Rejected(reason) => Some(Event::Rejected { id, reason }),
-            OutgoingStage::Queued | OutgoingStage::Saved | OutgoingStage::Elsewhere => None,
-        };
-        self.0.finish(&hash);
-        event
+    pub fn take_restored(&mut self) -> Vec<Payment> {
+        self.0.take_restored(direction)
     }
 
-    pub fn take_restored(&mut self) -> Vec<Outgoing> {
-        self.0.take_restored()
-    }
-
-    /// For one that has not been stored yet.
-    pub fn discard(&mut self, hash: &PaymentHash) {
-        self.0.discard(hash, |sent| sent.face.hash == *hash);
+    /// See [`Book::discard`].
+    pub fn discard(&mut self, number: u64, hash: &PaymentHash) -> bool {
+        self.0.discard(number, hash)
     }
 
     /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.

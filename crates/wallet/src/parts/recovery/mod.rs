@@ -12,6 +12,7 @@ use tallyfern_wire::{Height, RelayId};
 
 use crate::parts::relays::spend_try;
 use crate::parts::stored::Stored;
+use crate::records::home::Home;
 
 /// A retired relay may be gone for good. Any other is asked until it answers.
 pub(crate) const RETIRED_TRIES: u8 = 64;
@@ -39,6 +40,8 @@ pub(crate) struct RecoveryRecord {
     pub named_indexes: BTreeMap<RelayId, u32>,
     /// 0 until the words are restored, and higher with each restore.
     pub generation: u64,
+    /// Towers that have not answered may yet tell how a payment has ended.
+    pub awaits_diary: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -102,6 +105,7 @@ impl Recovery {
 
     pub fn ask_nobody(&mut self) {
         self.edit().unasked.clear();
+        self.stop_awaiting_diary();
     }
 
     /// A restore that `is_written` down has been overtaken, and ends. Any other takes a new generation.
@@ -125,6 +129,16 @@ impl Recovery {
 
     pub fn begin(&mut self, known_at: Option<RelayId>) {
         self.edit().restore = Some(Restore { has_generation: false, known_at });
+        self.edit().awaits_diary = true;
+    }
+
+    /// If so, none of that channel's payments may end as *elsewhere* yet.
+    pub fn may_read_of(&self, home: Option<&Home>) -> bool {
+        self.awaits_diary && home.is_some_and(Home::is_restored)
+    }
+
+    pub fn stop_awaiting_diary(&mut self) {
+        self.edit().awaits_diary = false;
     }
 
     /// Outside a restore it changes nothing.

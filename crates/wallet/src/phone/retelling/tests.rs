@@ -34,7 +34,7 @@ fn rig_that_has_paid() -> Rig {
         let step =
             Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
         let begun = Begun::Sent { purchase: None, id, face, fee: 1, memo, payee: None };
-        sent.recall(number, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
+        sent.put(number, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
     }
     sent.take_writes(&mut turn.payments);
     rig.phone.store_as_it_is(&turn);
@@ -86,7 +86,7 @@ fn restored_from(pages: &[DiaryPage]) -> Rig {
     let mut wallet = rig.phone.store().wallet().unwrap();
     wallet.handle(0, crate::Input::Online);
     wallet.parts.diary.read_on(read(pages).into());
-    wallet.parts.recalling().recall_diary(true);
+    wallet.parts.recalling().recall_diary(true, &mut |_| Vec::new());
     rig.phone.store_as_it_is(&wallet.take_turn(0));
     rig
 }

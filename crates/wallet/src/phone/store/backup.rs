@@ -63,7 +63,8 @@ impl Store {
         if wallet.parts.diary.reading.is_some() || wallet.parts.recovery.restore.is_some() {
             return Err(BackupError::Restoring.into());
         }
-        let mut unfinished: BTreeSet<_> = wallet.parts.outgoing.numbers().collect();
+        let mut unfinished: BTreeSet<_> =
+            wallet.parts.outgoing.to_records().map(|it| it.number).collect();
         unfinished.extend(wallet.parts.incoming.numbers());
         let mut open = at(&self.path, || self.transfers("", []))?;
         open.retain(|it| {
@@ -107,11 +108,9 @@ impl HistoryBackup {
 
     /// As [`Wallet::recover`], for a file that has these lines.
     pub(in crate::phone) fn recover(&self, setup: Setup) -> Wallet {
-        let (mut wallet, Outline { end, unfinished, profile, .. }) =
-            (Wallet::recover(setup), &self.outline);
+        let (mut wallet, Outline { end, profile, .. }) = (Wallet::recover(setup), &self.outline);
         wallet.parts.profile.recall(profile);
         wallet.parts.numbers.start_at(end.1);
-        wallet.parts.diary.read_beside_backup(*end, unfinished.clone());
         wallet
     }
 }

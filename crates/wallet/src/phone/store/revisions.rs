@@ -129,7 +129,11 @@ impl Store {
         at(&self.path, || {
             let revised_ms = Dates::read(&self.connection, clock_ms)?.now_ms;
             let payments = turn.payments.iter().filter(|it| !it.is_unspent_note());
-            let payments = payments.map(|it| (it.number, self.payments_worth(it), it.into(), true));
+            let stored = |it: &Payment| match turn.revised_afresh.contains(&it.number) {
+                true => Ok(None),
+                false => self.payments_worth(it),
+            };
+            let payments = payments.map(|it| (it.number, stored(it), it.into(), true));
             let transfers = transfers
                 .iter()
                 .map(|it| (it.number, self.transfers_worth(it), it.into(), is_told(it)));

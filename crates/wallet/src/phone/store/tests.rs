@@ -259,6 +259,7 @@ pub(super) fn saved(number: u8, id: u64, amount: u8) -> Turn {
     let face = Face { hash: PaymentHash([amount; 32]), amount: amount.into(), expiry: 900 };
     let sent = Outgoing {
         handling: Default::default(),
+        is_stranded: false,
         purchase: Default::default(),
         id,
         payee: None,

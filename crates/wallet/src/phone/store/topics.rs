@@ -96,6 +96,17 @@ impl Store {
         Ok(found)
     }
 
+    /// What [`crate::Wallet::join_history`] asks for. A damaged row must not stop a restore.
+    pub(in crate::phone) fn lines_of(&self, told: &Payment) -> Vec<(u64, Payment)> {
+        let topic = if told.outgoing().is_some() { Topic::Sent } else { Topic::Received };
+        let mut lines = self.about(&topic(told.hash().reference())).unwrap_or_default();
+        // An index has no checksum.
+        let id = told.order_id().filter(|_| lines.is_empty());
+        lines.extend(id.and_then(|id| self.order(id).ok().flatten()));
+        lines.retain(|it| it.payment.key() == told.key());
+        lines.into_iter().map(|it| (it.created_ms, it.payment)).collect()
+    }
+
     /// All the notes of the sale that this one has paid for. Their lines are written together.
     pub(in crate::phone) fn notes_beside(&self, note: &Payment) -> Result<Vec<Entry>, Error> {
         let sale_of = |it: &Payment| it.outgoing()?.purchase.slip.details().part_of;

@@ -53,7 +53,6 @@ fn read_first_pages(world: &mut World, count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "told as elsewhere")]
 fn a_half_read_diary_ends_no_finished_payment_as_elsewhere() {
     for count in 1..8 {
         let mut world = world();
@@ -83,7 +82,6 @@ fn restore_copy_after(world: &mut World, go_on: impl FnOnce(&mut World)) {
 }
 
 #[test]
-#[should_panic(expected = "told as elsewhere")]
 fn a_restored_copy_tells_no_elsewhere_for_a_queued_payment_that_was_delivered_since() {
     let mut world = world();
     world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
@@ -93,7 +91,6 @@ fn a_restored_copy_tells_no_elsewhere_for_a_queued_payment_that_was_delivered_si
 }
 
 #[test]
-#[should_panic(expected = "its end has changed")]
 fn a_restored_copy_learns_that_its_queued_payment_was_cancelled_since() {
     let (mut world, mut before) = (world(), Vec::new());
     let id = world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
@@ -146,7 +143,6 @@ fn a_restored_copy_hears_of_the_delivery_of_a_queued_payment_with_no_page() {
 }
 
 #[test]
-#[should_panic(expected = "told as elsewhere")]
 fn a_delivered_sale_is_not_told_as_elsewhere_though_an_earlier_restore_had_no_towers() {
     let mut world = world();
     world.keep_purse(OWNER, 1000, 2000, None).unwrap();
@@ -178,7 +174,6 @@ fn a_restore_with_no_towers_keeps_its_relays_proof_of_a_delivery() {
 }
 
 #[test]
-#[should_panic(expected = "told as rejected")]
 fn an_old_image_of_the_handset_does_not_call_a_delivered_payment_rejected() {
     let mut world = world();
     world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();

@@ -18,7 +18,7 @@ fn rig_with_a_spent_note() -> Rig {
     let step =
         Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
     let mut sent = crate::parts::payer::OutgoingPayments::default();
-    sent.recall(0, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
+    sent.put(0, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
     sent.take_writes(&mut turn.payments);
     rig.phone.store_as_it_is(&turn);
     rig

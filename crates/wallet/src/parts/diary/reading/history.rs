@@ -1,0 +1,113 @@
+//! The lines of the history that the pages of all volumes add up to.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::Tag;
+
+use super::{Place, Reading};
+use crate::parts::diary::entry::{Entry, Subject};
+use crate::records::joining::Reach;
+use crate::records::payment::Payment;
+use crate::records::revision::Revision;
+use crate::records::transfer::Transfer;
+
+pub(crate) struct Dating<'a> {
+    pub began_s: u64,
+    /// Oldest first.
+    pub revisions: Vec<&'a Revision>,
+}
+
+impl Dating<'_> {
+    /// That is after it began if its writer's clock was behind.
+    pub fn shown_from_ms(&self) -> u64 {
+        let put_off = self.revisions.first().filter(|it| !it.old.is_shown());
+        put_off.map_or(self.began_s.saturating_mul(1000), |it| it.revised_ms)
+    }
+}
+
+pub(crate) struct RecalledPayment<'a> {
+    /// Its number is only its place among the diary's entries.
+    pub payment: Payment,
+    /// The one whose writer has named its channel's line.
+    pub volume: u64,
+    pub dating: Dating<'a>,
+    /// Its place in the history, likewise.
+    first: u64,
+    /// The last volume that has told of this claim's end.
+    ended_in: Option<u64>,
+}
+
+pub(crate) struct RecalledTransfer<'a> {
+    pub transfer: Transfer,
+    /// The channel whose close it is.
+    pub closed: Option<Tag>,
+    pub place: Place,
+    pub dating: Dating<'a>,
+}
+
+impl RecalledPayment<'_> {
+    fn join(&mut self, later: Self) {
+        let joined = self.payment.join(&later.payment);
+        let had_end = self.payment.reach() == joined.reach() && joined.reach() != Reach::Locked;
+        // A writer that lacked a note's sale counted it only from its delivery.
+        match (self.payment.lacks_sale(), later.payment.lacks_sale()) {
+            (true, false) => (self.dating, self.first) = (later.dating, later.first),
+            (false, true) => {}
+            _ if had_end => {}
+            _ => self.dating.revisions.extend(later.dating.revisions),
+        }
+        if joined.number == later.payment.number {
+            self.volume = later.volume;
+        }
+        if joined.reach() == later.payment.reach() {
+            self.ended_in = later.ended_in;
+        }
+        self.payment = joined;
+    }
+}
+
+impl Reading {
+    fn dating(&self, (volume, number): Place, began_s: u64) -> Dating<'_> {
+        let at = |revised_ms| (volume, Subject::Revision(number, revised_ms));
+        let all = self.entries.range(at(0)..=at(u64::MAX)).map(|(_, (_, entry))| entry);
+        let all = all.filter_map(|it| if let Entry::Revision(it) = it { Some(it) } else { None });
+        Dating { began_s, revisions: all.collect() }
+    }
+
+    /// Oldest first, each with its place. Several entries that tell of one are joined.
+    pub fn payments(&self) -> Vec<(Place, RecalledPayment<'_>)> {
+        let (mut all, mut places) = (BTreeMap::<_, Vec<RecalledPayment>>::new(), Vec::new());
+        for (volume, entry) in self.kept() {
+            let &Entry::Payment(number, began_s, ref begun) = entry else { continue };
+            let progress = self.get(volume, Subject::Progress(number));
+            let Some(&Entry::Progress(_, progress)) = progress else { continue };
+            let first = places.len() as u64;
+            let Some(payment) = begun.payment(first, progress) else { continue };
+            places.push((volume, number));
+            let lines = all.entry(payment.key()).or_default();
+            let open = lines.iter().enumerate().filter(|(_, it)| it.ended_in != Some(volume));
+            let open = open.map(|(at, it)| (at, &it.payment));
+            let at = payment.place_among(open.filter(|(_, it)| it.may_become(&payment)));
+            let (dating, ended_in) =
+                (self.dating((volume, number), began_s), payment.ends_claim().then_some(volume));
+            let told = RecalledPayment { payment, volume, dating, first, ended_in };
+            match at {
+                Some(at) => lines[at].join(told),
+                None => lines.push(told),
+            }
+        }
+        let all = all.into_values().flatten().map(|it| (places[it.first as usize], it));
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|(place, _)| *place);
+        all
+    }
+
+    /// Oldest first. Every entry is given, as the books join them.
+    pub fn transfers(&self) -> impl Iterator<Item = RecalledTransfer<'_>> {
+        self.kept().filter_map(|(volume, entry)| {
+            let &Entry::Transfer(began_s, transfer, closed) = entry else { return None };
+            let place = (volume, transfer.number);
+            Some(RecalledTransfer { transfer, closed, place, dating: self.dating(place, began_s) })
+        })
+    }
+}
