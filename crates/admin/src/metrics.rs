@@ -122,6 +122,8 @@ impl Page<'_> {
             ("towers_unreached", "Unlinked or silent.", leader.towers_unreached.len() as u64),
             ("own_funds", "All that it has outside channels.", liquidity.coins),
             ("fee_reserve", "The part of that which is for fees.", liquidity.fee_reserve),
+            ("needed_funds", "What it needs for all that it has saved.", liquidity.needed),
+            ("free_funds", "What it has beyond that, in coins and trunks.", liquidity.free),
             ("short_of_funds", "1 if it has just lacked funds.", liquidity.is_short.into()),
             ("daily_loss", "What phones' closes and splices cost in a day.", liquidity.daily_loss),
             ("loss_bound", "The most that they may.", liquidity.loss_bound),

@@ -308,7 +308,13 @@ pub struct Liquidity {
     pub trunk_spare: Amount,
     /// What it holds for other relays' phones.
     pub owed: Amount,
-    /// It has lacked funds in the last few blocks.
+    /// The least with which it can deliver all that it has saved.
+    #[serde(default)]
+    pub needed: Amount,
+    /// What its funds and its side of its trunks are worth beyond that.
+    #[serde(default)]
+    pub free: Amount,
+    /// It has less than it needs, or has lacked funds in the last few blocks.
     pub is_short: bool,
     /// What its phones' closes and splices have cost it in the last day.
     #[serde(default)]

@@ -9,6 +9,7 @@ use tallyfern_wire::treasury::WithdrawalOrder;
 use tallyfern_wire::{Amount, RelayId};
 
 use crate::config::Settings;
+use crate::plan::Size;
 
 pub(crate) struct Context {
     /// The time of the input or the turn that is being handled.
@@ -53,6 +54,11 @@ impl Settings {
 
     pub(crate) fn largest_payment(&self, payee_relay: RelayId) -> Amount {
         if payee_relay == self.id { MAX_AMOUNT } else { self.largest_on_trunk() }
+    }
+
+    /// What the largest trunk takes when it has no other lock.
+    pub(crate) fn most_on_trunk(&self) -> Amount {
+        Size::most_under(self.in_flight_cap())
     }
 
     /// Half of one direction's share of the cap, so that it fits beside other locks.

@@ -11,7 +11,7 @@ use crate::relay::Relay;
 use crate::store::{LoadError, Prefix, Table};
 
 /// A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
-const TABLES: [Prefix; 12] = [
+const TABLES: [Prefix; 13] = [
     Prefix::BooksByDay,
     Prefix::Coins,
     Prefix::Cursor,
@@ -23,6 +23,7 @@ const TABLES: [Prefix; 12] = [
     Prefix::Mail,
     Prefix::ActiveMail,
     Prefix::MailSums,
+    Prefix::MailStakes,
     Prefix::Unindexed,
 ];
 

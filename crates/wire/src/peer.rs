@@ -9,7 +9,7 @@ use crate::channel::{Lock, Open, Repayment, Step};
 use crate::crypto::{Secret, Signature};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Notice};
-use crate::phone::{Release, Verdict};
+use crate::phone::{Rejection, Release, Verdict};
 use crate::purse::{Assigned, Assignment};
 use crate::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber, Tag};
 
@@ -87,6 +87,30 @@ pub enum ToPeer {
     Pin(PaymentHash),
     /// Wrapped. A letter that does not have the place gets no answer.
     Pinned(PaymentHash),
+    /// Wrapped, as are the next three. Sent on each link, and when it changes.
+    State(Statement),
+    /// For an offer beyond the receiver's statement. `asker` comes back in the answer. `held` is all
+    /// that the sender holds for the receiver's phones. Sent each second until it is answered.
+    Allow {
+        asker: u64,
+        face: Face,
+        notice: Box<Notice>,
+        held: Amount,
+    },
+    Allowed(u64, PaymentHash, Result<(), Rejection>),
+    /// After a `Retire`: a payee waits for the trunk's money.
+    Hurry(Tag),
+}
+
+/// What a relay tells a peer of its money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// What it can put into one trunk's cap, and into room for all that the peer holds for it.
+    pub intake: Amount,
+    /// The largest payment that its settings allow for a payee with no room.
+    pub largest: Amount,
+    /// Its unspent notes that are bound to the peer's phones, or its largest note if that is more.
+    pub notes: Amount,
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

@@ -65,8 +65,9 @@ fn page(overview: &Overview) -> String {
             count(it.mempool_txs, "transaction")
         )
     });
-    let relays =
-        [headings("RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE")];
+    let relays = [headings(
+        "RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE|FREE",
+    )];
     let relays = table(relays.into_iter().chain(overview.relays.iter().map(relay_row)));
     let towers = [headings(
         "TOWER|GROUP|SLACK|LAG|RECORDS|QUOTA USED|DISK FREE|DAYS LEFT|FEE COINS|OPEN CASES",
@@ -139,6 +140,7 @@ fn relay_row(relay: &RelayView) -> Vec<String> {
         p99(&leader.wake_to_paid),
         shown(leader.liquidity.coins, leader.currency.as_ref()),
         shown(leader.liquidity.trunk_spare, leader.currency.as_ref()),
+        shown(leader.liquidity.free, leader.currency.as_ref()),
     ]
 }
 

@@ -4,19 +4,20 @@ use super::{Lend, Lent};
 use crate::parts::Parts;
 
 query! {
-    capacity: CapacityQuery;
-    reads channels, peers, recent, utxos;
+    position: PositionQuery;
+    reads chain, channels, loans, mail, payments, peers, recent, utxos;
 }
 
 query! {
     budget: BudgetQuery;
-    reads chain, channels, loans, mail, members, utxos;
+    reads chain, channels, loans, mail, members, payments, peers, recent, utxos;
+    calls position;
 }
 
 query! {
     room: RoomQuery;
     reads chain, channels, liquidity, loans, mail, members, payments, peers, recent, sessions, utxos;
-    calls budget, capacity;
+    calls budget, position;
 }
 
 query! {
@@ -46,7 +47,8 @@ handler! {
 handler! {
     withdrawing: WithdrawingHandler;
     changes utxos, withdrawals;
-    reads amends, chain, channels, loans, mail, payments, recent, rollback;
+    reads amends, chain, channels, loans, mail, payments, peers, recent, rollback;
+    calls position;
 }
 
 handler! {
@@ -62,16 +64,26 @@ handler! {
 }
 
 handler! {
+    covering: CoveringHandler;
+    changes liquidity, loans, mail, payments, peers;
+    reads chain, channels, recent, utxos;
+    calls position;
+}
+
+handler! {
     admitting: AdmittingHandler;
     changes liquidity, payments;
-    reads chain, channels, mail, notes, peers, recent, utxos;
-    calls capacity;
+    lends loans, mail, peers;
+    reads chain, channels, notes, recent, utxos;
+    calls covering, position;
 }
 
 handler! {
     backing: BackingHandler;
     changes notes, payments, peers, sessions;
-    reads chain, channels, mail, recent;
+    lends liquidity, loans, mail;
+    reads chain, channels, recent, utxos;
+    calls covering;
 }
 
 handler! {
@@ -128,7 +140,7 @@ handler! {
 handler! {
     lending: LendingHandler;
     changes loans;
-    reads chain, channels, mail, members, utxos;
+    reads chain, channels, mail, members, payments, peers, recent, utxos;
     calls budget;
 }
 
@@ -155,8 +167,8 @@ handler! {
 
 handler! {
     updating: UpdatingHandler;
-    changes channels, mail, pace, sessions;
-    lends closes, gauges, liquidity, loans, payments, peers, receipts, signatures, utxos;
+    changes channels, mail, pace, peers, sessions;
+    lends closes, gauges, liquidity, loans, payments, receipts, signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls admitting, claiming, clearing, closing, mailing, paying, signing, watching;
 }
@@ -218,8 +230,8 @@ handler! {
 handler! {
     staking: StakingHandler;
     changes liquidity, seeds, utxos;
-    reads chain, channels, loans, mail, members, peers, recent;
-    calls budget, capacity;
+    reads chain, channels, loans, mail, members, payments, peers, recent;
+    calls budget, position;
 }
 
 handler! {
@@ -271,7 +283,7 @@ handler! {
     changes liquidity, loans, sunset, utxos;
     lends channels, closes, peers, sessions;
     reads chain, mail, members, payments, recent;
-    calls capacity, closing;
+    calls closing, position;
 }
 
 handler! {
@@ -279,7 +291,7 @@ handler! {
     changes liquidity, peers, utxos;
     lends channels, closes, loans, members, seeds, sessions;
     reads chain, mail, payments, recent;
-    calls closing, enrolling, staking;
+    calls closing, enrolling, position, staking;
 }
 
 handler! {
@@ -310,7 +322,7 @@ query! {
     report: ReportQuery;
     reads chain, channels, gauges, liquidity, loans, mail, members, pace, payments, peers, recent,
         rollback, sessions, sunset, towers, utxos;
-    calls budget, capacity;
+    calls budget, position;
 }
 
 handler! {
@@ -376,6 +388,7 @@ impl Parts {
     withdrawing!(pub);
     wishing!(pub);
     paying!(pub);
+    covering!(pub);
     mailing!(pub);
     releasing!(pub);
     revealing!(pub);

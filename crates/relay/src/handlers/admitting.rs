@@ -8,46 +8,53 @@ use tallyfern_wire::purse::{MAX_PURSE_NOTES, MAX_PURSES};
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use crate::borrows::AdmittingHandler;
-use crate::parts::payments::{Destination, Offered, Payment};
-use crate::plan::TRUNK_RESERVE;
+use crate::parts::payments::{Destination, Inquiry, Offered, Payment};
+use crate::plan::stake;
 
-/// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
-const LARGEST_PART: Amount = 10;
-/// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
-const SLACK_PART: Amount = 6;
+/// So often a payee's relay is asked about an offer, before that is rejected.
+const MOST_INQUIRIES: u32 = 8;
+
+pub(crate) enum Admitted {
+    Hold(Lock),
+    /// Its payee's relay must allow it first.
+    IfAllowed(Box<Offered>),
+}
 
 impl AdmittingHandler<'_> {
-    /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
-    /// have it rejected.
-    fn can_make_room(&mut self, offer: &Offered) -> bool {
-        let face = offer.face;
-        let room = || {
-            let (payee, _) = offer.address()?.notice.open_for(&self.settings.link_keys, face)?;
-            let record = self.channels.get(&self.channels.current(&payee)?)?;
-            Some(record.channel.newest_state().balances.host)
+    /// Gives the room that its payee lacks here, or `None` if the payee's relay must be asked.
+    fn cover(&mut self, offer: &Offered) -> Result<Option<Amount>, Rejection> {
+        let amount = offer.face.amount;
+        if let Destination::Payee(relay, address) = &offer.to
+            && *relay == self.settings.id
+        {
+            return self.covering().allow_own(offer.face, &address.notice).map(Some);
+        }
+        let cover = self.position().cover();
+        let next = cover.with_payment(amount);
+        if next.unwrap_or(cover).is_tight() || amount > cover.free() / 2 {
+            self.liquidity.note_shortage(self.chain.height());
+        }
+        next.ok_or(Rejection::RelayFunds)?;
+        let is_stated = |relay, coming: Amount| {
+            let statement = self.payments.statements().of(relay);
+            statement.is_none_or(|it| amount <= it.largest && stake(amount, coming) <= it.intake)
         };
-        let fits = self.utxos.can_spare(face.amount)
-            || face.amount <= self.capacity().outside_phones() + room().unwrap_or(0);
-        if !fits {
-            self.liquidity.note_shortage(self.chain.height());
-        }
-        fits
-    }
-
-    fn held_for_peers(&self) -> Amount {
-        self.settings.other_relays().map(|relay| self.payments.held_for(relay)).sum()
-    }
-
-    /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
-    /// A spent trunk gives its cap back (R11), so caps count.
-    fn can_carry(&mut self, amount: Amount) -> bool {
-        let held = self.held_for_peers() + self.payments.in_notes().amount;
-        let owned = self.capacity().outside_phones().saturating_sub(TRUNK_RESERVE);
-        let capacity = (owned - owned / SLACK_PART).max(self.capacity().spare_on_all_trunks());
-        if held + amount > capacity / 2 {
-            self.liquidity.note_shortage(self.chain.height());
-        }
-        held + amount <= capacity && amount <= capacity / LARGEST_PART
+        let allowed = match (&offer.to, offer.inquiry) {
+            (Destination::Purse(terms), _)
+                if terms.binding.is_none_or(|it| is_stated(it.relay, amount)) =>
+            {
+                Ok(())
+            }
+            (&Destination::Payee(to, _), _)
+                if is_stated(to, self.payments.held_for(to) + amount) =>
+            {
+                Ok(())
+            }
+            (_, Inquiry::Answered(answer)) => answer,
+            (Destination::Payee(..), Inquiry::Asked(..MOST_INQUIRIES)) => return Ok(None),
+            _ => Err(Rejection::RelayFunds),
+        };
+        allowed.map(|()| Some(0))
     }
 
     /// A record outlives what its payer knows of: its hold may lie in a close, or a peer may have yet to
@@ -69,7 +76,7 @@ impl AdmittingHandler<'_> {
         channel: Tag,
         offer: impl Into<Offered>,
         funds: Amount,
-    ) -> Result<Lock, Rejection> {
+    ) -> Result<Admitted, Rejection> {
         let offer = offer.into();
         let (face, fee, own) = (offer.face, offer.fee, self.settings.id);
         let (payee_relay, is_note) = match offer.to {
@@ -109,13 +116,9 @@ impl AdmittingHandler<'_> {
             (!is_note || self.has_room_for_note(payer), Rejection::TooManyHolds),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
-        let has_funds = match payee_relay == own && !is_note {
-            true => self.can_make_room(&offer),
-            false => self.can_carry(face.amount),
+        let Some(room_lacking) = self.cover(&offer)? else {
+            return Ok(Admitted::IfAllowed(offer.into()));
         };
-        if !has_funds {
-            return Err(Rejection::RelayFunds);
-        }
         offer.address().inspect(|&it| self.payments.addresses_mut().keep(face.hash, it.clone()));
         let payment =
             Payment::proposed(payer, channel, offer, self.payments.is_crowded(&payer), own);
@@ -126,6 +129,7 @@ impl AdmittingHandler<'_> {
             offered_by: Side::Guest,
         };
         self.payments.add(payment);
-        Ok(hold)
+        self.payments.set_room_lacking(&face.hash, room_lacking);
+        Ok(Admitted::Hold(hold))
     }
 }

@@ -34,6 +34,7 @@ impl BackingHandler<'_> {
         let found = is_allowed.then(|| self.unspent(&hashes)).flatten();
         match found.filter(|(purse, _)| purse.payer == self.sessions[&connection].phone()) {
             Some((Purse { name, bound_at: Some(relay), .. }, _)) => {
+                self.covering().state_to(relay);
                 self.peers.tell_wrapped(relay, ToPeer::Reserve(hashes, name.expiry))
             }
             Some((purse, leaves)) => self.send_backing(purse, &leaves),

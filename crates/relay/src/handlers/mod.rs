@@ -16,6 +16,7 @@ mod carrying;
 mod claiming;
 mod clearing;
 mod closing;
+mod covering;
 mod deleting;
 mod enrolling;
 mod funding;

@@ -26,7 +26,7 @@ impl StakingHandler<'_> {
         let asked = asked.min(self.settings.max_room);
         let spare = self.budget().lendable(cost);
         let assured = self.settings.assured_room.map(|room| room.min(asked));
-        let room = assured.filter(|room| self.utxos.can_spare(room + cost)).unwrap_or(0);
+        let room = assured.filter(|room| room + cost <= self.budget().free_funds()).unwrap_or(0);
         let room = room.max(asked.min(brought.max(MIN_TOP_UP)).min(spare));
         // A close gives the relay back what the phone's last channel took.
         let returns = self.channels.closing(phone).next().is_some()
@@ -36,7 +36,10 @@ impl StakingHandler<'_> {
                 .paying_out(phone, self.recent)
                 .all(|tag| self.channels.is_under_way(&tag));
         let most_lent = if returns { MOST_LENT_AGAIN } else { MOST_LENT };
-        let is_taken = assured.is_some() || lent / most_lent <= funds.saturating_sub(cost);
+        let is_covered =
+            returns || self.mail.has_any_for(&phone) || cost <= self.position().cover().free();
+        let is_taken =
+            assured.is_some() || (is_covered && lent / most_lent <= funds.saturating_sub(cost));
         if !is_taken {
             self.liquidity.note_shortage(self.chain.height());
         }
@@ -47,7 +50,7 @@ impl StakingHandler<'_> {
         &mut self,
         cost: impl Fn(usize) -> Amount,
     ) -> Option<Vec<(OutPoint, Amount, SignKey)>> {
-        if !self.utxos.can_spare(cost(1).saturating_add(self.capacity().spare_on_all_trunks())) {
+        if !self.utxos.can_spare(cost(1).saturating_add(self.position().spare_on_all_trunks())) {
             self.liquidity.note_shortage(self.chain.height());
         }
         self.utxos.can_spare(cost(1)).then_some(())?;

@@ -43,7 +43,7 @@ impl TendingHandler<'_> {
 
     /// Once a block. The largest go first, and only as many as bring the rest within their share.
     fn take_unused_room_back(&mut self) {
-        let owned = self.capacity().outside_phones() + self.loans.total();
+        let owned = self.position().cover().means + self.loans.total();
         let (share, height) = (owned / STALE_PART, self.chain.height());
         if !self.loans.review_top_ups(share, height) {
             return;

@@ -67,9 +67,10 @@ impl WishingHandler<'_> {
         Ok(())
     }
 
-    /// Nobody waits for a settlement, so it waits a little for an update that it can ride on.
+    /// Unless a release waits for its room, a settlement waits a little for an update that it can ride on.
     fn note_wish(&mut self, relay: RelayId, tag: Tag, wish: Wish, wisher: Side) {
-        let is_lazy = matches!(wish, Wish::Settle(_));
+        let is_lazy = matches!(wish, Wish::Settle(_))
+            && !self.peers.trunks(relay).is_crowded(self.chain.height());
         let at_ms =
             self.context.now_ms + if is_lazy { self.settings.directory.block_ms / 4 } else { 0 };
         self.peers.trunks_mut(relay)[&tag].note_wish(wish, wisher, at_ms);

@@ -2,7 +2,6 @@
 
 use crate::borrows::WithdrawingHandler;
 use crate::parts::withdrawals::to_keep;
-use crate::plan::Duties;
 
 impl WithdrawingHandler<'_> {
     /// Old disks do no harm here, as the chain shows whether the order's coin is spent.
@@ -11,17 +10,10 @@ impl WithdrawingHandler<'_> {
         if self.context.is_sentry || !knows_standing || !self.chain.has_reached_tip() {
             return;
         }
-        let relays = self.settings.directory.relays.iter();
-        let to_keep = || {
-            let duties = Duties {
-                status: self.settings.own_status(),
-                held: relays.map(|relay| self.payments.held_for(relay.id)).collect(),
-                notes: self.payments.in_notes().count,
-                letters: self.mail.by_origin().collect(),
-                lent: self.loans.total(),
-            };
-            to_keep(&duties, self.channels.len(), self.amends.owed())
-        };
+        let order = self.settings.withdrawal().filter(|it| self.utxos.worth_of(&it.coin).is_some());
+        let duties = order.map(|_| self.position().duties());
+        let to_keep =
+            || duties.map_or(0, |it| to_keep(&it, self.channels.len(), self.amends.owed()));
         let due = (self.settings.withdrawal(), self.chain.height());
         if let Some(tx) = self.withdrawals.tend(due, to_keep, self.utxos, self.recent) {
             self.effects.broadcast([vec![tx]]);

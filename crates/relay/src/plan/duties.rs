@@ -21,7 +21,7 @@ pub(crate) struct Duties {
     pub held: Vec<Amount>,
     /// How many of those are unspent notes, which name this relay.
     pub notes: u64,
-    /// By their payers' relays.
+    /// By their payers' relays. Peers' notes that its phones may have accepted count too.
     pub letters: Vec<Tally>,
     pub lent: Amount,
 }

@@ -4,6 +4,7 @@
 //! sleepers. Only what is then *free* is placed ahead of need. So no opening causes a shortage, and
 //! a trunk is retired only if that frees more than its successor takes.
 
+mod cover;
 mod duties;
 mod peer;
 mod size;
@@ -14,11 +15,14 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::{Amount, RelayId, Tag};
 
+pub(crate) use self::cover::{Cover, stake};
 pub(crate) use self::duties::{Duties, MOST_LENT};
 use self::peer::MANY_TRUNKS;
 pub(crate) use self::peer::{MAX_TRUNKS, Peer, Supply, Wait};
+pub(crate) use self::size::{
+    ALWAYS_ON_TRUNKS, SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE, class_of, largest_in,
+};
 use self::size::{CAP_PART, SHORT_CAP_PART, overhead};
-pub(crate) use self::size::{SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE};
 pub(crate) use self::waits::Waits;
 
 /// A peer that does not insist gets a cap of at most this part of what is free.
@@ -39,6 +43,7 @@ pub(crate) struct Position {
     pub largest: Size,
     /// The relay has lately lacked funds.
     pub was_short: bool,
+    pub cover: Cover,
     /// What top-ups have lately lacked, largest first.
     pub top_ups: Vec<Wait>,
     pub peers: BTreeMap<RelayId, Peer>,
@@ -74,6 +79,7 @@ impl Plan {
         plan.attainable = plan.coming() + plan.sum(|it| it.pledgeable().map(|it| it.own).sum());
         let for_others = plan.top_up() + plan.sum(|it| cost(plan.asked_cap(it)));
         plan.urgent = for_others + plan.sum(|it| plan.urgent_cost(it));
+        let for_others = for_others + plan.position.cover.room.saturating_sub(plan.top_up());
         let lack = |peer: &Peer| cost(plan.lack(peer, plan.urgent_payment(peer)));
         let due = for_others + plan.sum(|it| if it.need > 0 { lack(it) } else { 0 });
         // One small trunk to each peer comes before anything ample.
@@ -92,6 +98,11 @@ impl Plan {
     /// Whether the coins, and those on their way back, cannot fund all that is due.
     pub fn has_shortfall(&self) -> bool {
         self.due > self.coming()
+    }
+
+    /// Whether a payee waits for money that is on trunks.
+    pub fn is_pressed(&self) -> bool {
+        self.urgent > self.coming()
     }
 
     fn is_short(&self) -> bool {
@@ -114,9 +125,14 @@ impl Plan {
         amounts.find(|&it| it <= self.attainable).unwrap_or(0)
     }
 
-    /// A peer may be lying, so it gets only a share.
+    /// A peer may be lying, so it gets only a share, or what has been kept for a letter.
+    fn most_cap(&self) -> Amount {
+        let kept = self.position.cover.largest_stake.min(self.attainable.saturating_sub(cost(1)));
+        share(self.attainable).max(kept)
+    }
+
     fn asked_cap(&self, peer: &Peer) -> Amount {
-        let most = share(self.attainable).min(self.position.largest.cap);
+        let most = self.most_cap().min(self.position.largest.cap);
         peer.asked_caps.iter().map(|it| it.amount).find(|&it| it <= most).unwrap_or(0)
     }
 
@@ -213,7 +229,7 @@ impl Plan {
             _ => {}
         }
         let own = own.map(|(size, _)| size);
-        let is_due = bid == Bid::Insisting && cap <= share(self.attainable) && cap < self.at_hand();
+        let is_due = bid == Bid::Insisting && cap <= self.most_cap() && cap < self.at_hand();
         let granted = if is_due { cap } else { (self.free / GRANT_PART).max(SMALL.cap) };
         let granted = granted.max(own.map_or(0, |it| it.cap)).min(largest.cap);
         let granted = cap.min(granted).min(self.at_hand().saturating_sub(1));

@@ -2,7 +2,7 @@
 
 use tallyfern_wire::{Amount, Tag};
 
-use super::size::{SHORT_CAP_PART, SMALL, Size};
+use super::size::{ALWAYS_ON_TRUNKS, SHORT_CAP_PART, SMALL, Size};
 
 /// Trunks with one peer that are open or opening.
 pub(crate) const MAX_TRUNKS: usize = 32;
@@ -55,7 +55,10 @@ pub(crate) struct Supply {
     pub room: Amount,
     /// What its close would give back.
     pub own: Amount,
+    /// What the peer has sent on it, less what it was sent.
+    pub gained: Amount,
     pub has_locks: bool,
+    pub is_pinned: bool,
     pub is_jammed: bool,
     /// Of an earlier kind, which is used only until it has a successor.
     pub is_outdated: bool,
@@ -76,7 +79,10 @@ impl Supply {
 
     /// It has just opened for the peer's payments, whose locks may be on their way.
     pub(super) fn is_just_granted(&self) -> bool {
-        self.is_young && self.serves_peer() && self.peers_spare > self.spare
+        self.is_young
+            && self.serves_peer()
+            && self.peers_spare > self.spare
+            && self.gained < self.cap / 4
     }
 
     /// Once its locks have gone.
@@ -92,6 +98,16 @@ impl Peer {
             && self.need <= self.spare()
             && self.blocked().next().is_none()
             && self.needless().next().is_none()
+    }
+
+    /// One on which the peer could send `amount`. A pinned one's money is of no other use.
+    pub fn trunk_for_letter(&self, amount: Amount) -> Option<&Supply> {
+        let fits = |it: &&Supply| it.cap >= Size::bare(amount).cap && it.peers_spare >= amount;
+        self.trunks.iter().filter(fits).max_by_key(|it| it.is_pinned)
+    }
+
+    pub fn has_urgent_wait(&self) -> bool {
+        !self.asked_caps.is_empty() || self.urgent().next().is_some()
     }
 
     pub(super) fn is_served(&self) -> bool {
@@ -178,8 +194,7 @@ impl Peer {
     pub(super) fn pledgeable(&self) -> impl Iterator<Item = &Supply> {
         let is_awaited = |trunk: &Supply| self.refused.iter().any(|it| it.amount <= trunk.room);
         self.trunks.iter().filter(move |it| {
-            // One that has only a small cap would be asked for again, and granted.
-            self.is_linked && !it.has_locks && it.own >= SMALL.balance / 2 && !is_awaited(it)
+            self.is_linked && !it.has_locks && it.own >= ALWAYS_ON_TRUNKS && !is_awaited(it)
         })
     }
 }

@@ -1,5 +1,8 @@
 //! What a trunk takes from a relay, for what it must carry.
 
+use std::ops::RangeInclusive;
+
+use tallyfern_admin::Tally;
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, lock_cost, reserve};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::ChannelKind;
@@ -14,6 +17,10 @@ pub(super) const SHORT_CAP_PART: Amount = 7;
 pub(crate) const TOP_UP_FEE: Amount = 6000;
 /// The smallest trunk that opens with no payee waiting.
 pub(crate) const SMALL: Size = Size { balance: 100_000, cap: 100_000 / CAP_PART };
+/// A peer is always granted a small cap, so a trunk with less than this is never taken back.
+pub(crate) const ALWAYS_ON_TRUNKS: Amount = SMALL.balance / 2;
+/// Amounts that agree in so many of their highest bits count as one, which bounds their number.
+const CLASS_BITS: u32 = 4;
 
 /// One relay's part in a trunk. The other brings at least the cap (R11).
 #[derive(Clone, Copy)]
@@ -29,9 +36,26 @@ impl Size {
         // A host takes no guest that brings less than the host's reserve.
         Self { balance: (3 * lock + 1).max(TRUNK_RESERVE), cap: 2 * lock }
     }
+
+    /// The largest payment that a trunk with this cap carries.
+    pub fn most_under(cap: Amount) -> Amount {
+        (cap / 2).saturating_sub(lock_cost(ANY_TRUNK))
+    }
 }
 
 /// The most that a trunk takes beside the relay's balance.
 pub(super) fn overhead() -> Amount {
     host_cost(ANY_TRUNK, 0, 2 * MAX_FUNDING_COINS)
+}
+
+/// The amounts that count as one with `amount`.
+pub(crate) fn class_of(amount: Amount) -> RangeInclusive<Amount> {
+    let shift = (Amount::BITS - amount.leading_zeros()).saturating_sub(CLASS_BITS);
+    amount >> shift << shift..=amount | ((1 << shift) - 1)
+}
+
+/// The most that one of these amounts, which are of one class, can be.
+pub(crate) fn largest_in(Tally { count, amount }: Tally) -> Amount {
+    let class = class_of(amount / count);
+    (amount - (count - 1) * class.start()).min(*class.end())
 }

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::{Amount, Height};
 
-use super::Wait;
+use super::{Wait, class_of};
 use crate::timing::{OVERDUE_WAIT_BLOCKS, WAIT_BLOCKS};
 
-/// Amounts that agree in so many of their highest bits count as one, which bounds their number.
-const BITS: u32 = 4;
-
 #[derive(Default)]
-pub(crate) struct Waits(BTreeMap<Amount, Entry>);
+pub(crate) struct Waits {
+    entries: BTreeMap<Amount, Entry>,
+    /// The largest is new since the last plan.
+    has_grown: bool,
+    hurried_at: Option<Height>,
+}
 
 struct Entry {
     largest: Amount,
@@ -27,9 +29,10 @@ impl Entry {
 
 impl Waits {
     pub fn note(&mut self, amount: Amount, height: Height) {
-        let shift = (Amount::BITS - amount.leading_zeros()).saturating_sub(BITS);
+        let class = *class_of(amount).start();
+        self.has_grown |= !self.entries.range(class..).any(|(_, it)| it.stands(height));
         let new = || Entry { largest: amount, first: height, last: height };
-        let entry = self.0.entry(amount >> shift << shift).or_insert_with(new);
+        let entry = self.entries.entry(class).or_insert_with(new);
         if !entry.stands(height) {
             *entry = new();
         } else if amount >= entry.largest {
@@ -37,9 +40,14 @@ impl Waits {
         }
     }
 
+    /// Whether to plan for them now. A plan reads every trunk, so that is so only once in a block.
+    pub fn take_news(&mut self, height: Height) -> bool {
+        std::mem::take(&mut self.has_grown) && self.hurried_at.replace(height) != Some(height)
+    }
+
     /// Whoever still waits for as much or less will ask again.
     pub fn on_met(&mut self, amount: Amount) {
-        while let Some(entry) = self.0.first_entry().filter(|it| it.get().largest <= amount) {
+        while let Some(entry) = self.entries.first_entry().filter(|it| it.get().largest <= amount) {
             entry.remove();
         }
     }
@@ -50,6 +58,6 @@ impl Waits {
             amount: it.largest,
             is_overdue: it.last >= it.first + OVERDUE_WAIT_BLOCKS,
         };
-        self.0.values().rev().filter(|it| it.stands(height)).map(wait).collect()
+        self.entries.values().rev().filter(|it| it.stands(height)).map(wait).collect()
     }
 }

@@ -19,20 +19,30 @@ const MOST_IDLE_CLOSES: u32 = 4;
 const MOST_LATE_SPLICES: u32 = 3;
 
 impl BudgetQuery<'_> {
+    /// The funds that nothing saved needs.
+    pub fn free_funds(&self) -> Amount {
+        self.utxos.funds().min(self.position().cover().free())
+    }
+
+    /// The most room that one phone gets beyond what waits for it.
+    pub fn most_extra(&self) -> Amount {
+        self.free_funds() / EXTRA_PART
+    }
+
     /// The most room that one phone gets with nothing to receive, once `beside` is lent too.
     pub fn lendable(&self, beside: Amount) -> Amount {
         let (lent, funds) = (self.loans.total() + beside, self.utxos.funds());
         if self.is_past_loss_bound() {
             return 0;
         }
-        (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART)
+        (funds / ROOM_COVER).saturating_sub(lent).min(self.most_extra())
     }
 
     /// Likewise for a phone that has `drawn` on its room. A top-up that a payment waits for would
     /// give it twice that much whatever is lent, so having it sooner gains a stranger nothing.
     pub fn lendable_again(&self, beside: Amount, drawn: Amount) -> Amount {
         let earned = if self.is_past_loss_bound() { 0 } else { 2 * drawn };
-        self.lendable(beside).max(earned.min(self.utxos.funds() / EXTRA_PART))
+        self.lendable(beside).max(earned.min(self.most_extra()))
     }
 
     pub fn loss_bound(&self) -> Amount {

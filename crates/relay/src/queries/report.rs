@@ -37,7 +37,7 @@ impl ReportQuery<'_> {
                 .tags()
                 .filter_map(|tag| self.channels.open(tag))
                 .count() as u64,
-            spare: self.capacity().spare_on_trunks(relay),
+            spare: self.position().spare_on_trunks(relay),
             owed: self.payments.held_for(relay),
         }
     }
@@ -60,7 +60,7 @@ impl ReportQuery<'_> {
 
     /// Without what only the driver knows.
     pub fn status(&self) -> LeaderStatus {
-        let tip = self.chain.height();
+        let (tip, cover) = (self.chain.height(), self.position().cover());
         let peers: Vec<_> =
             self.settings.other_relays().map(|relay| self.peer_status(relay)).collect();
         let towers = || self.settings.directory.running_towers().map(|tower| tower.id);
@@ -94,7 +94,9 @@ impl ReportQuery<'_> {
                 fee_reserve: FEE_RESERVE,
                 trunk_spare: peers.iter().map(|peer| peer.spare).sum(),
                 owed: peers.iter().map(|peer| peer.owed).sum(),
-                is_short: self.liquidity.is_short(self.chain.height()),
+                needed: cover.needed(),
+                free: cover.free(),
+                is_short: self.liquidity.is_short(tip) || cover.needed() > cover.means,
                 daily_loss: self.loans.losses().of_last_day(tip),
                 loss_bound: self.budget().loss_bound(),
                 is_past_loss_bound: self.budget().is_past_loss_bound(),

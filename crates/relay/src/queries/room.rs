@@ -9,7 +9,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
 
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
-use crate::parts::liquidity::{EXTRA_PART, MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
+use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
 use crate::plan::Size;
 use crate::timing::IDLE_ROOM_BLOCKS;
 
@@ -108,17 +108,14 @@ impl RoomQuery<'_> {
         let record = self.channels.get(&tag)?;
         let room = record.channel.state().balances.host;
         if let Some(smallest) = session.letters().blocked() {
-            let waiting = self.mail.of(session.phone());
-            let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
-            let waiting =
-                waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
+            let waiting = self.room_for_letters(session.phone(), room);
             let at_hand = self.utxos.funds().min(self.utxos.reach()) / 2;
-            let waiting = waiting.min(room + self.beside_trunks(at_hand, smallest)).max(smallest);
+            let waiting = waiting.max(smallest);
             let drawn = drawn_room(record);
             // Short of funds, only a payee that has used its room up is likely to use more.
             let most_extra =
                 if self.liquidity.is_short(self.chain.height()) { drawn } else { Amount::MAX };
-            let most_extra = most_extra.min(self.utxos.funds() / EXTRA_PART).min(at_hand / 2);
+            let most_extra = most_extra.min(self.budget().most_extra()).min(at_hand / 2);
             let ample = waiting + self.spare_room(connection, waiting);
             let wanted = topped_up_room(waiting, drawn, most_extra).max(ample);
             // The extra must not put the top-up out of reach.
@@ -141,16 +138,21 @@ impl RoomQuery<'_> {
             .then_some(kept)
     }
 
-    /// As much of `loan` as leaves enough for what is held for peers, and for the cap that `letter` needs.
-    fn beside_trunks(&self, loan: Amount, letter: Amount) -> Amount {
-        let held: Amount = self.settings.other_relays().map(|it| self.payments.held_for(it)).sum();
-        let kept = held + Size::bare(letter.min(self.settings.max_room)).cap;
-        if held == 0 || self.utxos.can_spare(loan + kept) {
-            return loan;
-        }
-        // With no floor, small letters would take the same money, at one splice each.
-        let outside = self.capacity().outside_phones();
-        loan.min(outside.saturating_sub(kept).max(outside / 10))
+    /// The room for all the letters that wait, as far as it leaves what the relay owes, and the
+    /// cap that those letters need. Room for its own phones' payments is a part of what it owes.
+    pub fn room_for_letters(&self, phone: PhoneId, room: Amount) -> Amount {
+        let cover = self.position().cover();
+        let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting() && mail.claim.is_none());
+        let amounts = |is_own| {
+            let letters =
+                waiting.clone().filter(move |it| (it.origin == self.settings.id) == is_own);
+            letters.map(|it| it.letter.face.amount)
+        };
+        let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.unowed());
+        let own: Amount = amounts(true).sum();
+        let most = own.max(room) + cover.loan_beside(peers.clone().max().unwrap_or(0));
+        // Room for a part of a letter would be of no use.
+        peers.fold(own, |sum, amount| if sum + amount <= most { sum + amount } else { sum })
     }
 
     /// The room of a top-up that was cut short, while letters still need it. None is shown or

@@ -94,6 +94,7 @@ impl Relay {
         if self.parts.rollback.is_serving() && self.parts.chain.begin_tending() {
             self.parts.bidding().keep_fee_coins();
             self.parts.undoing().tend_undone();
+            self.parts.covering().review_cover();
             self.parts.planning().plan_funds();
             // Or else a trunk would take the largest coin in each block, and it would never be split.
             self.parts.tending().tend_coins();

@@ -226,6 +226,7 @@ impl Relay {
             speaker::hear(Some(connection), || self.advance_session(connection));
             talkers.insert(connection);
         }
+        self.parts.planning().plan_for_new_top_ups();
         for relay in self.parts.settings.other_relays() {
             speaker::hear(self.parts.peers.link_to(relay).flatten(), || self.advance_peer(relay));
         }

@@ -51,11 +51,25 @@ impl Relay {
         message: ToPeer,
     ) -> Result<(), Violation> {
         match message {
-            ToPeer::Sync(trunks) => self.parts.trunking().on_sync(relay, &trunks),
+            ToPeer::Sync(trunks) => {
+                self.parts.covering().state_to(relay);
+                self.parts.trunking().on_sync(relay, &trunks)
+            }
+            ToPeer::State(it) => {
+                self.parts.payments.statements_mut().keep(relay, it, self.parts.chain.height())
+            }
+            ToPeer::Allow { asker, face, notice, held } => {
+                self.parts.covering().on_inquiry(relay, asker, (face, &notice), held)
+            }
+            ToPeer::Allowed(asker, hash, answer) => {
+                let session = self.parts.sessions.touch(ConnectionId(asker));
+                session.into_iter().for_each(|it| it.agenda_mut().on_allowed(relay, &hash, answer))
+            }
             ToPeer::Open(message) => return self.parts.planning().on_trunk_open(relay, *message),
             ToPeer::OpenRefused => self.parts.planning().on_trunk_refused(relay),
             ToPeer::WantTrunk(cap) => self.parts.planning().on_want_trunk(relay, cap),
-            ToPeer::Retire(tag) => self.parts.planning().on_retire(relay, tag),
+            ToPeer::Retire(tag) => self.parts.planning().on_retire(relay, tag, false),
+            ToPeer::Hurry(tag) => self.parts.planning().on_retire(relay, tag, true),
             ToPeer::Farewell(tag, signature) => {
                 return self.parts.planning().on_mutual_close(relay, tag, signature);
             }
@@ -83,7 +97,10 @@ impl Relay {
             ToPeer::NoticeTaken(hash) => self.parts.paying().on_notice_answer(relay, hash, true),
             ToPeer::NoticeRefused(hash) => self.parts.paying().on_notice_answer(relay, hash, false),
             ToPeer::Release(release) => self.parts.releasing().on_release(relay, release),
-            ToPeer::ReleaseRefused(hash) => self.parts.mailing().retry_release(hash),
+            ToPeer::ReleaseRefused(hash) => {
+                self.parts.peers.trunks_mut(relay).on_refusal(self.parts.chain.height());
+                self.parts.mailing().retry_release(hash)
+            }
             ToPeer::Claimed(preimage) => self.parts.releasing().on_claimed(relay, preimage),
             ToPeer::Verdict(hash, verdict) => self.parts.mailing().on_verdict(relay, hash, verdict),
             ToPeer::AwaitToken(hash) => {
@@ -119,6 +136,7 @@ impl Relay {
         if self.parts.peers.may_have_work(relay)
             && let Some(Some(connection)) = self.parts.peers.link_to(relay)
         {
+            self.parts.planning().plan_for_new_waits(relay);
             self.parts.linking().run_errands(relay);
             self.parts.peers.expect_answers(relay, self.parts.context.now_ms);
             if let Err(violation) = self.parts.trunking().propose_on_trunks(relay) {

@@ -1,5 +1,7 @@
 //! Stored counts and totals of a large table's records, so that no leader has to add them up.
 
+use std::ops::RangeBounds;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_admin::Tally;
@@ -27,6 +29,10 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned> Sums<K> {
 
     pub fn iter(&self) -> impl Iterator<Item = (K, Tally)> {
         self.0.iter().map(|(key, sum)| (*key, *sum))
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = Tally> {
+        self.0.range(keys).copied()
     }
 
     /// Counts one record in, or takes it out again.

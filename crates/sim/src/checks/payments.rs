@@ -322,9 +322,7 @@ impl World {
                 && self.is_in_business(from)
                 && self.is_in_business(to)
                 && self.is_honest_relay(payee.wallet.relay().0)
-                && self.is_still_payable(from, sent)
-                // A relay that is short may have no room to give, or no trunk.
-                && self.env.shape.relay_funds.is_none();
+                && self.is_still_payable(from, sent);
             let is_queued = sent.stage == OutgoingStage::Queued;
             is_due.then(|| (id, payee.woke_ms.max(if is_queued { payer.woke_ms } else { 0 })))
         })

@@ -692,7 +692,6 @@ fn a_top_up_that_lapsed_long_ago_does_not_cost_a_payee_its_channel_in_the_next()
 }
 
 #[test]
-#[should_panic(expected = "are saved, and")]
 fn payments_that_together_need_more_room_than_their_relay_can_make_are_not_all_saved() {
     let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
     let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
@@ -702,7 +701,7 @@ fn payments_that_together_need_more_room_than_their_relay_can_make_are_not_all_s
     world.run_for(60_000);
     let saved = count(&world, PAYER, |it| matches!(it, Event::Saved { .. }));
     let received = count(&world, PAYEE, is_received);
-    assert!(saved == received, "{saved} are saved, and {received} can be collected");
+    assert!((saved, received) == (1, 1), "{saved} are saved, and {received} can be collected");
 }
 
 /// The payee's relay fills its bucket, and so many strangers of that bucket move to the third relay.

@@ -121,12 +121,12 @@ fn rich_world() -> World {
     World::new(Shape { phone_balance: 4 * MAX_ROOM, relay_funds: Some(100 * MAX_ROOM), ..shape(1) })
 }
 
-fn is_refunded(event: &Event) -> bool {
-    matches!(event, Event::Refunded { .. })
+fn is_rejected(event: &Event) -> bool {
+    matches!(event, Event::Rejected { .. })
 }
 
 #[test]
-fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_once() {
+fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_rejected() {
     let mut world = rich_world();
     world.pay(PAYEE, PAYER, MAX_ROOM, Expiry::After(43_200)).unwrap();
     world.pay(PAYEE, PAYER, 1000, Expiry::After(43_200)).unwrap();
@@ -135,7 +135,7 @@ fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_o
     (0..2).for_each(|_| _ = world.pay(PAYER, PAYEE, MAX_ROOM + 1, Expiry::After(43_200)).unwrap());
     world.run_for(60_000);
     assert_eq!(count_received(&world), 1);
-    assert!(shows(&world, PAYER, is_refunded), "one is neither paid nor refunded");
+    assert!(shows(&world, PAYER, is_rejected), "one is neither paid nor rejected");
 }
 
 #[test]
@@ -170,15 +170,15 @@ fn a_relay_saves_no_payment_to_its_own_phone_for_which_it_cannot_make_room() {
 }
 
 #[test]
-fn a_payment_that_can_never_fit_is_refunded_at_once() {
+fn a_payment_that_can_never_fit_is_rejected() {
     let mut world = rich_world();
     let pay = |world: &mut World, (from, to), amount| {
         world.pay(from, to, amount, Expiry::After(43_200)).unwrap();
         world.wake(from);
         world.wake(to);
         world.run_for(20_000);
-        let refunds = world.events(from).filter(|it| is_refunded(it)).count();
-        (count_received(world), refunds)
+        let rejections = world.events(from).filter(|it| is_rejected(it)).count();
+        (count_received(world), rejections)
     };
     assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (0, 1));
     assert!(world.wallet(PAYEE).is_synced());

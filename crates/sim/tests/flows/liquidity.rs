@@ -1,3 +1,4 @@
+mod covers;
 mod meshes;
 mod plans;
 mod scene;

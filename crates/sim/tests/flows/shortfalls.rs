@@ -2,7 +2,6 @@
 
 use tallyfern_sim::{Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::Amount;
 use tallyfern_wire::directory::RelayStatus;
 
 use crate::overloads::slow_commits;
@@ -61,19 +60,6 @@ fn a_restored_payer_has_its_refund_by_the_expiry() {
     world.wake(PAYER);
     assert!(world.run_until(600_000, |world| shown!(world, PAYER, Refunded) == 1));
     assert!(world.height() <= expiry, "the refund waits for a penalty window");
-}
-
-#[test]
-#[should_panic(expected = "it is refunded though its payee is in time")]
-fn a_saved_payment_over_its_relays_most_room_is_delivered() {
-    const LARGE: Amount = 10_000_000_001;
-    let shape =
-        Shape { phones: 2, relays: 1, phone_balance: LARGE + LARGE / 10, ..Shape::default() };
-    let mut world = World::new(Shape { relay_funds: Some(10 * LARGE), ..shape });
-    world.pay(PAYER, PAYEE, LARGE, LONG).unwrap();
-    visit(&mut world, PAYER);
-    assert_eq!(shown!(world, PAYER, Saved), 1);
-    assert_delivered(&mut world, PAYEE);
 }
 
 #[test]

@@ -179,13 +179,16 @@ fn a_ticket_holds_for_a_trader_who_moves_before_or_after_it() {
 #[test]
 fn a_neighbours_payment_gets_a_ticket_only_if_it_could_follow_a_trader_who_moves() {
     const NEIGHBOUR: usize = 3;
-    for (amount, fits_a_trunk) in [(100_000, true), (100_001, false)] {
+    // The second fits a trunk only while that has no other lock.
+    for (amount, has_ticket, fits_a_trunk) in
+        [(100_000, true, true), (100_001, false, true), (200_000, false, false)]
+    {
         let mut world = World::new(Shape { trunk_balance: 2_000_000, ..Shape::default() });
         let id = world.pay(NEIGHBOUR, TRADER, amount, LONG).unwrap();
         world.want_ticket(NEIGHBOUR, id);
         visit(&mut world, NEIGHBOUR);
         let answer = world.ticket(NEIGHBOUR, id).map(|ticket| accept(&mut world, &ticket));
-        assert_eq!(answer, fits_a_trunk.then_some(Ok(())));
+        assert_eq!(answer, has_ticket.then_some(Ok(())));
         world.set_status(1, RelayStatus::Retired);
         pass_blocks(&mut world, 10);
         world.drain();

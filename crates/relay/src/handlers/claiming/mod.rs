@@ -150,9 +150,11 @@ impl ClaimingHandler<'_> {
     fn note_lack_of_room(&mut self, connection: ConnectionId, amount: Amount) {
         let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
         if let Some(channel) = channel.filter(|_| amount <= self.settings.max_room) {
-            // Trunks close only for the smallest letter, as the rest need their money for a cap.
-            let lack = amount.saturating_sub(channel.state().balances.host);
-            self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
+            let (phone, room) = (self.sessions[&connection].phone(), channel.state().balances.host);
+            let all = self.room().room_for_letters(phone, room).min(self.settings.max_room);
+            for lack in [amount, all].map(|it| it.saturating_sub(room)) {
+                self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
+            }
         }
     }
 

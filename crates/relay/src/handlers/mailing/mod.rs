@@ -3,6 +3,8 @@
 mod declines;
 mod rivals;
 
+use std::collections::BTreeSet;
+
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
@@ -34,6 +36,16 @@ impl MailingHandler<'_> {
             if locked {
                 session.letters_mut().on_locked(face);
             }
+        }
+    }
+
+    /// The locks of these letters are settled, so the next that their payees have released may fit.
+    pub fn on_trunk_freed(&mut self, origin: RelayId, settled: impl Iterator<Item = PaymentHash>) {
+        for payee in BTreeSet::from_iter(settled.filter_map(|it| Some(self.mail.get(&it)?.payee))) {
+            let session = self.sessions.touch_phone(&payee);
+            session
+                .into_iter()
+                .for_each(|it| it.letters_mut().end_pauses(origin, self.mail, self.context.now_ms));
         }
     }
 
@@ -130,7 +142,11 @@ impl MailingHandler<'_> {
 
     fn put_in_mailbox(&mut self, mail: Mail) {
         let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
+        let is_peers = mail.origin != self.settings.id;
         self.mail.post(mail);
+        if is_peers {
+            self.mail.restake(&face.hash, face.amount);
+        }
         self.effects.note_payee(payee);
         match self.sessions.touch_phone(&payee) {
             Some(session) => session.shown_mut().queue((crowded, face.expiry, face.hash)),

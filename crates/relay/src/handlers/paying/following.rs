@@ -43,7 +43,9 @@ impl PayingHandler<'_> {
         let key = address.notice.key_from(&address.spare, &record.identity)?;
         let (notice, to) = (Box::new(address.notice.clone()), record.to);
         let from = self.movable_from(&hash).filter(|&from| from != to)?;
-        if self.payments.get(&hash)?.face.amount > self.settings.largest_payment(to) {
+        if to != self.settings.id
+            && self.payments.get(&hash)?.face.amount > self.settings.most_on_trunk()
+        {
             // It was between two of this relay's phones, and no trunk could carry it.
             self.end_payment(Ending::Refunded(hash));
             return None;

@@ -1,15 +1,18 @@
 //! Carrying out the plan. The relay opens trunks ahead of need, beside the old ones.
 
 mod opening;
-mod position;
 mod retiring;
 
 use tallyfern_wire::RelayId;
 
 use crate::borrows::PlanningHandler;
-use crate::plan::MAX_TRUNKS;
+use crate::plan::{MAX_TRUNKS, Plan};
 
 impl PlanningHandler<'_> {
+    fn plan(&self) -> Plan {
+        self.position().plan(self.liquidity)
+    }
+
     /// Once a block, before the trunks and the coins are tended.
     pub fn plan_funds(&mut self) {
         let plan = self.plan();
@@ -19,6 +22,26 @@ impl PlanningHandler<'_> {
         self.liquidity.expect_funding(plan.largest_funding());
     }
 
+    pub fn plan_for_new_waits(&mut self, relay: RelayId) {
+        if self.peers.trunks_mut(relay).take_new_wait(self.chain.height())
+            && self.position().peer(relay).has_urgent_wait()
+        {
+            self.plan_now();
+        }
+    }
+
+    pub fn plan_for_new_top_ups(&mut self) {
+        if self.liquidity.take_new_wait(self.chain.height()) {
+            self.plan_now();
+        }
+    }
+
+    /// Each step of gathering funds takes whole blocks, so none waits for the next block to begin.
+    fn plan_now(&mut self) {
+        self.plan_funds();
+        self.settings.other_relays().for_each(|relay| self.plan_trunks(relay));
+    }
+
     /// Once a block, and when a link comes up.
     pub fn plan_trunks(&mut self, relay: RelayId) {
         if self.peers.link_to(relay).is_none() {
@@ -26,12 +49,13 @@ impl PlanningHandler<'_> {
         }
         self.drop_stalled_opening(relay);
         self.close_retired_trunks(relay);
-        if !self.liquidity.is_short(self.chain.height()) && self.peer(relay).is_content() {
+        if !self.liquidity.is_short(self.chain.height()) && self.position().peer(relay).is_content()
+        {
             return;
         }
         let mut plan = self.plan();
         for tag in plan.to_retire(relay) {
-            self.retire(relay, tag);
+            self.retire(relay, tag, plan.is_pressed());
             plan = self.plan();
         }
         if let Some(size) = plan.to_open(relay).filter(|_| !self.is_opening_trunk(relay))
@@ -43,7 +67,10 @@ impl PlanningHandler<'_> {
 
     fn is_opening_trunk(&self, relay: RelayId) -> bool {
         self.peers.opening(relay).is_under_way()
-            || self.unclosed_trunks(relay).count() >= MAX_TRUNKS
-            || self.lasting_trunks(relay).any(|(tag, ..)| self.channels.funding(&tag).is_some())
+            || self.position().unclosed_trunks(relay).count() >= MAX_TRUNKS
+            || self
+                .position()
+                .lasting_trunks(relay)
+                .any(|(tag, ..)| self.channels.funding(&tag).is_some())
     }
 }

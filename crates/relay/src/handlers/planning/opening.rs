@@ -30,7 +30,7 @@ impl PlanningHandler<'_> {
     /// Each trunk ties up the host's reserve, so the guest brings as much, unless the host wants the trunk.
     fn has_place_for(&self, relay: RelayId, guest_balance: Amount) -> bool {
         self.peers.trunks(relay).tags().len() < 8 * MAX_TRUNKS
-            && self.unclosed_trunks(relay).count() < MAX_TRUNKS
+            && self.position().unclosed_trunks(relay).count() < MAX_TRUNKS
             && (guest_balance >= TRUNK_RESERVE || self.plan().to_open(relay).is_some())
     }
 
@@ -50,6 +50,10 @@ impl PlanningHandler<'_> {
     fn haggle(&mut self, relay: RelayId, cap: Amount) -> Option<Size> {
         let (plan, height) = (self.plan(), self.chain.height());
         let trunks = self.peers.trunks_mut(relay);
+        if let Some(size) = trunks.haggle().agreed(cap, height) {
+            trunks.on_cap_granted(cap);
+            return Some(size);
+        }
         let bid = trunks.haggle().on_bid(self.context.now_ms);
         let answer = plan.answer(relay, cap, bid);
         if answer.is_some_and(|it| it.cap == cap) {
@@ -85,7 +89,10 @@ impl PlanningHandler<'_> {
 
     pub(super) fn ask_for_trunk(&mut self, relay: RelayId, size: Size) {
         match self.settings.own_side(relay) {
-            Side::Host => self.peers.tell(relay, ToPeer::WantTrunk(size.cap)),
+            Side::Host => {
+                self.peers.trunks_mut(relay).haggle().on_wanted(size, self.chain.height());
+                self.peers.tell(relay, ToPeer::WantTrunk(size.cap))
+            }
             Side::Guest => self.request_trunk(relay, size),
         }
     }

@@ -110,6 +110,9 @@ impl TrunkingHandler<'_> {
         let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
         self.clearing().clear_update(tag, &revoked, &changes);
         let settled = changes.settled.iter().map(|preimage| preimage.hash());
+        if self.peers.trunks(relay).is_crowded(self.chain.height()) {
+            self.mailing().on_trunk_freed(relay, settled.clone());
+        }
         for hash in settled.chain(changes.returned) {
             if revoked.lock(&hash).is_some_and(|lock| lock.offered_by == side) {
                 self.paying().on_attempt_failed(hash);

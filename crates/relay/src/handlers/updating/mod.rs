@@ -6,12 +6,14 @@ use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
 use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
 
+use super::admitting::Admitted;
 use crate::borrows::UpdatingHandler;
 use crate::parts::pace::LAST;
-use crate::parts::payments::Offered;
+use crate::parts::payments::{Destination, Offered};
 use crate::parts::sessions::Splice;
 use crate::parts::signatures::Counterparty;
 
@@ -129,6 +131,7 @@ impl UpdatingHandler<'_> {
         mut funds: Amount,
         changes: &mut Changes,
     ) {
+        self.sessions[&connection].resume_unanswered_offers(self.effects);
         let count = self.sessions[&connection].agenda().offer_count().min(MAX_BATCH);
         if count == 0 || !self.pace.may_start(connection, LAST, count, self.context.now_ms) {
             return;
@@ -154,13 +157,23 @@ impl UpdatingHandler<'_> {
                 false => Err(Rejection::TooManyHolds),
             };
             match admitted {
-                Ok(hold) => {
+                Ok(Admitted::IfAllowed(offer)) => self.inquire(connection, *offer),
+                Ok(Admitted::Hold(hold)) => {
                     funds -= hold.amount;
                     changes.added.push(hold);
                 }
                 Err(reason) => self.sessions[&connection].tell(&ToPhone::Rejected(hash, reason)),
             }
         }
+    }
+
+    fn inquire(&mut self, connection: ConnectionId, offer: Offered) {
+        if let Destination::Payee(relay, address) = &offer.to {
+            let (notice, held) = (address.notice.clone().into(), self.payments.held_for(*relay));
+            let inquiry = ToPeer::Allow { asker: connection.0, face: offer.face, notice, held };
+            self.peers.tell_wrapped(*relay, inquiry);
+        }
+        self.sessions[&connection].await_answer(offer, self.context.now_ms, self.effects);
     }
 
     /// R9: a split that no mempool takes would keep the channel from ever ending.

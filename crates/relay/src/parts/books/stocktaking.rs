@@ -15,7 +15,7 @@ use super::{Account, Books};
 use crate::parts::amends::Amends;
 use crate::parts::channels::{ChannelRecord, Phase};
 use crate::parts::mail::{Mail, Mailboxes, summand};
-use crate::parts::payments::{Payment, Payments};
+use crate::parts::payments::{Payment, Payments, Statements};
 use crate::parts::utxos::{FEE_COIN, OwnCoin};
 use crate::parts::withdrawals::{most_to_withdraw, to_keep};
 use crate::plan::Duties;
@@ -130,12 +130,13 @@ impl Stocktaking {
             *due -= Money::from(mail.uncleared);
             *letters.entry(mail.origin).or_default() += Tally::one(summand(mail.letter.face));
         }
+        let statements = Statements::load(state)?;
         let loans = read_all::<PhoneId, Amount>(state, Prefix::Loans);
         Ok(Duties {
             status,
             held: held.into_values().collect(),
             notes,
-            letters: letters.into_values().collect(),
+            letters: letters.into_values().chain(statements.notes(self.books.height)).collect(),
             lent: loans.map(|entry| entry.map(|(_, loan)| loan)).sum::<Result<_, _>>()?,
         })
     }

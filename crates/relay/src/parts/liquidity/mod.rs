@@ -74,6 +74,10 @@ impl Liquidity {
         }
     }
 
+    pub fn take_new_wait(&mut self, height: Height) -> bool {
+        self.blocked_top_ups.take_news(height)
+    }
+
     pub fn on_top_up_funded(&mut self, cost: Amount) {
         self.blocked_top_ups.on_met(2 * cost + TOP_UP_FEE);
     }

@@ -3,6 +3,8 @@
 mod losses;
 mod top_ups;
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::tx::reserve;
 use tallyfern_replica::StateView;
 use tallyfern_wire::channel::ChannelKind;
@@ -25,6 +27,8 @@ pub(crate) struct Loans {
     top_ups: Table<PhoneId, TopUp>,
     /// At the last block, those may have been over their share.
     has_much_unused: bool,
+    /// The phones whose channels or fundings have changed since the last block.
+    changed: BTreeSet<PhoneId>,
 }
 
 stored!(Loans: by_phone, total, losses, top_ups);
@@ -35,7 +39,14 @@ impl Loans {
         let mut total = Sums::load(state, Prefix::LoanSums)?;
         by_phone.index_next(indexer, total.is_empty(), |_, &amount| total.set((), amount, true))?;
         let (losses, top_ups) = (Losses::load(state)?, Table::load(state, Prefix::TopUps)?);
-        Ok(Self { total, by_phone, losses, top_ups, has_much_unused: false })
+        Ok(Self {
+            total,
+            by_phone,
+            losses,
+            top_ups,
+            has_much_unused: false,
+            changed: BTreeSet::new(),
+        })
     }
 
     pub fn total(&self) -> Amount {
@@ -74,6 +85,7 @@ impl Loans {
     /// Call it whenever the phone's channel or its fundings change.
     pub fn recount(&mut self, party: Party, channels: &Channels, recent: &Recent) {
         let Party::Phone { id: phone, .. } = party else { return };
+        self.changed.insert(phone);
         let tags = channels.attempts(phone).chain(channels.current(&phone));
         let live = tags.filter(|tag| channels.funding(tag).is_none_or(|it| !it.abandoned));
         let lent_in = |tag| channels.seen(&tag).first_room + reserve(ChannelKind::Phone);
@@ -84,6 +96,10 @@ impl Loans {
             self.top_ups.remove(&phone);
         }
         self.set(phone, loan);
+    }
+
+    pub fn take_changed(&mut self) -> BTreeSet<PhoneId> {
+        std::mem::take(&mut self.changed)
     }
 
     pub fn account(&self, phone: PhoneId, members: &Members) -> LossAccount {

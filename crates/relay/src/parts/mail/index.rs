@@ -1,5 +1,7 @@
 //! The stored indexes of the letters.
 
+use std::cmp::Reverse;
+
 use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
@@ -9,6 +11,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId};
 
 use super::record::Mail;
 use crate::invariants::{Broken, holds};
+use crate::plan::{class_of, largest_in};
 use crate::store::{Calendar, Indexer, Lists, LoadError, PagedTable, Prefix, Sums, stored};
 
 /// A letter's expiry, hash and origin.
@@ -18,9 +21,10 @@ pub(super) struct MailIndex {
     by_payee: Lists<PhoneId, Place>,
     by_expiry: Calendar,
     by_origin: Sums<RelayId>,
+    by_stake: Sums<Reverse<Amount>>,
 }
 
-stored!(MailIndex: by_payee, by_expiry, by_origin);
+stored!(MailIndex: by_payee, by_expiry, by_origin, by_stake);
 
 impl MailIndex {
     pub fn open(
@@ -32,6 +36,7 @@ impl MailIndex {
             by_payee: Lists::open(state, Prefix::MailByPayee)?,
             by_expiry: Calendar::open(state, Prefix::MailByExpiry)?,
             by_origin: Sums::load(state, Prefix::MailSums)?,
+            by_stake: Sums::load(state, Prefix::MailStakes)?,
         };
         // 0.7.0 counted the letters, and did not add them up.
         if index.by_origin().any(|sum| sum.amount == 0) {
@@ -47,6 +52,20 @@ impl MailIndex {
         self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
         self.by_expiry.set(face, is_in);
         self.by_origin.set(mail.origin, summand(face), is_in);
+        self.set_stake(mail.stake, is_in);
+    }
+
+    pub fn set_stake(&mut self, stake: Amount, is_in: bool) {
+        stake_entry(stake).inspect(|&(class, _)| self.by_stake.set(class, stake, is_in));
+    }
+
+    pub fn stakes(&self) -> impl Iterator<Item = Amount> {
+        self.by_stake.range(..).map(largest_in)
+    }
+
+    pub fn check_stakes(&self, all: Vec<Amount>) -> Result<(), Broken> {
+        let entries = all.into_iter().filter_map(stake_entry).collect();
+        holds(self.by_stake.are_of(entries), "the letters' stakes add up")
     }
 
     pub fn by_payee(&self) -> &Lists<PhoneId, Place> {
@@ -55,6 +74,10 @@ impl MailIndex {
 
     pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
         self.by_origin.iter().map(|(_, sum)| sum)
+    }
+
+    pub fn sum_from(&self, origin: RelayId) -> Amount {
+        self.by_origin.get(origin).amount
     }
 
     pub fn len(&self) -> usize {
@@ -106,6 +129,10 @@ impl MailIndex {
             (0..sum.count).for_each(|_| self.by_origin.set(origin, 0, true));
         }
     }
+}
+
+fn stake_entry(stake: Amount) -> Option<(Reverse<Amount>, Amount)> {
+    (stake > 0).then(|| (Reverse(*class_of(stake).start()), stake))
 }
 
 fn place_of(origin: RelayId, face: Face) -> Place {

@@ -1,9 +1,11 @@
 //! Every phone's mailbox. A letter's record changes only through the steps here.
 
+mod forecasts;
 mod index;
 mod record;
 mod refunded;
 mod rivals;
+mod stakes;
 
 use std::ops::RangeBounds;
 
@@ -11,10 +13,11 @@ use tallyfern_admin::Tally;
 use tallyfern_channel::State;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::limits::MAX_MAILBOX;
+use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
+use self::forecasts::Forecasts;
 use self::index::MailIndex;
 pub(crate) use self::index::summand;
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
@@ -35,6 +38,9 @@ pub(crate) struct Mailboxes {
     rivals: Rivals,
     refunded: RefundedLetters,
     leftovers: Leftovers,
+    forecasts: Forecasts,
+    /// The relay's intake at the last block.
+    intake: Amount,
 }
 
 stored!(Mailboxes: table, index, rivals, refunded);
@@ -50,7 +56,9 @@ impl Mailboxes {
         let active = table.read_active()?.into_iter().map(|(hash, _)| hash).collect();
         let survey = Survey { active, last_relay: index.last_origin() };
         let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
-        Ok((Self { table, index, rivals, refunded, leftovers: Leftovers::default() }, survey))
+        let (leftovers, forecasts, intake) =
+            (Leftovers::default(), Forecasts::default(), MAX_AMOUNT);
+        Ok((Self { table, index, rivals, refunded, leftovers, forecasts, intake }, survey))
     }
 
     /// The deadlines of the next `most` letters that have passed their cutoffs.
@@ -74,6 +82,10 @@ impl Mailboxes {
     /// The letters from each relay.
     pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
         self.index.by_origin()
+    }
+
+    pub fn sum_from(&self, origin: RelayId) -> Amount {
+        self.index.sum_from(origin)
     }
 
     pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
@@ -113,6 +125,7 @@ impl Mailboxes {
 
     pub fn post(&mut self, mail: Mail) {
         self.index.set(&mail, true);
+        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, true);
         self.table.insert(mail.letter.face.hash, mail);
     }
 
@@ -151,6 +164,8 @@ impl Mailboxes {
         let mail = self.table.edit(&preimage.hash()).filter(|mail| mail.preimage.is_none())?;
         (mail.preimage, mail.payee_done) = (Some(preimage), false);
         mail.upstream.take_if(|it| *it == Upstream::Hold);
+        self.index.set_stake(std::mem::take(&mut mail.stake), false);
+        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
         Some(mail)
     }
 
@@ -229,6 +244,7 @@ impl Mailboxes {
         let mut mail = self.table.remove(hash)?;
         self.leftovers.add(*hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
+        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
         Some(mail)
     }
 
@@ -244,8 +260,9 @@ impl Mailboxes {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        let mut letters = Vec::new();
+        let (mut letters, mut stakes) = (Vec::new(), Vec::new());
         self.table.check(|hash, mail| {
+            stakes.push(mail.stake);
             letters.push((mail.payee, mail.origin, mail.letter.face));
             holds(mail.letter.face.hash == *hash, "a letter lies under its hash")?;
             holds(mail.preimage.is_none_or(|it| it.hash() == *hash), "a letter's preimage fits")?;
@@ -254,6 +271,7 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
+        self.index.check_stakes(stakes)?;
         self.index.check(letters)
     }
 

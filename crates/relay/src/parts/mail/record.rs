@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Letter};
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
 
 use crate::effects::Due;
 use crate::timing::REVEAL_BLOCKS;
@@ -39,6 +39,9 @@ pub(crate) struct Mail {
     /// Its payee may have accepted a ticket for it, so it gives way to no rival (R29).
     #[serde(with = "upgrade::added")]
     pub is_pinned: bool,
+    /// What the relay keeps for its cap and its room, if it is a large one from a peer.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub(super) stake: Amount,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -67,6 +70,7 @@ impl Mail {
             uncleared: 0,
             owes_decline: false,
             is_pinned: false,
+            stake: 0,
         }
     }
 

@@ -32,6 +32,11 @@ impl Expiries {
         self.by_span.set(face.expiry / SPAN_BLOCKS, face.amount, is_in);
     }
 
+    /// Before every payment is entered again.
+    pub fn clear_sums(&mut self) {
+        self.by_span.clear();
+    }
+
     /// See [`Calendar::remind`].
     pub fn remind(&mut self, face: Face) {
         self.calendar.remind(face);

@@ -1,5 +1,7 @@
 //! The stored indexes of the payments.
 
+use std::cmp::Reverse;
+
 use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::payment::Face;
@@ -8,14 +10,22 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
 use super::expiries::Expiries;
 use super::record::Payment;
 use crate::invariants::{Broken, holds};
-use crate::store::{Lists, LoadError, Prefix, Sums, stored};
+use crate::plan::{SMALL, Size, class_of, largest_in};
+use crate::store::{Indexer, Lists, LoadError, Prefix, Sums, stored};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 enum Sum {
+    /// In an index that has none of the sums after `UnspentNotes`.
+    UndecidedOf07(RelayId),
     /// By the payee's relay.
-    Undecided(RelayId),
     Decided(RelayId),
     UnspentNotes,
+    Undecided(RelayId),
+    /// Those that a small trunk would not carry, largest first. Unspent notes have no relay.
+    OfSize(Option<RelayId>, Reverse<Amount>),
+    RoomLacking(RelayId),
+    /// By the relay of their one payee.
+    BoundNotes(RelayId),
 }
 
 /// What the indexes need to know of one payment.
@@ -26,6 +36,8 @@ pub(super) struct Entry {
     relay: RelayId,
     is_undecided: bool,
     is_unspent_note: bool,
+    bound_at: Option<RelayId>,
+    room_lacking: Amount,
 }
 
 impl Entry {
@@ -36,6 +48,8 @@ impl Entry {
             relay: payment.payee_relay,
             is_undecided: payment.outcome().is_none(),
             is_unspent_note: payment.unspent_note().is_some(),
+            bound_at: payment.unspent_note().and_then(|it| it.binding).map(|it| it.relay),
+            room_lacking: payment.room_lacking,
         }
     }
 
@@ -43,7 +57,13 @@ impl Entry {
         let by_relay = if self.is_undecided { Sum::Undecided } else { Sum::Decided };
         let sums = [by_relay(self.relay)].into_iter();
         let sums = sums.chain(self.is_unspent_note.then_some(Sum::UnspentNotes));
-        sums.map(move |sum| (sum, self.face.amount))
+        let (amount, to) = (self.face.amount, (!self.is_unspent_note).then_some(self.relay));
+        let is_large = self.is_undecided && Size::bare(amount).cap > SMALL.cap;
+        let sums =
+            sums.chain(is_large.then(|| Sum::OfSize(to, Reverse(*class_of(amount).start()))));
+        let lack = (self.is_undecided && self.room_lacking > 0)
+            .then_some((Sum::RoomLacking(self.relay), self.room_lacking));
+        sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount)).chain(lack)
     }
 }
 
@@ -57,13 +77,19 @@ pub(super) struct PaymentIndex {
 stored!(PaymentIndex: by_payer, unspent_notes, expiries, sums);
 
 impl PaymentIndex {
-    pub fn open(state: &StateView) -> Result<Self, LoadError> {
-        Ok(Self {
+    pub fn open(state: &StateView, indexer: &Indexer) -> Result<Self, LoadError> {
+        let mut index = Self {
             by_payer: Lists::open(state, Prefix::PaymentsByPayer)?,
             unspent_notes: Lists::open(state, Prefix::UnspentNotesByPayer)?.often_unused()?,
             expiries: Expiries::open(state)?,
             sums: Sums::load(state, Prefix::PaymentSums)?,
-        })
+        };
+        if index.sums.range(..Sum::Decided(RelayId(0))).next().is_some() {
+            index.sums.clear();
+            index.expiries.clear_sums();
+            indexer.start_over(Prefix::Payments);
+        }
+        Ok(index)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -115,11 +141,25 @@ impl PaymentIndex {
         held.amount / held.count.max(1)
     }
 
+    /// A bound on the largest undecided payment to `relay`, or else on the largest unspent note.
+    pub fn largest(&self, relay: Option<RelayId>) -> Amount {
+        let [first, last] = [Amount::MAX, 0].map(|it| Sum::OfSize(relay, Reverse(it)));
+        self.sums.range(first..=last).next().map_or(0, largest_in)
+    }
+
+    pub fn room_lacking_at(&self, relay: RelayId) -> Amount {
+        self.sums.get(Sum::RoomLacking(relay)).amount
+    }
+
+    pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {
+        self.sums.get(Sum::BoundNotes(relay)).amount
+    }
+
     /// The highest that a payment names.
     pub fn last_relay(&self) -> Option<RelayId> {
         let relays = self.sums.iter().map(|(sum, _)| match sum {
             Sum::Undecided(relay) | Sum::Decided(relay) => Some(relay),
-            Sum::UnspentNotes => None,
+            _ => None,
         });
         relays.max().flatten()
     }

@@ -7,6 +7,7 @@ mod expiries;
 mod index;
 mod offered;
 mod record;
+mod statements;
 mod totals;
 
 use std::collections::BTreeSet;
@@ -24,9 +25,10 @@ use self::addresses::Addresses;
 use self::deliveries::Deliveries;
 use self::doubts::Doubts;
 use self::index::{Entry, PaymentIndex};
-pub(crate) use self::offered::{Destination, Offered};
+pub(crate) use self::offered::{Destination, Inquiry, Offered};
 use self::record::NoteState;
 pub(crate) use self::record::{Payment, PaymentStatus};
+pub(crate) use self::statements::Statements;
 use self::totals::{Summand, Totals};
 use crate::effects::Due;
 use crate::invariants::{Broken, holds};
@@ -44,12 +46,13 @@ pub(crate) struct Payments {
     addresses: Addresses,
     doubts: Doubts,
     deliveries: Deliveries,
+    statements: Statements,
     leftovers: Leftovers,
     /// A new leader has none, and its phones ask again.
     wanted_promises: BTreeSet<PaymentHash>,
 }
 
-stored!(Payments: table, index, addresses, doubts, deliveries);
+stored!(Payments: table, index, addresses, doubts, deliveries, statements);
 
 impl Payments {
     pub fn load(
@@ -58,7 +61,7 @@ impl Payments {
     ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let table = PagedTable::open(state, Prefix::Payments)?;
         let mut table = table.with_roster(Prefix::ActivePayments, Payment::is_resting)?;
-        let mut index = PaymentIndex::open(state)?;
+        let mut index = PaymentIndex::open(state, indexer)?;
         let addresses = Addresses::open(state, indexer, index.is_empty())?;
         table.index_next(indexer, index.is_empty(), |_, payment| {
             index.replace(None, Some(Entry::of(payment)));
@@ -78,6 +81,7 @@ impl Payments {
             addresses,
             doubts,
             deliveries,
+            statements: Statements::load(state)?,
             leftovers,
             wanted_promises,
         };
@@ -143,6 +147,37 @@ impl Payments {
 
     pub fn mean_held_for(&self, relay: RelayId) -> Amount {
         self.index.mean_held_for(relay)
+    }
+
+    /// A close bound, or 0 if a small trunk carries each. So too in the next.
+    pub fn largest_held_for(&self, relay: RelayId) -> Amount {
+        self.index.largest(Some(relay))
+    }
+
+    pub fn largest_note(&self) -> Amount {
+        self.index.largest(None)
+    }
+
+    pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {
+        self.index.in_notes_bound_at(relay)
+    }
+
+    pub fn room_lacking_at(&self, own: RelayId) -> Amount {
+        self.index.room_lacking_at(own)
+    }
+
+    pub fn set_room_lacking(&mut self, hash: &PaymentHash, lack: Amount) {
+        if self.get(hash).is_some_and(|it| it.room_lacking != lack) {
+            self.change(hash, |it| it.room_lacking = lack);
+        }
+    }
+
+    pub fn statements(&self) -> &Statements {
+        &self.statements
+    }
+
+    pub fn statements_mut(&mut self) -> &mut Statements {
+        &mut self.statements
     }
 
     /// What must be repaid to `relay`, and is on no trunk yet (R3).
@@ -234,7 +269,9 @@ impl Payments {
 
     /// For a payment that is held, with no lock downstream (R2).
     pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
-        self.change(hash, |it| (it.payee_relay, it.notice) = (to, Some(notice)))
+        self.change(hash, |it| {
+            (it.payee_relay, it.notice, it.room_lacking) = (to, Some(notice), it.face.amount)
+        })
     }
 
     /// For a payment that is held. One between two of this relay's phones takes no trunk.

@@ -2,7 +2,7 @@
 
 use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::phone::Offer;
+use tallyfern_wire::phone::{Offer, Rejection};
 use tallyfern_wire::purse::{NoteOffer, NoteTerms};
 use tallyfern_wire::{Amount, RelayId, ReleaseHash};
 
@@ -14,6 +14,15 @@ pub(crate) struct Offered {
     pub release_hash: ReleaseHash,
     pub label: Vec<u8>,
     pub to: Destination,
+    pub inquiry: Inquiry,
+}
+
+/// Whether the payee's relay can take a payment that is beyond its statement.
+#[derive(Clone, Copy)]
+pub(crate) enum Inquiry {
+    /// So many times.
+    Asked(u32),
+    Answered(Result<(), Rejection>),
 }
 
 pub(crate) enum Destination {
@@ -37,12 +46,19 @@ impl From<Offer> for Offered {
     fn from(offer: Offer) -> Self {
         let Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label } = offer;
         let to = Destination::Payee(payee_relay, Address { bucket, notice, spare, key: None });
-        Self { face, fee, release_hash, label, to }
+        Self { face, fee, release_hash, label, to, inquiry: Inquiry::Asked(0) }
     }
 }
 
 impl From<NoteOffer> for Offered {
     fn from(NoteOffer { face, fee, release_hash, terms, label }: NoteOffer) -> Self {
-        Self { face, fee, release_hash, label, to: Destination::Purse(terms) }
+        Self {
+            face,
+            fee,
+            release_hash,
+            label,
+            to: Destination::Purse(terms),
+            inquiry: Inquiry::Asked(0),
+        }
     }
 }

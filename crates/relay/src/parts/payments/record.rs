@@ -56,6 +56,9 @@ pub(crate) struct Payment {
     /// When the relay first signed a promise for it.
     #[serde(with = "upgrade::added")]
     pub(super) promised_at: Option<Height>,
+    /// What its payee lacks for it, if that is at this relay.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub(super) room_lacking: Amount,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +113,7 @@ impl Payment {
             uncleared: 0,
             is_declined: false,
             promised_at: None,
+            room_lacking: 0,
         }
     }
 

@@ -5,7 +5,7 @@
 
 use tallyfern_wire::{Amount, Height};
 
-use crate::plan::Bid;
+use crate::plan::{Bid, Size};
 
 #[derive(Default)]
 pub(crate) struct Haggle {
@@ -14,6 +14,8 @@ pub(crate) struct Haggle {
     refused_at_ms: Option<u64>,
     insisted_on: Amount,
     begun_at: Option<Height>,
+    /// What this relay last asked for as the host, and when.
+    wanted: Option<(Size, Height)>,
 }
 
 impl Haggle {
@@ -37,6 +39,16 @@ impl Haggle {
     /// The cap that the relay last insisted on.
     pub fn insisted_on(&self) -> Amount {
         self.insisted_on
+    }
+
+    pub fn on_wanted(&mut self, size: Size, height: Height) {
+        self.wanted = Some((size, height));
+    }
+
+    /// A guest agrees to a cap by asking for it, and that is no new bid.
+    pub fn agreed(&mut self, cap: Amount, height: Height) -> Option<Size> {
+        let (size, at) = self.wanted.take()?;
+        (size.cap == cap && height <= at + 1).then_some(size)
     }
 
     pub fn on_refused(&mut self, now_ms: u64) {

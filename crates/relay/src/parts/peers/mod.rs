@@ -4,15 +4,17 @@ mod haggle;
 mod lock_times;
 mod opening;
 mod outbox;
+mod pins;
 mod trunk;
 mod wishes;
 
 use std::collections::VecDeque;
 
 use tallyfern_channel::Channel;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::frame::Frames;
-use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::{ConnectionId, RelayId, Tag};
+use tallyfern_wire::peer::{Statement, ToPeer};
+use tallyfern_wire::{ConnectionId, Height, RelayId, Tag};
 
 use self::lock_times::LockTimes;
 pub(crate) use self::opening::Applying;
@@ -45,6 +47,8 @@ struct PeerState {
     outbox: Outbox,
     trunks: Trunks,
     opening: TrunkOpening,
+    /// What it was last told on this link, and in which span of blocks.
+    stated: Option<(Statement, Height)>,
 }
 
 impl Peers {
@@ -123,6 +127,7 @@ impl Peers {
         let peer = self.peer_mut(relay);
         // Each side begins a link with its `Witness`.
         peer.silence.end();
+        peer.stated = None;
         peer.silence.expect_answer(now_ms);
         (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
         tracing::info!(%relay, "the link is up");
@@ -161,6 +166,15 @@ impl Peers {
     /// For a message of an optional feature.
     pub fn tell_wrapped(&mut self, relay: RelayId, message: ToPeer) {
         self.tell_by(relay, message, Frames::push_wrapped);
+    }
+
+    /// Says it if it is news on this link, or the peer would soon take its notes for expired.
+    pub fn state(&mut self, relay: RelayId, statement: Statement, height: Height) {
+        let stated = Some((statement, height / (MAX_EXPIRY_BLOCKS / 2)));
+        if self.peer(relay).stated != stated {
+            self.peer_mut(relay).stated = stated;
+            self.tell_wrapped(relay, ToPeer::State(statement));
+        }
     }
 
     fn tell_by(&mut self, relay: RelayId, message: ToPeer, push: fn(&mut Frames, &ToPeer)) {

@@ -12,10 +12,12 @@ use tallyfern_wire::peer::Wish;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 use super::haggle::Haggle;
+use super::pins::Pins;
 use super::wishes::wish_hash;
 use crate::invariants::{Broken, holds};
+use crate::parts::channels::Channels;
 use crate::plan::{Wait, Waits};
-use crate::timing::{FLOW_BLOCKS, TRUNK_OPENING_BLOCKS, TRUNK_PARTING_BLOCKS};
+use crate::timing::{FLOW_BLOCKS, OVERDUE_WAIT_BLOCKS, TRUNK_OPENING_BLOCKS, TRUNK_PARTING_BLOCKS};
 
 /// An add and a removal for every lock, and the repayments.
 const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
@@ -28,6 +30,8 @@ pub(crate) struct Trunks {
     called_open: BTreeSet<Tag>,
     refused: Waits,
     asked_caps: Waits,
+    /// Below this height, a release that either relay has refused may wait for a lock to go.
+    crowded_until: Height,
     haggle: Haggle,
     /// By span of `FLOW_BLOCKS`.
     sent: BTreeMap<Height, Amount>,
@@ -79,6 +83,27 @@ impl Trunks {
 
     pub fn on_no_room(&mut self, amount: Amount, height: Height) {
         self.refused.note(amount, height);
+        self.on_refusal(height);
+    }
+
+    pub fn on_refusal(&mut self, height: Height) {
+        self.crowded_until = height + OVERDUE_WAIT_BLOCKS;
+    }
+
+    pub fn is_crowded(&self, height: Height) -> bool {
+        height < self.crowded_until
+    }
+
+    pub fn take_new_wait(&mut self, height: Height) -> bool {
+        self.refused.take_news(height) | self.asked_caps.take_news(height)
+    }
+
+    /// Once a block.
+    pub fn look_for_pins(&mut self, channels: &Channels, height: Height) {
+        for (tag, trunk) in &mut self.by_tag {
+            let locks = channels.get(tag).map_or(&[][..], |it| &it.channel.state().locks);
+            trunk.pins.look(locks, height);
+        }
     }
 
     pub fn reserve(&mut self, tag: &Tag, face: Face, height: Height) {
@@ -161,6 +186,9 @@ pub(crate) struct Trunk {
     retire_at: Option<Height>,
     /// By this height it should have closed. That outlasts its use.
     back_by: Height,
+    /// A payee waits for its money.
+    is_hurried: bool,
+    pins: Pins,
 }
 
 impl Trunk {
@@ -181,6 +209,10 @@ impl Trunk {
 
     pub fn offered(&self) -> impl ExactSizeIterator<Item = PaymentHash> {
         self.offered.keys().copied()
+    }
+
+    pub fn offered_amount(&self) -> Amount {
+        self.offered_amount
     }
 
     pub fn has_offered(&self, hash: &PaymentHash) -> bool {
@@ -240,7 +272,16 @@ impl Trunk {
     }
 
     pub fn retire(&mut self, at: Height) {
-        self.back_by = *self.retire_at.get_or_insert(at) + TRUNK_PARTING_BLOCKS;
+        self.back_by = *self.retire_at.insert(self.retire_at.map_or(at, |it| it.min(at)))
+            + TRUNK_PARTING_BLOCKS;
+    }
+
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
     }
 
     pub fn is_retiring(&self) -> bool {
@@ -255,6 +296,11 @@ impl Trunk {
     /// Whether it is retired, and its money is not yet late.
     pub fn is_due_back(&self, height: Height) -> bool {
         height < self.back_by
+    }
+
+    /// Whether a lock keeps it from closing, which can last until that expires.
+    pub fn is_pinned(&self) -> bool {
+        self.pins.has_any()
     }
 
     pub fn has_locks(&self, channel: &Channel) -> bool {

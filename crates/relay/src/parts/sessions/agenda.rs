@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Changes, Presigned, Repayment, Side, Step};
 use tallyfern_wire::limits::MAX_BATCH;
-use tallyfern_wire::phone::{ToPhone, Verdict};
-use tallyfern_wire::{Amount, PaymentHash, RevocationHash, StateNumber, Tag};
+use tallyfern_wire::phone::{Rejection, ToPhone, Verdict};
+use tallyfern_wire::{Amount, PaymentHash, RelayId, RevocationHash, StateNumber, Tag};
 
 use super::Session;
 use super::lookups::Lookups;
 use crate::effects::{Effects, Timer};
 use crate::parts::channels::Channels;
 use crate::parts::mail::Mailboxes;
-use crate::parts::payments::{Offered, Payments};
-use crate::timing::SETTLE_WAIT_MS;
+use crate::parts::payments::{Destination, Inquiry, Offered, Payments};
+use crate::timing::{INQUIRY_MS, SETTLE_WAIT_MS};
 
 /// About what the first answer to a datagram holds, beside signatures and heights.
 const GREETING_HASHES: usize = 40;
@@ -30,6 +30,9 @@ const ROOM_TO_WAITING: Amount = 8;
 #[derive(Default)]
 pub(crate) struct Agenda {
     offers: Vec<Offered>,
+    /// Offers that wait for their payees' relays, and when those are asked again.
+    inquiries: BTreeMap<PaymentHash, Offered>,
+    inquire_at_ms: Option<u64>,
     pub(super) lookups: Lookups,
     /// Payments with an outcome, whose holds may still stand.
     pub(super) ended: BTreeSet<PaymentHash>,
@@ -51,7 +54,10 @@ pub(crate) struct Agenda {
 impl Agenda {
     pub fn add_offer(&mut self, offer: impl Into<Offered>) -> Result<(), Violation> {
         let offer = offer.into();
-        require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
+        require(
+            self.offers.len() + self.inquiries.len() < 2 * MAX_BATCH,
+            "too many offers at once",
+        )?;
         require(offer.is_within_limit(), "an offer is too long")?;
         self.offers.push(offer);
         Ok(())
@@ -63,6 +69,17 @@ impl Agenda {
 
     pub fn take_offers(&mut self, count: usize) -> Vec<Offered> {
         self.offers.drain(..count).collect()
+    }
+
+    pub fn on_allowed(&mut self, by: RelayId, hash: &PaymentHash, answer: Result<(), Rejection>) {
+        let inquiry = Inquiry::Answered(answer.map_err(|reason| match reason {
+            Rejection::Amount => reason,
+            _ => Rejection::RelayFunds,
+        }));
+        let is_its =
+            |_: &_, it: &mut Offered| matches!(it.to, Destination::Payee(to, _) if to == by);
+        let answered = self.inquiries.extract_if(hash..=hash, is_its);
+        self.offers.extend(answered.map(|(_, it)| Offered { inquiry, ..it }));
     }
 
     pub fn set_presigned(&mut self, presigned: Option<Box<Presigned>>) {
@@ -194,6 +211,25 @@ impl Session {
         let phone = self.phone;
         if mail.get(&hash).is_some_and(|mail| mail.payee == phone) {
             self.agenda.repayments.entry(hash).or_default();
+        }
+    }
+
+    pub fn await_answer(&mut self, mut offer: Offered, now_ms: u64, effects: &mut Effects) {
+        if let Inquiry::Asked(times) = &mut offer.inquiry {
+            *times += 1;
+        }
+        self.agenda.inquiries.insert(offer.face.hash, offer);
+        let at_ms = *self.agenda.inquire_at_ms.get_or_insert(now_ms + INQUIRY_MS);
+        effects.is_due(at_ms, Timer::Session(self.connection));
+    }
+
+    pub fn resume_unanswered_offers(&mut self, effects: &mut Effects) {
+        let Agenda { offers, inquiries, inquire_at_ms, .. } = &mut self.agenda;
+        if inquire_at_ms
+            .take_if(|it| effects.is_due(*it, Timer::Session(self.connection)))
+            .is_some()
+        {
+            offers.extend(std::mem::take(inquiries).into_values());
         }
     }
 

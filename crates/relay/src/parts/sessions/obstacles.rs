@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use super::letters::{Attempt, Letters};
 use crate::parts::mail::{Mail, Mailboxes};
@@ -33,6 +33,16 @@ impl Obstacles {
 }
 
 impl Letters {
+    /// For the releases that `origin` has refused.
+    pub fn end_pauses(&mut self, origin: RelayId, mail: &Mailboxes, now_ms: u64) {
+        let is_paused = |(hash, it): &(&PaymentHash, &Attempt)| {
+            matches!(it, Attempt::NotBefore(at_ms) if *at_ms > now_ms)
+                && mail.get(hash).is_some_and(|mail| mail.origin == origin)
+        };
+        let paused = Vec::from_iter(self.attempts.iter().filter(is_paused).map(|(hash, _)| *hash));
+        paused.into_iter().for_each(|hash| self.try_again(hash, now_ms));
+    }
+
     /// Derived afresh from the links and the releases, so no event can leave a letter behind.
     pub fn note_obstacles(
         &mut self,

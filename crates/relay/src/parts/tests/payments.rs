@@ -23,10 +23,13 @@ fn a_held_payment_is_announced_taken_once_and_known_to_the_next_leader() {
     let mut parts = holding_one();
     assert!(parts.peers.outbox(PEER).has(Errand::Notice { crowded: false }, face(1)));
     assert_eq!(
-        parts.admitting().admit(phone(2), CHANNEL, offer(1), 1000),
-        Err(Rejection::Duplicate)
+        parts.admitting().admit(phone(2), CHANNEL, offer(1), 1000).err(),
+        Some(Rejection::Duplicate)
     );
-    assert_eq!(parts.admitting().admit(phone(1), CHANNEL, offer(2), 999), Err(Rejection::Balance));
+    assert_eq!(
+        parts.admitting().admit(phone(1), CHANNEL, offer(2), 999).err(),
+        Some(Rejection::Balance)
+    );
     let payments = reloaded(parts).payments;
     assert_eq!((payments.held_for(PEER), payments.count_of(&phone(1))), (1000, 1));
     assert!(payments.addresses().get(&face(1).hash).is_some());

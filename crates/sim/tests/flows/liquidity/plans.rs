@@ -86,20 +86,11 @@ fn an_idle_relay_that_holds_most_of_its_worth_for_a_sleeper_spends_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid")]
 fn a_backlog_of_most_of_both_relays_worth_is_paid_in_time() {
     collect(&mut laden(), 1, 7_000_000);
 }
 
 #[test]
-fn a_backlog_of_most_of_both_relays_worth_is_paid() {
-    let mut world = laden();
-    world.wake(1);
-    assert!(world.run_until(60_000, |it| received(it, 1) == 7_000_000));
-}
-
-#[test]
-#[should_panic(expected = "is not paid")]
 fn no_payment_is_saved_that_its_payees_relay_cannot_afford() {
     let mut world = World::new(shape(2, 2, 2_000_000));
     fund(&mut world, 0, [100_000_000]);
@@ -191,7 +182,6 @@ fn a_withdrawal_leaves_a_retired_relay_enough_for_its_notes() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid: [1700000, 0]")]
 fn two_peers_whose_caps_do_not_fit_together_are_paid_in_turn() {
     let mut world = World::new(shape(3, 4, 10_000_000));
     (1..3).for_each(|relay| fund(&mut world, relay, [100_000_000]));

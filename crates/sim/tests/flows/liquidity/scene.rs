@@ -11,7 +11,7 @@ use tallyfern_wire::{Amount, Height, RelayId};
 use crate::shown;
 
 /// Promise 3.
-const PROMISE_MS: u64 = 30_000;
+pub const PROMISE_MS: u64 = 30_000;
 
 /// Phones are rich, and start with no room.
 pub fn shape(relays: u16, phones: usize, funds: Amount) -> Shape {
@@ -67,12 +67,21 @@ pub fn received(world: &World, phone: usize) -> Amount {
 /// The payee wakes, and must get `amount` in time.
 #[track_caller]
 pub fn collect(world: &mut World, payee: usize, amount: Amount) {
+    collect_within(world, payee, amount, PROMISE_MS);
+}
+
+#[track_caller]
+pub fn collect_within(world: &mut World, payee: usize, amount: Amount, wait_ms: u64) {
     let all = received(world, payee) + amount;
     world.wake(payee);
-    let is_paid = world.run_until(PROMISE_MS, |it| received(it, payee) >= all);
+    let is_paid = world.run_until(wait_ms, |it| received(it, payee) >= all);
     let (seed, height) = (world.env.shape.seed, world.height());
     let lacks = all.saturating_sub(received(world, payee));
-    assert!(is_paid, "seed {seed}, block {height}: phone {payee} is not paid {lacks} of {amount}");
+    if !is_paid {
+        let is_late = world.run_until(10 * PROMISE_MS, |it| received(it, payee) >= all);
+        let end = if is_late { format!("until {}", world.height()) } else { "at all".into() };
+        panic!("seed {seed}, block {height}: phone {payee} is not paid {lacks} of {amount} {end}");
+    }
     linger(world, payee);
 }
 

@@ -1,18 +1,20 @@
-//! Reading the relay's position from its parts.
+//! The relay's position with each peer, and the plan that follows from it.
 
 use tallyfern_channel::Channel;
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, RelayId, Tag};
 
-use crate::borrows::PlanningHandler;
+use crate::borrows::PositionQuery;
 use crate::parts::channels::{ChannelRecord, Phase};
+use crate::parts::liquidity::Liquidity;
 use crate::parts::peers::{Trunk, in_flight_cap};
 use crate::plan::{Peer, Plan, Position, Size, Supply};
 use crate::timing::{TRUNK_RETRY_BLOCKS, YOUNG_TRUNK_BLOCKS};
 
-impl PlanningHandler<'_> {
-    pub(super) fn plan(&self) -> Plan {
+impl PositionQuery<'_> {
+    pub fn plan(&self, liquidity: &Liquidity) -> Plan {
         let (settings, height) = (self.settings, self.chain.height());
         let staked: Amount = settings.other_relays().map(|relay| self.staked(relay)).sum();
         Plan::of(Position {
@@ -20,8 +22,9 @@ impl PlanningHandler<'_> {
             reach: self.utxos.reach(),
             has_few_coins: self.utxos.free_coins_over(0, MAX_FUNDING_COINS) < MAX_FUNDING_COINS,
             largest: Size { balance: settings.trunk_balance, cap: settings.in_flight_cap() },
-            was_short: self.liquidity.is_short(height),
-            top_ups: self.liquidity.blocked_top_ups(height),
+            was_short: liquidity.is_short(height),
+            cover: self.cover(),
+            top_ups: liquidity.blocked_top_ups(height),
             peers: settings.other_relays().map(|relay| (relay, self.peer(relay))).collect(),
         })
     }
@@ -33,7 +36,7 @@ impl PlanningHandler<'_> {
         self.peers.opening(relay).staked() + signed.map(|(.., it)| Trunk::own(it)).sum::<Amount>()
     }
 
-    pub(super) fn peer(&self, relay: RelayId) -> Peer {
+    pub fn peer(&self, relay: RelayId) -> Peer {
         let (trunks, height) = (self.peers.trunks(relay), self.chain.height());
         let has_ended = |relay| self.settings.directory.status(relay).has_ended();
         let debts = self.payments.debts_to(relay).filter_map(|hash| self.payments.get(&hash));
@@ -61,7 +64,12 @@ impl PlanningHandler<'_> {
 
     fn supply(&self, (tag, trunk, channel): (Tag, &Trunk, &Channel)) -> Supply {
         let record = self.channels.seen(&tag);
+        let (first, now) = (record.first_room, channel.state().balances.host);
         Supply {
+            gained: match channel.side() {
+                Side::Host => now.saturating_sub(first),
+                Side::Guest => first.saturating_sub(now),
+            },
             tag,
             cap: in_flight_cap(channel),
             spare: Trunk::spare(channel, channel.side()),
@@ -69,6 +77,7 @@ impl PlanningHandler<'_> {
             room: trunk.room(channel),
             own: Trunk::own(channel),
             has_locks: trunk.has_locks(channel),
+            is_pinned: trunk.is_pinned(),
             is_jammed: trunk.is_jammed(channel),
             is_outdated: channel.terms().kind.is_outdated_trunk(),
             is_open: record.is_open(),
@@ -85,10 +94,7 @@ impl PlanningHandler<'_> {
     }
 
     /// The trunks that are open or about to be, and not retiring.
-    pub(super) fn lasting_trunks(
-        &self,
-        relay: RelayId,
-    ) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
+    pub fn lasting_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
         self.peers.trunks(relay).iter().filter_map(|(tag, trunk)| {
             let record = self.channels.get(tag)?;
             let lasts = match &record.phase {
@@ -106,7 +112,7 @@ impl PlanningHandler<'_> {
         })
     }
 
-    pub(super) fn unclosed_trunks(&self, relay: RelayId) -> impl Iterator<Item = &ChannelRecord> {
+    pub fn unclosed_trunks(&self, relay: RelayId) -> impl Iterator<Item = &ChannelRecord> {
         let records = self.peers.trunks(relay).tags().filter_map(|tag| self.channels.get(tag));
         records.filter(|it| it.is_alive())
     }

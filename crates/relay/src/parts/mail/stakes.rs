@@ -1,0 +1,32 @@
+//! What the relay keeps for peers' letters that a small trunk would not carry.
+
+use tallyfern_wire::{Amount, PaymentHash};
+
+use super::{Mailboxes, summand};
+use crate::plan::{SMALL, Size, stake};
+
+impl Mailboxes {
+    /// Largest first, and one for all that are nearly equal.
+    pub fn stakes(&self) -> impl Iterator<Item = Amount> {
+        self.index.stakes()
+    }
+
+    pub fn set_intake(&mut self, intake: Amount) {
+        self.intake = intake;
+    }
+
+    /// For a peer's letter whose payee lacks so much room for it. The peer may have made it up, so
+    /// it gets no more than the relay would allow now, or has kept for it so far.
+    pub fn restake(&mut self, hash: &PaymentHash, lack: Amount) {
+        let Some(mail) = self.get(hash) else { return };
+        let (amount, old) = (summand(mail.letter.face), mail.stake);
+        let (cap, most) = (Size::bare(amount).cap, self.intake.max(old));
+        let is_kept = (SMALL.cap + 1..=most).contains(&cap);
+        let new = if is_kept { stake(amount, lack.min(amount)).min(most) } else { 0 };
+        if new != old {
+            self.edit(hash).stake = new;
+            self.index.set_stake(old, false);
+            self.index.set_stake(new, true);
+        }
+    }
+}
