@@ -11,7 +11,7 @@ impl AnnouncingHandler<'_> {
     /// goes with its signature on the new channel, so that a phone lost later has been heard of.
     pub fn announce_move(&mut self) {
         let is_known = |it: &&Session| {
-            self.conversation().trading_session().is_some() || it.application.is_committed()
+            self.conversation().trading_session().is_some() || it.application.has_sent_commit()
         };
         if !self.relays.move_is_stored
             && self.link.session().filter(is_known).is_some_and(|it| !it.announcement.is_made())

@@ -56,6 +56,11 @@ impl Application {
         self.drafted().is_some()
     }
 
+    /// A relay knows a new phone from its `Commit` on.
+    pub fn has_sent_commit(&self) -> bool {
+        self.is_committed() && self.applying.as_ref().is_some_and(|it| it.unsent.is_none())
+    }
+
     /// With what its funding withdraws.
     pub fn drafted(&self) -> Option<(&Home, Amount)> {
         let applying = self.applying.as_ref()?;
