@@ -84,6 +84,8 @@ impl World {
             self.run_in_slices(RECOVERY_MS, |it| {
                 traders.iter().all(|&&at| it.wallet(at).is_synced())
             });
+            // Her ticket may have kept her at a draining relay until now.
+            self.mine_until_settled();
         }
     }
 
