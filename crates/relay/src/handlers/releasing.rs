@@ -50,9 +50,20 @@ impl ReleasingHandler<'_> {
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
             // A lock may have kept the letter when its relay heard of the refund.
             self.paying().withdraw_if_refunded(relay, hash);
+            self.withdraw_if_in_doubt(relay, hash);
             return self.peers.tell(relay, ToPeer::ReleaseRefused(hash));
         };
         self.admit_release(relay, face, None);
+    }
+
+    /// A relay releases only a letter that it has not paid for, and that needs no verdict.
+    fn withdraw_if_in_doubt(&mut self, relay: RelayId, hash: PaymentHash) {
+        let outcome = self.payments.to(relay, &hash).and_then(Payment::outcome);
+        if outcome.is_some_and(|it| matches!(it.ending, Ending::RefundedInDoubt(_)))
+            && !self.rollback.is_old()
+        {
+            self.peers.tell(relay, ToPeer::Refunded(hash));
+        }
     }
 
     /// `claim` is the preimage, if the payee has been paid already.

@@ -313,7 +313,6 @@ fn a_relay_keeps_what_has_crossed_a_void_trunk() {
 }
 
 #[test]
-#[should_panic(expected = "the payee waits for a refunded payment")]
 fn an_early_refund_in_doubt_does_not_hold_up_its_payees_sync() {
     let mut world = harsh_world(Shape::default());
     let trunk = first_trunk(&world).terms().funding;
