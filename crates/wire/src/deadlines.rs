@@ -16,6 +16,9 @@ pub const SETTLE_BLOCKS: Height = CONFIRM_BLOCKS + FINALITY_BLOCKS;
 /// How far two honest nodes' views of the tip may differ.
 const SKEW_BLOCKS: Height = 1;
 
+/// For two parties that are running to find each other, and update their channel.
+const OFF_CHAIN_BLOCKS: Height = 15;
+
 /// A tower sees the commitment and gets the claim to finality within the shortest window.
 pub const MIN_CLAIM_WINDOW_BLOCKS: Height = SETTLE_BLOCKS + 2 * SKEW_BLOCKS;
 /// So that a payment's deadlines take a small part of its longest life.
@@ -137,14 +140,30 @@ impl Margins {
     }
 
     /// The payee reveals below this height. At it, the relay closes over a claim lock that is still
-    /// open, so that the window has run out by the claim timeout.
+    /// open, so that the lock has timed out before its trunk must close.
     pub fn payee_deadline(self, lock: &ClaimLock) -> Height {
+        self.draft_deadline(lock).saturating_add(self.overtime())
+    }
+
+    /// From here a relay keeps a draft only for a payee that may still answer it.
+    pub fn draft_deadline(self, lock: &ClaimLock) -> Height {
         lock.timeout.saturating_sub(self.margin() + Height::from(lock.window))
     }
 
-    /// The same, for a payment that has a lock to itself.
+    /// The same, for a payment that has a lock to itself. A relay begins no claim that would end later.
     pub fn last_deadline(self, expiry: Height) -> Height {
         self.claim_timeout(expiry).saturating_sub(self.margin() + Height::from(self.window))
+    }
+
+    /// For a claim that has begun in time. It comes out of the margin for removing the trunk lock,
+    /// which needs no transaction.
+    const fn overtime(self) -> Height {
+        self.margin().saturating_sub(OFF_CHAIN_BLOCKS)
+    }
+
+    /// For the payees of a relay that has been out to dial it again.
+    pub fn respite(self) -> Height {
+        self.overtime().min(OFF_CHAIN_BLOCKS)
     }
 }
 
@@ -184,6 +203,18 @@ mod tests {
     fn the_deadlines_are_those_of_the_protocol() {
         assert_eq!(blocks_before_the_expiry(Margins::LONG), [1200, 1175, 230, 138, 47]);
         assert_eq!(blocks_before_the_expiry(Margins::SHORT), [30, 22, 15, 9, 4]);
+    }
+
+    #[test]
+    fn a_claim_lock_times_out_before_its_trunk_must_close_even_after_a_respite() {
+        for (margins, left) in [(Margins::LONG, 1145), (Margins::SHORT, 22)] {
+            let (timeout, window) = (margins.claim_timeout(50_000), margins.window());
+            let lock = ClaimLock { hashes: Vec::new(), amount: 1, timeout, window };
+            assert_eq!(margins.payee_deadline(&lock), 50_000 - left);
+            let published = 50_000 - left + margins.respite() + margins.margin();
+            let timed_out = published + Height::from(window) + margins.settle_blocks();
+            assert!(timed_out < margins.trunk_close(50_000));
+        }
     }
 
     #[test]

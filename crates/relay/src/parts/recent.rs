@@ -121,6 +121,12 @@ impl Recent {
         self.numbers.contains_key(txid)
     }
 
+    /// Those that a reorg of the tip alone could replace.
+    pub fn unfinal(&self, tip: Height) -> BTreeSet<Txid> {
+        let newest = self.by_height.iter().rev().take_while(|it| !is_final(it.0, tip));
+        newest.map(|&(_, number)| self.entry(number).tx.compute_txid()).collect()
+    }
+
     pub fn void_since(&self, txid: &Txid) -> Option<Height> {
         match self.entry(*self.numbers.get(txid)?).inclusion {
             Inclusion::Void(height) => Some(height),

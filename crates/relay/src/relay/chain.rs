@@ -19,6 +19,11 @@ impl Relay {
     pub(super) fn on_chain_event(&mut self, event: ChainEvent) {
         let (was_ready, old_tip) = (self.is_ready(), self.parts.chain.height());
         self.parts.chain.on_event(&event, self.parts.context.now_ms);
+        if let ChainEvent::AtTip { .. } = event {
+            let Parts { chain, loans, recent, utxos, .. } = &mut self.parts;
+            chain.end_outage().inspect(|&blocks| loans.discount_outage(blocks, chain.height()));
+            utxos.set_unfinal(recent.unfinal(chain.height()));
+        }
         match event {
             ChainEvent::Connected(block) => self.on_block(&block),
             ChainEvent::Rewound { to } => self.rewind(old_tip, to),

@@ -3,7 +3,8 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::{Height, Tag};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{Height, RelayId, Tag};
 
 use super::Findings;
 use super::payments::Trails;
@@ -60,8 +61,9 @@ impl World {
                 {
                     true
                 }
-                (_, Some((_, stored)), Some((phone, _))) => {
+                (_, Some((relay, stored)), Some((phone, _))) => {
                     self.env.wiretap.was_restored(phone, tag, close.at_ms)
+                        || self.moves_with_holds(*relay, &stored.channel)
                         || self.summons_of(&stored.channel).is_some_and(|it| it.height <= *height)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
@@ -104,6 +106,13 @@ impl World {
             || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
     }
 
+    /// Its phone has asked to leave a draining relay, and a friendly close cannot carry holds.
+    fn moves_with_holds(&self, relay: u16, channel: &Channel) -> bool {
+        self.env.directory.status(RelayId(relay)) != RelayStatus::Serving
+            && self.env.wiretap.leaves.contains(&channel.terms().tag())
+            && !channel.state().locks.is_empty()
+    }
+
     /// Two phones with the same words each had a channel at this relay.
     fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
         let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
@@ -135,9 +144,12 @@ impl World {
             || history.commitments.iter().any(|it| it.party == party)
             || !self.is_honest(party);
         claims(channel).any(|claim| {
-            let deadline = self.margins().payee_deadline(claim);
             // R27: a draft is void from its deadline on, however late the relay hears that it is signed.
             let is_drafted = channel.binding_states().all(|it| !it.claims.contains(claim));
+            let deadline = match is_drafted {
+                true => self.margins().draft_deadline(claim),
+                false => self.margins().payee_deadline(claim),
+            };
             let void = history.tips.iter().find(|&(_, &tip)| is_drafted && tip >= deadline);
             let too_late_ms = void.map_or(close.at_ms, |(&at_ms, _)| at_ms);
             deadline <= close.height && (had_no_chance || had_no_time_by(too_late_ms))

@@ -62,6 +62,7 @@ fn claim_after_the_expiry(cycles: bool, forgets: bool) {
     world.sleep(PAYEE);
     let channel = own_channel(&world, PAYEE);
     let preimage = payment_secret(&world, PAYER, 0).preimage();
+    world.run_to_height(MARGINS.payee_deadline(&channel.state().claims[0]));
     wait(&mut world, |world| is_spent(world, &channel));
 
     let claim = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());

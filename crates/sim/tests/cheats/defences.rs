@@ -122,7 +122,9 @@ fn a_wallet_that_0_2_0_left_in_mid_claim_uploads_its_claim_record() {
 fn a_claim_that_is_offered_at_its_last_block_goes_to_the_towers_at_once() {
     let mut plot = Plot::new();
     // Its wake must have begun by the lock's cutoff.
-    plot.world.run_to_height(plot.world.height() + MARGINS.grace());
+    let lock = &plot.changes.claims[0];
+    let blocks = MARGINS.payee_deadline(lock) - MARGINS.claim_cutoff(lock.timeout);
+    plot.world.run_to_height(plot.world.height() + blocks);
     plot.world.env.chain.is_mining = false;
     // By its clock, too, that block has come.
     plot.world.run_for(1000);

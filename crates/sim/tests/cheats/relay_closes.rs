@@ -58,6 +58,7 @@ fn pin_a_claim(
     meanwhile: impl FnOnce(&mut World),
 ) {
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    world.run_to_height(MARGINS.payee_deadline(&channel.state().claims[0]));
     wait(&mut world, |world| is_spent(world, &channel));
     flood_until(&mut world, expiry + 8, 8.0);
     world.env.chain.ledger.forget_replaced();

@@ -61,12 +61,13 @@ fn a_batch_has_the_whole_window_and_its_first_timeout_in_every_lock() {
 /// Nobody cheats. The payee has signed for both, and its relay closes at the first one's deadline.
 fn wake_beside_a_lapsed_neighbour() -> World {
     let mut world = world();
-    hold(&mut world, NEAR);
+    let first = hold(&mut world, NEAR);
     hold(&mut world, 43_200);
     let channel = own_channel(&world, PAYEE);
     world.wake(PAYEE);
     wait(&mut world, |world| !world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
     world.vanish(PAYEE);
+    world.run_to_height(MARGINS.last_deadline(first));
     assert!(world.run_until(100_000, |world| is_spent(world, &channel)));
     world.wake(PAYEE);
     world

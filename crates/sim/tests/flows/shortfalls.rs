@@ -5,7 +5,7 @@ use tallyfern_wallet::Expiry;
 use tallyfern_wire::directory::RelayStatus;
 
 use crate::overloads::slow_commits;
-use crate::{BALANCE, LONG, closers, hold, left_elsewhere, shown, visit};
+use crate::{BALANCE, LONG, hold, left_elsewhere, shown, visit};
 
 const PAYER: usize = 0;
 const PAYEE: usize = 1;
@@ -17,21 +17,6 @@ fn assert_delivered(world: &mut World, payee: usize) {
     let ends = |world: &World| shown!(world, PAYER, Delivered) + shown!(world, PAYER, Refunded);
     assert!(world.run_until(500_000, |world| ends(world) == 1), "it never ends");
     assert_eq!(shown!(world, PAYER, Refunded), 0, "it is refunded though its payee is in time");
-}
-
-#[test]
-#[should_panic(expected = "the payee's channel is closed")]
-fn a_payee_in_mid_claim_keeps_its_channel_though_its_relay_is_down_across_the_cutoff() {
-    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
-    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
-    world.run_to_height(world.cutoff(expiry) - 5);
-    world.wake(PAYEE);
-    assert!(world.run_until(5000, |world| shown!(world, PAYEE, Pending) == 1));
-    world.kill_relay(0);
-    world.run_for(120_000);
-    world.start_relay(0);
-    world.run_for(30_000);
-    assert_eq!(closers(&world), [], "the payee's channel is closed");
 }
 
 #[test]

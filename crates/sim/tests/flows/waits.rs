@@ -1,5 +1,8 @@
 //! A payee waits for nothing that cannot come.
 
+mod moves;
+mod respites;
+
 use tallyfern_sim::cheats::edit;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;

@@ -3,24 +3,50 @@
 use tallyfern_channel::{Channel, State, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Step};
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, StateNumber, Tag};
+use tallyfern_wire::{ConnectionId, Height, StateNumber, Tag};
 
 use crate::borrows::UpdatingHandler;
+use crate::effects::Due;
 use crate::timing::NEAR_CUTOFF_BLOCKS;
+
+/// Several round trips of the slowest link.
+const DRAFT_SILENCE_MS: u64 = 15_000;
 
 impl UpdatingHandler<'_> {
     pub fn on_claim_deadline(&mut self, tag: Tag) {
         self.void_overdue_draft(tag);
-        match self.watching().claim_deadline(&tag) {
+        let height = self.chain.height();
+        match self.watching().claim_deadlines(&tag) {
             _ if self.channels.is_published(&tag) => {}
-            Some(deadline) if deadline <= self.chain.height() => {
+            Some((_, last)) if self.is_overdue(last) => {
                 self.closing().force_close(
                     tag,
                     "its phone vanished in mid-claim, and the payment is about to expire",
                 );
             }
+            Some((first, _)) if first <= height => {
+                self.effects.watch((height + 1, Due::Claims(tag)))
+            }
             _ => self.watching().watch_claim_deadline(tag),
         }
+    }
+
+    /// A payee's deadline waits, once, for the payee to find a relay that has been out.
+    fn is_overdue(&self, deadline: Height) -> bool {
+        let back = self.chain.back_after_missing(deadline);
+        let found_by = back.map_or(0, |it| it + self.settings.margins().respite());
+        deadline.max(found_by) <= self.chain.height()
+    }
+
+    /// Whether its phone is there, or has had no relay to answer.
+    fn may_be_answered(&self, tag: &Tag, deadline: Height) -> bool {
+        let connection =
+            self.channels.phone_of(tag).and_then(|it| self.sessions.connection_of(&it));
+        let (respite, back) =
+            (self.settings.margins().respite(), self.chain.back_after_missing(Height::MAX));
+        let heard_ms = connection.map(|it| self.sessions[&it].presence().heard_ms());
+        heard_ms.is_some_and(|it| self.context.now_ms <= it + DRAFT_SILENCE_MS)
+            || back.is_some_and(|it| deadline < it + respite)
     }
 
     /// Whether a draft that awaits the reveal for `last` may claim what is ready. A claim that is
@@ -134,7 +160,9 @@ impl UpdatingHandler<'_> {
     /// unless the phone turns out to have signed.
     fn void_overdue_draft(&mut self, tag: Tag) {
         let is_overdue = |claim: &ClaimLock| {
-            self.settings.margins().payee_deadline(claim) <= self.chain.height()
+            let first = self.settings.margins().draft_deadline(claim);
+            (first <= self.chain.height() && !self.may_be_answered(&tag, first))
+                || self.is_overdue(self.settings.margins().payee_deadline(claim))
         };
         let drafted = self.channels.open(&tag).and_then(Channel::drafted_state);
         // A sentry has only some of the letters, and can give no lock back.

@@ -1,5 +1,6 @@
 //! How far the relay has read the chain, and what a block costs.
 
+mod outages;
 mod tip;
 
 use tallyfern_chain::{ChainEvent, Cursor};
@@ -8,6 +9,7 @@ use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height};
 
+use self::outages::Outages;
 use self::tip::TipReads;
 use crate::store::{LoadError, Prefix, Table, stored};
 
@@ -15,6 +17,7 @@ pub(crate) struct Chain {
     cursor: Table<(), Cursor>,
     progress: CatchUp,
     tip: TipReads,
+    outages: Outages,
     /// The height at which the work of each block was last done.
     tended: Option<Height>,
     fee_rate: Amount,
@@ -33,13 +36,15 @@ enum CatchUp {
 
 impl Chain {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let chain = Self {
+        let mut chain = Self {
             cursor: Table::load(state, Prefix::Cursor)?,
             progress: CatchUp::Starting,
             tip: TipReads::default(),
+            outages: Outages::default(),
             tended: None,
             fee_rate: USUAL_FEE_RATE,
         };
+        chain.outages.begin(chain.height());
         if chain.height() > MAX_HEIGHT { Err(LoadError::Tip(chain.height())) } else { Ok(chain) }
     }
 
@@ -84,13 +89,26 @@ impl Chain {
             }
             ChainEvent::AtTip { .. } => self.tip.want(),
             ChainEvent::WasTip => {}
-            ChainEvent::Lost => self.tip.on_chain_lost(),
+            ChainEvent::Lost => {
+                self.tip.on_chain_lost();
+                self.outages.begin(self.height());
+            }
         }
         self.progress = match (event, self.progress) {
             (ChainEvent::AtTip { .. }, _) => CatchUp::AtTip,
             (_, CatchUp::Starting) => CatchUp::Starting,
             _ => CatchUp::CatchingUp,
         };
+    }
+
+    /// At the tip. Gives the blocks that the relay has just been out for.
+    pub fn end_outage(&mut self) -> Option<Height> {
+        self.outages.end(self.height())
+    }
+
+    /// The height at which the relay came back, if its last outage began before `deadline`.
+    pub fn back_after_missing(&self, deadline: Height) -> Option<Height> {
+        self.outages.last().filter(|it| it.start < deadline).map(|it| it.end)
     }
 
     pub fn after_event(&mut self) {

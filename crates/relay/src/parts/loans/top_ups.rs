@@ -74,6 +74,13 @@ impl Loans {
         }
     }
 
+    /// No phone could use its top-up in those blocks.
+    pub fn discount_outage(&mut self, blocks: Height, tip: Height) {
+        for (phone, top_up) in Vec::from_iter(self.top_ups.iter().map(|(id, it)| (*id, *it))) {
+            self.top_ups.insert(phone, TopUp { since: tip.min(top_up.since + blocks), ..top_up });
+        }
+    }
+
     pub fn use_top_up(&mut self, phone: PhoneId, claimed: Amount) {
         let Some(top_up) = self.top_ups.edit(&phone) else { return };
         top_up.unclaimed = top_up.unclaimed.saturating_sub(claimed);

@@ -62,6 +62,8 @@ pub(crate) struct UtxoPool {
     /// For a funding, or another transaction that is on its way.
     reserved: BTreeSet<OutPoint>,
     fees: FeeCoins,
+    /// The transactions whose coins are not final.
+    unfinal: BTreeSet<Txid>,
     /// Wide, as an older faucet made any amount for whoever asked.
     total: u128,
 }
@@ -72,9 +74,9 @@ impl UtxoPool {
     pub fn new(key: SignKey, coins: Table<OutPoint, OwnCoin>) -> Self {
         let script = coin_script(&key.public()).expect("our own key is on the curve");
         let outpoints: Vec<_> = coins.iter().map(|(outpoint, _)| *outpoint).collect();
-        let (free, reserved, fees) = Default::default();
+        let (free, reserved, fees, unfinal) = Default::default();
         let total = worth(&coins);
-        let mut utxos = Self { key, script, coins, free, reserved, fees, total };
+        let mut utxos = Self { key, script, coins, free, reserved, fees, unfinal, total };
         outpoints.into_iter().for_each(|outpoint| utxos.file(outpoint));
         utxos
     }
@@ -211,15 +213,29 @@ impl UtxoPool {
         };
     }
 
-    /// Reserves the smallest coin that covers `cost(1)`, or else the fewest that cover their cost.
+    pub fn set_unfinal(&mut self, txids: BTreeSet<Txid>) {
+        self.unfinal = txids;
+    }
+
+    /// The smallest final coin that covers `cost(1)`, or else the largest and the fewest more.
+    fn with_final_coin(&self, cost: impl Fn(usize) -> Amount) -> Option<Vec<OutPoint>> {
+        let is_final = |coin: &OutPoint| !self.unfinal.contains(&coin.txid);
+        if let Some(single) = self.at_least(cost(1)).find(is_final) {
+            return Some(vec![single]);
+        }
+        let first = self.free.iter().rfind(|(_, coin)| is_final(coin))?;
+        fewest([first].into_iter().chain(self.free.iter().rev().filter(|&it| it != first)), cost)
+    }
+
+    /// Reserves the fewest coins that cover their cost, with a final one among them if any is free.
+    /// Should a reorg take another away, the relay can then call a splice off without a close.
     pub fn take(
         &mut self,
         cost: impl Fn(usize) -> Amount,
     ) -> Option<Vec<(OutPoint, Amount, SignKey)>> {
-        let chosen: Vec<_> = match self.at_least(cost(1)).next() {
-            Some(single) => vec![single],
-            None => fewest(self.free.iter().rev(), cost)?,
-        };
+        let chosen = (self.with_final_coin(&cost))
+            .or_else(|| self.at_least(cost(1)).next().map(|single| vec![single]))
+            .or_else(|| fewest(self.free.iter().rev(), &cost))?;
         chosen.iter().for_each(|&outpoint| self.reserve(outpoint));
         chosen.into_iter().map(|outpoint| self.spendable(outpoint)).collect()
     }

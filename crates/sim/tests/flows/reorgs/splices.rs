@@ -327,6 +327,13 @@ fn a_restore_in_mid_splice_refunds_no_hold_that_its_payee_wakes_in_time_for() {
 
 /// The payee's top-up takes a coin that its relay has just made, and a reorg then replaces that.
 fn top_up_from_a_void_coin(amount: u64, pieces: &[u64], depth: Height) -> World {
+    let (world, has_void_coin) = top_up_beside_a_void_coin(amount, pieces, depth);
+    assert!(has_void_coin);
+    world
+}
+
+/// The same, if the relay chooses that coin. Tells whether it has.
+fn top_up_beside_a_void_coin(amount: u64, pieces: &[u64], depth: Height) -> (World, bool) {
     let phone_balance = BALANCE + amount;
     let mut world =
         harsh_world(Shape { relays: 1, phone_room: 0, phone_balance, ..Shape::default() });
@@ -343,12 +350,12 @@ fn top_up_from_a_void_coin(amount: u64, pieces: &[u64], depth: Height) -> World 
     world.mine(depth);
     world.run_for(500);
     let (splice, parent) = (sign_splice(&mut world, 1), parent.compute_txid());
-    assert!(splice.input.iter().any(|it| it.previous_output.txid == parent));
+    let has_void_coin = splice.input.iter().any(|it| it.previous_output.txid == parent);
     // It differs from the parent even if that has no pieces.
     undo(&mut world, parent);
     assert!(world.confirm_instead(tallyfern_channel::tx::recoin(&coin, &key, &[], 2, 0).unwrap()));
     world.env.chain.is_mining = true;
-    world
+    (world, has_void_coin)
 }
 
 #[track_caller]
@@ -359,7 +366,7 @@ fn assert_paid_on_waking(world: &mut World) {
 
 #[test]
 fn a_splice_whose_coin_a_reorg_has_voided_does_not_keep_its_payee_waiting() {
-    for (depth, sleep) in [(1, 0), (1, 110), (8, 0)] {
+    for (depth, sleep) in [(2, 0), (2, 110), (8, 0)] {
         let mut world = top_up_from_a_void_coin(AMOUNT, &[36_000], depth);
         pass_blocks(&mut world, sleep);
         assert_paid_on_waking(&mut world);
@@ -429,9 +436,17 @@ fn a_payee_is_paid_in_time_after_a_reorg_of_a_close_that_funded_its_top_up() {
 }
 
 #[test]
+fn a_payee_keeps_its_channel_though_a_reorg_of_one_block_voids_its_relays_newest_coin() {
+    let (mut world, _) = top_up_beside_a_void_coin(AMOUNT, &[36_000], 1);
+    assert_paid_on_waking(&mut world);
+    assert_eq!(closers(&world), []);
+    world.finish();
+}
+
+#[test]
 #[should_panic(expected = "the relay closes the channel")]
-fn a_payee_keeps_its_channel_though_a_reorg_voids_the_only_coin_of_its_top_up() {
-    let mut world = top_up_from_a_void_coin(AMOUNT, &[36_000], 1);
+fn a_payee_keeps_its_channel_though_a_deep_reorg_voids_the_only_coin_of_its_top_up() {
+    let mut world = top_up_from_a_void_coin(AMOUNT, &[36_000], 2);
     assert_paid_on_waking(&mut world);
     assert_eq!(closers(&world), [], "the relay closes the channel");
 }

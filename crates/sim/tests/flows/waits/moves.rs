@@ -1,0 +1,110 @@
+//! A phone leaves its relay, or its handset, and no payment is left behind.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::{Expiry, Span};
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use crate::{AMOUNT, LONG, closers, hold, run_until_dropped, shown, visit};
+
+#[test]
+fn an_invoice_follows_a_phone_whose_openings_have_often_failed() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 1, 0, LONG);
+    // It collects nothing at its first relay.
+    let hide_letters = |all: &mut Vec<ToPhone>| all.retain(|it| !matches!(it, ToPhone::Letter(_)));
+    world.rewrite((Party::Replica(0, 0), Party::Phone(0)), hide_letters);
+    world.set_status(0, RelayStatus::Draining);
+    for _ in 0..9 {
+        world.wake(0);
+        run_until_dropped(&mut world, |frame| {
+            (frame.from, frame.to) == (Party::Phone(0), Party::Replica(1, 0))
+                && frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_)))
+        });
+        world.sleep(0);
+    }
+    let is_stored = Rc::new(Cell::new(false));
+    let seen = is_stored.clone();
+    world.rewrite((Party::Replica(1, 0), Party::Phone(0)), move |all| {
+        seen.set(seen.get() || all.iter().any(|it| matches!(it, ToPhone::MoveStored)))
+    });
+    world.wake(0);
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Opened) == 2));
+    assert!(is_stored.get(), "its move is not known");
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Received) == 1));
+    world.finish();
+}
+
+/// She learns that the ticket is missed only at her last wake, and then moves.
+#[test]
+fn a_drain_waits_for_the_move_of_a_trader_who_has_missed_a_ticket() {
+    let margins = Margins::LONG;
+    let mut world = World::new(Shape { phones: 2, phone_rtt_ms: 800, margins, ..Shape::default() });
+    let id = world.pay(0, 1, AMOUNT, Expiry::After(margins.cutoff_blocks() + 60)).unwrap();
+    world.want_ticket(0, id);
+    visit(&mut world, 0);
+    let ticket = world.ticket(0, id).unwrap();
+    world.accept(1, &ticket, Some(Span::from_seconds(1))).unwrap();
+    world.withdraw(0, AMOUNT).unwrap();
+    world.wake(0);
+    world.run_to_height(world.cutoff(crate::common::last_expiry(&world, 0)) - 3);
+    world.set_status(1, RelayStatus::Draining);
+    world.run_to_height(world.height() + 4);
+    world.finish();
+    assert_eq!((shown!(world, 1, Missed), shown!(world, 1, Moved)), (1, 1));
+}
+
+#[test]
+fn a_buyer_at_a_draining_relay_gets_his_ticket_and_moves_while_his_payment_is_held() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.set_status(0, RelayStatus::Draining);
+    world.run_for(5000);
+    let id = world.pay(0, 1, AMOUNT, LONG).unwrap();
+    world.want_ticket(0, id);
+    world.wake(0);
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Opened) == 2), "he has not moved");
+    assert!(world.ticket(0, id).is_some());
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 0);
+}
+
+#[test]
+fn a_payer_that_pays_no_more_leaves_a_draining_relay_as_a_friend() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(0);
+    world.run_for(30_000);
+    world.finish();
+    assert_eq!((shown!(world, 0, Moved), closers(&world)), (1, vec![]));
+}
+
+/// The phone is lost as it signs the hold away, and no page names the payment.
+#[test]
+fn a_restored_copy_learns_from_its_relay_that_a_queued_payment_was_delivered() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    let copy = world.env.phone_stores[0].clone();
+    world.rewrite((Party::Phone(0), Party::Replica(0, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::Page { .. }))
+    });
+    world.tap(|it, _| match (it.from, it.to) {
+        (Party::Phone(0), Party::Tower(_)) => Action::Drop,
+        _ => Action::Pass,
+    });
+    [0, 1].into_iter().for_each(|phone| world.wake(phone));
+    assert!(world.run_until(30_000, |it| it.hosted_channel(0).publishable().state.number == 2));
+    world.vanish(0);
+    world.remove_taps();
+    assert_eq!(shown!(world, 0, Delivered), 0);
+    world.run_copy(0, copy);
+    world.take_over(0);
+    world.wake(0);
+    world.run_for(30_000);
+    assert_eq!(shown!(world, 0, Delivered), 1, "it is not shown as delivered");
+    world.finish();
+}
