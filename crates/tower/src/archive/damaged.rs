@@ -15,8 +15,8 @@ use tallyfern_wire::stamp::Run;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, StateNumber, Tag, codec};
 
-use super::diaries::Diary;
 use super::keys::{self, CLAIMS, STATE_LIMIT};
+use super::nameless::HalfName;
 use super::records::decode_record;
 use super::shelf::decode_shelf;
 use super::{Archive, Copies, Filed, Origin, Quotas, Room, Shelf, ShelfName, Totals, Writer};
@@ -34,6 +34,7 @@ pub enum Salvaged {
     Records(ShelfName, RelayId, Vec<Record>),
     Keyless(ShelfName, Box<(Ticket, Run)>),
     DiaryPage(DiaryName, Box<(Ticket, DiaryPage)>),
+    NamelessPage(HalfName, DiaryPage),
 }
 
 /// Takes what is salvaged. Its methods give `None` to end the work.
@@ -134,12 +135,7 @@ impl<S: Store> Damaged<S> {
                 &Shelf { id, ..self.archive.blank_shelf(&name, ticket.relay) },
             )?;
         }
-        self.each_row(taker, keys::diaries_after(None), |key, row| {
-            match (keys::field(key, 1), codec::decode::<Diary>(&row)) {
-                (Ok(name), Ok(diary)) => self.give_pages(taker, DiaryName(name), diary.ticket),
-                _ => Some(()),
-            }
-        })
+        self.give_pages(taker)
     }
 
     fn give_runs(&self, taker: &impl Taker, name: ShelfName, shelf: &Shelf) -> Option<()> {
@@ -169,10 +165,15 @@ impl<S: Store> Damaged<S> {
         Some(())
     }
 
-    fn give_pages(&self, taker: &impl Taker, name: DiaryName, ticket: Ticket) -> Option<()> {
-        self.each_row(taker, keys::diary_pages(&name), |_, row| match codec::decode(&row) {
-            Ok(page) => taker.take(Salvaged::DiaryPage(name, (ticket, page).into())),
-            Err(_) => Some(()),
+    fn give_pages(&self, taker: &impl Taker) -> Option<()> {
+        self.each_row(taker, keys::all_diary_pages(), |key, row| {
+            let (Ok(half), Ok(page)) = (keys::diary_of_page(key), codec::decode(&row)) else {
+                return Some(());
+            };
+            taker.take(match taker.read(|| self.archive.heading(half))? {
+                Ok(Some((name, ticket))) => Salvaged::DiaryPage(name, (ticket, page).into()),
+                _ => Salvaged::NamelessPage(half, page),
+            })
         })
     }
 
@@ -232,6 +233,7 @@ impl<S: Store> Archive<S> {
             Salvaged::DiaryPage(name, it) => {
                 self.file_page(directory, (name, &it.0), (&it.1, Origin::Unknown))
             }
+            Salvaged::NamelessPage(half, page) => self.file_nameless(directory, *half, page),
         }
     }
 

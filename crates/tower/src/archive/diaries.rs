@@ -1,5 +1,7 @@
 //! Wallets' diaries. Their pages have quotas of their own, so none can cost a record its place.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::diary::{DiaryName, DiaryPage, Excerpt, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::Directory;
@@ -36,6 +38,12 @@ pub(crate) struct Diary {
     bytes: u64,
 }
 
+impl Diary {
+    pub(super) fn new(ticket: Ticket, contents: Contents, page_bytes: u64) -> Self {
+        Self { ticket, contents, bytes: DIARY_OVERHEAD_BYTES + page_bytes }
+    }
+}
+
 /// What a tower has of one diary.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
@@ -43,7 +51,7 @@ pub struct Contents {
     pub pages: PageSet,
 }
 
-fn bytes_of(page: &DiaryPage) -> u64 {
+pub(super) fn bytes_of(page: &DiaryPage) -> u64 {
     PAGE_OVERHEAD_BYTES + page.sealed.len() as u64
 }
 
@@ -56,7 +64,14 @@ impl<S: Store> Archive<S> {
         &self,
         key: Option<DiaryName>,
     ) -> impl Iterator<Item = Result<(DiaryName, Diary)>> {
-        self.staged.range(keys::diaries_after(key)).map(|entry| {
+        self.diaries_in(keys::diaries_after(key))
+    }
+
+    pub(super) fn diaries_in(
+        &self,
+        keys: Range<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<(DiaryName, Diary)>> {
+        self.staged.range(keys).map(|entry| {
             let (key, row) = entry?;
             Ok((DiaryName(keys::field(&key, 1)?), codec::decode(&row)?))
         })
@@ -88,11 +103,10 @@ impl<S: Store> Archive<S> {
     /// Reads pages until `budget_bytes` is used up.
     pub fn excerpt(
         &self,
-        (key, diary): (&DiaryName, &Diary),
+        (key, Contents { keep_from, pages }): (&DiaryName, &Contents),
         Wanted { from, held }: &Wanted,
         budget_bytes: &mut u64,
     ) -> Result<Excerpt> {
-        let Contents { keep_from, pages } = &diary.contents;
         let next = pages.first_lacked_by(held, *from.max(keep_from));
         let mut excerpt = Excerpt { pages: Vec::new(), next };
         while let Some(id) = excerpt.next.filter(|_| *budget_bytes > 0) {
@@ -125,13 +139,15 @@ impl<S: Store> Archive<S> {
         (page, origin): (&DiaryPage, Origin),
         is_earned_at: impl Fn(RelayId) -> bool,
     ) -> Result<Filed> {
-        let old = self.diary(key)?;
+        let old = match self.diary(key)? {
+            None => self.name_diary(directory, (key, ticket), page)?,
+            named => named,
+        };
         if old.as_ref().is_some_and(|it| it.contents.pages.contains(page.id)) {
             let is_same = self.diary_page(key, page.id)?.as_ref() == Some(page);
             return Ok(if is_same { Filed::Needless } else { Filed::Refused });
         }
-        let (contents, bytes) = (Contents::default(), DIARY_OVERHEAD_BYTES);
-        let mut new = old.clone().unwrap_or(Diary { ticket: *ticket, contents, bytes });
+        let mut new = old.clone().unwrap_or(Diary::new(*ticket, Contents::default(), 0));
         let moves = ticket.relay != new.ticket.relay && Some(page.id) > new.contents.pages.last();
         let is_genuine =
             if origin == Origin::Writer { page.is_well_formed() } else { page.is_of(key) };
@@ -160,12 +176,16 @@ impl<S: Store> Archive<S> {
         }
         gone.into_iter().for_each(|id| self.staged.delete(keys::diary_page(key, id)));
         self.staged.put(keys::diary_page(key, page.id), codec::encode(page));
-        self.staged.put(keys::diary(key), codec::encode(&new));
+        self.put_diary(key, old.as_ref(), &new);
+        Ok(Filed::Stored)
+    }
+
+    pub(super) fn put_diary(&mut self, key: &DiaryName, old: Option<&Diary>, new: &Diary) {
+        self.staged.put(keys::diary(key), codec::encode(new));
         let used = &mut self.totals.diary_bytes;
         old.inspect(|old| *used.entry(old.ticket.relay).or_default() -= old.bytes);
         *used.entry(new.ticket.relay).or_default() += new.bytes;
         self.grown_diaries.push(*key);
-        Ok(Filed::Stored)
     }
 
     /// A page that frees more than it takes always has room, so a full diary can shrink.

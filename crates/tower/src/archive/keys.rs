@@ -8,6 +8,7 @@ use tallyfern_wire::diary::{DiaryName, PageId};
 use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId};
 
+use super::nameless::HalfName;
 use super::{ShelfName, Writer};
 use crate::store::{BULK_PREFIX, Result, StoreError};
 
@@ -37,6 +38,8 @@ const KEYLESS_RUN: u8 = b'I';
 // A few rows from before 0.7.0 may be left under b'L'. Nothing reads them.
 /// A diary's key → `Diary`.
 const DIARY: u8 = b'J';
+/// Half a diary's key → which pages have been salvaged without its heading.
+const NAMELESS_DIARY: u8 = b'N';
 /// In place of a penalty's shelf id, as no shelf has it: half a diary's key, page id → `DiaryPage`.
 const DIARY_PAGES: [u8; 5] = [u8::MAX; 5];
 /// Relay → `Edition`.
@@ -174,14 +177,27 @@ pub(super) fn diaries_after(key: Option<DiaryName>) -> Range<Vec<u8>> {
     key.map_or(vec![DIARY], |key| [diary(&key), vec![0]].concat())..end_of(&[DIARY])
 }
 
-pub(super) fn diary_page(key: &DiaryName, PageId { volume, number }: PageId) -> Vec<u8> {
-    let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
-    [&diary_pages(key).start[..], &volume, &number].concat()
+pub(super) fn diaries_named(half: HalfName) -> Range<Vec<u8>> {
+    let prefix = [&[DIARY][..], &half.0].concat();
+    prefix.clone()..end_of(&prefix)
 }
 
-pub(super) fn diary_pages(key: &DiaryName) -> Range<Vec<u8>> {
-    let prefix = [&[BULK_PREFIX][..], &DIARY_PAGES, &key.0[..16]].concat();
+pub(super) fn nameless_diary(half: HalfName) -> Vec<u8> {
+    [&[NAMELESS_DIARY][..], &half.0].concat()
+}
+
+pub(super) fn diary_page(diary: impl Into<HalfName>, PageId { volume, number }: PageId) -> Vec<u8> {
+    let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
+    [&all_diary_pages().start[..], &diary.into().0, &volume, &number].concat()
+}
+
+pub(super) fn all_diary_pages() -> Range<Vec<u8>> {
+    let prefix = [&[BULK_PREFIX][..], &DIARY_PAGES].concat();
     prefix.clone()..end_of(&prefix)
+}
+
+pub(super) fn diary_of_page(key: &[u8]) -> Result<HalfName> {
+    field(key, 1 + DIARY_PAGES.len()).map(HalfName)
 }
 
 pub(super) fn edition(relay: RelayId) -> Vec<u8> {
@@ -227,6 +243,7 @@ pub(crate) fn is_key(key: &[u8]) -> bool {
             TOTALS.to_vec(),
             keyless(&shelves[1]),
             diary(&name),
+            nameless_diary((&name).into()),
             diary_page(&name, PageId::default()),
             edition(RelayId(0)),
             spent(&tag),

@@ -8,6 +8,7 @@ mod editions;
 mod growth;
 mod keyless;
 pub(crate) mod keys;
+mod nameless;
 mod overflow;
 mod records;
 mod runs;

@@ -77,8 +77,8 @@ impl DiaryDesk {
                     return Ok(false);
                 }
                 let mut budget_bytes = most_bytes.min(MAX_READ_BYTES).into();
-                let read = |diary| archive.excerpt((&key, &diary), wanted, &mut budget_bytes);
-                let excerpt = archive.diary(&key)?.map(read).transpose()?;
+                let read = |contents| archive.excerpt((&key, &contents), wanted, &mut budget_bytes);
+                let excerpt = archive.diary_contents(&key)?.map(read).transpose()?;
                 self.excerpts.push((connection, excerpt.unwrap_or_default()));
             }
         }

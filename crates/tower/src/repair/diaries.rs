@@ -65,7 +65,9 @@ pub(super) fn copy<S: Store>(
     let (mut copies, mut budget_bytes) = (Vec::new(), MAX_READ_BYTES.into());
     for (key, wanted) in wants.iter().take(MAX_SHELVES) {
         copies.push(match archive.diary(key)? {
-            Some(it) => Some((it.ticket, archive.excerpt((key, &it), wanted, &mut budget_bytes)?)),
+            Some(it) => {
+                Some((it.ticket, archive.excerpt((key, &it.contents), wanted, &mut budget_bytes)?))
+            }
             None => None,
         });
         if budget_bytes == 0 {

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tallyfern_wire::diary::{DiaryKey, MIN_PAGE_BYTES, PageId};
+use tallyfern_wire::diary::{DiaryKey, MIN_PAGE_BYTES, PageId, PageSet, Wanted};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 
 use super::*;
@@ -135,20 +135,46 @@ fn a_flipped_bit_in_any_block_costs_only_the_records_in_that_block() {
     assert!(losses > 0 && nameless > 0, "{losses} losses and {nameless} nameless shelves");
 }
 
-#[test]
-fn a_diary_is_salvaged_too() {
-    let (folder, key) = (tempfile::tempdir().unwrap(), DiaryKey::new(seed("diary", 0)));
+fn page(key: &DiaryKey, number: u32) -> DiaryPage {
+    DiaryPage::new(key, PageId { volume: 0, number }, PageId::default(), vec![1; MIN_PAGE_BYTES])
+}
+
+fn write_page<S: Store>(archive: &mut Archive<S>, key: &DiaryKey, number: u32) -> Filed {
+    let page = (&page(key, number), Origin::Unknown);
+    archive.file_page(&directory(), (&key.name(), &ticket(0)), page).unwrap()
+}
+
+fn read_diary(archive: &Archive<MemoryStore>, key: &DiaryKey) -> Vec<DiaryPage> {
+    let contents = archive.diary_contents(&key.name()).unwrap().expect("it is lost");
+    let all = Wanted::new(PageId::default(), &PageSet::default());
+    archive.excerpt((&key.name(), &contents), &all, &mut { u64::MAX }).unwrap().pages
+}
+
+/// A new archive that has taken in a diary of two pages.
+fn salvage_diary(key: &DiaryKey, has_heading: bool) -> Archive<MemoryStore> {
+    let folder = tempfile::tempdir().unwrap();
     let store = DiskStore::open(folder.path()).unwrap();
     let mut archive = Archive::open(store.clone(), Quotas::UNLIMITED).unwrap();
-    let ids = [0, 1].map(|number| PageId { volume: 0, number });
-    for id in ids {
-        let page = DiaryPage::new(&key, id, PageId::default(), vec![1; MIN_PAGE_BYTES]);
-        archive
-            .file_page(&directory(), (&key.name(), &ticket(0)), (&page, Origin::Unknown))
-            .unwrap();
+    assert_eq!([0, 1].map(|number| write_page(&mut archive, key, number)), [Filed::Stored; 2]);
+    if !has_heading {
+        archive.staged.delete(keys::diary(&key.name()));
     }
     store.write(&archive.take_batch().unwrap()).unwrap();
     drop((archive, store));
-    let diary = salvage(folder.path()).1.diary(&key.name()).unwrap().expect("it is lost");
-    assert!(ids.into_iter().all(|id| diary.contents.pages.contains(id)));
+    salvage(folder.path()).1
+}
+
+#[test]
+fn a_diary_is_salvaged_with_or_without_its_heading() {
+    let key = DiaryKey::new(seed("diary", 0));
+    let [whole, renamed] = [true, false].map(|has_heading| {
+        let mut archive = salvage_diary(&key, has_heading);
+        assert_eq!(archive.diary(&key.name()).unwrap().is_some(), has_heading);
+        assert_eq!(read_diary(&archive, &key), [0, 1].map(|it| page(&key, it)));
+        let filed = [1, 2].map(|number| write_page(&mut archive, &key, number));
+        assert_eq!(filed, [Filed::Needless, Filed::Stored]);
+        assert_eq!(read_diary(&archive, &key), [0, 1, 2].map(|it| page(&key, it)));
+        archive.totals.all_diary_bytes()
+    });
+    assert_eq!(renamed, whole);
 }
