@@ -15,6 +15,7 @@ pub enum Fault {
     OldDisks,
     RecordsLost,
     NeededNodeDown,
+    TowerOfAnotherChain,
     NodeUnwell,
     RelayDown,
     GroupDown,
@@ -73,6 +74,10 @@ impl Fault {
             Self::ChainLacksBlocks => (
                 "The chain has started with empty or old disks. Nodes do not follow it, and pay nobody.",
                 "Stop the chain, put its latest disks back, and start it. Change no other node's disk.",
+            ),
+            Self::TowerOfAnotherChain => (
+                "It does not follow the chain, as its mates and the relays do. It has probably started empty beside a chain with empty or old disks.",
+                "Check that the chain has its latest disks. Then stop this tower, move its data aside, and start it. Keep that data until the tower has refilled.",
             ),
             Self::SiteDown | Self::HostDown if lacks_quorum => (
                 "The rest do not carry its load: what has too few nodes left is listed below.",

@@ -23,16 +23,36 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
-    overview.chain_slack < 0 || waiting_for_blocks(overview).next().is_some()
+    overview.chain_slack < 0 || witness_of_lost_blocks(overview).is_some()
 }
 
 fn waiting_for_blocks(overview: &Overview) -> impl Iterator<Item = &Report> {
     overview.reports().filter(|it| it.status.as_ref().is_some_and(Status::chain_lacks_blocks))
 }
 
+/// `None` if the relays follow the chain, and at most one tower of each group does not.
+fn witness_of_lost_blocks(overview: &Overview) -> Option<&Report> {
+    let mut leaders = overview.relays.iter().filter_map(RelayView::leader_status);
+    let is_followed = leaders.any(|it| it.is_fresh);
+    let is_outvoted = |witness: &Report| {
+        let is_witness = |it: &Report| it.node == witness.node;
+        let group = overview.groups.iter().find(|it| it.towers.iter().any(is_witness));
+        let is_fresh = |it: &Report| it.tower().is_some_and(|it| it.is_fresh);
+        group.is_some_and(|it| it.towers.iter().all(|it| is_witness(it) || is_fresh(it)))
+    };
+    waiting_for_blocks(overview).find(|it| !(is_followed && is_outvoted(it)))
+}
+
 fn of_chain(overview: &Overview, found: &mut Diagnosis) {
-    if let Some(Report { node, .. }) = waiting_for_blocks(overview).next() {
+    if let Some(Report { node, .. }) = witness_of_lost_blocks(overview) {
         found.add(Fault::ChainLacksBlocks, format!("the chain lacks blocks that {node} has read"));
+    } else {
+        for Report { node, .. } in waiting_for_blocks(overview) {
+            found.add(
+                Fault::TowerOfAnotherChain,
+                format!("{node} has read blocks that the chain never had"),
+            );
+        }
     }
     let chain = overview.chain.chain();
     let percent =

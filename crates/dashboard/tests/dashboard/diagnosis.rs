@@ -138,7 +138,6 @@ fn trouble_is_buried_neither_among_sound_nodes_nor_under_detours() {
 }
 
 #[test]
-#[should_panic(expected = "the sound chain is blamed")]
 fn a_chain_that_all_but_one_tower_follow_is_not_to_be_stopped() {
     let nodes = Nodes::start(1, 1);
     edit_tower(&nodes, "tower-0", |it| (it.chain_lacks_blocks, it.is_fresh) = (true, false));
@@ -146,4 +145,7 @@ fn a_chain_that_all_but_one_tower_follow_is_not_to_be_stopped() {
     assert!(diagnosis.service.paid == Paid::Everybody && !diagnosis.is_well());
     let stops_chain = diagnosis.findings().iter().any(|it| it.action.starts_with("Stop the chain"));
     assert!(!stops_chain, "the sound chain is blamed");
+    assert_eq!(diagnosis.findings()[0].fault, Fault::TowerOfAnotherChain);
+    edit_tower(&nodes, "tower-1", |it| (it.chain_lacks_blocks, it.is_fresh) = (true, false));
+    assert_eq!(nodes.diagnosis().findings()[0].fault, Fault::ChainLacksBlocks);
 }
