@@ -1,7 +1,7 @@
 //! An operator's command says that it is done only when it is, and answers only what it knows.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, ToSocketAddrs};
 
 use tallyfern_deploy::Node;
 use tallyfern_deploy::deployment::Deployment;
@@ -80,14 +80,10 @@ fn a_receipt_from_before_the_upgrade_outlasts_each_disk_in_turn() {
     }
 }
 
-#[test]
-fn no_upgrade_begins_while_a_node_of_0_6_2_runs() {
-    let machines = Machines::plan("--block-ms 300");
-    let config = format!("tallyfern-data/hosts/{}/config/tower-0.toml", machines.names[0]);
-    let admin = tallyfern_tower::Config::read(machines.shell.path(&config)).unwrap().admin;
-    let listener = TcpListener::bind(admin.listen).unwrap();
+fn answer_as_release(version: &str, admin: impl ToSocketAddrs) {
+    let listener = TcpListener::bind(admin).unwrap();
     let status = serde_json::json!({
-        "version": "0.6.2", "run": 1, "uptime_ms": 1, "disk": {"free_bytes": 1, "total_bytes": 1},
+        "version": version, "run": 1, "uptime_ms": 1, "disk": {"free_bytes": 1, "total_bytes": 1},
         "role": "chain", "height": 0, "mempool_txs": 0, "fee_rate": 1,
     });
     std::thread::spawn(move || {
@@ -96,6 +92,25 @@ fn no_upgrade_begins_while_a_node_of_0_6_2_runs() {
             write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}").ok();
         }
     });
+}
+
+#[test]
+fn no_host_is_upgraded_alone_while_a_replica_of_0_7_0_runs_on_another() {
+    let machines = Machines::plan("--block-ms 300");
+    let config = format!("tallyfern-data/hosts/{}/config/relay-0.1.toml", machines.names[1]);
+    let admin = tallyfern_relay::Config::read(machines.shell.path(&config)).unwrap().admin;
+    answer_as_release("0.7.0", admin.listen);
+    let alone = Machines::line(&format!("apply {}", machines.names[0]));
+    machines.shell.fails(&alone, 1, "relay-0.1 runs 0.7.0");
+    assert!(!machines.path(0, "root/bin/tallyfern").exists());
+}
+
+#[test]
+fn no_upgrade_begins_while_a_node_of_0_6_2_runs() {
+    let machines = Machines::plan("--block-ms 300");
+    let config = format!("tallyfern-data/hosts/{}/config/tower-0.toml", machines.names[0]);
+    let admin = tallyfern_tower::Config::read(machines.shell.path(&config)).unwrap().admin;
+    answer_as_release("0.6.2", admin.listen);
     machines.shell.fails(&Machines::line("apply"), 1, "tower-0 runs 0.6.2");
     assert!(!machines.path(0, "root/bin/tallyfern").exists());
 }

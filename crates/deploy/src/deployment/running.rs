@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyfern_admin::{Overview, RelayView, Report, Status};
+use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
@@ -17,6 +17,8 @@ use crate::{Folder, Node, Stage};
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// The first release that speaks this one's protocols.
 const OLDEST_MATE: [u32; 2] = [0, 7];
+/// The first release whose replicas can follow a leader of this one.
+const OLDEST_FOLLOWER: [u32; 2] = [0, 8];
 /// A node's first start makes one of these in its data folder. The second is an older chain's.
 const STORE_FILES: [&str; 2] = ["version", "ledger/version"];
 
@@ -121,21 +123,38 @@ impl Operation<'_> {
         deployment.check_for_new_hosts(&hosts, &self.shell)?;
         hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
         self.check_chains_disk(nodes).await?;
-        self.check_no_old_release_runs().await?;
+        self.check_no_old_release_runs(&hosts).await?;
         self.install(&hosts)?;
         // A host may have rebooted before its turn.
-        self.check_no_old_release_runs().await
+        self.check_no_old_release_runs(&hosts).await
     }
 
     /// It could not be restarted in turn, and the chain would pass deadlines while its relay is down.
-    async fn check_no_old_release_runs(&self) -> anyhow::Result<()> {
-        for Report { node, status, .. } in self.deployment.network().overview().await.reports() {
-            let Some(Status { version, .. }) = status else { continue };
-            anyhow::ensure!(
-                version.split('.').map_while(|it| it.parse::<u32>().ok()).ge(OLDEST_MATE),
-                "{node} runs {version}, which cannot work beside this release. No node was started. \
-                 Run `tallyfern deploy stop --force`, and then repeat this command"
-            );
+    async fn check_no_old_release_runs(&self, upgraded: &[&str]) -> anyhow::Result<()> {
+        let overview = self.deployment.network().overview().await;
+        let older = |report: &Report, release: [u32; 2]| {
+            let version = report.status.as_ref().map(|it| it.version.clone());
+            version.filter(|it| it.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release))
+        };
+        for report in overview.reports() {
+            if let (node, Some(version)) = (&report.node, older(report, OLDEST_MATE)) {
+                anyhow::bail!(
+                    "{node} runs {version}, which cannot work beside this release. No node was \
+                     started. Run `tallyfern deploy stop --force`, and then repeat this command"
+                );
+            }
+        }
+        for node in self.deployment.nodes() {
+            if matches!(node, Node::Replica(..))
+                && !upgraded.contains(&self.deployment.host(node))
+                && let Some(report) = overview.report(&node.to_string())
+                && let Some(version) = older(report, OLDEST_FOLLOWER)
+            {
+                anyhow::bail!(
+                    "{node} runs {version}, and would stop once an upgraded replica leads. No node \
+                     was started. Run `tallyfern deploy apply` for all hosts, and then `restart`"
+                );
+            }
         }
         Ok(())
     }
