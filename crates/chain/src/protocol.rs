@@ -56,6 +56,8 @@ pub enum Request {
     LeanOutputs(Vec<OutPoint>),
     SignedFaucet(FaucetId, Vec<(VerifyKey, Amount)>, Signature),
     Lead,
+    /// As `Tip`, but refused if the chain never had this block, on any branch.
+    TipAfter(Cursor),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

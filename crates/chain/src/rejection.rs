@@ -59,7 +59,7 @@ impl Refusal {
     /// A chain remembers even the blocks that a reorg undoes, so this one has empty or old disks.
     pub fn unknown_block() -> Self {
         Self(
-            "the chain lacks blocks that this node has read; put the chain's latest disks back"
+            "the chain lacks blocks that it once had; its operator must put its latest disks back"
                 .into(),
         )
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
+use tallyfern_chain::Cursor;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
@@ -62,6 +63,8 @@ pub enum Output {
 /// Broadcast first, then read the tip, then the outputs.
 #[derive(Clone, Debug, Default)]
 pub struct ChainQuery {
+    /// A chain that never had this block must give no answer.
+    pub anchor: Option<Cursor>,
     /// Packages. One that the chain refuses is no failure.
     pub broadcast: Vec<Vec<Transaction>>,
     pub outputs: Vec<OutPoint>,
@@ -71,7 +74,7 @@ pub struct ChainQuery {
 
 #[derive(Clone, Debug)]
 pub struct ChainAnswer {
-    pub tip: Height,
+    pub tip: Cursor,
     pub fee_rate: Amount,
     /// In the order asked.
     pub outputs: Vec<OutputStatus>,

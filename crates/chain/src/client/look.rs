@@ -1,9 +1,9 @@
 //! All that a phone wants of the chain, in one round trip.
 
 use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Height};
 
 use super::{ChainClient, ChainError, Greeting, check_height};
 use crate::package::check_package_size;
@@ -17,7 +17,7 @@ const MAX_BROADCAST_BYTES: usize = 64 << 10;
 pub struct Look {
     /// Why each package that the chain did not take was refused.
     pub rejections: Vec<Rejection>,
-    pub tip: Height,
+    pub tip: Cursor,
     pub fee_rate: Amount,
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
@@ -29,6 +29,17 @@ impl ChainClient {
     /// spend comes [in part](crate::without_padding).
     pub async fn look(
         &self,
+        packages: Vec<Vec<Transaction>>,
+        outpoints: &[OutPoint],
+        keys: &[VerifyKey],
+    ) -> Result<Look, ChainError> {
+        self.look_after(None, packages, outpoints, keys).await
+    }
+
+    /// As [`Self::look`], but a chain that never had the block `seen` refuses.
+    pub async fn look_after(
+        &self,
+        seen: Option<Cursor>,
         mut packages: Vec<Vec<Transaction>>,
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
@@ -45,7 +56,7 @@ impl ChainClient {
         let first_outpoints = outpoints.chunks(MAX_REQUEST_ITEMS).next();
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
-            .chain([Request::Tip, Request::FeeRate])
+            .chain([seen.map_or(Request::Tip, Request::TipAfter), Request::FeeRate])
             .chain(first_outpoints.map(|first| Request::LeanOutputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();
@@ -55,9 +66,9 @@ impl ChainClient {
         if has_packages {
             results = self.read(&next())?;
         }
-        let (tip, fee_rate) = (self.read::<Cursor>(&next())?.height, self.read(&next())?);
+        let (tip, fee_rate) = (self.read::<Cursor>(&next())?, self.read(&next())?);
         let first = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
-        check_height(tip)?;
+        check_height(tip.height)?;
         let outputs = self.complete_outputs(outpoints, first).await?;
         let mut coins = answers.map(|frame| self.read(&frame)).collect::<Result<Vec<_>, _>>()?;
         for key in other_keys {

@@ -136,9 +136,8 @@ impl Phone {
                     self.take(env, wallet::Input::Closed { link });
                 }
             }
-            Input::Reply(reply) => {
-                self.take(env, wallet::Input::Chain(super::reply::<(), _>(reply).1))
-            }
+            Input::Reply(reply) => self
+                .take(env, wallet::Input::Chain(super::reply::<(), Option<_>>(reply).1.flatten())),
             _ => {}
         }
     }
@@ -307,7 +306,9 @@ impl Phone {
                 let status = |&it| tallyfern_chain::without_padding(ledger.output(it), &asked);
                 let outputs = query.outputs.iter().map(status).collect();
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
-                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs, coins }
+                let (tip, fee_rate) = (ledger.tip(), ledger.fee_rate());
+                let is_same_chain = query.anchor.is_none_or(|it| ledger.has_had(it));
+                is_same_chain.then_some(ChainAnswer { tip, fee_rate, outputs, coins })
             }),
         }
     }

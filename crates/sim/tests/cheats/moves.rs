@@ -169,6 +169,8 @@ fn robbed_payee(relays: u16, seed: u64) -> World {
     hold(&mut world, FAR);
     assert!(world.steal(PAYEE, Side::Host));
     hold(&mut world, FAR);
+    // A payee that woke before the breach was in a block would collect at its old relay.
+    world.mine(1);
     world
 }
 

@@ -172,6 +172,11 @@ impl<S: Store> Ledger<S> {
         self.history().block_after(self.history().cursor_at(height.checked_sub(1)?)?)
     }
 
+    /// On any branch.
+    pub fn has_had(&self, block: Cursor) -> bool {
+        self.history().fork_point(block).is_some()
+    }
+
     /// What a follower at `cursor` would hear: a rewind if need be, each block, then `AtTip`.
     /// If this chain never had that block, it is only `Lost`.
     pub fn events_after(&self, cursor: Cursor) -> impl Iterator<Item = ChainEvent> {

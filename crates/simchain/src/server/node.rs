@@ -133,6 +133,10 @@ impl Node {
         Ok(match request {
             Request::Lead => self.lead(),
             Request::Tip => ok(published.tip),
+            Request::TipAfter(seen) => {
+                let tip = move |view: &View| History(view).fork_point(seen).map(|_| published.tip);
+                encode(self.read(published.view, tip).await?.ok_or_else(Refusal::unknown_block))
+            }
             Request::Outputs(outpoints) => {
                 self.read(published.view, move |view| ok(statuses(view, &outpoints))).await?
             }

@@ -211,7 +211,10 @@ async fn a_client_that_lacks_the_leader_or_its_address_goes_through_a_follower()
         three.cuts.send_replace(vec![[CLIENT, blocked], [CLIENT, (blocked + 1) % 3]]);
         assert_eq!(three.client.tip().await.unwrap(), tip);
         let phone = ChainClient::on_phone(&three.configs[blocked].listen);
-        assert_eq!(phone.look(Vec::new(), &[], &[key(1).public(); 300]).await.unwrap().tip, 1);
+        assert_eq!(
+            phone.look(Vec::new(), &[], &[key(1).public(); 300]).await.unwrap().tip.height,
+            1
+        );
     }
 }
 

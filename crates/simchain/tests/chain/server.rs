@@ -344,7 +344,7 @@ async fn a_look_sends_its_greeting_and_every_request_before_it_hears_a_byte() {
         let _ = tokio::io::copy(&mut server, &mut phone).await;
     });
     let look = client.look(vec![vec![tx]], &[spent], &[key(1).public()]).await.unwrap();
-    assert_eq!((look.tip, look.rejections, look.coins[0].len()), (tip.height, vec![], 1));
+    assert_eq!((look.tip, look.rejections, look.coins[0].len()), (tip, vec![], 1));
     assert_eq!(look.outputs, [OutputStatus::Unspent { height: 1, amount: 10 * COIN }]);
     assert_eq!(chain.control.mempool_len().await.unwrap(), 1);
 }
@@ -353,7 +353,7 @@ async fn a_look_sends_its_greeting_and_every_request_before_it_hears_a_byte() {
 async fn a_look_that_is_empty_or_too_large_for_one_flight_is_answered_whole() {
     let folder = TempDir::new().unwrap();
     let chain = Chain::start(config(&folder)).await;
-    assert_eq!(chain.client.look(Vec::new(), &[], &[]).await.unwrap().tip, 0);
+    assert_eq!(chain.client.look(Vec::new(), &[], &[]).await.unwrap().tip.height, 0);
     let txs = chain.spends(3, 30_000).await;
     chain.control.mine(1).await.unwrap();
     let mut outpoints = vec![bitcoin::OutPoint::null(); 1500];

@@ -29,6 +29,11 @@ query! {
 }
 
 query! {
+    anchoring: AnchoringQuery;
+    reads chain, channels, directory, towers, unburied;
+}
+
+query! {
     claims: ClaimsQuery;
     reads channels, directory, incoming, link, outgoing, silences, towers, unburied;
     calls heights;
@@ -144,8 +149,8 @@ handler! {
     asking: AskingHandler;
     changes chain;
     reads channels, directory, funds, incoming, link, outgoing, ownership, recovery, relays,
-        unburied;
-    calls money, reorgs;
+        towers, unburied;
+    calls anchoring, money, reorgs;
 }
 
 handler! {
@@ -534,8 +539,8 @@ handler! {
         last_height, link, numbers, offered_early, outgoing, ownership, patience, recovery, relays,
         search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, wake_token;
-    calls asking, choosing, closes, following, money, offering, opening, recalling, rechecking,
-        recovering, scanning, spending, suspecting;
+    calls anchoring, asking, choosing, closes, following, money, offering, opening, recalling,
+        rechecking, recovering, scanning, spending, suspecting;
 }
 
 handler! {
@@ -582,6 +587,7 @@ impl Parts {
     yielding!(pub);
     recovering!(pub);
     reading!(pub);
+    anchoring!(pub);
     declining!(pub);
     selling!(pub);
     dialling!(pub);

@@ -39,6 +39,8 @@ impl AskingHandler<'_> {
         only_rechecks: bool,
     ) {
         outputs.extend(self.unburied.to_ask());
+        let to_anchor = self.anchoring().unanchored();
+        outputs.extend(to_anchor.map(|(_, funding)| funding));
         let (page, void) = (self.recovery.page_to_scan(), self.awaited_amends());
         let keys = self.money().payout_keys(page.clone().chain(void.iter().copied()));
         let outputs: Vec<_> = outputs.into_iter().collect();
@@ -48,8 +50,10 @@ impl AskingHandler<'_> {
             void,
             only_rechecks,
             at_ms: self.context.now_ms(),
+            to_anchor,
         });
-        self.effects.output(Output::AskChain(ChainQuery { broadcast, outputs, keys }));
+        let anchor = self.unburied.anchor().map(|it| it.block);
+        self.effects.output(Output::AskChain(ChainQuery { anchor, broadcast, outputs, keys }));
     }
 
     /// The channels at whose keys a relay may pay what the phone had gained in them. Any that has

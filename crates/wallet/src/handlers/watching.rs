@@ -83,19 +83,22 @@ impl WatchingHandler<'_> {
     /// R22. The session neither waits for this, nor is disturbed unless something is undone.
     fn ask_again(&mut self) {
         let at_ms = self.chain.recheck_at_ms().unwrap_or(0);
-        if !self.unburied.is_empty() && self.effects.is_due(self.context, at_ms) {
+        if self.anchoring().is_due()
+            || (!self.unburied.is_empty() && self.effects.is_due(self.context, at_ms))
+        {
             self.asking().ask_chain(BTreeSet::new(), Vec::new(), true);
         }
     }
 
     pub fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
         let answered = self.chain.on_answer(answer, self.context.now_ms(), self.directory.block_ms);
-        let Some(Answered { facts, page, void, mut coins, only_rechecks }) = answered else {
+        let Some(Answered { facts, page, void, mut coins, only_rechecks, anchor }) = answered
+        else {
             return;
         };
 
         self.choosing().count_silence();
-        self.rechecking().recheck(&facts);
+        self.rechecking().recheck(&facts, anchor);
         self.scanning().keep_payouts(void, coins.split_off(page.len()));
         if only_rechecks {
             self.recalling().follow_recalled_withdrawals(&facts);

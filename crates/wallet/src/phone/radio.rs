@@ -187,7 +187,7 @@ impl Radio {
 /// The answer to [`Output::AskChain`].
 pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
     let Look { rejections, tip, fee_rate, outputs, coins } =
-        chain.look(query.broadcast, &query.outputs, &query.keys).await?;
+        chain.look_after(query.anchor, query.broadcast, &query.outputs, &query.keys).await?;
     for refusal in rejections {
         tracing::debug!(%refusal, "the chain did not take a transaction");
     }

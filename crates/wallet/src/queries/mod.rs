@@ -1,5 +1,6 @@
 //! The questions that span several parts. They change nothing.
 
+mod anchoring;
 mod backups;
 mod claims;
 mod closes;

@@ -195,7 +195,7 @@ impl World {
         query.broadcast.into_iter().for_each(|it| _ = self.disks.ledger.submit_package(it));
         let outputs = query.outputs.into_iter().map(|it| self.disks.ledger.output(it)).collect();
         let coins = query.keys.iter().map(|key| self.disks.ledger.coins(key)).collect();
-        let (tip, fee_rate) = (self.height(), self.fee_rate());
+        let (tip, fee_rate) = (self.disks.ledger.tip(), self.fee_rate());
         wallet::ChainAnswer { tip, fee_rate, outputs, coins }
     }
 

@@ -14,7 +14,6 @@ fn stay(world: &mut World, phone: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the channel is given up")]
 fn a_phone_keeps_its_channel_beside_a_chain_on_empty_disks() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let true_chain = std::mem::replace(&mut world.env.chain.ledger, Ledger::new(Params::default()));

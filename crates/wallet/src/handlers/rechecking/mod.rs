@@ -8,6 +8,7 @@ use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use crate::borrows::RecheckingHandler;
 use crate::io::Event;
+use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::recent::Role;
 use crate::parts::chain::unburied::PATIENCE_BLOCKS;
@@ -17,7 +18,8 @@ const UNDONE: &str = "a reorg has undone the channel's funding. Payments wait un
 
 impl RecheckingHandler<'_> {
     /// Comes before all else that is made of `facts`.
-    pub fn recheck(&mut self, facts: &Facts) {
+    pub fn recheck(&mut self, facts: &Facts, anchor: Option<Anchor>) {
+        anchor.into_iter().for_each(|it| self.unburied.set_anchor(it));
         self.note_young_coins(facts);
         let was_unfunded = self.reorgs().is_unfunded();
         let mut recent = self.unburied.recent.clone();

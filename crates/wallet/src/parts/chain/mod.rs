@@ -1,5 +1,6 @@
 //! The question that the chain is being asked, and what its last answer left to do.
 
+pub(crate) mod anchor;
 pub(crate) mod facts;
 pub(crate) mod recent;
 pub(crate) mod summons;
@@ -16,6 +17,7 @@ use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::io::ChainAnswer;
+use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::waivers::Waivers;
 use crate::timing::{CHAIN_BACKOFF, EAGER_MS};
@@ -47,6 +49,8 @@ pub(crate) struct Asked {
     pub void: Vec<u32>,
     pub only_rechecks: bool,
     pub at_ms: u64,
+    /// The channel that the answer may anchor, and its funding.
+    pub to_anchor: Option<(u32, OutPoint)>,
 }
 
 #[derive(Default)]
@@ -59,6 +63,8 @@ pub(crate) struct ChainWatch {
     silence: Option<(u64, u64)>,
     /// On a slow link: when a question would find the funding final, and the round trip.
     final_at_ms: Option<(u64, u64)>,
+    /// The phone has signed a funding in this coverage.
+    has_expected_funding: bool,
     /// What the closes watch and offer.
     watch: BTreeSet<OutPoint>,
     packages: Vec<Vec<Transaction>>,
@@ -73,6 +79,8 @@ pub(crate) struct ChainWatch {
     crowded_at: Height,
     /// With the time of its question.
     tip: Option<(Height, u64)>,
+    /// The last channel whose anchor this coverage has got, or has asked for in vain.
+    tried_anchor: Option<u32>,
 }
 
 impl ChainWatch {
@@ -132,7 +140,9 @@ impl ChainWatch {
         now_ms: u64,
         block_ms: u64,
     ) -> Option<Answered> {
-        let Asked { outputs: asked, page, void, only_rechecks, at_ms } = self.asked.take()?;
+        let Asked { outputs: asked, page, void, only_rechecks, at_ms, to_anchor } =
+            self.asked.take()?;
+        self.tried_anchor = to_anchor.map(|(channel, _)| channel).or(self.tried_anchor);
         self.not_before_ms = if only_rechecks { 0 } else { now_ms + block_ms / 2 };
         self.recheck_at_ms = Some(now_ms + RECHECK_BLOCKS * block_ms);
         let answer = answer.filter(|it| {
@@ -141,19 +151,21 @@ impl ChainWatch {
         let pause_ms = CHAIN_BACKOFF.next_ms(self.silence.map_or(0, |(_, pause_ms)| pause_ms));
         self.silence =
             (answer.is_none() && now_ms >= at_ms + EAGER_MS).then_some((now_ms, pause_ms));
-        let ChainAnswer { tip, fee_rate, outputs, coins } = answer?;
+        let ChainAnswer { tip: block, fee_rate, outputs, coins } = answer?;
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
             OutputStatus::Spent(spend) => Some((*outpoint, spend.clone())),
             _ => None,
         });
         let spends: BTreeMap<_, _> = spent.collect();
-        let tip = spends.values().map(|spend| spend.height).fold(tip, Height::max);
+        let tip = spends.values().map(|spend| spend.height).fold(block.height, Height::max);
         self.tip = Some((tip, at_ms));
         self.suspicious &= only_rechecks;
         let facts = Facts { tip, fee_rate, spends, statuses };
         self.crowded_at = if facts.has_room() { self.crowded_at } else { tip };
-        Some(Answered { facts, page, void, coins, only_rechecks })
+        let is_funded = |(_, funding): &(u32, OutPoint)| matches!(facts.status(funding), Some(&OutputStatus::Unspent { height, .. }) if height <= block.height);
+        let anchor = to_anchor.filter(is_funded).map(|(channel, _)| Anchor { channel, block });
+        Some(Answered { facts, page, void, coins, only_rechecks, anchor })
     }
 
     /// If more is to be read or sent, the next question is due at `again_ms`.
@@ -166,6 +178,10 @@ impl ChainWatch {
 
     pub fn spared_until_ms(&self) -> u64 {
         self.silence.map_or(0, |(at_ms, pause_ms)| at_ms + pause_ms)
+    }
+
+    pub fn has_tried_anchor(&self, channel: u32) -> bool {
+        self.tried_anchor == Some(channel)
     }
 
     pub fn is_asking(&self) -> bool {
@@ -225,6 +241,11 @@ impl ChainWatch {
 
     pub fn expect_final_at(&mut self, at_ms: u64, slow_round_trip_ms: Option<u64>) {
         self.final_at_ms = slow_round_trip_ms.map(|ms| (at_ms, ms));
+        self.has_expected_funding = true;
+    }
+
+    pub fn has_expected_funding(&self) -> bool {
+        self.has_expected_funding
     }
 
     pub fn count_calm_blocks(&mut self, funding: Txid, tip: Height, has_room: bool) -> Height {
@@ -245,4 +266,5 @@ pub(crate) struct Answered {
     /// Those at each key of `page`, and then of `void`.
     pub coins: Vec<Vec<Coin>>,
     pub only_rechecks: bool,
+    pub anchor: Option<Anchor>,
 }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Resolution;
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
-use tallyfern_wire::{Height, PaymentHash, Preimage, Tag};
+use tallyfern_wire::{Height, PaymentHash, Preimage, Tag, upgrade};
 
+use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::recent::{Recent, Role, Standing};
 use crate::parts::stored::Stored;
@@ -32,11 +33,17 @@ pub(crate) struct Unburied {
     pub coins: Vec<YoungCoin>,
     /// The channels that a line is not in: spliced ones, and those whose funding is void.
     pub spare_homes: Vec<Home>,
+    #[serde(with = "upgrade::added_since_0_7")]
+    anchor: Option<Anchor>,
 }
 
 impl Unburied {
     pub fn is_empty(&self) -> bool {
         self.recent.is_empty() && self.coins.is_empty() && self.spare_homes.is_empty()
+    }
+
+    pub fn anchor(&self) -> Option<Anchor> {
+        self.anchor
     }
 
     pub fn has_undone(&self) -> bool {
@@ -172,6 +179,10 @@ impl StoredUnburied {
             true => recent,
             false => std::mem::replace(&mut self.edit().recent, recent),
         }
+    }
+
+    pub fn set_anchor(&mut self, anchor: Anchor) {
+        self.edit().anchor = Some(anchor);
     }
 
     pub fn forswear(&mut self, is_known_old: bool) {

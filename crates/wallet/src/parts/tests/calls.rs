@@ -1,5 +1,6 @@
 //! The parts that last only while the phone has coverage.
 
+use tallyfern_chain::Cursor;
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::parts_at;
@@ -83,7 +84,8 @@ fn the_chain_is_believed_only_if_its_answer_fits_the_question() {
     let mut parts = parts_at(RELAY);
     for (coins, tip) in [(vec![Vec::new()], None), (Vec::new(), Some(9))] {
         parts.asking().ask_chain(Default::default(), Vec::new(), false);
-        let answer = ChainAnswer { tip: 9, fee_rate: 1, outputs: Vec::new(), coins };
+        let block = Cursor { height: 9, ..Cursor::genesis() };
+        let answer = ChainAnswer { tip: block, fee_rate: 1, outputs: Vec::new(), coins };
         assert_eq!(parts.chain.on_answer(Some(answer), 0, 1000).map(|it| it.facts.tip), tip);
         assert!(!parts.chain.is_asking());
     }
