@@ -129,6 +129,10 @@ impl Link {
         Ok(Self { stream, service: *service, is_greeted: false })
     }
 
+    pub(crate) fn end_if_unacknowledged(&self, limit: Option<Duration>) -> Result<()> {
+        tallyfern_net::end_if_unacknowledged(self.stream.get_ref(), limit)
+    }
+
     async fn hear_greeting(&mut self) -> Result<()> {
         let mut greeting = [0; 8];
         self.stream.read_exact(&mut greeting).await?;

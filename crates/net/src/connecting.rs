@@ -66,3 +66,15 @@ async fn connect(address: SocketAddr, route: Route) -> io::Result<TcpStream> {
     }
     socket.connect(address).await
 }
+
+/// The kernel ends the link once sent bytes have waited this long for their acknowledgement.
+#[cfg(target_os = "linux")]
+pub fn end_if_unacknowledged(stream: &TcpStream, limit: Option<Duration>) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_user_timeout(limit)
+}
+
+/// Only servers need it, and they run on Linux.
+#[cfg(not(target_os = "linux"))]
+pub fn end_if_unacknowledged(_: &TcpStream, _: Option<Duration>) -> io::Result<()> {
+    Ok(())
+}

@@ -32,6 +32,7 @@ mod switchboard;
 mod timers;
 mod udp;
 
+pub use connecting::end_if_unacknowledged;
 pub use detour::{Ferry, Group, Leader, Way};
 pub use dial::Dial;
 pub use event::{CloseCause, ConnectionId, Event, LinkId};

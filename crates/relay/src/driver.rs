@@ -8,6 +8,7 @@ mod pongs;
 mod pusher;
 mod quarantine;
 mod refill;
+mod tips;
 mod vitals;
 
 use std::collections::HashMap;
@@ -33,10 +34,10 @@ use self::detours::Detours;
 pub use self::pongs::idle_pongs;
 use self::pusher::Pusher;
 use self::quarantine::Quarantine;
+use self::tips::read_tips;
 use self::vitals::Leading;
 use crate::admin::{Desk, Question, keep_counting};
 use crate::store::Progress;
-use crate::timing::TIP_READ_MS;
 use crate::{
     Cleared, Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings,
 };
@@ -182,22 +183,6 @@ async fn broadcast(chain: &ChainClient, packages: Vec<Vec<bitcoin::Transaction>>
         Vec::new()
     });
     iter::zip(txids, answers).filter_map(|(txid, answer)| Outbid::of(txid?, answer)).collect()
-}
-
-/// Answers each `Cleared::read_tip`, on a link of its own so that none waits behind a broadcast.
-fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
-    let chain = ChainClient::new(address);
-    let ((questions, mut asked), (answers, answered)) = (watch::channel(0), mpsc::channel(1));
-    tokio::spawn(async move {
-        while asked.changed().await.is_ok() {
-            let asked_ms = *asked.borrow_and_update();
-            let tip = chain.tip_within(Duration::from_millis(TIP_READ_MS)).await;
-            let height = tip.map(|tip| tip.height);
-            // The term's end drops both channels.
-            answers.send(Input::Tip { asked_ms, height }).await.ok();
-        }
-    });
-    (questions, answered)
 }
 
 struct Driver {
@@ -372,7 +357,7 @@ impl Driver {
     }
 
     async fn lead(&mut self, number: u64, relay: Relay, gate: Gate) -> Term {
-        let mut blocks = self.chain.follow_promptly(Some(relay.cursor()));
+        let mut blocks = self.chain.follow(Some(relay.cursor()));
         let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
         let remains = keep_counting(relay.own_status(), self.replica.observer());
 
@@ -501,7 +486,8 @@ impl Driver {
         // While it reads no input, it cannot tell whether blocks come.
         let reads = term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;
         let since = self.leading.borrow().and_then(|it| it.lacks_blocks_since).unwrap_or(at);
-        let lacks_blocks_since = (reads && !term.relay.hears_chain(now_ms)).then_some(since);
+        let is_behind = !term.relay.hears_chain(now_ms) || self.chain.has_slow_pages();
+        let lacks_blocks_since = (reads && is_behind).then_some(since);
         let has_time = reads && term.relay.has_time(now_ms);
         let commit = Duration::from_millis(term.last_commit_ms.max(term.uncommitted_ms(now_ms)));
         self.leading.send_replace(Some(Leading { at, has_time, commit, lacks_blocks_since }));

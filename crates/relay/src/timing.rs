@@ -97,8 +97,10 @@ pub(crate) const NEAR_CUTOFF_BLOCKS: Height = 100;
 
 // The chain.
 
-/// A read of the tip with no answer by then has failed.
+/// A read of the tip with no answer by then has failed, unless the chain has proved to be far.
 pub(crate) const TIP_READ_MS: u64 = 2000;
+/// However far it is. A payee could hardly be paid in time over a longer one.
+pub(crate) const LONGEST_TIP_READ_MS: u64 = 20_000;
 /// The tip is read about each second. Past this, the relay's height may be old.
 pub(crate) const TIP_FRESH_MS: u64 = 4000;
 /// The rush after a takeover is over once this many blocks have come.

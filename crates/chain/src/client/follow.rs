@@ -22,7 +22,7 @@ use crate::{Block, ChainEvent, Cursor, Refusal};
 const QUEUED_EVENTS: usize = 32;
 /// The server answers within about a second.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a follower that awaits slow pages. It starts again as a page makes progress.
+/// It starts again as a page makes progress.
 const SLOW_PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A new link is the wider one once it has brought this much more than the first.
 const WIDER_BY_BYTES: usize = 16 << 10;
@@ -35,13 +35,6 @@ struct Follower {
     /// `Lost` is said once for each outage.
     lost: bool,
     trim: fn(Transaction) -> Transaction,
-    slow_pages: SlowPages,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum SlowPages {
-    Awaited,
-    GivenUp,
 }
 
 impl ChainClient {
@@ -52,13 +45,12 @@ impl ChainClient {
         from: Option<Cursor>,
         trim: fn(Transaction) -> Transaction,
     ) -> mpsc::Receiver<ChainEvent> {
-        spawn(self.clone(), from, trim, SlowPages::Awaited)
+        spawn(self.clone(), from, trim)
     }
 
-    /// As [`Self::follow`], but a link too narrow for a page in 5 s counts as lost. It is for a
-    /// relay's leader, which must then hand over, and not fall ever further behind.
-    pub fn follow_promptly(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        spawn(self.clone(), from, |whole| whole, SlowPages::GivenUp)
+    /// Whether a follower's last page took over 5 s. Such a follower may fall ever further behind.
+    pub fn has_slow_pages(&self) -> bool {
+        Duration::from_millis(self.0.page_ms.load(Relaxed)) > PAGE_TIMEOUT
     }
 }
 
@@ -66,17 +58,10 @@ pub(super) fn spawn(
     chain: ChainClient,
     from: Option<Cursor>,
     trim: fn(Transaction) -> Transaction,
-    slow_pages: SlowPages,
 ) -> mpsc::Receiver<ChainEvent> {
     let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
-    let follower = Follower {
-        events: events.clone(),
-        cursor: from,
-        partial: None,
-        lost: false,
-        trim,
-        slow_pages,
-    };
+    let follower =
+        Follower { events: events.clone(), cursor: from, partial: None, lost: false, trim };
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
@@ -104,7 +89,7 @@ impl Follower {
     }
 
     async fn read_pages(&mut self, pool: &Pool) -> io::Result<Infallible> {
-        let mut reader = Reader { pool, link: None, slow_pages: self.slow_pages };
+        let mut reader = Reader { pool, link: None };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
         let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
@@ -168,7 +153,6 @@ impl Follower {
 struct Reader<'a> {
     pool: &'a Pool,
     link: Option<Line>,
-    slow_pages: SlowPages,
 }
 
 impl Reader<'_> {
@@ -176,19 +160,10 @@ impl Reader<'_> {
     async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<(T, Duration)> {
         let (frames, link) = ([codec::encode(request)], self.link.take());
         let progress = Progress::default();
-        let answer = match self.slow_pages {
-            SlowPages::GivenUp => {
-                let link = match link {
-                    Some(link) => link,
-                    None => self.pool.replicas.connect().await?,
-                };
-                timeout(PAGE_TIMEOUT, self.exchange(Some(link), &frames, &progress)).await??
-            }
-            SlowPages::Awaited => tokio::select! {
-                biased;
-                answer = self.await_slowly(link, &frames, &progress) => answer?,
-                answer = self.try_other_links(&frames, &progress) => answer?,
-            },
+        let answer = tokio::select! {
+            biased;
+            answer = self.await_slowly(link, &frames, &progress) => answer?,
+            answer = self.try_other_links(&frames, &progress) => answer?,
         };
         self.link = Some(answer.line);
         self.pool.page_ms.store(answer.took.as_millis() as u64, Relaxed);

@@ -40,6 +40,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const LONGEST_REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 const PROGRESS_BYTES: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The peer's kernel acknowledges bytes within a round trip, however busy the chain is.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(3);
 const PHONE_CONNECT_OVERDUE: Duration = Duration::from_millis(600);
 const MAX_LINKS: usize = 8;
 
@@ -78,6 +80,12 @@ impl Pool {
     fn request_timeout(&self) -> Duration {
         Duration::from_millis(3 * self.page_ms.load(Relaxed))
             .clamp(REQUEST_TIMEOUT, LONGEST_REQUEST_TIMEOUT)
+    }
+
+    /// For a link that has been idle, which a firewall may have forgotten. A phone's losses look the same.
+    fn unacknowledged_limit(&self) -> Option<Duration> {
+        let limit = Duration::from_millis(2 * self.page_ms.load(Relaxed)).max(UNACKNOWLEDGED_LIMIT);
+        (!self.replicas.are_on_radio()).then_some(limit)
     }
 }
 
@@ -124,19 +132,6 @@ impl ChainClient {
         let tip: Cursor = self.call(&Request::Tip).await?;
         check_height(tip.height)?;
         Ok(tip)
-    }
-
-    /// `None` unless the answer comes within `round_trip`. A new link takes two more, which do not
-    /// count against it: else a far chain would be dialled anew for every read, and never answer.
-    /// The dial's own limit is short, so that the reads that queue behind it soon catch up.
-    pub async fn tip_within(&self, round_trip: Duration) -> Option<Cursor> {
-        let pool = &self.0;
-        if pool.idle.lock().await.is_empty() {
-            let link = timeout(round_trip * 5 / 4, pool.replicas.connect());
-            let link = link.await.ok()?.ok()?;
-            pool.idle.lock().await.push(link);
-        }
-        timeout(round_trip, self.tip()).await.ok()?.ok()
     }
 
     /// The index of the replica that mines.
@@ -228,10 +223,10 @@ impl ChainClient {
     }
 
     /// Every block after `from` (`None`: after the tip at first contact), in order, until the
-    /// receiver is dropped. A cursor from another chain is rewound to [`Cursor::genesis`].
+    /// receiver is dropped. A chain that never had `from` counts as lost.
     /// Must be called within a Tokio runtime.
     pub fn follow(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        follow::spawn(self.clone(), from, |whole| whole, follow::SlowPages::Awaited)
+        follow::spawn(self.clone(), from, |whole| whole)
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {
@@ -261,6 +256,8 @@ impl ChainClient {
             loop {
                 let idle = pool.idle.lock().await.pop();
                 let reused = idle.is_some();
+                idle.iter()
+                    .try_for_each(|it| it.end_if_unacknowledged(pool.unacknowledged_limit()))?;
                 match pool.replicas.exchange(idle, greeting, flight).await {
                     Ok(answered) => {
                         let mut idle = pool.idle.lock().await;
@@ -268,8 +265,8 @@ impl ChainClient {
                         idle.push(answered.line);
                         return Ok(Ok(answered.frames));
                     }
-                    // It may have died while idle, and every request is safe to repeat.
-                    Err(_) if reused => {}
+                    // It may have died while idle, as may the others. Every request is safe to repeat.
+                    Err(_) if reused => pool.idle.lock().await.clear(),
                     Err(error) => return Err(error),
                 }
             }

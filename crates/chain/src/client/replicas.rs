@@ -61,6 +61,10 @@ impl Answer {
 }
 
 impl Line {
+    pub fn end_if_unacknowledged(&self, limit: Option<Duration>) -> io::Result<()> {
+        self.link.end_if_unacknowledged(limit)
+    }
+
     /// `sent` is when the frames left, if they have.
     async fn exchange(mut self, sent: Option<Instant>, flight: Flight<'_>) -> io::Result<Answer> {
         let asked = sent.unwrap_or_else(Instant::now);
@@ -216,6 +220,10 @@ impl Replicas {
         Link::begin(names::connect_by(address, self.route).await?, &CHAIN).await
     }
 
+    pub fn are_on_radio(&self) -> bool {
+        matches!(self.route, Route::Radio { .. })
+    }
+
     fn are_several(&self) -> bool {
         self.addresses.contains(',')
     }
@@ -223,8 +231,7 @@ impl Replicas {
     /// A server that knows no leader dials all at once, to find the shortest way. A phone saves
     /// its bytes.
     fn favourite(&self) -> Option<usize> {
-        let on_radio = matches!(self.route, Route::Radio { .. });
-        self.lead().map(|lead| lead.replica.into()).or(on_radio.then_some(0))
+        self.lead().map(|lead| lead.replica.into()).or(self.are_on_radio().then_some(0))
     }
 
     fn patience(&self) -> Patience {

@@ -224,7 +224,6 @@ fn control_a_phone_with_only_tcp_is_paid() {
 
 /// The firewall passes new connections. The kernel drops all that comes on the old one, unacknowledged.
 #[tokio::test]
-#[should_panic(expected = "the broadcast is given up")]
 async fn a_broadcast_takes_a_new_link_if_a_firewall_has_forgotten_the_old_one() {
     let folder = tempfile::TempDir::new().unwrap();
     let chain = Server::start(Config::new("127.0.0.1:0", folder.path())).await.unwrap();

@@ -10,6 +10,7 @@ use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::phone::Hello;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::Cluster;
 use crate::script::Node;
@@ -27,7 +28,9 @@ impl Cluster {
         let mut reads = JoinSet::new();
         for node in self.shape().chain_nodes().filter(|&node| self.is_serving(node)) {
             let replica = ChainClient::new(self.plan.reach_public(node));
-            reads.spawn(async move { replica.tip_within(PROBE_TIMEOUT).await.map(|_| node) });
+            reads.spawn(async move {
+                timeout(PROBE_TIMEOUT, replica.tip()).await.ok()?.ok().map(|_| node)
+            });
         }
         loop {
             if let Ok(Some(leader)) = reads.join_next().await? {

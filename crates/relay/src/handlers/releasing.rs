@@ -8,7 +8,6 @@ use tallyfern_wire::{Height, PaymentHash, Preimage, RelayId};
 use crate::borrows::ReleasingHandler;
 use crate::effects::Timer;
 use crate::parts::payments::Payment;
-use crate::timing::TIP_READ_MS;
 
 impl ReleasingHandler<'_> {
     pub fn on_claimed(&mut self, relay: RelayId, preimage: Preimage) {
@@ -154,7 +153,7 @@ impl ReleasingHandler<'_> {
 
     pub fn give_up_late_read(&mut self) {
         if let Some(asked_ms) = self.chain.tip_asked_ms()
-            && self.effects.is_due(asked_ms + TIP_READ_MS, Timer::Tip)
+            && self.effects.is_due(asked_ms + self.chain.tip_read_ms(), Timer::Tip)
         {
             self.on_tip(asked_ms, None);
         }
@@ -165,7 +164,7 @@ impl ReleasingHandler<'_> {
         if self.chain.begin_tip_read(self.context.now_ms) {
             self.effects.read_tip();
             self.releases.on_tip_asked();
-            self.effects.is_due(self.context.now_ms + TIP_READ_MS, Timer::Tip);
+            self.effects.is_due(self.context.now_ms + self.chain.tip_read_ms(), Timer::Tip);
         }
     }
 

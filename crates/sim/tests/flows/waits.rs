@@ -176,9 +176,7 @@ fn control_a_relay_that_is_1_second_from_the_chain_pays_its_payees() {
     assert_paid_in_time_with_a_delay_to_the_chain(500);
 }
 
-/// A real process fails from half that, as it drops the answer to a read of the tip after 2 s.
 #[test]
-#[should_panic(expected = "it is not paid until the link is faster")]
 fn a_relay_that_is_4_seconds_from_the_chain_pays_its_payees() {
     assert_paid_in_time_with_a_delay_to_the_chain(2000);
 }

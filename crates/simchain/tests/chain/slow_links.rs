@@ -7,9 +7,9 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::server::{Chain, PATIENCE, config, next};
+use crate::server::{Chain, config, next};
 
 /// Each link begins after `setup`, and then carries `bytes` from the server in each 100 ms.
 async fn client_behind(chain: &Chain, setup: Duration, bytes: usize) -> ChainClient {
@@ -52,24 +52,19 @@ async fn proxy(chain: &Chain, setup: Duration, delay: Duration, bytes: usize) ->
     address
 }
 
-type Follow = fn(&ChainClient, Option<Cursor>) -> Receiver<ChainEvent>;
-
 /// The only block is one page of over 480 kB.
-async fn follow_a_large_block(
-    follow: Follow,
-    bytes: usize,
-) -> (TempDir, Chain, Receiver<ChainEvent>) {
+async fn follow_a_large_block(bytes: usize) -> (TempDir, Chain, Receiver<ChainEvent>, ChainClient) {
     let folder = TempDir::new().unwrap();
     let chain = Chain::start(config(&folder)).await;
     assert!(chain.broadcast(&chain.spends(6, 80_000).await).await.iter().all(Result::is_ok));
     chain.control.mine(1).await.unwrap();
     let client = client_behind(&chain, Duration::ZERO, bytes).await;
-    (folder, chain, follow(&client, Some(Cursor::genesis())))
+    (folder, chain, client.follow(Some(Cursor::genesis())), client)
 }
 
 #[tokio::test]
 async fn a_page_that_takes_over_5_s_arrives_and_its_tip_is_not_believed() {
-    let (_folder, chain, mut events) = follow_a_large_block(ChainClient::follow, 8000).await;
+    let (_folder, chain, mut events, _) = follow_a_large_block(8000).await;
     // By then the server has made the page, with block 1 as the tip.
     sleep(Duration::from_secs(3)).await;
     chain.control.mine(1).await.unwrap();
@@ -81,7 +76,7 @@ async fn a_page_that_takes_over_5_s_arrives_and_its_tip_is_not_believed() {
 
 #[tokio::test]
 async fn a_page_that_only_trickles_is_given_up() {
-    let (_folder, _chain, mut events) = follow_a_large_block(ChainClient::follow, 10).await;
+    let (_folder, _chain, mut events, _) = follow_a_large_block(10).await;
     assert_eq!(next(&mut events).await, ChainEvent::Lost);
 }
 
@@ -99,7 +94,7 @@ async fn a_tower_at_8_kbit_reads_a_page_that_takes_over_30_s() {
 /// Neither link brings the page within 5 s, and the first would take eight minutes.
 #[tokio::test]
 async fn a_narrow_link_gives_way_to_a_wider_one() {
-    let (_folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
+    let (_folder, chain, _, _) = follow_a_large_block(8000).await;
     let narrow = proxy(&chain, Duration::ZERO, Duration::ZERO, 100).await;
     let wider = proxy(&chain, Duration::ZERO, Duration::ZERO, 8000).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -140,20 +135,11 @@ async fn a_tower_that_is_over_15_s_from_the_chain_reads_its_blocks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the page is given up")]
-async fn a_relays_leader_reads_a_page_that_takes_over_5_s() {
-    let (_folder, _chain, mut events) =
-        follow_a_large_block(ChainClient::follow_promptly, 8000).await;
+async fn a_relays_leader_reads_a_page_that_takes_over_5_s_and_knows_that_it_is_slow() {
+    let (_folder, _chain, mut events, client) = follow_a_large_block(8000).await;
+    assert!(!client.has_slow_pages());
     assert!(matches!(next(&mut events).await, ChainEvent::Connected(_)), "the page is given up");
-}
-
-#[tokio::test]
-async fn the_tip_is_read_though_a_new_link_takes_longer_than_a_read_may() {
-    let folder = TempDir::new().unwrap();
-    let chain = Chain::start(config(&folder)).await;
-    let client = client_behind(&chain, Duration::from_millis(1100), 1000).await;
-    let reads = async { while client.tip_within(Duration::from_secs(1)).await.is_none() {} };
-    timeout(PATIENCE, reads).await.expect("every read begins anew");
+    assert!(client.has_slow_pages());
 }
 
 #[tokio::test]
@@ -177,7 +163,7 @@ async fn a_tower_that_is_over_5_s_from_the_chain_gets_its_answers() {
 
 /// Its later dials come to the listener.
 async fn follow_on_a_slow_first_link() -> (impl Sized, TcpListener, Receiver<ChainEvent>) {
-    let (folder, chain, _) = follow_a_large_block(ChainClient::follow, 8000).await;
+    let (folder, chain, _, _) = follow_a_large_block(8000).await;
     let narrow = proxy(&chain, Duration::ZERO, Duration::ZERO, 8000).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = ChainClient::new(listener.local_addr().unwrap().to_string());
@@ -198,15 +184,6 @@ async fn another_link_is_tried_while_a_slow_page_comes() {
         }
         link = listener.accept() => drop(link.unwrap()),
     }
-}
-
-#[tokio::test]
-async fn a_chain_too_far_for_reads_to_catch_up_gives_no_tip() {
-    let folder = TempDir::new().unwrap();
-    let chain = Chain::start(config(&folder)).await;
-    // Two round trips of 1.8 s.
-    let client = client_behind(&chain, Duration::from_millis(3600), 1000).await;
-    assert_eq!(client.tip_within(Duration::from_secs(2)).await, None);
 }
 
 /// The dial and the greeting each take a round trip of 2.6 s.

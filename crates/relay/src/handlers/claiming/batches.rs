@@ -100,7 +100,7 @@ impl ClaimingHandler<'_> {
 
     /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.
     fn is_in_time(&self, expiry: Height, blocks: Height) -> bool {
-        self.chain.height() + blocks.saturating_sub(1)
+        self.chain.height() + self.chain.distance_blocks(self.settings) + blocks.saturating_sub(1)
             < self.settings.margins().last_deadline(expiry)
     }
 

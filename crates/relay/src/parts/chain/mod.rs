@@ -87,8 +87,7 @@ impl Chain {
                 self.cursor.insert((), *to);
                 self.tended = None;
             }
-            ChainEvent::AtTip { .. } => self.tip.want(),
-            ChainEvent::WasTip => {}
+            ChainEvent::AtTip { .. } | ChainEvent::WasTip => self.tip.want(),
             ChainEvent::Lost => {
                 self.tip.on_chain_lost();
                 self.outages.begin(self.height());

@@ -6,7 +6,10 @@ use tallyfern_wire::payment::Face;
 
 use super::Chain;
 use crate::config::Settings;
-use crate::timing::{NEAR_CUTOFF_BLOCKS, STEADY_BLOCKS, TIP_FRESH_MS, TOP_UP_BLOCKS};
+use crate::timing::{
+    LONGEST_TIP_READ_MS, NEAR_CUTOFF_BLOCKS, STEADY_BLOCKS, TIP_FRESH_MS, TIP_READ_MS,
+    TOP_UP_BLOCKS,
+};
 
 /// One read is under way at a time, and is named by when it was asked.
 #[derive(Default)]
@@ -22,6 +25,8 @@ pub(crate) struct TipReads {
     caught_up_ms: Option<u64>,
     /// The last read failed, or its answer was too old to use.
     has_failed: bool,
+    /// How long the last two answers took. One slow answer may be a hiccup.
+    round_trips_ms: [u64; 2],
     /// How many blocks it has seen come since it began to lead, and when the last came.
     new_blocks: (Height, u64),
 }
@@ -41,8 +46,24 @@ impl TipReads {
     }
 
     fn on_answer(&mut self, asked_ms: u64, now_ms: u64, tip: Option<Height>) {
+        // A later read has overtaken it.
+        if self.whole_at_ms.max(self.ahead.map(|(at_ms, _)| at_ms)) > Some(asked_ms) {
+            return;
+        }
         self.has_failed = tip.is_none() || now_ms > asked_ms + TIP_FRESH_MS;
-        self.ahead = tip.map(|tip| (asked_ms, tip)).or(self.ahead);
+        if let Some(tip) = tip {
+            self.round_trips_ms = [self.round_trips_ms[1], now_ms.saturating_sub(asked_ms)];
+            self.ahead = Some((asked_ms, tip));
+        }
+    }
+
+    fn read_ms(&self) -> u64 {
+        let [earlier, last] = self.round_trips_ms;
+        (earlier.min(last) * 3 / 2).clamp(TIP_READ_MS, LONGEST_TIP_READ_MS)
+    }
+
+    fn fresh_ms(&self) -> u64 {
+        self.read_ms() * TIP_FRESH_MS / TIP_READ_MS
     }
 
     pub fn on_new_block(&mut self, now_ms: u64) {
@@ -72,6 +93,11 @@ impl Chain {
 
     pub fn hears_chain(&self, now_ms: u64) -> bool {
         self.tip.hears_chain(now_ms)
+    }
+
+    /// How long a read is awaited.
+    pub fn tip_read_ms(&self) -> u64 {
+        self.tip.read_ms()
     }
 
     /// When the read that is under way was asked.
@@ -108,7 +134,12 @@ impl Chain {
 
     /// Locks are offered only on a fresh height, or they might leave no time (R2).
     pub fn is_fresh(&self, now_ms: u64) -> bool {
-        self.tip.whole_at_ms.is_some_and(|at_ms| now_ms <= at_ms + TIP_FRESH_MS)
+        self.tip.whole_at_ms.is_some_and(|at_ms| now_ms <= at_ms + self.tip.fresh_ms())
+    }
+
+    /// The blocks that a far chain's fresh height may lack, beyond those that the margins allow for.
+    pub fn distance_blocks(&self, settings: &Settings) -> Height {
+        (self.tip.fresh_ms() - TIP_FRESH_MS).div_ceil(settings.directory.block_ms.max(1)) as Height
     }
 
     /// Whether the rush after a start is over, and blocks keep coming.
@@ -125,7 +156,7 @@ impl Chain {
     /// The highest that the chain should be by now, if the relay can tell without asking.
     fn highest_tip(&self, settings: &Settings, now_ms: u64) -> Option<Height> {
         let known = self.tip.ahead.map_or(0, |(_, tip)| tip).max(self.height());
-        let unheard = TIP_FRESH_MS.div_ceil(settings.directory.block_ms.max(1)) as Height;
+        let unheard = self.tip.fresh_ms().div_ceil(settings.directory.block_ms.max(1)) as Height;
         (self.is_fresh(now_ms) && !self.is_catching_up()).then_some(known + unheard)
     }
 }
