@@ -10,7 +10,11 @@ impl PartingHandler<'_> {
     pub fn end_session(&mut self, connection: ConnectionId) {
         if let Some(session) = self.sessions.get(&connection) {
             let caller = (connection, session.phone());
-            self.gauges.on_leaving(caller, session.letters().without_locks(), self.context.now_ms);
+            let now_ms = self.context.now_ms;
+            let lacks_link = |hash: &_| {
+                self.mail.get(hash).is_some_and(|it| !self.peers.reaches(it.origin, now_ms))
+            };
+            self.gauges.on_leaving(caller, session.letters().without_locks(), lacks_link, now_ms);
         }
         self.gauges.on_gone(connection);
         self.pace.on_gone(connection, self.context.now_ms);

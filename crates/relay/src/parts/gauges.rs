@@ -31,13 +31,20 @@ pub(crate) struct Gauges {
     /// For each summons that no commitment has answered, the first block that can have its exit.
     exits: BTreeMap<Tag, Height>,
     /// The phones that have waited long for payments that they had released, and left without them.
-    /// Each with one of those, and their number.
-    left_unpaid: BTreeMap<PhoneId, (PaymentHash, usize)>,
+    left_unpaid: BTreeMap<PhoneId, LeftUnpaid>,
     /// Where an old state of its own first confirmed. This outlasts the channel's records.
     first_own_breach: Table<(), Height>,
 }
 
 stored!(Gauges: first_own_breach);
+
+pub(crate) struct LeftUnpaid {
+    /// One of the payments.
+    pub hash: PaymentHash,
+    pub payments: usize,
+    /// Its payer's relay was out of reach then, so the cause ends with that.
+    pub lacked_link: bool,
+}
 
 /// A phone that is yet to be greeted, or to get all that waited for it.
 struct Wake {
@@ -97,26 +104,29 @@ impl Gauges {
     pub fn on_leaving(
         &mut self,
         (connection, phone): (ConnectionId, PhoneId),
-        mut released: impl ExactSizeIterator<Item = PaymentHash>,
+        released: impl ExactSizeIterator<Item = PaymentHash>,
+        lacks_link: impl Fn(&PaymentHash) -> bool,
         now_ms: u64,
     ) {
         let has_waited = |wake: &Wake| wake.at_ms + Waiting::AFTER_MS < now_ms;
+        let payments = released.len();
         if self.wakes.get(&connection).is_some_and(has_waited)
-            && let Some(hash) = released.next()
+            && let Some(hash) = released.min_by_key(&lacks_link)
         {
-            self.left_unpaid.insert(phone, (hash, 1 + released.len()));
+            self.left_unpaid
+                .insert(phone, LeftUnpaid { hash, payments, lacked_link: lacks_link(&hash) });
             if self.left_unpaid.len() > MAX_LEFT_UNPAID {
                 self.left_unpaid.pop_first();
             }
         }
     }
 
-    pub fn left_unpaid(&self) -> impl Iterator<Item = (&PhoneId, &(PaymentHash, usize))> {
+    pub fn left_unpaid(&self) -> impl Iterator<Item = (&PhoneId, &LeftUnpaid)> {
         self.left_unpaid.iter()
     }
 
     pub fn on_decided(&mut self, payee: PhoneId, hash: PaymentHash) {
-        if self.left_unpaid.get(&payee).is_some_and(|it| it.0 == hash) {
+        if self.left_unpaid.get(&payee).is_some_and(|it| it.hash == hash) {
             self.left_unpaid.remove(&payee);
         }
     }

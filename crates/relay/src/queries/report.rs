@@ -47,11 +47,14 @@ impl ReportQuery<'_> {
         let callers = self.pace.callers().filter(|&(_, since_ms)| is_long(since_ms));
         let greeted = self.gauges.wakes().filter(|&(at_ms, owed)| owed > 0 && is_long(at_ms));
         let owed = callers.map(|(phone, _)| self.mail.count_for(&phone));
-        let left = self.gauges.left_unpaid().filter(|(phone, (hash, _))| {
+        let left = self.gauges.left_unpaid().filter(|(phone, left)| {
             let woke_ms = self.sessions.connection_of(phone).and_then(|it| self.gauges.woke_ms(it));
-            !woke_ms.is_some_and(is_long) && self.mail.get(hash).is_some_and(Mail::is_waiting)
+            let is_mended =
+                |it: &Mail| left.lacked_link && self.peers.reaches(it.origin, self.context.now_ms);
+            !woke_ms.is_some_and(is_long)
+                && self.mail.get(&left.hash).is_some_and(|it| it.is_waiting() && !is_mended(it))
         });
-        let owed = owed.chain(left.map(|(_, &(_, owed))| owed));
+        let owed = owed.chain(left.map(|(_, left)| left.payments));
         owed.chain(greeted.map(|(_, owed)| owed)).fold(Waiting::default(), |sum, owed| Waiting {
             phones: sum.phones + 1,
             payments: sum.payments + owed as u64,

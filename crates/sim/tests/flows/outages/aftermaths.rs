@@ -30,7 +30,6 @@ fn a_phone_keeps_its_channel_beside_a_chain_on_empty_disks() {
 }
 
 #[test]
-#[should_panic(expected = "the payee still counted as waiting")]
 fn a_sleeping_payee_does_not_count_as_waiting_once_the_outage_is_mended() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);
