@@ -1,5 +1,6 @@
 //! Ending a phone's connection, and giving back what its session held.
 
+use tallyfern_admin::Waiting;
 use tallyfern_wire::ConnectionId;
 
 use crate::borrows::PartingHandler;
@@ -11,9 +12,11 @@ impl PartingHandler<'_> {
         if let Some(session) = self.sessions.get(&connection) {
             let caller = (connection, session.phone());
             let now_ms = self.context.now_ms;
-            let lacks_link = |hash: &_| {
-                self.mail.get(hash).is_some_and(|it| !self.peers.reaches(it.origin, now_ms))
+            let was_out = |relay| {
+                !self.peers.reaches(relay, now_ms)
+                    || now_ms < self.peers.linked_ms(relay) + Waiting::AFTER_MS
             };
+            let lacks_link = |hash: &_| self.mail.get(hash).is_some_and(|it| was_out(it.origin));
             self.gauges.on_leaving(caller, session.letters().without_locks(), lacks_link, now_ms);
         }
         self.gauges.on_gone(connection);

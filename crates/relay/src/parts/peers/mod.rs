@@ -40,6 +40,7 @@ pub(crate) struct Peers {
 
 #[derive(Default)]
 struct PeerState {
+    linked_ms: u64,
     link: Option<(ConnectionId, Frames)>,
     /// An older connection is a deposed leader's, or a replay, and what it says is out of date.
     newest: Option<ConnectionId>,
@@ -118,12 +119,18 @@ impl Peers {
         self.link_to(relay).is_some() && !self.peer(relay).silence.is_long(now_ms)
     }
 
+    /// When its latest link was made.
+    pub fn linked_ms(&self, relay: RelayId) -> u64 {
+        self.peer(relay).linked_ms
+    }
+
     /// Whether `connection` was made after every link that the peer has had.
     pub fn is_newer(&self, relay: RelayId, connection: ConnectionId) -> bool {
         self.peer(relay).newest < Some(connection)
     }
 
     pub fn on_linked(&mut self, relay: RelayId, connection: ConnectionId, now_ms: u64) {
+        self.peer_mut(relay).linked_ms = now_ms;
         let peer = self.peer_mut(relay);
         // Each side begins a link with its `Witness`.
         peer.silence.end();
