@@ -5,7 +5,6 @@ use std::time::Duration;
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus};
-use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
@@ -100,8 +99,7 @@ impl Phone {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
         if self.exit.is_some() {
-            let is_deposit = |it: &&Coin| it.amount > 2 * SPLICE_FEE && !self.wallet.knows_coin(it);
-            self.hold_back(coins.iter().filter(is_deposit).map(|it| it.outpoint).collect())?;
+            self.hold_back(&coins)?;
         }
         // A leave that is called off still sends all that the wallet knows of.
         let is_called_off = self.exit.is_none()

@@ -153,6 +153,8 @@ impl Phone {
         (self.wallet, self.books, self.exit, self.radio) = (wallet, books, exit, None);
         self.deposits = papers.deposits().into();
         let inheritance = Some((will.heir, papers.with_books(&self.books, void)));
-        self.finish_turn_with(Extras { inheritance, ..Extras::default() })
+        self.finish_turn_with(Extras { inheritance, ..Extras::default() })?;
+        self.judge_older_notes();
+        Ok(())
     }
 }

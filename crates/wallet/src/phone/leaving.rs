@@ -2,7 +2,10 @@
 
 use bitcoin::OutPoint;
 use tallyfern_wire::Amount;
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::SPLICE_FEE;
 
+use super::older::unnamed_deposits;
 use super::{Address, Error, Holdings, Phone, Status};
 use crate::records::coins::Wish;
 use crate::records::home::Home;
@@ -131,9 +134,11 @@ impl Phone {
         Ok(())
     }
 
-    /// Keeps these coins out of the leave that stands. No wallet can tell whether they came before
+    /// Keeps new coins out of the leave that stands. No wallet can tell whether they came before
     /// it was ordered, as that needs no coverage.
-    pub(super) fn hold_back(&mut self, deposits: Vec<OutPoint>) -> Result<(), Error> {
+    pub(super) fn hold_back(&mut self, coins: &[Coin]) -> Result<(), Error> {
+        let is_deposit = |it: &&Coin| it.amount > 2 * SPLICE_FEE && !self.wallet.knows_coin(it);
+        let deposits = Vec::from_iter(coins.iter().filter(is_deposit).map(|it| it.outpoint));
         if deposits.iter().any(|it| !self.deposits.contains(it)) {
             self.wallet.parts.effects.emit(Event::Trouble(DEPOSIT_WAITS.into()));
         }
@@ -190,6 +195,15 @@ impl Phone {
             && !self.errands.has_reopened
     }
 
+    pub(super) fn on_look(&mut self, coins: Vec<Coin>) -> Result<(), Error> {
+        if self.deposits.contains(&unnamed_deposits()) {
+            self.hold_back(&coins)?;
+        }
+        self.keep_found_coins(coins);
+        self.errands.has_looked = true;
+        Ok(())
+    }
+
     /// Tells whether there was one.
     pub(super) async fn run_errand(&mut self) -> Result<bool, Error> {
         match self.next_errand() {
@@ -197,8 +211,7 @@ impl Phone {
             Some(Errand::Look) => {
                 let radio = self.radio.as_mut().expect("the phone has just gone online");
                 if let Some(coins) = radio.coins_at(&self.wallet.address().0).await {
-                    self.keep_found_coins(coins);
-                    self.errands.has_looked = true;
+                    self.on_look(coins)?;
                 }
             }
             Some(Errand::Send(to, all)) => {

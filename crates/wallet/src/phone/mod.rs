@@ -11,6 +11,7 @@ mod hosts;
 mod ids;
 mod keystore;
 mod leaving;
+mod older;
 mod orders;
 mod purse;
 mod qr;
@@ -216,6 +217,7 @@ impl Phone {
             write_failed,
         };
         phone.recall_hosts();
+        phone.judge_older_notes();
         if phone.wallet.parts.is_unsaved() {
             phone.finish_turn()?;
         }

@@ -8,6 +8,7 @@ use tallyfern_wire::{Amount, codec};
 
 use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
 use crate::records::home::Line;
+use crate::records::outgoing::{Outgoing, PayeeMark};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -40,6 +41,12 @@ enum Kind {
         amount: Amount,
         memo: String,
     },
+    /// As much of `Pay` as every line has, even one from a diary.
+    Paid {
+        payee: PayeeMark,
+        amount: Amount,
+        memo: String,
+    },
 }
 
 /// The id of an order that came with none.
@@ -57,6 +64,17 @@ impl Intent {
             Some(bill) => Kind::PayOrder { payee, bill, amount, memo },
             None => Kind::Pay { payee, amount, memo },
         })
+    }
+
+    pub(super) fn paid(sent: &Outgoing) -> Option<Self> {
+        let (payee, amount, memo) = (sent.payee_mark()?, sent.price(), sent.memo.clone());
+        Some(Self(Kind::Paid { payee, amount, memo }))
+    }
+
+    /// What [`Self::paid`] gives for an equal payment.
+    fn as_paid(&self) -> Option<Self> {
+        let Kind::Pay { ref payee, amount, ref memo } = self.0 else { return None };
+        Some(Self(Kind::Paid { payee: PayeeMark::of_key(payee), amount, memo: memo.clone() }))
     }
 
     pub fn withdraw(amount: Amount, to: Address) -> Self {
@@ -94,10 +112,11 @@ impl Phone {
             let id = noted.unwrap_or_else(|| id_of(0));
             return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
         }
-        if let Some(id) = noted
-            && self.is_live(intent, id)? == Some(true)
-        {
-            return Ok(OwnId { id, is_taken: true });
+        let drawn = intent.as_paid().map_or(Ok(None), |it| self.store.noted(&it))?;
+        for id in noted.into_iter().chain(drawn) {
+            if self.is_live(intent, id)? == Some(true) {
+                return Ok(OwnId { id, is_taken: true });
+            }
         }
         for attempt in 0_u64.. {
             let id = id_of(attempt);
@@ -123,7 +142,7 @@ impl Phone {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled
             }),
-            Kind::Faucet { .. } | Kind::UnreportedClose { .. } => None,
+            Kind::Faucet { .. } | Kind::UnreportedClose { .. } | Kind::Paid { .. } => None,
         })
     }
 

@@ -73,7 +73,11 @@ pub(crate) struct PayeeMark([u8; PAYEE_MARK_BYTES]);
 
 impl PayeeMark {
     pub fn of(payee: &Payee) -> Self {
-        let whole = digest("payee mark", &[&payee.payment_key.0]);
+        Self::of_key(&payee.payment_key)
+    }
+
+    pub(crate) fn of_key(payment_key: &tallyfern_wire::crypto::DhPublic) -> Self {
+        let whole = digest("payee mark", &[&payment_key.0]);
         Self(*whole.first_chunk().expect("a digest is longer"))
     }
 }

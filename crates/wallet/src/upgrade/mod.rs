@@ -24,9 +24,16 @@ pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
         account.diary = Diary::of_upgrade(account.next_number);
     }
     if bytes[0] == FIRST_WITH_DIARY {
-        account.diary.upgrade_from_0_7();
+        upgrade_from_0_7(&mut account);
     }
     Ok(account)
+}
+
+/// Its restores kept no doubt of a silent relay, or of a purse.
+pub(crate) fn upgrade_from_0_7(account: &mut Account) {
+    let used = account.ended.iter().map(|it| &it.ticket.relay).chain(&account.past_relays);
+    let silent = used.filter(|relay| account.unasked.contains_key(relay)).copied();
+    account.diary.upgrade_from_0_7(account.generation > 0, silent);
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 use tallyfern_channel::Channel;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Height, PaymentHash, PhoneId, StateNumber, Tag};
 
@@ -47,8 +48,12 @@ impl Channels {
     pub fn is_opening(&self, phone: &PhoneId, chain: &Chain, recent: &Recent) -> bool {
         // A void channel's record goes in the end, and that of its splice stays.
         let stands = |old| self.get(&old).is_some() && self.void_since(&old, recent).is_none();
-        self.attempts_of(*phone).any(|(_, it)| {
-            (it.replaces.is_some() || !it.abandoned || it.is_in_a_block())
+        self.attempts_of(*phone).any(|(tag, it)| {
+            // A phone broadcasts what it signs at once, and its diary has the channel before that.
+            let is_fresh =
+                self.get(&tag).is_some_and(|it| chain.height() <= it.signed_at + SETTLE_BLOCKS);
+            let is_due = !it.abandoned && (it.tx.is_some() || is_fresh);
+            (it.replaces.is_some() || is_due || it.is_in_a_block())
                 && it.can_confirm(chain.height())
                 && it.replaces.is_none_or(stands)
         })

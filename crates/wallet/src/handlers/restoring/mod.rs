@@ -70,6 +70,12 @@ impl RestoringHandler<'_> {
     fn take_history(&mut self, relay: RelayId, last_index: u32, backup: &Backup) {
         let identity = self.settings.seed.identity_key().public();
         let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
+        // A move that the diary lacks shows that pages are missing, and who has their bookmark.
+        for moved in own.clone().filter(|it| it.moves > self.relays.moves) {
+            if self.recovery.unasked.contains_key(&moved.to) {
+                self.diary.await_relay(moved.to);
+            }
+        }
         self.relays.raise_moves(own.clone().map(|it| it.moves).max().unwrap_or(0));
         self.recovering().note_past(own.map(|it| it.from).chain([relay]), last_index);
     }

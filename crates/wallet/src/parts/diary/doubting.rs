@@ -27,6 +27,8 @@ pub(crate) struct Doubting {
     grants: Grants,
     rewriting: Rewriting,
     has_warned: bool,
+    /// 0.7.0 has restored the wallet, so only the history has the notes that ended since.
+    has_unjudged_notes: bool,
     /// The debts that have moved into another channel, until towers have the page that says so.
     untold_debts: BTreeSet<PaymentHash>,
 }
@@ -92,8 +94,14 @@ impl Diary {
         &self.doubting.grants
     }
 
-    pub fn upgrade_from_0_7(&mut self) {
+    pub fn upgrade_from_0_7(&mut self, is_restored: bool, silent: impl Iterator<Item = RelayId>) {
         self.proof.upgrade(self.writer.volume());
+        silent.for_each(|relay| self.proof.await_relay(relay));
+        self.doubting.has_unjudged_notes = is_restored;
+    }
+
+    pub fn has_unjudged_notes(&self) -> bool {
+        self.doubting.has_unjudged_notes
     }
 
     /// Call it before the reading begins. The file has open channels at `relays`.
@@ -163,6 +171,15 @@ impl StoredDiary {
                 self.edit().doubting.notes.judge(note);
             }
         }
+    }
+
+    pub fn on_notes_judged(&mut self) {
+        self.edit().doubting.has_unjudged_notes = false;
+    }
+
+    /// The lost phone had a channel there of which no page tells.
+    pub fn await_relay(&mut self, relay: RelayId) {
+        self.edit().proof.await_relay(relay);
     }
 
     pub fn note_debt(&mut self, hash: PaymentHash) {

@@ -107,6 +107,11 @@ impl Proof {
         bookmark.into_iter().for_each(|page| evidence.own.need(page));
     }
 
+    /// It may have payments that no page has, unless it has answered.
+    pub fn await_relay(&mut self, relay: RelayId) {
+        self.evidence.own.silent.insert(relay);
+    }
+
     pub fn on_sighting(&mut self, channel: Sighting) {
         self.evidence.own.ahead.insert(channel);
     }

@@ -5,6 +5,7 @@ mod tests;
 
 use crate::parts::diary::entry::{Entry, finished_line, is_told};
 use crate::parts::diary::retelling::{Portion, Retelling};
+use crate::parts::diary::suspects::SuspectNotes;
 use crate::phone;
 use crate::phone::{Books, Error, HistoryLine, Store};
 use crate::records::ids::{IdSet, OrderId};
@@ -25,7 +26,9 @@ impl Retelling {
                 let (lines, next) = finished_lines(store, before, portion.ids)?;
                 let whole = Self::Lines { before: lines_before, left: WHOLE_LINES };
                 let rest = next.map_or(whole, |before| Self::Ids { before, lines_before });
-                (entry_of(lines.iter().filter_map(id_of).collect()), Some(rest))
+                let mut entries = entry_of(lines.iter().filter_map(id_of).collect());
+                entries.extend(lines.into_iter().filter(is_suspect_note).flat_map(entries_of));
+                (entries, Some(rest))
             }
             Self::Lines { before, left } => {
                 let limit = portion.lines.min(left);
@@ -79,6 +82,12 @@ fn finished_lines(
     // Each chapter is told of these as they change, and one that is only queued has used no id.
     lines.retain(|it| !matches!(it, HistoryLine::Payment(it) if it.payment.is_open()));
     Ok((lines, next))
+}
+
+/// It is all that shows a sale whose id only a lost phone knew.
+fn is_suspect_note(line: &HistoryLine) -> bool {
+    let HistoryLine::Payment(entry) = line else { return false };
+    entry.payment.outgoing().is_some_and(|it| SuspectNotes::default().is_news(it))
 }
 
 fn id_of(line: &HistoryLine) -> Option<OrderId> {

@@ -12,10 +12,12 @@ use tallyfern_wire::upgrade;
 
 use super::tally::Writing;
 use super::{DEPOSITS_VERSION, EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
+use crate::phone::older::unnamed_deposits;
 use crate::phone::{Address, Books, Error, Problem};
 use crate::{Event, Heir, IdSet};
 
 const PAPERS_VERSION: u8 = 3;
+const PAPERS_OF_0_7: u8 = 2;
 pub(super) const INHERITED_VERSION: u8 = 1;
 
 type PaymentRow = (i64, Option<i64>, bool, i64, Body);
@@ -57,7 +59,11 @@ impl Papers {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        upgrade::decode_raised(PAPERS_VERSION, bytes)
+        let mut papers: Self = upgrade::decode_raised(PAPERS_VERSION, bytes)?;
+        if bytes[0] == PAPERS_OF_0_7 && papers.exit.is_some() {
+            papers.deposits.push(unnamed_deposits());
+        }
+        Ok(papers)
     }
 
     pub(in crate::phone) fn books_and_exit(&self) -> Result<(Books, Option<Address>), DecodeError> {

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use rusqlite::{Connection, OptionalExtension};
-use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::codec;
 
 use super::{Store, at};
 use crate::phone::{Error, Intent, Problem, TransferStatus};
@@ -17,8 +17,11 @@ pub const SCHEMA: &str = "
         order_id INTEGER NOT NULL UNIQUE,
         event INTEGER
     ) STRICT;";
-/// Beyond it the oldest are forgotten.
-const MAX_NOTED: u32 = 100_000;
+/// The part with the number of the first line that has not been read for a drawn id.
+const READ_BEFORE: &str = "noted before";
+const READ_BEFORE_VERSION: u8 = 1;
+/// Reading so many lines again costs less than a write.
+const MOST_READ_AGAIN: usize = 32;
 /// Where 0.6.2 and earlier drew an id for an order that had none.
 const DRAWN_IDS: Range<u64> = 100_000_000_000..1_000_000_000_000;
 
@@ -29,6 +32,7 @@ impl Store {
     }
 
     pub(in crate::phone) fn noted(&self, intent: &Intent) -> Result<Option<u64>, Error> {
+        self.note_drawn_orders()?;
         // An index has no checksum, and an order that it hid would be made again.
         let query = "SELECT order_id FROM unreported NOT INDEXED WHERE intent = ?";
         let row = self.connection.query_row(query, [self.digest(intent)], |row| row.get(0));
@@ -41,43 +45,53 @@ impl Store {
 
     pub(super) fn put_note(&self, to: &Connection, what: &Intent, id: u64) -> Result<(), Problem> {
         let insert = "INSERT OR REPLACE INTO unreported (intent, order_id) VALUES (?, ?)";
-        to.execute(insert, (self.digest(what), id))?;
-        let trim = "DELETE FROM unreported WHERE place <= last_insert_rowid() - ?";
-        Ok(to.execute(trim, [MAX_NOTED]).map(drop)?)
+        Ok(to.execute(insert, (self.digest(what), id)).map(drop)?)
     }
 
-    /// For a file of 0.6.2 or earlier, which forgot an order's terms once it had reported the order.
-    pub(super) fn note_drawn_orders(&self) -> Result<(), Problem> {
-        self.note_drawn_in("payments", |number| {
-            let entry = self.entries("WHERE number = ?", [number]).ok()?.pop()?;
-            let sent = entry.payment.outgoing().filter(|it| !it.has_failed())?;
-            Some(Intent::pay(&Invoice::unsigned(sent.payee?), sent.price(), &sent.memo))
-        })?;
-        self.note_drawn_in("transfers", |number| {
-            let (_, made) = self.transfers("WHERE number = ?", [number]).ok()?.pop()?;
-            let intent = Intent::withdraw(made.amount.unsigned_abs(), made.address()?);
-            (made.status != TransferStatus::Cancelled).then_some(intent)
+    /// 0.6.2 forgot an order's terms once it had reported the order. Its lines can come in a file,
+    /// an estate, a backup or a diary, so each look first reads those that have come since the last.
+    fn note_drawn_orders(&self) -> Result<(), Error> {
+        let from = self.optional_part(READ_BEFORE, READ_BEFORE_VERSION)?.unwrap_or(0);
+        let [sent, made] =
+            ["payments", "transfers"].map(|it| at(&self.path, || self.drawn(it, from)));
+        let sent = sent?.into_iter().map(|(number, id)| (number, id, self.terms_paid(number)));
+        let made = made?.into_iter().map(|(number, id)| (number, id, self.terms_withdrawn(number)));
+        let lines = Vec::from_iter(sent.chain(made));
+        if lines.len() < MOST_READ_AGAIN && lines.iter().all(|(.., terms)| terms.is_none()) {
+            return Ok(());
+        }
+        self.transact(|writing| {
+            let insert = "INSERT OR IGNORE INTO unreported (intent, order_id) VALUES (?, ?)";
+            for (id, terms) in lines.iter().filter_map(|(_, id, it)| Some((id, it.as_ref()?))) {
+                writing.connection().prepare_cached(insert)?.execute((self.digest(terms), id))?;
+            }
+            let before = lines.iter().map(|(number, ..)| number + 1).fold(from, u64::max);
+            writing.put_part(READ_BEFORE, &codec::encode_versioned(READ_BEFORE_VERSION, &before))
         })
     }
 
-    /// `terms_of` gives none for a line that has failed, or is damaged: that must not stop the upgrade.
-    fn note_drawn_in(
-        &self,
-        table: &str,
-        terms_of: impl Fn(u64) -> Option<Intent>,
-    ) -> Result<(), Problem> {
-        let mut newest = self.connection.prepare(&format!(
+    /// The number and id of each line `from` this one on whose id may be drawn, newest first.
+    fn drawn(&self, table: &str, from: u64) -> Result<Vec<(u64, u64)>, Problem> {
+        let mut newest = self.connection.prepare_cached(&format!(
             "SELECT number, order_id FROM {table} NOT INDEXED
-            WHERE order_id >= ? AND order_id < ? ORDER BY number DESC LIMIT ?"
+            WHERE number >= ? AND order_id >= ? AND order_id < ? ORDER BY number DESC"
         ))?;
-        let mut insert = (self.connection)
-            .prepare("INSERT OR IGNORE INTO unreported (intent, order_id) VALUES (?, ?)")?;
-        let bounds = (DRAWN_IDS.start, DRAWN_IDS.end, MAX_NOTED / 4);
-        for row in newest.query_map(bounds, |row| <(u64, u64)>::try_from(row))? {
-            let (number, id) = row?;
-            terms_of(number).map(|it| insert.execute((self.digest(&it), id))).transpose()?;
-        }
-        Ok(())
+        let rows =
+            newest.query_map((from, DRAWN_IDS.start, DRAWN_IDS.end), |row| row.try_into())?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// `None` for a line that has failed or is damaged, and for a later release's, which has a date of sale.
+    fn terms_paid(&self, number: u64) -> Option<Intent> {
+        let entry = self.entries("WHERE number = ?", [number]).ok()?.pop()?;
+        let sent = entry.payment.outgoing().filter(|it| !it.has_failed())?;
+        Intent::paid(sent).filter(|_| sent.purchase.slip.sold().is_none())
+    }
+
+    fn terms_withdrawn(&self, number: u64) -> Option<Intent> {
+        let (_, made) = self.transfers("WHERE number = ?", [number]).ok()?.pop()?;
+        let terms = Intent::withdraw(made.amount.unsigned_abs(), made.address()?);
+        (made.status != TransferStatus::Cancelled).then_some(terms)
     }
 
     pub(in crate::phone) fn forget_note(&self, id: u64) -> Result<(), Error> {

@@ -86,7 +86,6 @@ impl Store {
             self.connection.execute_batch(schema)?;
         }
         self.index_all(&self.connection)?;
-        self.note_drawn_orders()?;
         upgrading.recount()?;
         self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
         upgrading.commit()

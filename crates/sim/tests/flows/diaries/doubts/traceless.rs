@@ -1,14 +1,15 @@
 //! Losses that leave a restore no sign of a payment.
 
 use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::Open;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToPhone;
 
-use super::{hide, is_free, pay, restore_and_stay, stay};
-use crate::diaries::{OTHER, OWNER, watch_pages, world};
-use crate::shown;
+use super::{hide, is_free, pay, restore_and_stay, stay, takes_new_orders};
+use crate::diaries::{OTHER, OWNER, PHONE, RELAY, watch_pages, world};
+use crate::{run_until_dropped, shown};
 
 #[test]
-#[should_panic(expected = "its id is free")]
 fn an_id_is_not_free_if_its_pages_are_lost_and_the_relay_with_their_bookmark_is_silent() {
     let mut world = world();
     pay(&mut world);
@@ -23,4 +24,23 @@ fn an_id_is_not_free_if_its_pages_are_lost_and_the_relay_with_their_bookmark_is_
     world.kill_relay(1);
     restore_and_stay(&mut world);
     assert!(!is_free(&world, paid), "its id is free");
+}
+
+#[test]
+fn a_funding_that_the_lost_phone_never_signed_holds_no_restore_up() {
+    let mut world = world();
+    world.restore_from_seed(OWNER);
+    world.wake(OWNER);
+    run_until_dropped(&mut world, |frame| {
+        (frame.from, frame.to) == (RELAY, PHONE)
+            && frame
+                .messages()
+                .iter()
+                .any(|it| matches!(it, ToPhone::Open(it) if matches!(**it, Open::Fund { .. })))
+    });
+    world.vanish(OWNER);
+    world.restore_from_seed(OWNER);
+    stay(&mut world, OWNER, 20_000);
+    assert!(takes_new_orders(&world), "{}", world.wallet(OWNER).doubts());
+    world.finish();
 }

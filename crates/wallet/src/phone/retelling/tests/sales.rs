@@ -25,7 +25,6 @@ fn rig_with_a_spent_note() -> Rig {
 }
 
 #[test]
-#[should_panic(expected = "its id is free")]
 fn a_sale_that_only_a_lost_phone_knew_is_in_doubt_after_a_second_restore_months_later() {
     let is_in_doubt_after = |wakes: &[Height]| {
         let mut writer = Writer::default();

@@ -1,0 +1,75 @@
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::purse::NoteSecret;
+use tallyfern_wire::{PaymentHash, RelayId};
+
+use super::*;
+use crate::account::Account;
+use crate::parts::book::Book;
+use crate::parts::diary::entry::{Begun, Progress, Step};
+use crate::phone::Intent;
+use crate::phone::store::Papers;
+use crate::phone::tests::{KEY, Rig, keystore};
+use crate::records::note::{NotePlace, OwnNote};
+use crate::records::outgoing::PayeeMark;
+use crate::records::purchase::Purchase;
+use crate::upgrade::upgrade_from_0_7;
+use crate::{Direction, Doubt, OutgoingStage, Turn};
+
+const DRAWN_ID: u64 = 123_456_789_012;
+
+/// Stores a delivered payment of 9 to the wallet's own invoice, as a restore brings it.
+fn store_payment(rig: &mut Rig, purchase: Purchase) {
+    let face = Face { hash: PaymentHash([1; 32]), amount: 9, expiry: 9 };
+    let (payee, purchase) =
+        (Some(PayeeMark::of(&rig.phone.wallet.invoice().payee)), purchase.brief());
+    let begun = Begun::Sent { purchase, id: DRAWN_ID, face, fee: 1, memo: String::new(), payee };
+    let stage = OutgoingStage::Delivered { decided: 1 };
+    let step =
+        Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
+    let (mut book, mut turn) = (Book::default(), Turn::default());
+    book.add(face.hash, 0, begun.sent(Progress { line: 0, is_open: false, step }).unwrap());
+    book.finish(&face.hash);
+    book.take_writes(|it| Direction::Outgoing(it.into()), &mut turn.payments);
+    rig.phone.store_as_it_is(&turn);
+}
+
+#[test]
+fn an_order_with_a_drawn_id_is_known_again_whenever_its_line_comes() {
+    let mut rig = Rig::new();
+    let [equal, other] = [9, 10].map(|it| Intent::pay(&rig.phone.wallet.invoice(), it, ""));
+    assert!(!rig.phone.id_for(&equal).unwrap().is_taken);
+    store_payment(&mut rig, Purchase::default());
+    assert_eq!(rig.phone.id_for(&equal).unwrap().id, DRAWN_ID, "it would be paid again");
+    assert!(!rig.phone.id_for(&other).unwrap().is_taken);
+}
+
+#[test]
+fn a_restore_by_0_7_0_with_a_purse_and_a_silent_relay_is_in_doubt_after_the_upgrade() {
+    let (mut rig, mut account) = (Rig::new(), Account::new(RelayId(0)));
+    let note = Some(OwnNote { secret: NoteSecret([1; 16]), place: NotePlace::Purse(0) });
+    store_payment(&mut rig, Purchase { note, ..Purchase::default() });
+    (account.generation, account.past_relays) = (1, vec![RelayId(1)]);
+    account.unasked = [(RelayId(1), 1), (RelayId(2), 1)].into();
+    upgrade_from_0_7(&mut account);
+    rig.phone.wallet.parts.replace_account(account);
+    let account = Some(rig.phone.wallet.parts.encode_account());
+    rig.phone.store_as_it_is(&Turn { account, ..Turn::default() });
+    drop(rig.phone);
+    let phone = Phone::open(&rig.dir.path().join("w"), &KEY, keystore(rig.dir.path())).unwrap();
+    let doubts = Vec::from_iter(phone.wallet.doubts().iter());
+    assert_eq!(doubts, [Doubt::SilentRelay(RelayId(1)), Doubt::Notes(9)]);
+}
+
+#[test]
+fn a_leave_in_an_estate_of_0_7_0_takes_no_new_coin() {
+    let mut rig = Rig::new();
+    rig.phone.set_exit(Some(rig.phone.wallet.address())).unwrap();
+    // 0.7.0's papers end before the list of deposits.
+    let mut papers = rig.phone.store.papers().unwrap().encode();
+    (papers[0], _) = (2, papers.pop());
+    rig.phone.deposits = Papers::decode(&papers).unwrap().deposits().into();
+    let outpoint = OutPoint { vout: 1, ..OutPoint::null() };
+    rig.phone.on_look(vec![Coin { outpoint, amount: 300_000 }]).unwrap();
+    assert_eq!((rig.phone.wallet.coins().count(), &rig.phone.deposits[..]), (0, &[outpoint][..]));
+}
