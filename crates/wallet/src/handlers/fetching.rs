@@ -4,6 +4,7 @@
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::backup::BackupStart;
+use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{RelayId, frame};
 
@@ -57,7 +58,10 @@ impl FetchingHandler<'_> {
         let generation = self.backups().generation();
         let start = self.backup_starts.of(relay).to_vec();
         let backup_start = (!start.is_empty()).then(|| BackupStart::of(&start));
+        let is_last = self.recovery.restore.as_ref().is_some_and(|it| it.known_at == Some(relay));
+        let own = is_last.then(|| Bucket::of(&self.settings.seed.identity_key().public(), relay));
         let hello = Hello {
+            lookups: Vec::from_iter(own),
             attempt,
             directory,
             generation,
@@ -104,6 +108,7 @@ impl FetchingHandler<'_> {
                 ToPhone::BackupResumed => {
                     self.backup_fetch.on_resumed(link)?;
                 }
+                ToPhone::Forwarding(moved) => self.restoring().weigh_move(&moved),
                 ToPhone::LongFrame(bytes) => self.backup_fetch.on_announced(link, bytes),
                 ToPhone::Directory(signed) => self.learning().on_directory(&signed)?,
                 ToPhone::Superseded(later) => {

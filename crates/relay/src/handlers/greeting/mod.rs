@@ -35,13 +35,13 @@ impl GreetingHandler<'_> {
         }
         let (tag, their_state) = (session.tag(), hello.channel.map_or(0, |(_, state)| state));
         let news = self.channels.news(tag, their_state);
+        for &bucket in &hello.lookups {
+            self.sessions[&connection].show_bucket(bucket, self.forwardings);
+        }
         if hello.restore {
             self.restoring().send_backup(connection, hello.backup_start);
         } else {
             self.take_word_on_draft(connection, their_state, hello.has_signed_next);
-            hello.lookups.iter().for_each(|&bucket| {
-                self.sessions[&connection].show_bucket(bucket, self.forwardings)
-            });
             // The phone must store each outcome before it signs the hold away, or calls it saved.
             let (steps, standing): (Vec<_>, Vec<_>) =
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));

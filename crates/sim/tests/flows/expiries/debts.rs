@@ -190,7 +190,6 @@ fn a_restored_payee_cannot_spend_a_pending_payment() {
 }
 
 #[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_is_lost_at_any_frame_of_its_repayment_hands_it_back_once() {
     for has_moved in [false, true] {
         for lost_ms in (0..1000).step_by(100) {

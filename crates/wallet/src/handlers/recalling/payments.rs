@@ -304,8 +304,8 @@ impl RecallingHandler<'_> {
 
 /// Moves the diary's record to the line that the wallet follows it in, or else ends it.
 fn settle_in(told: &mut Payment, home: Option<(Line, StateNumber)>) {
-    // The lost phone may have handed it back after its last page.
-    let is_over = told.incoming().map_or(told.reach() == Reach::Paid, is_owed_back);
+    // A debt stays open, as its channel's end shows whether the lost phone has repaid it.
+    let is_over = told.outgoing().is_some() && told.reach() == Reach::Paid;
     let Some((line, state)) = home.filter(|_| told.open && !is_over) else {
         told.give_up();
         return told.move_to(NO_LINE);

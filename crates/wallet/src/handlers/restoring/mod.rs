@@ -9,6 +9,7 @@ use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::backup::{Backup, ChannelBackup, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::forwarding::Forwarding;
 
 use crate::borrows::RestoringHandler;
 use crate::io::Event;
@@ -66,16 +67,21 @@ impl RestoringHandler<'_> {
         Ok(())
     }
 
+    /// A move that the diary lacks shows that pages are missing, and who has their bookmark.
+    pub fn weigh_move(&mut self, moved: &Forwarding) {
+        if moved.identity == self.settings.seed.identity_key().public()
+            && moved.moves > self.relays.moves
+            && self.recovery.unasked.contains_key(&moved.to)
+            && moved.is_signed()
+        {
+            self.diary.await_relay(moved.to);
+        }
+    }
+
     /// What a backup tells of the indexes that the phone has used, and the relays that it has had.
     fn take_history(&mut self, relay: RelayId, last_index: u32, backup: &Backup) {
         let identity = self.settings.seed.identity_key().public();
         let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
-        // A move that the diary lacks shows that pages are missing, and who has their bookmark.
-        for moved in own.clone().filter(|it| it.moves > self.relays.moves) {
-            if self.recovery.unasked.contains_key(&moved.to) {
-                self.diary.await_relay(moved.to);
-            }
-        }
         self.relays.raise_moves(own.clone().map(|it| it.moves).max().unwrap_or(0));
         self.recovering().note_past(own.map(|it| it.from).chain([relay]), last_index);
     }
