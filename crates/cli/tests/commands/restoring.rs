@@ -1,6 +1,7 @@
 //! Lost phones, old copies, and one wallet in two places.
 
 pub mod doubts;
+mod rivals;
 
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, new_id};
 

@@ -3,6 +3,7 @@
 mod fundings;
 mod liveness;
 mod losses;
+mod twins;
 
 use std::ops::Range;
 

@@ -10,6 +10,7 @@ use crate::records::doubt::Doubt;
 use crate::records::home::Line;
 use crate::records::ids::{IdSet, OrderId};
 use crate::records::incoming::IncomingStage;
+use crate::records::payment::Payment;
 
 /// A day. For so long after a restore, silent towers or a silent relay may yet tell of an end.
 const SILENCE_BLOCKS: Height = 43_200;
@@ -50,6 +51,14 @@ impl RecallingHandler<'_> {
         let may_end = |it: &Doubt| matches!(it, Doubt::UnreadTowers | Doubt::SilentRelay(_));
         let is_early = self.recovery.restore.is_some() || doubts.iter().any(may_end);
         (is_overdue || !is_early).then_some(doubts.is_empty())
+    }
+
+    /// Another phone has used the id of a stranded order, and so had not that order.
+    pub(super) fn end_rival_of(&mut self, told: &Payment) {
+        if let Some(hash) = told.order_id().and_then(|id| self.outgoing.stranded_under(id)) {
+            self.outgoing.take_stranded(&hash);
+            self.outgoing.show_rejected(&hash, Rejection::ChannelClosed, self.effects);
+        }
     }
 
     /// The diary has these ids, and has let their lines go.

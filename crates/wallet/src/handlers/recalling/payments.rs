@@ -6,6 +6,7 @@ use tallyfern_wire::StateNumber;
 
 use crate::borrows::RecallingHandler;
 use crate::io::{Event, StoredLines};
+use crate::parts::diary::entry::ChannelStage;
 use crate::parts::diary::reading::{Dating, RecalledChannel};
 use crate::records::home::{Home, Line, Undone};
 use crate::records::incoming::{IncomingStage, is_owed_back};
@@ -58,10 +59,15 @@ impl RecallingHandler<'_> {
         let listed = [self.outgoing.take_restored(), self.incoming.take_restored()].concat();
         let mut history = History { stored, unstored: BTreeMap::new(), told: BTreeSet::new() };
         for told in listed {
-            let (mut lines, hash) = (history.lines_of(&told).0, told.hash());
+            let ((mut lines, dates), hash) = (history.lines_of(&told), told.hash());
             lines.extend(told.outgoing().and(self.outgoing.stranded(&hash)));
             lines.retain(|it| it.may_become(&told) && !self.is_claimed_again(it, &told));
-            let Some(at) = told.place_among(lines.iter().enumerate()) else { continue };
+            let Some(at) = told.place_among(lines.iter().enumerate()) else {
+                if !dates.is_empty() {
+                    self.end_rival_of(&told);
+                }
+                continue;
+            };
             let known = lines.swap_remove(at);
             self.discard(&told);
             if told.progress() <= known.progress() {
@@ -127,8 +133,13 @@ impl RecallingHandler<'_> {
             {
                 return;
             }
+            // The last event with its id was of another payment.
+            let has_rival = told.outgoing().is_some() && !dates.is_empty();
+            if has_rival {
+                self.end_rival_of(&told);
+            }
+            let is_news = told.reach() == Reach::Locked || told.reach() != told_reach || has_rival;
             // While its hold stands, it is written before it is shown. The phone may be lost in between.
-            let is_news = told.reach() == Reach::Locked || told.reach() != told_reach;
             return self.enter(None, told, Some(&dating), is_news || is_held_delivery);
         };
         let known = lines.swap_remove(at);
@@ -174,7 +185,8 @@ impl RecallingHandler<'_> {
     /// Tells whether it is a delivery whose hold still stands.
     fn note_lost_phones_end(&mut self, told: &Payment, channels: &[RecalledChannel]) -> bool {
         // A backup that came first may have a later state than the lost phone ever saw complete.
-        let written = channels.iter().flat_map(|it| &it.states).map(|it| &it.state);
+        let open = channels.iter().filter(|it| it.stage != ChannelStage::Over);
+        let written = open.flat_map(|it| &it.states).map(|it| &it.state);
         let states = || self.channels.homes().flat_map(Home::states).chain(written.clone());
         let is_held_delivery = told.outgoing().is_some_and(|it| it.delivery().is_some())
             && states().any(|it| it.lock(&told.hash()).is_some());

@@ -205,6 +205,7 @@ impl Reading {
     /// Likewise, but the wallet's `own` volume has no say.
     pub fn channels_without(&self, own: Option<u64>) -> Vec<RecalledChannel<'_>> {
         let mut channels = BTreeMap::<Tag, (RecalledChannel, Option<_>)>::new();
+        let mut stages = BTreeMap::new();
         for (volume, entry) in self.kept().filter(|it| Some(it.0) != own) {
             let &Entry::Channel(name @ (line, index), ref channel) = entry else { continue };
             let (stage, (states, lines)) = (ChannelStage::Possible, Default::default());
@@ -213,7 +214,13 @@ impl Reading {
             let (recalled, rank) = channels.entry(channel.ticket.tag).or_insert((first, None));
             recalled.lines.push((volume, line));
             let Some(Standing { stage, states }) = self.standing(volume, name) else { continue };
-            recalled.stage = *stage;
+            // A restore can have one channel under two names, and let one of them go.
+            let said = (volume, *stage != ChannelStage::Over, *stage);
+            let said = stages
+                .entry(channel.ticket.tag)
+                .and_modify(|it| *it = said.max(*it))
+                .or_insert(said);
+            recalled.stage = said.2;
             if *stage == ChannelStage::Withdrawing {
                 recalled.withdraws_in = Some(volume);
             }

@@ -98,6 +98,10 @@ impl OutgoingPayments {
         self.1.record(hash, direction)
     }
 
+    pub fn stranded_under(&self, id: u64) -> Option<PaymentHash> {
+        self.1.iter().find(|it| it.id == id).map(|it| it.face.hash)
+    }
+
     /// Each with its line and its id.
     pub fn all_stranded(&self) -> Vec<(PaymentHash, Line, u64)> {
         self.1.iter().map(|it| (it.face.hash, it.line, it.id)).collect()

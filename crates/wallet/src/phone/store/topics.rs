@@ -32,6 +32,8 @@ pub(in crate::phone) enum Topic<'a> {
     Refund(Reference),
     /// The notes that have paid this wallet for one sale.
     Notes(Reference),
+    /// The payments that other phones with these words have made under an id that a row has already.
+    Rival(u64),
 }
 
 impl<'a> Topic<'a> {
@@ -73,6 +75,12 @@ impl Store {
         for topic in Topic::all_of(payment) {
             insert.execute((topic.digest(&self.seed), payment.number))?;
         }
+        if let Some(id) = payment.order_id() {
+            let insert = "INSERT OR IGNORE INTO topics
+                SELECT ?, number FROM payments WHERE number = ? AND order_id IS NULL";
+            to.prepare_cached(insert)?
+                .execute((Topic::Rival(id).digest(&self.seed), payment.number))?;
+        }
         self.recall_order(to, payment, created_ms)
     }
 
@@ -92,7 +100,11 @@ impl Store {
         let mut found =
             at(&self.path, || self.entries(filter, (topic.digest(&self.seed), MAX_FOUND)))?;
         // An index has no checksum.
-        found.retain(|entry| Topic::all_of(&entry.payment).any(|it| it == *topic));
+        found.retain(|Entry { payment, .. }| {
+            Topic::all_of(payment)
+                .chain(payment.order_id().map(Topic::Rival))
+                .any(|it| it == *topic)
+        });
         Ok(found)
     }
 
@@ -100,10 +112,8 @@ impl Store {
     pub(in crate::phone) fn lines_of(&self, told: &Payment) -> Vec<(u64, Payment)> {
         let topic = if told.outgoing().is_some() { Topic::Sent } else { Topic::Received };
         let mut lines = self.about(&topic(told.hash().reference())).unwrap_or_default();
-        // An index has no checksum.
         let id = told.order_id().filter(|_| lines.is_empty());
         lines.extend(id.and_then(|id| self.order(id).ok().flatten()));
-        lines.retain(|it| it.payment.key() == told.key());
         lines.into_iter().map(|it| (it.created_ms, it.payment)).collect()
     }
 

@@ -6,6 +6,7 @@ use tallyfern_wire::Tag;
 
 use super::{Place, Reading};
 use crate::parts::diary::entry::{Entry, Subject};
+use crate::records::home::Line;
 use crate::records::joining::Reach;
 use crate::records::payment::Payment;
 use crate::records::revision::Revision;
@@ -74,6 +75,11 @@ impl Reading {
         Dating { began_s, revisions: all.collect() }
     }
 
+    fn names_line(&self, volume: u64, line: Line) -> bool {
+        let at = |index| (volume, Subject::Channel((line, index)));
+        self.entries.range(at(0)..=at(u32::MAX)).next().is_some()
+    }
+
     /// Oldest first, each with its place. Several entries that tell of one are joined.
     pub fn payments(&self) -> Vec<(Place, RecalledPayment<'_>)> {
         let (mut all, mut places) = (BTreeMap::<_, Vec<RecalledPayment>>::new(), Vec::new());
@@ -85,6 +91,14 @@ impl Reading {
             let Some(payment) = begun.payment(first, progress) else { continue };
             places.push((volume, number));
             let lines = all.entry(payment.key()).or_default();
+            // Its page has overtaken the one that names its channel.
+            if payment.reach() <= Reach::Locked
+                && payment.open
+                && !lines.is_empty()
+                && !self.names_line(volume, progress.line)
+            {
+                continue;
+            }
             let open = lines.iter().enumerate().filter(|(_, it)| it.ended_in != Some(volume));
             let open = open.map(|(at, it)| (at, &it.payment));
             let at = payment.place_among(open.filter(|(_, it)| it.may_become(&payment)));

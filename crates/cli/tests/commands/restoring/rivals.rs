@@ -1,0 +1,25 @@
+//! Two phones with the same words have each made a payment under one id.
+
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+#[test]
+fn an_id_that_another_phone_has_paid_is_delivered_though_this_file_had_it_queued() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let words = shell.ok("wallet words -w alice");
+    let pay = |wallet: &str| format!("wallet pay -w {wallet} {bob} 2500 --id 7");
+    shell.ok(&format!("{} --offline", pay("alice")));
+    shell.feed("wallet restore -w second --wait 90", &words).unwrap();
+    shell.ok(&format!("{} --wait 90", pay("second")));
+    shell.ok("wallet sync -w bob --wait 90");
+    shell.start("wallet sync -w second --stay --wait 90").read_until("delivered");
+
+    shell.ok("wallet cancel -w alice 7");
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.feed("wallet restore -w alice --wait 90", &words).unwrap();
+    let repeat = shell.ok(&format!("{} --wait 90", pay("alice")));
+    assert!(repeat.contains("delivered"), "{repeat}");
+    let events = shell.ok("wallet events -w alice");
+    assert!(events.rfind("delivered") > events.rfind("cancelled"), "{events}");
+}
