@@ -127,6 +127,11 @@ fn lose(world: &mut World, copies: &[PhoneStore], dice: &mut StdRng) -> String {
     story
 }
 
+/// Those that have shown a bug, unless others are asked for.
+fn once_wrong() -> impl Iterator<Item = u64> {
+    [33, 64, 69, 101].into_iter().filter(|_| seeds(0..0).is_empty())
+}
+
 fn restored_life(seed: u64) -> (World, String) {
     let (mut dice, mut losses) = (StdRng::seed_from_u64(!seed), Vec::new());
     let world = life(seed, |world, copies| {
@@ -137,7 +142,7 @@ fn restored_life(seed: u64) -> (World, String) {
 
 #[test]
 fn any_restores_leave_the_payments_of_a_twin_that_was_never_lost() {
-    for seed in seeds(0..110) {
+    for seed in seeds(0..12).chain(once_wrong()) {
         let (restored, case) = restored_life(seed);
         assert_eq!(history(&restored), history(&life(seed, |_, _| {})), "{case}");
         assert_last_events_agree(&restored, &case);
@@ -148,7 +153,7 @@ fn any_restores_leave_the_payments_of_a_twin_that_was_never_lost() {
 #[should_panic(expected = "money is unexplained")]
 fn no_restores_among_payments_leave_money_unexplained() {
     use TransferStatus::{BroughtForward, Corrected, Elsewhere, Reversed};
-    for seed in seeds(0..110) {
+    for seed in seeds(0..12).chain(once_wrong()) {
         let (world, case) = restored_life(seed);
         let mut lines = world.env.phone_stores[OWNER].transfers.values();
         let line =

@@ -29,6 +29,7 @@ impl RestoringHandler<'_> {
         let named = backup.last_index.filter(|&index| index < BORROWED_LINES);
         self.recovery.on_backup(relay, named);
         let bookmark = end.bookmark.and_then(|it| it.page(&self.settings.seed));
+        let was_behind = self.diary.is_behind();
         self.diary.weigh_backup(relay, bookmark, end.cut);
         // The relay's word alone on the last index could have a key used twice.
         let said = named.map(|index| index.min(MAX_SAID_INDEX));
@@ -55,6 +56,10 @@ impl RestoringHandler<'_> {
             let totals = BTreeMap::from_iter(own.map(|it| (it.face.hash, it.face.amount + it.fee)));
             self.recovering().compare_with_diary(&home, bookmark.map(|_| totals.values().sum()));
             self.restore_channel(home, backup);
+        }
+        if self.diary.is_behind() && !was_behind {
+            self.diary.read_again(&self.directory);
+            self.recovery.await_diary();
         }
         self.chain.outdate();
         if self.recovery.restore.is_none() {

@@ -26,6 +26,7 @@ use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::sale::Moment;
 use tallyfern_wire::{GroupId, Height, RelayId, Tag, TowerId, upgrade};
 
@@ -41,6 +42,7 @@ use crate::parts::diary::transfers::RecalledTransfers;
 use crate::parts::diary::writer::{Haste, Print, Writer};
 use crate::parts::profile::DatedProfile;
 use crate::parts::stored::Stored;
+use crate::records::doubt::Doubt;
 use crate::records::home::Home;
 use crate::records::payment::Payment;
 use crate::records::revision::Revision;
@@ -78,6 +80,11 @@ impl Diary {
     /// Whether the history that was read has this channel's close already.
     pub fn has_end_of(&self, home: &Home) -> bool {
         home.is_restored() && self.transfers.has_close_of(home.ticket.tag)
+    }
+
+    /// Whether a backup has shown more than the pages that were read.
+    pub fn is_behind(&self) -> bool {
+        self.proof.doubts().contains(&Doubt::LostPages)
     }
 
     pub fn possible_homes(&self) -> impl Iterator<Item = &Home> {
@@ -227,6 +234,12 @@ impl StoredDiary {
         diary.reading = Some(Box::default());
         diary.names_all = false;
         diary.transfers.forget_closes();
+    }
+
+    /// The old phone may have written more before its relay heard of the restore.
+    pub fn read_again(&mut self, directory: &Directory) {
+        let reading = self.edit().reading.get_or_insert_with(|| Reading::for_close().into());
+        reading.read_all(directory);
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {

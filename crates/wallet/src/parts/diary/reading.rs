@@ -117,6 +117,11 @@ impl Reading {
         (self.towers, self.removed_groups) = (BTreeSet::new(), removed_groups(directory));
     }
 
+    pub fn read_all(&mut self, directory: &Directory) {
+        self.is_for_close = false;
+        self.ask_afresh(directory);
+    }
+
     pub fn finish_tower(&mut self, tower: TowerId) {
         self.towers.insert(tower);
     }

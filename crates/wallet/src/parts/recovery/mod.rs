@@ -129,6 +129,10 @@ impl Recovery {
 
     pub fn begin(&mut self, known_at: Option<RelayId>) {
         self.edit().restore = Some(Restore { has_generation: false, known_at });
+        self.await_diary();
+    }
+
+    pub fn await_diary(&mut self) {
         self.edit().awaits_diary = true;
     }
 

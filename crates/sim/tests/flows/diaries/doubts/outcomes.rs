@@ -186,3 +186,24 @@ fn an_old_image_of_the_handset_does_not_call_a_delivered_payment_rejected() {
     stay(&mut world, OWNER, 10_000);
     assert_eq!(shown!(world, OWNER, Rejected), 0, "told as rejected: {:?}", history(&world));
 }
+
+#[test]
+fn a_restore_that_pauses_reads_what_the_old_phone_has_written_meanwhile() {
+    let mut world = world();
+    hold(&mut world, OWNER, OTHER, DAY);
+    let old = world.image(OWNER);
+    world.restore_from_seed(OWNER);
+    world.partition(&[&[PHONE], &[Party::Replica(0, 0), Party::Replica(1, 0)]]);
+    stay(&mut world, OWNER, 3000);
+    world.heal();
+    let new = world.image(OWNER);
+    world.run_image(OWNER, old);
+    hold(&mut world, OTHER, OWNER, DAY);
+    pay(&mut world);
+    stay(&mut world, OWNER, 20_000);
+    let before = history(&world);
+    world.run_image(OWNER, new);
+    stay(&mut world, OWNER, 60_000);
+    assert_eq!(history(&world), before);
+    assert!(world.wallet(OWNER).doubts().is_empty());
+}

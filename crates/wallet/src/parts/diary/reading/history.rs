@@ -91,10 +91,9 @@ impl Reading {
             let Some(payment) = begun.payment(first, progress) else { continue };
             places.push((volume, number));
             let lines = all.entry(payment.key()).or_default();
-            // Its page has overtaken the one that names its channel.
+            // Its page has overtaken the one that names its channel. So its relay still has it.
             if payment.reach() <= Reach::Locked
                 && payment.open
-                && !lines.is_empty()
                 && !self.names_line(volume, progress.line)
             {
                 continue;
