@@ -63,8 +63,8 @@ impl RecallingHandler<'_> {
         let as_left = reading.channels_without(own);
         self.diary.weigh_reading(&reading, own, &self.directory);
         self.diary.resume(&reading, &channels);
-        let lines = self.recall_channels(&channels);
-        self.recall_history((&reading, is_whole), &lines, [&channels, &as_left], stored);
+        let lines = self.recall_channels(&channels, own);
+        self.recall_history((&reading, is_whole, own), &lines, [&channels, &as_left], stored);
         // The wallet may have followed a close to its end without these payments.
         for &(line, _) in lines.values() {
             if self.money().has_payments(line) {
@@ -95,14 +95,14 @@ impl RecallingHandler<'_> {
     /// New lines are numbered in the diary's order.
     fn recall_history(
         &mut self,
-        (reading, is_whole): (&Reading, bool),
+        (reading, is_whole, own): (&Reading, bool, Option<u64>),
         lines: &Lines,
         [channels, as_left]: [&[RecalledChannel]; 2],
         stored: StoredLines,
     ) {
         let (mut history, mut transfers) = (self.history(stored), reading.transfers().peekable());
         let (is_broken_off, mut ids) = (reading.is_broken_off(&self.directory), Vec::new());
-        for (place, told) in reading.payments() {
+        for (place, told) in reading.payments_before(own) {
             while let Some(transfer) = transfers.next_if(|it| it.place < place) {
                 self.recall_transfer(transfer, channels);
             }
@@ -119,9 +119,11 @@ impl RecallingHandler<'_> {
         self.effects.recall_ids(&ids.into_iter().collect());
     }
 
-    fn recall_channels(&mut self, channels: &[RecalledChannel]) -> Lines {
+    /// One that no volume before the wallet's `own` names is its own, or a later restore's.
+    fn recall_channels(&mut self, channels: &[RecalledChannel], own: Option<u64>) -> Lines {
         let mut lines = Lines::new();
         let open = channels.iter().filter(|it| it.stage != ChannelStage::Over);
+        let open = open.filter(|it| it.lines.iter().any(|it| own.is_none_or(|own| it.0 < own)));
         let (funded, possible): (Vec<_>, _) = open.partition(|it| it.stage == ChannelStage::Funded);
         for recalled in funded.into_iter().rev().chain(possible) {
             let Some(mut home) = self.home_of(recalled) else { continue };

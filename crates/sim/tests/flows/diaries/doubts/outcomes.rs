@@ -207,3 +207,19 @@ fn a_restore_that_pauses_reads_what_the_old_phone_has_written_meanwhile() {
     assert_eq!(history(&world), before);
     assert!(world.wallet(OWNER).doubts().is_empty());
 }
+
+#[test]
+fn a_restore_that_reads_its_diary_late_leaves_a_later_restores_channel_alone() {
+    let mut world = world();
+    pay(&mut world);
+    world.restore_from_seed(OWNER);
+    stay_without_towers(&mut world);
+    let earlier = world.image(OWNER);
+    restore_and_stay(&mut world);
+    let funding = world.wallet(OWNER).channel().unwrap().terms().funding;
+    world.run_image(OWNER, earlier);
+    world.partition(&[&[PHONE], &[Party::Replica(0, 0), Party::Replica(1, 0)]]);
+    stay(&mut world, OWNER, 60_000);
+    let mut closes = world.wallet(OWNER).closes();
+    assert!(closes.all(|(it, _)| it.terms().funding != funding), "it closes the later channel");
+}

@@ -80,10 +80,11 @@ impl Reading {
         self.entries.range(at(0)..=at(u32::MAX)).next().is_some()
     }
 
-    /// Oldest first, each with its place. Several entries that tell of one are joined.
-    pub fn payments(&self) -> Vec<(Place, RecalledPayment<'_>)> {
+    /// Oldest first, each with its place. Several entries that tell of one are joined. The wallet's
+    /// `own` volume only repeats what it has.
+    pub fn payments_before(&self, own: Option<u64>) -> Vec<(Place, RecalledPayment<'_>)> {
         let (mut all, mut places) = (BTreeMap::<_, Vec<RecalledPayment>>::new(), Vec::new());
-        for (volume, entry) in self.kept() {
+        for (volume, entry) in self.kept().filter(|it| own.is_none_or(|own| it.0 < own)) {
             let &Entry::Payment(number, began_s, ref begun) = entry else { continue };
             let progress = self.get(volume, Subject::Progress(number));
             let Some(&Entry::Progress(_, progress)) = progress else { continue };
