@@ -163,6 +163,16 @@ fn a_payee_that_is_restored_after_its_close_does_not_keep_a_refunded_payment() {
     assert_not_kept(world);
 }
 
+/// Nothing shows whether the lost phone has handed it back in a later channel.
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_is_restored_with_no_diary_does_not_keep_a_refunded_payment() {
+    let mut world = moved_with_pending_money();
+    world.restore_from_seed(PAYEE);
+    world.erase_diary(PAYEE);
+    assert_not_kept(world);
+}
+
 /// The world's own checks show that it has not been handed back twice.
 fn assert_not_kept(mut world: World) {
     mend(&mut world);
