@@ -5,7 +5,7 @@ use tallyfern_wire::channel::Open;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
-use super::{hide, is_free, pay, restore_and_stay, stay, takes_new_orders};
+use super::{hide, is_free, pay, restore_and_stay, stall_pages, stay};
 use crate::diaries::{OTHER, OWNER, PHONE, RELAY, watch_pages, world};
 use crate::{run_until_dropped, shown};
 
@@ -40,7 +40,10 @@ fn a_funding_that_the_lost_phone_never_signed_holds_no_restore_up() {
     });
     world.vanish(OWNER);
     world.restore_from_seed(OWNER);
-    stay(&mut world, OWNER, 20_000);
-    assert!(takes_new_orders(&world), "{}", world.wallet(OWNER).doubts());
+    // With no diary, the wallet asks for no channel that would replace that funding.
+    stall_pages(&mut world);
+    stay(&mut world, OWNER, 19_000);
+    assert_eq!(world.wallet(OWNER).unanswered_relay(), None);
+    world.remove_taps();
     world.finish();
 }
