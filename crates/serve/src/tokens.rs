@@ -186,8 +186,7 @@ impl Token {
             *locked.entry(name(purse.payee)).or_default() += purse.locked;
         }
         for other in wallet.purse_wishes().iter().filter(|it| name(it.payee) != own) {
-            let sum = locked.entry(name(other.payee)).or_default();
-            *sum = other.amount.max(*sum);
+            *locked.entry(name(other.payee)).or_default() += wallet.purse_lacks(other);
         }
         let PursePayees(mut payees) = office.get(&self.name)?.unwrap_or_default();
         payees.retain(|it| locked.contains_key(it));

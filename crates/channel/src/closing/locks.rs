@@ -170,6 +170,7 @@ impl Resolver<'_> {
         if worth_taking(&take) {
             group.push((take, window));
         } else {
+            self.out.dust.insert(lock.hash);
             self.wins(side, lock.amount);
         }
     }

@@ -212,10 +212,11 @@ impl<'a> Online<'a> {
             let moves_on = needs == Needs::RelayAndChain
                 && (wallet.is_outwaiting_relay() || wallet.may_leave_silent_relay());
             let awaited = if moves_on { Needs::Chain } else { needs };
+            let is_link_busy = wallet.is_receiving_backup() || wallet.is_collecting();
             is_done(phone)
                 || is_halted(phone, needs)
                 || refusal.get().is_some()
-                || (outage(phone, awaited).is_some_and(is_lasting) && !wallet.is_receiving_backup())
+                || (outage(phone, awaited).is_some_and(is_lasting) && !is_link_busy)
         };
         self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await?;
         if let Some(reason) = refusal.get() {

@@ -60,6 +60,12 @@ impl Wallet {
         self.parts.purses.sale(id).is_some_and(|it| it.stage == Submission::Withheld)
     }
 
+    /// How much is still to be locked for one of the wishes.
+    pub fn purse_lacks(&self, wish: &PurseWish) -> Amount {
+        let notes = self.parts.purses.kept_for(wish).map(|it| self.parts.notes().notes_in(it.id));
+        wish.amount.saturating_sub(notes.iter().flatten().map(|it| it.face.amount).sum())
+    }
+
     /// Whether it is a sale in notes that its relay is not known to have heard of.
     pub fn is_unsubmitted(&self, id: u64) -> bool {
         self.parts.purses.sale(id).is_some_and(|it| it.stage != Submission::Answered)

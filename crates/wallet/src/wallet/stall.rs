@@ -12,6 +12,14 @@ use crate::records::life::Span;
 use crate::wallet::Wallet;
 
 impl Wallet {
+    /// Whether payments are coming in. On a narrow link, other calls may time out behind them.
+    pub fn is_collecting(&self) -> bool {
+        let is_restored = |line| self.parts.channels.is_restored_line(line);
+        self.parts.link.session().is_some_and(|it| {
+            !it.inbox.is_empty() || self.parts.incoming.has_unfinished_claims(is_restored)
+        })
+    }
+
     /// It changes nothing in a payment that has ended. [`crate::Outgoing::ticket`] gives the ticket.
     pub fn wish(&mut self, id: u64, wishes: Wishes) -> Result<(), ReadOnly> {
         self.check_writer()?;

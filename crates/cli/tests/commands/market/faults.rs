@@ -89,3 +89,24 @@ fn a_statement_refuses_a_mistyped_zone_in_the_environment() {
     assert!(works_in("UTC"));
     assert!(!works_in("Africa/Nairoby"), "a mistyped zone is taken for UTC");
 }
+
+#[test]
+fn a_sync_that_is_collecting_goes_on_though_its_calls_to_the_chain_fail() {
+    /// Well past the time after which a sync would give the chain up.
+    const SILENCE: std::time::Duration = std::time::Duration::from_secs(10);
+    let (market, mut sync) = (Market::open(), None);
+    market.ok(&format!("wallet pay -w alice {} 600 --wait 90", market.invoice("bob")));
+    let port = market.directory().chain.rsplit(':').next().unwrap().to_owned();
+    let no_chain = format!(
+        "#include <errno.h>\n#include <sys/syscall.h>\nlong syscall(long, ...);
+        int connect(int socket, unsigned char *to, unsigned size) {{
+            if (to[2] * 256 + to[3] != {port}) return syscall(SYS_connect, socket, to, size);
+            errno = ETIMEDOUT; return -1; }}"
+    );
+    market.with_silent_towers(|| {
+        sync = market.preloading(&no_chain, "wallet sync -w bob --wait 90").spawn().ok();
+        std::thread::sleep(SILENCE);
+    });
+    sync.unwrap().wait().unwrap();
+    assert_eq!(market.statuses("bob"), ["received"]);
+}

@@ -41,3 +41,15 @@ fn a_token_locks_no_more_in_notes_than_its_daily_limit() {
     keep(403, "700", "carol");
     keep(200, "200", "carol");
 }
+
+#[test]
+fn a_purse_that_is_yet_to_be_locked_counts_beside_the_one_that_it_replaces() {
+    let market = Market::open();
+    let [bob, carol] = ["bob", "carol"].map(|it| market.invoice(it));
+    market.ok(&format!("wallet purse -w alice --keep 400 --step 100 --for {bob} --wait 90"));
+    let shell = market.end_coverage();
+    let daemon = Daemon::start(&shell, "alice");
+    let client = daemon.client(&token(&shell, "alice", "small --may spend --daily-limit 1000"));
+    client.expect(200, "PUT /v1/purse", &json!({"keep": "300", "step": "100", "for": bob}));
+    client.expect(403, "PUT /v1/purse", &json!({"keep": "400", "step": "100", "for": carol}));
+}
