@@ -1,7 +1,7 @@
 //! Several payments for one order.
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
-use tallyfern_wallet::{AcceptError, Event, Expiry, Span};
+use tallyfern_wallet::{AcceptError, Event, Expiry, PurseWish, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::ToRelay;
@@ -274,18 +274,30 @@ fn two_orders_with_one_name_are_each_paid() {
 
 #[test]
 fn a_sale_in_notes_is_paid_whole_or_not_at_all_though_its_trader_loses_a_narrow_link() {
-    const PRICES: [Amount; 4] = [31_237, 24_411, 18_979, 25_373];
-    let (mut world, orders) = (world(), (0..8).zip(PRICES.into_iter().cycle()));
+    // Lost packets leave less, so that the relay has a batch before she has read all the letters.
+    [8, 4, 2].into_iter().for_each(|it| lose_a_link(it, 2, &[31_237, 24_411, 18_979, 25_373]));
+}
+
+#[test]
+#[should_panic = "an order is paid in part"]
+fn a_sale_with_more_notes_than_a_narrow_batch_holds_is_paid_whole_or_not_at_all() {
+    lose_a_link(8, 4, &[100_000]);
+}
+
+/// Two buyers each pay these prices, from a purse that is filled for so many `sales`.
+fn lose_a_link(kbit_s: u64, sales: u8, prices: &[Amount]) {
+    let (mut world, orders) = (world(), (0..).zip(prices.repeat(2)));
     // Together they are more notes than one batch holds.
-    for (buyer, first) in [(FAR, 0), (2, PRICES.len())] {
-        world.keep_purse(buyer, 100_000, 200, None).unwrap();
+    for (buyer, first) in [(FAR, 0), (2, prices.len())] {
+        let wish = PurseWish { sales, blocks: 200, ..PurseWish::of(100_000) };
+        world.with_wallet(buyer, |wallet| wallet.keep_purse(wish)).unwrap();
         visit(&mut world, buyer);
-        for order in orders.clone().skip(first).take(PRICES.len()) {
+        for order in orders.clone().skip(first).take(prices.len()) {
             world.pay_order_from_purse((buyer, TRADER), order).unwrap();
         }
         visit(&mut world, buyer);
     }
-    world.env.shape.phone_kbit_s = Some(8);
+    world.env.shape.phone_kbit_s = Some(kbit_s);
     world.wake(TRADER);
     assert!(world.run_until(120_000, |it| shown!(it, TRADER, Pending) > 0));
     world.vanish(TRADER);
@@ -298,6 +310,9 @@ fn a_sale_in_notes_is_paid_whole_or_not_at_all_though_its_trader_loses_a_narrow_
             _ => 0,
         };
         let paid: Amount = world.events(TRADER).map(part).sum();
-        assert!(paid == 0 || paid == price, "an order is paid in part: {paid} of {price}");
+        assert!(
+            paid == 0 || paid == price,
+            "an order is paid in part: {paid} of {price} at {kbit_s}"
+        );
     }
 }

@@ -1,12 +1,14 @@
 //! Putting locked payments into claim locks, if their payee has time to reveal.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, Tag};
 
 use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
@@ -23,6 +25,7 @@ impl ClaimingHandler<'_> {
         let mut batch = ClaimBatch::new(self.settings.margins());
         let (places, mut taken) = (self.sessions[&connection].shown().most_in_a_batch(), 0);
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
+        let unread = OnceCell::new();
         while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
             && taken < places
         {
@@ -35,7 +38,7 @@ impl ClaimingHandler<'_> {
                 self.effects.is_due(at_ms, Timer::Session(connection));
                 continue;
             }
-            let sale = self.whole_sale(connection, (expiry, hash));
+            let sale = self.whole_sale(connection, (expiry, hash), &unread);
             if taken > 0 && taken + sale.len() > places {
                 break;
             }
@@ -60,14 +63,17 @@ impl ClaimingHandler<'_> {
         &mut self,
         connection: ConnectionId,
         (expiry, hash): (Height, PaymentHash),
+        unread: &OnceCell<BTreeSet<(RelayId, Height)>>,
     ) -> Vec<PaymentHash> {
         let session = &self.sessions[&connection];
         let Some(sale) = session.letters().sale_of(&hash) else { return vec![hash] };
         let others = sale.notes.iter().filter(|it| **it != hash).filter_map(|it| self.mail.get(it));
         let others = others.filter(|it| it.claim.is_none()).map(|it| it.letter.face);
         let others = Vec::from_iter(others.filter(|it| it.expiry == expiry));
-        if others.iter().any(|&it| session.letters().is_on_its_way(it))
-            && !self.effects.is_due(sale.waits_until_ms, Timer::Session(connection))
+        let unread = unread.get_or_init(|| session.letters().unread(self.mail));
+        let may_grow = self.mail.get(&hash).is_some_and(|it| unread.contains(&(it.origin, expiry)));
+        if (may_grow || others.iter().any(|&it| session.letters().is_on_its_way(it)))
+            && !self.effects.is_due(sale.waits_until_ms(may_grow), Timer::Session(connection))
         {
             return Vec::new();
         }

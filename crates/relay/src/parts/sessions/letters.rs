@@ -9,7 +9,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, Release
 use super::gathering::Gathering;
 use super::obstacles::Obstacles;
 use super::sales::{Sale, Sales};
-use super::showing::{Appetite, Showing, WHOLE_BACKLOG};
+use super::showing::{Appetite, FIRST_PLACES, Showing, WHOLE_BACKLOG};
 use crate::config::Settings;
 use crate::parts::chain::Chain;
 use crate::parts::mail::{LetterRank, Mail, Mailboxes};
@@ -85,6 +85,16 @@ impl Letters {
 
     pub fn sale_of(&self, hash: &PaymentHash) -> Option<&Sale> {
         self.sales.of(hash)
+    }
+
+    /// A phone releases the first of a long backlog before it has read the rest. Gives the payer's
+    /// relay and the expiry of each letter that it may have yet to read.
+    pub fn unread(&self, mail: &Mailboxes) -> BTreeSet<(RelayId, Height)> {
+        let shown = self.shown.in_places().take_while(|_| self.shown.backlog() > FIRST_PLACES);
+        let unreleased =
+            shown.filter(|it| self.shown.token(it).is_none()).filter_map(|it| mail.get(it));
+        let unread = unreleased.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
+        unread.map(|it| (it.origin, it.letter.face.expiry)).collect()
     }
 
     /// Whether a letter that is shown needs only time to get its lock upstream.

@@ -8,11 +8,19 @@ use tallyfern_wire::PaymentHash;
 
 /// How long a locked note waits for its sale's others. The narrowest link releases a purse in half.
 const WHOLE_SALE_MS: u64 = 10_000;
+/// How long it waits for letters that the phone may be still reading. A greeting can take that long.
+const READING_MS: u64 = 40_000;
 
 #[derive(Clone)]
 pub(crate) struct Sale {
     pub notes: Arc<[PaymentHash]>,
-    pub waits_until_ms: u64,
+    named_ms: u64,
+}
+
+impl Sale {
+    pub fn waits_until_ms(&self, may_grow: bool) -> u64 {
+        self.named_ms + if may_grow { READING_MS } else { WHOLE_SALE_MS }
+    }
 }
 
 #[derive(Default)]
@@ -22,9 +30,8 @@ impl Sales {
     /// Naming a note again makes it wait no longer, so a phone cannot keep a trunk's lock idle.
     pub fn name(&mut self, notes: Arc<[PaymentHash]>, now_ms: u64) {
         for &hash in notes.iter() {
-            let waits_until_ms =
-                self.of(&hash).map_or(now_ms + WHOLE_SALE_MS, |it| it.waits_until_ms);
-            self.0.insert(hash, Sale { notes: notes.clone(), waits_until_ms });
+            let named_ms = self.of(&hash).map_or(now_ms, |it| it.named_ms);
+            self.0.insert(hash, Sale { notes: notes.clone(), named_ms });
         }
     }
 

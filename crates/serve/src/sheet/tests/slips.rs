@@ -56,6 +56,13 @@ fn with_three_decimals_no_cell_chooses_the_mark_for_another() {
 }
 
 #[test]
+#[should_panic = "the hours' decimals are paid"]
+fn a_decimal_comma_in_the_hours_changes_no_wage() {
+    let paid = paid("invoice,hours,amount (KES),phone\n@,37,5,1200", "KES:2", None);
+    assert_eq!(paid, None, "the hours' decimals are paid");
+}
+
+#[test]
 fn a_total_or_quotes_settle_a_doubt() {
     let (text, meant) = ("invoice,amount (KES),hours\n@,900,160\n@,800,150", vec![90_000, 80_000]);
     assert_eq!([None, Some(17_000)].map(|total| paid(text, "KES:2", total)), [None, None]);

@@ -217,7 +217,7 @@ impl Inbox {
         let mut messages = Vec::new();
         for letter in due {
             // Anybody can call any number of payments one sale.
-            let is_sale = |notes: &Vec<_>| (2..=MAX_PURSE_NOTES).contains(&notes.len());
+            let is_sale = |notes: &Vec<_>| notes.len() <= MAX_PURSE_NOTES;
             messages.extend(sales.remove(&letter.sale()).filter(is_sale).map(ToRelay::Together));
             let (hash, token) = (letter.face.hash, letter.secret.release_token());
             messages.push(ToRelay::Release(Release { hash, token }));
