@@ -51,10 +51,20 @@ impl PhoneStore {
         self.transfers.retain(|_, it| !it.is_void());
     }
 
+    /// What a restore takes from a backup of the history.
+    pub(crate) fn history(&self) -> Self {
+        let (books, left_out) = self.books.for_backup(self.transfers.values().copied());
+        let mut kept = Self { account: Vec::new(), books, ..self.clone() };
+        kept.payments.retain(|_, it| !it.is_open());
+        kept.transfers.retain(|number, _| !left_out.contains(number));
+        kept
+    }
+
     /// `mark` is what the handset's keystore holds.
     pub fn restore(&self, setup: Setup, mark: Option<Mark>) -> Wallet {
         if self.account.is_empty() {
-            return Wallet::recover(setup);
+            let last = self.payments.keys().chain(self.began_ms.keys()).max();
+            return Wallet::recover_after(setup, last.map_or(0, |it| it + 1));
         }
         let open = self.payments.values().filter(|payment| payment.is_open()).cloned();
         let restored = Wallet::load(setup, &self.account, open.collect());

@@ -7,7 +7,7 @@ use tallyfern_tower::Store;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::diary::DiaryKey;
+use tallyfern_wire::diary::{DiaryKey, DiaryName};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, codec};
 
@@ -43,8 +43,17 @@ impl World {
 
     /// The phone is lost, and a new one starts from its seed alone.
     pub fn restore_from_seed(&mut self, phone: usize) {
+        self.restore_into(phone, PhoneStore::new(self.env.directory.clone()));
+    }
+
+    /// Likewise, with a backup of its history that was made just before.
+    pub fn restore_with_history(&mut self, phone: usize) {
+        self.restore_into(phone, self.env.phone_stores[phone].history());
+    }
+
+    fn restore_into(&mut self, phone: usize, store: PhoneStore) {
         self.env.trace(Party::Phone(phone), format_args!("is restored from its seed"));
-        self.swap_store(phone, PhoneStore::new(self.env.directory.clone()));
+        self.swap_store(phone, store);
         if !self.env.history.twins.contains(&phone) {
             self.env.history.old_copies.remove(&phone);
         }
@@ -52,9 +61,25 @@ impl World {
 
     /// No tower has a page of the wallet's any more, as if its phone had last run before 0.7.0.
     pub fn erase_diary(&mut self, phone: usize) {
+        self.erase_at_towers([&b"J"[..], &self.diary_name(phone).0].concat());
+    }
+
+    /// As if the phone had been lost before that page left it.
+    pub fn erase_last_page(&mut self, phone: usize) {
+        let prefix = [&b"P"[..], &[u8::MAX; 5], &self.diary_name(phone).0[..16]].concat();
+        let pages = prefix.clone()..[prefix, vec![u8::MAX]].concat();
+        let all = self.env.tower_stores.values().flat_map(|it| it.range(pages.clone()));
+        let last = all.map(|it| it.expect("it is in memory").0.to_vec()).max();
+        self.erase_at_towers(last.expect("it has a diary"));
+    }
+
+    fn diary_name(&self, phone: usize) -> DiaryName {
         let root = self.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]);
-        let name = DiaryKey::new(root.derive("key", &[])).name();
-        let erasure = [([&b"J"[..], &name.0].concat(), None)].into();
+        DiaryKey::new(root.derive("key", &[])).name()
+    }
+
+    fn erase_at_towers(&mut self, key: Vec<u8>) {
+        let erasure = [(key, None)].into();
         self.env.tower_stores.values().for_each(|it| it.write(&erasure).expect("it is in memory"));
     }
 

@@ -50,6 +50,10 @@ impl World {
         self.phones[phone].frames_left = Some(frames);
     }
 
+    pub fn is_online(&self, phone: usize) -> bool {
+        self.phones[phone].is_online()
+    }
+
     pub fn sleep(&mut self, phone: usize) {
         self.phones[phone].sleep(&mut self.env, false);
     }

@@ -107,6 +107,20 @@ fn a_cancelled_withdrawal_is_not_paid_when_its_deposit_returns_at_last() {
 }
 
 #[test]
+fn a_withdrawal_from_plain_coins_that_a_deep_reorg_undoes_is_no_longer_withdrawn() {
+    let (mut world, _) = opening_with_a_young_deposit(Shape::default());
+    let fork = world.height() - 1;
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    world.wake(PHONE);
+    world.env.chain.is_mining = true;
+    assert!(world.run_until(60_000, |it| lines(it).iter().any(|line| line.0 == Withdrawn)));
+    world.reorg_and_drop(world.height() - fork);
+    world.run_to_height(world.height() + 2 * BURIED_BLOCKS);
+    assert_eq!(world.ledger().coins(&world.bank_key(PHONE)), []);
+    assert!(lines(&world).contains(&(Elsewhere, -AMOUNT.cast_signed())), "{:?}", lines(&world));
+}
+
+#[test]
 fn a_withdrawal_of_money_that_is_received_and_not_yet_settled_is_counted_once() {
     let mut world = World::without_channels(Shape::default());
     world.open(0);

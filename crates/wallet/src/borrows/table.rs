@@ -148,7 +148,7 @@ handler! {
 handler! {
     asking: AskingHandler;
     changes chain;
-    reads channels, directory, funds, incoming, link, outgoing, ownership, recovery, relays,
+    reads channels, diary, directory, funds, incoming, link, outgoing, ownership, recovery, relays,
         towers, unburied;
     calls anchoring, money, reorgs;
 }

@@ -41,6 +41,7 @@ impl AskingHandler<'_> {
         outputs.extend(self.unburied.to_ask());
         let to_anchor = self.anchoring().unanchored();
         outputs.extend(to_anchor.map(|(_, funding)| funding));
+        outputs.extend(self.diary.transfers.to_ask());
         let (page, void) = (self.recovery.page_to_scan(), self.awaited_amends());
         let keys = self.money().payout_keys(page.clone().chain(void.iter().copied()));
         let outputs: Vec<_> = outputs.into_iter().collect();

@@ -88,6 +88,7 @@ impl FollowingHandler<'_> {
                 && self.recovery.unasked.contains_key(&home.ticket.relay)
                 && spend.is_some_and(|spend| !is_commitment(&spend.tx) && !is_exit(&spend.tx))
         };
+        let spliced = Vec::from_iter(self.channels.homes().filter(awaits_backup).map(|it| it.line));
         let closing = self
             .channels
             .homes()
@@ -111,6 +112,7 @@ impl FollowingHandler<'_> {
             (home.line, resolution)
         };
         let resolutions: Vec<_> = closing.map(resolve).collect();
+        spliced.into_iter().for_each(|line| self.channels.note_checked(line));
         let mut is_whole = !self.closes().awaits_relays_word();
         self.chain.watch(resolutions.iter().flat_map(|(_, it)| it.watch.iter().copied()).collect());
         for (line, mut resolution) in resolutions {
@@ -118,6 +120,7 @@ impl FollowingHandler<'_> {
                 is_whole = false;
                 continue;
             }
+            self.channels.note_checked(line);
             self.unburied.note_close(line, &resolution.watch, facts);
             self.chain.broadcast(resolution.packages.drain(..));
             self.judging().record_fates(line, &resolution, facts.tip);

@@ -2,7 +2,7 @@
 
 use tallyfern_channel::LiveState;
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::Lock;
+use tallyfern_wire::channel::{Lock, SPLICE_FEE};
 use tallyfern_wire::sale::Moment;
 
 use crate::borrows::NotingHandler;
@@ -14,6 +14,8 @@ use crate::parts::diary::states::BriefState;
 use crate::parts::diary::writer::{Haste, Print, Writer};
 use crate::records::home::Home;
 use crate::records::outgoing::{Outgoing, OutgoingStage};
+
+const MAX_TOLD_COINS: usize = 8;
 
 /// What the writer has yet to be told. It is gathered first, so that a turn with none writes nothing.
 struct News<'a> {
@@ -92,10 +94,25 @@ impl News<'_> {
         brief
     }
 
+    /// A withdrawal's line has its splice's fee.
+    fn add_intake(&mut self, new: &Home, stage: ChannelStage) {
+        let has = |home: &Home| home.channel.state().balances.guest;
+        if let Some(old) = &self.wallet.channels.home
+            && stage == ChannelStage::Possible
+            && old.line == new.line
+            && old.index < new.index
+            && has(old) < has(new)
+        {
+            let intake = Entry::Intake((new.line, new.index), has(new) - has(old) + SPLICE_FEE);
+            self.others.push((intake, None, Haste::None));
+        }
+    }
+
     fn add_channel(&mut self, home: &Home, stage: ChannelStage) {
         let (name, channel) = ((home.line, home.index), &home.channel);
         let is_new = self.writer.print(Subject::Channel(name)).is_none();
         if is_new {
+            self.add_intake(home, stage);
             let terms = ChannelTerms {
                 terms: channel.terms().clone(),
                 ticket: home.ticket,
@@ -156,6 +173,20 @@ impl News<'_> {
         }
     }
 
+    /// A restore takes any other coin at the address for a new deposit.
+    fn add_coins(&mut self) {
+        let NotingHandler { funds, channels, .. } = self.wallet;
+        let coins = funds.plain_coins().into_iter().filter(|own| own.channel.is_none());
+        let coins = Vec::from_iter(coins.map(|own| own.coin.outpoint));
+        // A payout makes change, and so does calling a first funding off.
+        let may_change = !coins.is_empty() && channels.home.is_none();
+        let coins = Some(coins).filter(|it| it.len() <= MAX_TOLD_COINS && !may_change);
+        let print = Some(Print::of(&coins));
+        if self.writer.print(Subject::Coins) != print {
+            self.others.push((Entry::Coins(coins), print, Haste::None));
+        }
+    }
+
     fn add_head(&mut self) {
         let head = Head::of(
             self.wallet.channels,
@@ -190,6 +221,7 @@ impl NotingHandler<'_> {
         }
         let mut news = News { wallet: self, writer, payments: Vec::new(), others: Vec::new() };
         news.add_head();
+        news.add_coins();
         news.add_payments(is_first);
         news.add_channels();
         let News { payments, others, .. } = news;

@@ -5,12 +5,14 @@
 
 mod joining;
 mod restoring;
+mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Standing;
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
@@ -23,6 +25,8 @@ use crate::records::joining::NO_LINE;
 use crate::{CloseReport, Event, Incoming, IncomingStage, Outgoing, ReadOnly, Turn, Wallet};
 
 const BOOKS_VERSION: u8 = 3;
+/// More than a wallet keeps, or a relay's backup has.
+const KEPT_ENDS: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -39,6 +43,18 @@ pub struct Books {
     /// Coins that a restore has found at the address. The lost phone may have had them already.
     #[serde(with = "upgrade::added_since_0_7")]
     found: BTreeMap<OutPoint, Amount>,
+    /// What those are worth that this file had not counted before.
+    #[serde(with = "upgrade::added_since_0_7")]
+    found_sum: i64,
+    /// While a restore into an empty file reads: the Unix time of the oldest line so far.
+    #[serde(with = "upgrade::added_since_0_7")]
+    oldest_ms: Option<u64>,
+    /// By the numbers of the latest closes and splices' fees, the channel that each has ended.
+    #[serde(with = "upgrade::added_since_0_7")]
+    ended: BTreeMap<u64, Tag>,
+    /// All that the withdrawal under way could have been paid from.
+    #[serde(with = "upgrade::added_since_0_7")]
+    sources: Vec<Coin>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +73,10 @@ enum Topic {
     Withdrawn(u32),
     /// A penalty that the lost phone has taken. The refunds of its holds are yet to come off it.
     Penalty(Line),
+    /// What the restore before the latest has brought forward.
+    EarlierRestore,
+    /// What this transaction has withdrawn from plain coins. A deep reorg may undo that too.
+    PaidOut(Txid),
 }
 
 /// What the books compare from one turn to the next.
@@ -71,6 +91,11 @@ struct Sight {
     /// Of the coins at the address, those that no reorg can have given back.
     unseen_deposits: Amount,
     closes: BTreeMap<Line, CloseSight>,
+    #[serde(with = "upgrade::added_since_0_7")]
+    channel: Option<Tag>,
+    /// A restore is under way, or has yet to read all of the diary.
+    #[serde(with = "upgrade::added_since_0_7")]
+    is_reading: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +173,9 @@ impl Sight {
             unseen_deposits: wallet
                 .plain_money(|own| own.channel.is_none() && !wallet.is_young(own.coin.outpoint)),
             closes: wallet.parts.channels.homes().filter_map(close).collect(),
+            channel: wallet.parts.channels.home.as_ref().map(|home| home.ticket.tag),
+            is_reading: wallet.parts.recovery.restore.is_some()
+                || wallet.parts.diary.reading.as_ref().is_some_and(|it| !it.is_for_close()),
         }
     }
 }
@@ -195,8 +223,11 @@ impl Books {
         if !now.is_old_copy {
             page.take_back_old_copys_line();
         }
+        if now.is_reading && !page.books.seen.is_reading {
+            page.begin_restore();
+        }
         let recalled_sum = page.join_facts(turn, stored);
-        let known_fees = page.book_splices(&turn.events) + page.follow_closes();
+        let known_fees = page.proved_fees + page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
         page.doubt_void_withdrawals();
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
@@ -206,9 +237,11 @@ impl Books {
         page.bring_forward(-finished.in_line(NO_LINE) - recalled_sum);
         page.explain_rest(&now, &finished);
         page.book_found_deposits();
+        page.date_sum_brought_forward(&now, turn);
+        page.cancel_out_restores(&now, turn);
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
-            Topic::Withdrawal | Topic::Restore => true,
+            Topic::Withdrawal | Topic::Restore | Topic::EarlierRestore => true,
             Topic::Close(line) | Topic::Recalled(line) | Topic::Penalty(line) => {
                 now.closes.contains_key(line)
             }
@@ -216,22 +249,27 @@ impl Books {
                 let spares = wallet.parts.unburied.spare_homes();
                 wallet.parts.channels.homes().chain(spares).any(|home| home.index == *index)
             }
+            Topic::PaidOut(txid) => wallet.parts.unburied.recent.knows(*txid),
             Topic::OldCopy => now.is_old_copy,
             Topic::Reorg => now.is_in_reorg,
             Topic::Correction | Topic::Shortfall => !transfer.is_void(),
         });
         self.began_s.retain(|number, _| self.open.values().any(|it| it.number == *number));
+        while self.ended.len() > KEPT_ENDS {
+            self.ended.pop_first();
+        }
         self.seen = now;
         written
     }
 
-    /// The channel whose close this is, while the wallet keeps it.
+    /// The channel whose close this is, or whose splice this is the fee of.
     pub(crate) fn closed_by(&self, transfer: &Transfer, wallet: &Wallet) -> Option<Tag> {
         let is_its = |home: &&Home| {
             let line = self.close(home.line).or(self.open.get(&Topic::Penalty(home.line)));
             line.is_some_and(|it| it.number == transfer.number)
         };
-        wallet.parts.channels.homes().find(is_its).map(|home| home.ticket.tag)
+        let followed = wallet.parts.channels.homes().find(is_its).map(|home| home.ticket.tag);
+        followed.or(self.ended.get(&transfer.number).copied())
     }
 
     /// On the new phone the money has gone nowhere. Gives the number of the transfer that said so.
@@ -242,11 +280,19 @@ impl Books {
         Some(given.number)
     }
 
-    /// For a restored wallet that starts with this one's lines, but for those `left_out`.
-    pub(super) fn without(&self, left_out: impl Iterator<Item = Transfer>) -> Self {
-        let sum = self.sum - left_out.map(|it| it.change()).sum::<i64>();
-        let brought = self.open.get(&Topic::Restore).map(|&it| (Topic::Restore, it));
-        Self { sum, open: brought.into_iter().collect(), ..Self::default() }
+    /// For a restored wallet that starts with these `transfers`. Also gives the numbers of those
+    /// that it must leave out, as they can still change or hold only for this file.
+    pub fn for_backup(&self, transfers: impl Iterator<Item = Transfer>) -> (Self, BTreeSet<u64>) {
+        let is_view = |it: &Transfer| {
+            let mut views = [Topic::OldCopy, Topic::Shortfall].into_iter();
+            views.any(|topic| self.open.get(&topic).is_some_and(|view| view.number == it.number))
+        };
+        let left_out = Vec::from_iter(transfers.filter(|it| it.is_under_way() || is_view(it)));
+        let sum = self.sum - left_out.iter().map(Transfer::change).sum::<i64>();
+        let mut books = Self { sum, ended: self.ended.clone(), ..Self::default() };
+        books.open.extend(self.open.get_key_value(&Topic::Restore));
+        books.ended.retain(|&number, _| left_out.iter().all(|it| it.number != number));
+        (books, left_out.iter().map(|it| it.number).collect())
     }
 
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
@@ -270,15 +316,25 @@ struct Page<'a> {
     /// Those of them that the diary has yet to hear of.
     untold: BTreeSet<u64>,
     has_told: bool,
+    /// Of the lost phone's transfers that the chain has just proved.
+    proved_fees: Amount,
 }
 
 impl<'a> Page<'a> {
     fn new(books: &'a mut Books, wallet: &'a mut Wallet) -> Self {
-        Self { books, wallet, written: BTreeMap::new(), untold: BTreeSet::new(), has_told: false }
+        Self {
+            books,
+            wallet,
+            written: BTreeMap::new(),
+            untold: BTreeSet::new(),
+            has_told: false,
+            proved_fees: 0,
+        }
     }
 
     fn tell(&mut self, transfer: Transfer, began_s: u64) {
         let closed = self.books.closed_by(&transfer, self.wallet);
+        self.books.ended.extend(closed.map(|it| (transfer.number, it)));
         self.has_told |= self.wallet.note_transfer(transfer, closed, began_s);
     }
 
@@ -313,6 +369,9 @@ impl<'a> Page<'a> {
             let &Event::Spliced { fee, withdrawn } = event else { continue };
             let (amount, exit) = (-withdrawn.cast_signed(), self.books.exit);
             if withdrawn == 0 {
+                let number = self.wallet.parts.numbers.next_number;
+                let spliced = self.books.seen.channel.filter(|_| fee > 0);
+                self.books.ended.extend(spliced.map(|it| (number, it)));
                 self.add(None, TransferStatus::ChainFee, 0, fee);
             } else if self.books.open.contains_key(&Topic::Withdrawal) {
                 self.write(Some(Topic::Withdrawal), |it| {
@@ -321,7 +380,11 @@ impl<'a> Page<'a> {
                 let splice =
                     self.wallet.parts.channels.home.as_ref().map(|it| Topic::Withdrawn(it.index));
                 let made = self.books.open.remove(&Topic::Withdrawal);
-                self.books.open.extend(splice.zip(made));
+                let (recent, mut sources) =
+                    (&self.wallet.parts.unburied.recent, self.books.sources.iter());
+                let payout =
+                    sources.find_map(|it| recent.spender_of(it.outpoint)).map(Topic::PaidOut);
+                self.books.open.extend(splice.or(payout).zip(made));
             } else {
                 self.write(None, |it| {
                     (it.status, it.amount, it.fee, it.to) =
@@ -335,7 +398,12 @@ impl<'a> Page<'a> {
 
     /// They are not cancelled, as another reorg could bring their splices back.
     fn doubt_void_withdrawals(&mut self) {
-        for topic in Vec::from_iter(self.wallet.void_homes().map(|it| Topic::Withdrawn(it.index))) {
+        let recent = &self.wallet.parts.unburied.recent;
+        let is_void =
+            |it: &Topic| matches!(*it, Topic::PaidOut(it) if recent.void_since(it).is_some());
+        let splices = self.wallet.void_homes().map(|it| Topic::Withdrawn(it.index));
+        for topic in Vec::from_iter(splices.chain(self.books.open.keys().copied().filter(is_void)))
+        {
             if self.books.open.contains_key(&topic) {
                 self.write(Some(topic), |it| it.status = TransferStatus::Elsewhere);
                 self.books.open.remove(&topic);
@@ -369,6 +437,7 @@ impl<'a> Page<'a> {
                     || self.wallet.read_only().is_some_and(|it| it != ReadOnly::HandedOver)
                     || self.wallet.status() == Status::Restoring =>
             {
+                self.leave_withdrawal_to_chain(is_in_doubt);
                 self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)
             }
             (None, true) => {
@@ -376,6 +445,7 @@ impl<'a> Page<'a> {
             }
             _ => {}
         }
+        self.tell_sources();
     }
 
     /// Gives what their fees have grown by.
@@ -389,7 +459,8 @@ impl<'a> Page<'a> {
         // after it has paid out, and has no line meanwhile unless it has something to show.
         let has_line = |home: &&Home| {
             let is_bare = |it: &CloseReport| it.chain_fees == 0 && !is_breach(it);
-            !(home.is_restored() && !home.is_closed() && home.report().is_some_and(is_bare))
+            let is_unshown = !home.is_closed() || has_only_moved(home);
+            !(home.is_restored() && is_unshown && home.report().is_some_and(is_bare))
                 || books.open.contains_key(&Topic::Close(home.line))
         };
         let homes = self.wallet.parts.channels.homes().filter(is_followed).filter(has_line);
@@ -417,16 +488,19 @@ impl<'a> Page<'a> {
     }
 
     fn is_recalled(&self, line: Line) -> bool {
+        let has_line = |home: &Home| {
+            self.wallet.parts.diary.has_end_of(home)
+                || (home.is_restored()
+                    && self.books.ended.values().any(|&it| it == home.ticket.tag))
+        };
         !self.books.open.contains_key(&Topic::Close(line))
-            && self
-                .wallet
-                .parts
-                .channels
-                .line(line)
-                .is_some_and(|home| self.wallet.parts.diary.has_end_of(home))
+            && self.wallet.parts.channels.line(line).is_some_and(has_line)
     }
 
     fn follow_shortfall(&mut self) {
+        if self.has_unchecked_channel() {
+            return;
+        }
         let booked = self.books.open.get(&Topic::Shortfall).map_or(0, |it| it.amount);
         let grown = self.wallet.count_holdings().1.cast_signed() - booked;
         self.add(Some(Topic::Shortfall), TransferStatus::Corrected, grown, 0);
@@ -512,8 +586,10 @@ impl<'a> Page<'a> {
         self.add(None, TransferStatus::Deposited, arrived - found, 0);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
-        let is_restoring =
-            seen.scans || payments.is_corrected || self.wallet.status() == Status::Restoring;
+        let is_restoring = seen.scans
+            || payments.is_corrected
+            || self.proved_fees > 0
+            || self.wallet.status() == Status::Restoring;
         let is_read = |home: &Home| {
             home.is_restored()
                 && (!home.is_closed() || seen.closes.get(&home.line) != now.closes.get(&home.line))
@@ -551,6 +627,14 @@ impl<'a> Page<'a> {
 fn sent_by_leave(home: &Home) -> Option<(Amount, VerifyKey)> {
     let paid = home.farewell.as_ref()?.output.last()?;
     Some((paid.value.to_sat(), VerifyKey(*paid.script_pubkey.as_bytes().last_chunk()?)))
+}
+
+/// Its end has paid nothing out, so it was a splice.
+fn has_only_moved(home: &Home) -> bool {
+    let is_splice = |it: &CloseReport| {
+        it.coins.is_empty() && it.ending.is_some_and(|ending| ending.commitment.is_none())
+    };
+    home.farewell.is_none() && home.report().is_some_and(is_splice)
 }
 
 fn is_breach(report: &CloseReport) -> bool {

@@ -57,6 +57,9 @@ pub(crate) struct Home {
     pub places: upgrade::Dropped<BTreeMap<GroupId, StateNumber>>,
     #[serde(with = "upgrade::added")]
     pub cover: Cover,
+    /// A restore has yet to ask the chain about it, and it may have paid out long ago.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub is_unchecked: bool,
 }
 
 /// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
@@ -129,13 +132,14 @@ impl Home {
             farewell: None,
             places: upgrade::Dropped::default(),
             cover: Cover::default(),
+            is_unchecked: false,
         }
     }
 
     /// From a diary or a backup, either of which may have an old state.
     pub fn restored(channel: Channel, ticket: Ticket, index: u32) -> Self {
         let mut home = Self::new(channel, ticket, index, index | BORROWED_LINES, Custody::Restored);
-        home.is_old = true;
+        (home.is_old, home.is_unchecked) = (true, true);
         home.phase.begin(false);
         home
     }
@@ -232,6 +236,7 @@ impl Home {
         (self.custody, self.has_had_backup) = (Custody::Restored, false);
         self.owed.clear();
         self.phase.begin(false);
+        self.is_unchecked = self.phase.is_unconfirmed();
     }
 }
 

@@ -165,7 +165,7 @@ impl Wallet {
     /// What closed channels have yet to pay out.
     pub fn awaited_from_closes(&self) -> Amount {
         let homes = self.parts.channels.homes().filter(|_| !self.parts.ownership.is_inert());
-        homes.map(|home| self.awaited_from(home)).sum()
+        homes.filter(|home| !home.is_unchecked).map(|home| self.awaited_from(home)).sum()
     }
 
     fn awaited_from(&self, home: &Home) -> Amount {

@@ -135,4 +135,11 @@ impl Wallet {
         wallet.parts.recovering().begin_recovery();
         wallet
     }
+
+    /// As [`Self::recover`], beside a history that has the lines before `next_number`.
+    pub fn recover_after(setup: Setup, next_number: u64) -> Self {
+        let mut wallet = Self::recover(setup);
+        wallet.parts.numbers.start_at(next_number);
+        wallet
+    }
 }

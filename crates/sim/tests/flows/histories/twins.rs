@@ -1,5 +1,7 @@
 //! That a restored wallet has the transfers of a twin that was never lost.
 
+mod in_flight;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
@@ -160,6 +162,21 @@ fn a_deposit_that_a_restore_finds_outlasts_the_next_restore() {
 }
 
 #[test]
+fn a_new_coin_is_a_deposit_though_other_money_is_brought_forward() {
+    let mut world = World::new(Shape::default());
+    sync(&mut world);
+    world.erase_diary(PHONE);
+    restore(&mut world);
+    let expected = [lines(&world), vec![(Deposited, 20_000)]].concat();
+    assert_eq!(expected[0].0, BroughtForward);
+    send_coin(&mut world, 20_000);
+    for _ in 0..2 {
+        restore(&mut world);
+        assert_eq!(lines(&world), expected);
+    }
+}
+
+#[test]
 fn a_replaced_file_that_is_restored_has_given_nothing_away() {
     let mut world = World::new(Shape::default());
     sync(&mut world);
@@ -241,19 +258,30 @@ fn a_withdrawal_that_the_close_of_a_restore_overtakes_is_cancelled() {
     assert_eq!(lines(&world), expected);
 }
 
-#[test]
-#[should_panic(expected = "the withdrawal is not proved")]
-fn a_withdrawal_from_plain_coins_whose_phone_is_lost_is_withdrawn() {
-    let story = |lose: fn(&mut World)| {
+/// The phone is lost before the chain has its transaction.
+fn lose_with_plain_coins(act: fn(&mut World)) -> [Lines; 2] {
+    [restore, sync].map(|lose| {
         let mut world = with_plain_coins();
         world.env.chain.is_mining = false;
-        world.withdraw(PHONE, AMOUNT).unwrap();
+        act(&mut world);
         world.run_for(5000);
         world.vanish(PHONE);
         world.env.chain.is_mining = true;
         world.run_for(10_000);
         lose(&mut world);
         lines(&world)
-    };
-    assert_eq!(story(restore), story(sync), "the withdrawal is not proved");
+    })
+}
+
+#[test]
+fn a_withdrawal_from_plain_coins_whose_phone_is_lost_is_withdrawn() {
+    let [restored, twin] = lose_with_plain_coins(|it| it.withdraw(PHONE, AMOUNT).unwrap());
+    assert_eq!(restored, twin);
+}
+
+#[test]
+#[should_panic(expected = "the leave has no line")]
+fn a_leave_from_plain_coins_whose_phone_is_lost_has_its_line() {
+    let [restored, twin] = lose_with_plain_coins(|it| it.leave(PHONE).unwrap());
+    assert_eq!(restored, twin, "the leave has no line");
 }

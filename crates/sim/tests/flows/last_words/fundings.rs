@@ -13,7 +13,7 @@ fn knows_withdrawal(world: &World) -> bool {
 }
 
 /// The phone splices on a slow link, far ahead of its diary. It and its relay are then lost.
-fn restored_after_splice(order: impl FnOnce(&mut World)) -> World {
+fn lost_after_splice(order: impl FnOnce(&mut World)) -> World {
     let mut world = world();
     refuse_pages(&mut world);
     (0..6).for_each(|_| _ = hold(&mut world, OWNER, OTHER, DAY));
@@ -30,8 +30,28 @@ fn restored_after_splice(order: impl FnOnce(&mut World)) -> World {
     world.remove_taps();
     world.kill_relay(0);
     world.env.shape.phone_rtt_ms = 100;
+    world
+}
+
+fn restored_after_splice(order: impl FnOnce(&mut World)) -> World {
+    let mut world = lost_after_splice(order);
     restore(&mut world);
     world
+}
+
+/// 0.7.0 signed once towers had the channel's terms, and its state could be on a later page.
+#[test]
+fn a_restore_takes_the_exit_of_a_channel_whose_state_no_page_has() {
+    let mut world = lost_after_splice(|it| it.deposit(OWNER, 500_000).unwrap());
+    world.erase_last_page(OWNER);
+    restore(&mut world);
+    let is_summoned = world.run_until(120_000, |it| it.wallet(OWNER).exit_height().is_some());
+    assert!(is_summoned, "the channel is not found");
+    world.sleep(OWNER);
+    world.mine(world.wallet(OWNER).exit_height().unwrap() - world.height());
+    world.wake(OWNER);
+    let had = world.env.shape.phone_balance;
+    assert!(world.run_until(120_000, |it| it.wallet(OWNER).balance().spendable > had));
 }
 
 #[test]

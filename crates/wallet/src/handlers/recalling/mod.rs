@@ -6,10 +6,11 @@ mod transfers;
 
 use std::collections::BTreeMap;
 
-use tallyfern_channel::Channel;
-use tallyfern_wire::StateNumber;
+use tallyfern_channel::{Channel, LiveState, State};
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
+use tallyfern_wire::channel::Sides;
 use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::{RevocationHash, StateNumber};
 
 use crate::borrows::RecallingHandler;
 use crate::io::{Event, StoredLines};
@@ -26,6 +27,17 @@ const SHORT: &str = "some towers have not answered, so the history and its ids m
 
 /// The wallet's line for each volume's, and the last state that the diary has of it.
 type Lines = BTreeMap<(u64, Line), (Line, StateNumber)>;
+
+/// It fits no commitment, and promises no money.
+fn unknown_state() -> LiveState {
+    LiveState::unsigned(State {
+        number: 0,
+        balances: Sides::from_fn(|_| 0),
+        locks: Vec::new(),
+        claims: Vec::new(),
+        revocation_hashes: Sides::from_fn(|_| RevocationHash([0; 32])),
+    })
+}
 
 impl RecallingHandler<'_> {
     fn recall_published_states(&mut self, channels: &[RecalledChannel]) {
@@ -64,7 +76,7 @@ impl RecallingHandler<'_> {
         self.diary.weigh_reading(&reading, own, &self.directory);
         self.diary.resume(&reading, &channels);
         let lines = self.recall_channels(&channels, own);
-        self.recall_history((&reading, is_whole, own), &lines, [&channels, &as_left], stored);
+        self.recall_history((&reading, is_whole, own), &lines, &as_left, stored);
         // The wallet may have followed a close to its end without these payments.
         for &(line, _) in lines.values() {
             if self.money().has_payments(line) {
@@ -83,6 +95,7 @@ impl RecallingHandler<'_> {
         self.diary.on_recalled(is_whole && reading.heads().last().is_some_and(|it| it.names_all));
         self.recovery.count_generations_from(reading.last_volume());
         if is_whole {
+            self.diary.recall_coins(reading.known_coins(own), reading.has_let_go());
             self.end_forgotten_orders(reading.ids());
         } else {
             reading.note_recalled();
@@ -97,14 +110,14 @@ impl RecallingHandler<'_> {
         &mut self,
         (reading, is_whole, own): (&Reading, bool, Option<u64>),
         lines: &Lines,
-        [channels, as_left]: [&[RecalledChannel]; 2],
+        as_left: &[RecalledChannel],
         stored: StoredLines,
     ) {
         let (mut history, mut transfers) = (self.history(stored), reading.transfers().peekable());
         let (is_broken_off, mut ids) = (reading.is_broken_off(&self.directory), Vec::new());
         for (place, told) in reading.payments_before(own) {
             while let Some(transfer) = transfers.next_if(|it| it.place < place) {
-                self.recall_transfer(transfer, channels);
+                self.recall_transfer(transfer);
             }
             let home = lines.get(&(told.volume, told.payment.line())).copied();
             // An unread page may have its end. If not, its relay's backup has it.
@@ -115,7 +128,8 @@ impl RecallingHandler<'_> {
                 self.recall_payment((told.payment, told.dating), home, as_left, &mut history);
             }
         }
-        transfers.for_each(|it| self.recall_transfer(it, channels));
+        transfers.for_each(|it| self.recall_transfer(it));
+        reading.in_flight().into_iter().for_each(|it| self.diary.leave_to_chain(it));
         self.effects.recall_ids(&ids.into_iter().collect());
     }
 
@@ -158,7 +172,9 @@ impl RecallingHandler<'_> {
     fn home_of(&self, recalled: &RecalledChannel) -> Option<Home> {
         let RecalledChannel { channel, index, states, .. } = recalled;
         self.directory.relay(channel.ticket.relay)?;
-        let (first, others) = states.split_first()?;
+        // 0.7.0 signed a funding before towers had its state. The exit needs none.
+        let unknown = unknown_state();
+        let (first, others) = states.split_first().unwrap_or((&unknown, &[]));
         let secret = payout_secret(&self.settings.seed, *index);
         let own = Channel::recalled(channel.terms.clone(), channel.exit, secret, first.clone());
         let mut home = Home::restored(own, channel.ticket, *index);

@@ -15,7 +15,9 @@ impl RecheckingHandler<'_> {
         let is_young = |own: &OwnCoin| match facts.status(&own.coin.outpoint) {
             Some(OutputStatus::Unspent { height, .. }) => facts.tip < height + BURIED_BLOCKS,
             Some(OutputStatus::Spent(_)) => true,
-            Some(OutputStatus::Unknown) | None => own.channel.is_some(),
+            Some(OutputStatus::Unknown) | None => {
+                own.channel.is_some() || self.unburied.recent.knows(own.coin.outpoint.txid)
+            }
         };
         let brought = self.funds.opening.iter().flat_map(|opening| &opening.coins);
         let brought = brought.filter(|coin| {

@@ -121,6 +121,12 @@ impl Recent {
         self.0.iter().flat_map(Entry::inputs).any(|input| input == outpoint)
     }
 
+    /// The transaction that spends it in a block.
+    pub fn spender_of(&self, outpoint: OutPoint) -> Option<Txid> {
+        let mut mined = self.0.iter().filter(|it| matches!(it.standing, Standing::InBlock(_)));
+        mined.find(|it| it.inputs().any(|input| input == outpoint)).map(|it| it.txid)
+    }
+
     /// Whether a transaction that is in a block, or may yet come back, spends it.
     pub fn has_moved_on(&self, outpoint: OutPoint) -> bool {
         let live = self.0.iter().filter(|it| it.void_since().is_none());

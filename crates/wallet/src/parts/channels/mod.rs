@@ -228,6 +228,12 @@ impl Channels {
         self.edit_line(line).note_undone(Undone::Unfinal);
     }
 
+    pub fn note_checked(&mut self, line: Line) {
+        if self.line(line).is_some_and(|home| home.is_unchecked) {
+            self.edit_line(line).is_unchecked = false;
+        }
+    }
+
     pub fn finish_close(&mut self, line: Line, latest: CloseReport) {
         self.edit_line(line).phase.finish(latest);
     }

@@ -2,8 +2,10 @@
 //!
 //! Pages outlive releases, so a new kind of entry goes at the end and no kind's fields change.
 
+use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Terms;
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::ExitSignatures;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Outcome;
@@ -36,7 +38,7 @@ pub(crate) type ChannelName = (Line, u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(u8)]
 pub(crate) enum Subject {
-    Head = 1,
+    Head = 4,
     Channel(ChannelName),
     /// By the number that the volume's writer gave it.
     Payment(u64),
@@ -51,6 +53,11 @@ pub(crate) enum Subject {
     Unreadable,
     /// It is written first, as later entries can hide the cause of a doubt.
     Assurance = 0,
+    /// By the number of its withdrawal, which no earlier page then tells of.
+    Sources(u64) = 1,
+    /// Likewise, no earlier page has their deposits.
+    Coins = 2,
+    Intake(ChannelName) = 3,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,11 +76,24 @@ pub(crate) enum Entry {
     Assurance(Box<Assurance>),
     /// Stands for a page that only a later release can read. None is written.
     Unreadable,
+    /// What the withdrawal with this number can be paid from: a channel's funding, or plain coins.
+    Sources(u64, Vec<Coin>),
+    /// All that the wallet knows of at its address. `None` if they are many, or are being spent.
+    Coins(Option<Vec<OutPoint>>),
+    /// The splice into this channel takes so much in from the wallet's coins, and so has a fee.
+    Intake(ChannelName, Amount),
 }
 
 impl Entry {
     pub fn is_known_to_0_7(&self) -> bool {
-        !matches!(self, Self::Assurance(_) | Self::Unreadable)
+        !matches!(
+            self,
+            Self::Assurance(_)
+                | Self::Unreadable
+                | Self::Sources(..)
+                | Self::Coins(_)
+                | Self::Intake(..)
+        )
     }
 
     pub fn subject(&self) -> Subject {
@@ -86,6 +106,9 @@ impl Entry {
             Self::Standing(name, _) => Subject::Standing(name),
             Self::Assurance(_) => Subject::Assurance,
             Self::Unreadable => Subject::Unreadable,
+            Self::Sources(number, _) => Subject::Sources(number),
+            Self::Coins(_) => Subject::Coins,
+            Self::Intake(name, _) => Subject::Intake(name),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

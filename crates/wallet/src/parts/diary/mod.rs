@@ -22,7 +22,6 @@ pub(crate) mod suspects;
 pub(crate) mod transfers;
 pub(crate) mod writer;
 
-use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::diary::{DiaryPage, PageId};
@@ -120,14 +119,6 @@ pub(crate) struct PaymentNews {
     pub progress: Progress,
     pub print: Print,
     pub haste: Haste,
-}
-
-/// The lost phone had drafted its splice, so it is paid if the chain has that funding.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct DoubtedWithdrawal {
-    pub funding: OutPoint,
-    pub transfer: Transfer,
-    pub began_s: u64,
 }
 
 pub(crate) type StoredDiary = Stored<Diary>;
@@ -289,19 +280,5 @@ impl StoredDiary {
 
     pub fn recall_close(&mut self, closed: Option<Tag>) {
         self.edit().transfers.closes.extend(closed);
-    }
-
-    pub fn doubt_withdrawal(
-        &mut self,
-        fundings: impl Iterator<Item = OutPoint>,
-        transfer: Transfer,
-        began_s: u64,
-    ) {
-        let in_doubt = &mut self.edit().transfers.in_doubt;
-        in_doubt.extend(fundings.map(|funding| DoubtedWithdrawal { funding, transfer, began_s }));
-    }
-
-    pub fn end_doubt(&mut self, at: usize) {
-        self.edit().transfers.in_doubt.remove(at);
     }
 }

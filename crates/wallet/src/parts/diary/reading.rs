@@ -3,6 +3,7 @@
 
 mod evidence;
 mod history;
+mod in_flight;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -47,17 +47,19 @@ impl Terms {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
-    Channel(Tag),
+    Channel(Terms, Tag),
     Order(Terms),
     /// With its second, and its rank among its writer's equal lines of that second.
     Moment(Terms, u64, usize),
 }
 
-/// How a stored row is known again, surest first. A row has no channel, and its date may differ
+/// How a stored row is known again, surest first. Its date may differ
 /// from the diary's if a clock was wrong.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Clue {
-    Channel(Tag),
+    Channel(Terms, Tag),
+    /// The second of a row that names its channel, for a fact that does not.
+    Retold(Terms, u64),
     Second(Terms, u64),
     Number(Terms, u64),
     Terms(Terms),
@@ -94,7 +96,7 @@ fn groups(mut facts: Vec<TransferFact>) -> Vec<(Terms, Vec<TransferFact>)> {
     for fact in facts {
         let Some(terms) = Terms::of(&fact.transfer) else { continue };
         let key = match fact.closed {
-            Some(channel) => Key::Channel(channel),
+            Some(channel) => Key::Channel(terms, channel),
             None if terms.has_id() => Key::Order(terms),
             None => {
                 let volume = fact.place.map(|it| it.0);
@@ -109,8 +111,8 @@ fn groups(mut facts: Vec<TransferFact>) -> Vec<(Terms, Vec<TransferFact>)> {
     groups.into_values().collect()
 }
 
-/// `stored` has the history's transfers, each with its Unix time and the channel whose close the
-/// books follow in it. Also gives those of which no fact tells.
+/// `stored` has the history's transfers, each with its Unix time and the channel whose end
+/// it tells of. Also gives those of which no fact tells.
 pub(super) fn join(
     facts: Vec<TransferFact>,
     stored: impl Iterator<Item = (u64, Transfer, Option<Tag>)>,
@@ -120,15 +122,18 @@ pub(super) fn join(
         let Some(terms) = Terms::of(&row) else { continue };
         let second = Clue::Second(terms, created_ms / 1000);
         let others = vec![second, Clue::Number(terms, row.number), Clue::Terms(terms)];
-        for clue in closed.map_or(others, |it| vec![Clue::Channel(it)]) {
+        for clue in closed.map_or(others, |it| {
+            vec![Clue::Channel(terms, it), Clue::Retold(terms, created_ms / 1000)]
+        }) {
             index.entry(clue).or_default().push(row.number);
         }
         free.insert(row.number, (created_ms, row));
     }
     index.values_mut().for_each(|numbers| numbers.sort_by_key(|&it| Reverse(it)));
-    let ways: [fn(Terms, &TransferFact) -> Option<Clue>; 4] = [
-        |_, fact| fact.closed.map(Clue::Channel),
+    let ways: [fn(Terms, &TransferFact) -> Option<Clue>; 5] = [
+        |terms, fact| fact.closed.map(|it| Clue::Channel(terms, it)),
         |terms, fact| Some(Clue::Second(terms, fact.began_s)),
+        |terms, fact| fact.closed.is_none().then_some(Clue::Retold(terms, fact.began_s)),
         |terms, fact| fact.place.map(|(_, number)| Clue::Number(terms, number)),
         |terms, fact| {
             (terms.has_id() || fact.began_s < EARLIEST_TRUE_MS / 1000).then_some(Clue::Terms(terms))

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::OutPoint;
 use tallyfern_wire::Amount;
 
 use super::joining::{Joined, join};
-use super::{Page, Topic};
+use super::{Page, Sight, Topic};
 use crate::Turn;
+use crate::phone::store::EARLIEST_TRUE_MS;
 use crate::records::home::Line;
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 
@@ -35,9 +37,65 @@ impl Page<'_> {
         self.add(Some(Topic::Restore), TransferStatus::BroughtForward, amount, 0);
     }
 
+    /// Each restore has a line of its own, as a sum brought forward counts from its first day with
+    /// whatever it has come to.
+    pub(super) fn begin_restore(&mut self) {
+        self.books.oldest_ms = (self.wallet.parts.numbers.next_number == 0).then_some(u64::MAX);
+        let earlier = self.books.open.remove(&Topic::Restore).filter(|it| !it.is_void());
+        self.books.open.extend(earlier.map(|it| (Topic::EarlierRestore, it)));
+    }
+
+    pub(super) fn has_unchecked_channel(&self) -> bool {
+        self.wallet.parts.channels.homes().any(|it| it.is_unchecked)
+    }
+
+    fn has_read_all(&self, now: &Sight) -> bool {
+        !(now.is_reading || now.scans || self.has_unchecked_channel())
+    }
+
+    /// The sum of the lines that the diary has let go comes before all that it has kept.
+    pub(super) fn date_sum_brought_forward(&mut self, now: &Sight, turn: &mut Turn) {
+        let Some(oldest_ms) = self.books.oldest_ms else { return };
+        let dates = turn.recalled_ms.values().copied().filter(|&it| it > EARLIEST_TRUE_MS);
+        let oldest_ms = dates.fold(oldest_ms, u64::min);
+        self.books.oldest_ms = Some(oldest_ms).filter(|_| !self.has_read_all(now));
+        let (parts, sum) = (&self.wallet.parts, self.brought_forward());
+        let is_old = parts.diary.transfers.has_let_go() && !parts.diary.has_lost_pages();
+        if self.books.oldest_ms.is_some() || !is_old || sum == 0 {
+            return;
+        }
+        let at_ms = (oldest_ms - 1).min(parts.context.now_ms().saturating_sub(RETOLD_MS));
+        // A row keeps its date, so another takes its place.
+        self.bring_forward(-sum);
+        self.books.open.remove(&Topic::Restore);
+        self.bring_forward(sum);
+        turn.recalled_ms.insert(self.books.open[&Topic::Restore].number, at_ms);
+    }
+
+    /// A restore may find the history that the one before it has lacked.
+    pub(super) fn cancel_out_restores(&mut self, now: &Sight, turn: &mut Turn) {
+        if let Some(&earlier) = self.books.open.get(&Topic::EarlierRestore)
+            && self.has_read_all(now)
+            && earlier.amount == -self.brought_forward()
+        {
+            self.bring_forward(earlier.amount);
+            self.write(Some(Topic::EarlierRestore), |it| it.amount = 0);
+            self.books.open.remove(&Topic::EarlierRestore);
+            turn.revised_afresh.insert(earlier.number);
+        }
+    }
+
     /// Gives what the turn's facts have added to the history's sum.
     pub(super) fn join_facts(&mut self, turn: &mut Turn, stored: &[(u64, Transfer)]) -> i64 {
-        let (facts, sum_before) = (std::mem::take(&mut turn.transfer_facts), self.books.sum);
+        let (mut facts, sum_before) = (std::mem::take(&mut turn.transfer_facts), self.books.sum);
+        for proved in facts.iter_mut().filter(|it| it.place.is_none()).map(|it| &mut it.transfer) {
+            self.proved_fees += proved.fee;
+            // The page of a splice can overtake that of the deposit which it takes in.
+            if proved.status == TransferStatus::ChainFee {
+                let taken = std::mem::take(&mut proved.amount).unsigned_abs();
+                self.books.found.insert(OutPoint::null(), taken);
+            }
+        }
         let is_whole_diary =
             facts.iter().any(|it| it.place.is_some()) && self.wallet.parts.diary.reading.is_none();
         let rows = stored.iter().map(|&(at, it)| (at, it, self.books.closed_by(&it, self.wallet)));
@@ -57,8 +115,9 @@ impl Page<'_> {
     }
 
     fn enter(&mut self, Joined { told, mut stored, mut line, revised }: Joined) {
-        // The chain proves only the end of a line that a diary has brought.
-        if told.place.is_none() && stored.is_none_or(|it| it == line) {
+        // The chain proves only the end of a withdrawal that the history has.
+        let is_needless = stored.map_or(told.closed.is_none(), |it| it == line);
+        if told.place.is_none() && is_needless {
             return;
         }
         let is_ordered_here = stored.is_some_and(|it| it.status == TransferStatus::Withdrawing);
@@ -71,7 +130,8 @@ impl Page<'_> {
         }
         let is_news = line != told.transfer || told.place.is_none();
         let homes = || self.wallet.parts.channels.homes();
-        let home = homes().find(|it| Some(it.ticket.tag) == told.closed);
+        let closed = told.closed.filter(|_| line.status != TransferStatus::ChainFee);
+        let home = homes().find(|it| Some(it.ticket.tag) == closed);
         if home.is_some_and(|it| !it.is_restored()) && stored.is_some() {
             return;
         }
@@ -85,6 +145,7 @@ impl Page<'_> {
             TransferStatus::Closing if !is_followed => line.status = TransferStatus::Closed,
             _ => {}
         }
+        self.books.ended.extend(told.closed.map(|it| (line.number, it)));
         if stored != Some(line) {
             self.books.sum += line.change() - stored.map_or(0, |it| it.change());
             self.written.insert(line.number, line);
@@ -132,6 +193,7 @@ impl Page<'_> {
         let missing = -self.brought_forward();
         let found = if self.wallet.parts.recovery.restore.is_some() {
             self.books.found.extend(coins.iter().map(|it| (it.coin.outpoint, it.coin.amount)));
+            self.books.found_sum += arrived;
             arrived
         } else if missing <= arrived && can_make(missing, coins.iter().map(|it| it.coin.amount)) {
             missing
@@ -142,24 +204,32 @@ impl Page<'_> {
         found
     }
 
-    /// A diary names no coins. Found ones are new if they are exactly what it leaves unexplained.
+    /// Found coins are new if they are exactly what the diary leaves unexplained, or if it names
+    /// the coins that it has counted and lacks them.
     pub(super) fn book_found_deposits(&mut self) {
         let parts = &self.wallet.parts;
         if self.books.found.is_empty()
             || parts.diary.reading.is_some()
             || parts.recovery.restore.is_some()
+            || self.has_unchecked_channel()
         {
             return;
         }
         let (rest, is_over) = (self.brought_forward(), parts.channels.home.is_some());
         let is_over = is_over && !parts.channels.is_closing() && parts.recovery.unasked.is_empty();
-        let is_new = can_make(rest, self.books.found.values().copied());
-        if is_new {
-            self.bring_forward(-rest);
-            self.add(None, TransferStatus::Deposited, rest, 0);
+        let unnamed = parts.diary.transfers.known_coins().map(|known| {
+            let new = self.books.found.iter().filter(|it| !known.contains(it.0) && !it.0.is_null());
+            new.map(|it| it.1.cast_signed()).sum::<i64>().min(self.books.found_sum)
+        });
+        let exact = can_make(rest, self.books.found.values().copied()).then_some(rest);
+        // A deposit can have its line though no page has named its coin.
+        let new = exact.or(unnamed.filter(|new| (1..=rest).contains(new)));
+        if let Some(new) = new {
+            self.bring_forward(-new);
+            self.add(None, TransferStatus::Deposited, new, 0);
         }
-        if is_new || is_over {
-            self.books.found.clear();
+        if new.is_some() || is_over {
+            (self.books.found, self.books.found_sum) = Default::default();
         }
     }
 }

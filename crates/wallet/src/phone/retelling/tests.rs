@@ -112,6 +112,33 @@ fn an_id_stays_in_the_diary_for_years_and_through_restores_and_the_diary_does_no
 }
 
 #[test]
+fn the_sum_of_the_history_that_was_let_go_counts_from_before_the_rest() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let lost = rig_that_has_paid();
+    let age_in_days = |chapters| {
+        let wakes = Vec::from_iter((0..chapters).map(|it| it * KEPT_BLOCKS));
+        let mut wallet = Rig::new().phone.store().wallet().unwrap();
+        let mut books = Books::default();
+        let mut turn = |wallet: &mut Wallet| {
+            let mut turn = wallet.take_turn(NOW_MS);
+            let line = books.follow(wallet, &mut turn, None, &[]).pop()?;
+            Some((line.amount, turn.recalled_ms.get(&line.number).copied().unwrap_or(NOW_MS)))
+        };
+        wallet.take_over();
+        turn(&mut wallet);
+        wallet.parts.diary.read_on(read(&kept_pages(Writer::default(), &lost, &wakes)).into());
+        wallet.parts.recalling().recall_diary(true, &mut |_| Vec::new());
+        let coin = tallyfern_wire::chain::Coin { outpoint: Default::default(), amount: 7000 };
+        wallet.parts.scanning().keep_payouts([0], vec![vec![coin]]);
+        let found = turn(&mut wallet);
+        wallet.parts.recovery.finish();
+        let (amount, at_ms) = turn(&mut wallet).or(found).unwrap();
+        (amount, (NOW_MS - at_ms) / 86_400_000)
+    };
+    assert_eq!([1, 3].map(age_in_days), [(7000, 0), (7000, 90)]);
+}
+
+#[test]
 fn an_upgraded_file_tells_all_its_ids_first_and_then_its_latest_lines_whole() {
     let mut writer = Writer::default();
     writer.retell(Vec::new(), Some(Retelling::of_upgrade(PAID)));

@@ -103,12 +103,28 @@ fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right(
 fn a_line_that_came_to_nothing_and_comes_back_changes_no_past_day() {
     let mut rig = Rig::new();
     for (hours, amount) in [(0, 500), (1, 0), (24, 7), (48, 0)] {
-        let status = TransferStatus::BroughtForward;
+        let status = TransferStatus::Corrected;
         let line = Transfer { number: 9, id: None, status, amount, fee: 0, to: None };
         write(&mut rig, hours, turn(1..2, &[]), &[line]);
         assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 1 + 500 * i64::from(hours == 0));
     }
     assert_eq!(statement(&rig, 16, 16, "UTC").total.money_in, 7);
+}
+
+#[test]
+fn a_restore_across_midnight_leaves_no_trace_in_either_day() {
+    for found in [0, 40] {
+        let mut rig = Rig::new();
+        store(&mut rig, 0, 50, IncomingStage::Pending, "");
+        for (hours, amount) in [(1, -1_000_000), (24, 300), (25, found)] {
+            let status = TransferStatus::BroughtForward;
+            let line = Transfer { number: 90, id: None, status, amount, fee: 0, to: None };
+            write(&mut rig, hours, turn(50..51, &[]), &[line]);
+        }
+        let both = statement(&rig, 15, 16, "UTC");
+        let days = Vec::from_iter(both.days.iter().map(|it| (it.money_in, it.money_out)));
+        assert_eq!(days, [(50 + found, 0)]);
+    }
 }
 
 #[test]

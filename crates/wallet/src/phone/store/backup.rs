@@ -10,7 +10,7 @@ use tallyfern_wire::directory::Directory;
 use super::sealing::{Cipher, Place};
 use super::{Papers, Store, at};
 use crate::parts::profile::DatedProfile;
-use crate::phone::{Error, Problem, TransferStatus, Words};
+use crate::phone::{Error, Problem, Words};
 use crate::{Setup, Wallet};
 
 /// Some millions of lines.
@@ -66,12 +66,9 @@ impl Store {
         let mut unfinished: BTreeSet<_> =
             wallet.parts.outgoing.to_records().map(|it| it.number).collect();
         unfinished.extend(wallet.parts.incoming.numbers());
-        let mut open = at(&self.path, || self.transfers("", []))?;
-        open.retain(|it| {
-            matches!(it.1.status, TransferStatus::Withdrawing | TransferStatus::Closing)
-        });
-        unfinished.extend(open.iter().map(|it| it.1.number));
-        let books = self.books()?.without(open.iter().map(|it| it.1));
+        let transfers = at(&self.path, || self.transfers("", []))?;
+        let (books, left_out) = self.books()?.for_backup(transfers.into_iter().map(|it| it.1));
+        unfinished.extend(left_out);
         let papers = self.history_papers(&books)?.without_lines(&unfinished);
 
         let end = (wallet.parts.diary.writer.volume(), wallet.parts.numbers.next_number);
@@ -108,9 +105,8 @@ impl HistoryBackup {
 
     /// As [`Wallet::recover`], for a file that has these lines.
     pub(in crate::phone) fn recover(&self, setup: Setup) -> Wallet {
-        let (mut wallet, Outline { end, profile, .. }) = (Wallet::recover(setup), &self.outline);
-        wallet.parts.profile.recall(profile);
-        wallet.parts.numbers.start_at(end.1);
+        let mut wallet = Wallet::recover_after(setup, self.outline.end.1);
+        wallet.parts.profile.recall(&self.outline.profile);
         wallet
     }
 }

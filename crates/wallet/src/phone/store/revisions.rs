@@ -10,7 +10,7 @@ use super::sealing::Place;
 use super::tally::Writing;
 use super::{HistoryLine, Store, at};
 use crate::parts::diary::entry::is_told;
-use crate::phone::{Clock, Error, Problem, Transfer};
+use crate::phone::{Clock, Error, Problem, Transfer, TransferStatus};
 use crate::records::revision::{Revision, Worth};
 use crate::{Direction, Payment, Turn};
 
@@ -134,8 +134,10 @@ impl Store {
                 false => self.payments_worth(it),
             };
             let payments = payments.map(|it| (it.number, stored(it), it.into(), true));
+            // A sum brought forward is what no line explains yet, so its earlier worths were never true.
             let transfers = transfers
                 .iter()
+                .filter(|it| it.status != TransferStatus::BroughtForward)
                 .map(|it| (it.number, self.transfers_worth(it), it.into(), is_told(it)));
             let (mut written, mut told) = (BTreeMap::<u64, Worth>::new(), Vec::new());
             for (number, stored, new, is_told) in payments.chain(transfers) {
