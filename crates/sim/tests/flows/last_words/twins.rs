@@ -150,7 +150,6 @@ fn any_restores_leave_the_payments_of_a_twin_that_was_never_lost() {
 }
 
 #[test]
-#[should_panic(expected = "money is unexplained")]
 fn no_restores_among_payments_leave_money_unexplained() {
     use TransferStatus::{BroughtForward, Corrected, Elsewhere, Reversed};
     for seed in seeds(0..12).chain(once_wrong()) {
