@@ -12,8 +12,9 @@ from verdict import Verdict
 Line = dict[str, Any]
 Span = tuple[float, float, str]
 LIMIT_MS, RECOVERY_MS = 30_000, 10_000
-# From the cutoff to the expiry, and from the cutoff to the payee's deadline.
+# From the cutoff to the expiry, and from the cutoff to a draft's deadline.
 MARGINS = {"short": (30, 8), "long": (1200, 25)}
+OVERTIME = {"short": 0, "long": 30}  # From there to the payee's deadline.
 BUDGET = 12_000  # A claim lock holds this, and its payments.
 DEFAULTS = {
     "relays": 4,
@@ -271,7 +272,6 @@ class FleetJudge:
                         "P1",
                         "never saved, and undecided past its expiry",
                         f"{story}, {overdue} blocks late",
-                        "the payer's channel closed in mid-update",
                     )
                     return
 
@@ -354,7 +354,7 @@ class FleetJudge:
             for wake in self.wakes[payer]:
                 since = max(wake["start"], received["t"])
                 if min(wake["end"], self.drain) - since > LIMIT_MS and end["t"] > wake["start"]:
-                    causes = closes + self.out(
+                    causes = self.out(
                         self.relays_of(payer) | self.relays_of(pay["to"]) | {"chain"},
                         since,
                         since + LIMIT_MS,
@@ -528,8 +528,11 @@ class FleetJudge:
             for saved in self.told[pay["id"]]["saved"][:1]
         )
 
-    def is_in_mid_claim(self, close: Line, outputs: list[int]) -> bool:
-        """Whether a payment that was due is in a lock of the commitment, or in a void draft."""
+    def is_in_mid_claim(self, close: Line, outputs: list[int], may_guess: bool) -> bool:
+        """Whether a payment that was due is in a lock of the commitment, or in a void draft.
+
+        That only the phone's commitment had the lock is a guess, which no record bears out.
+        """
         terms = [
             (pay, saved)
             for pay in self.of_phone[close["phone"], "pay"]
@@ -542,8 +545,11 @@ class FleetJudge:
                 continue
             others = [other["amount"] for other, _ in terms if other is not pay]
             has_lock = any(adds_up(others, lock - BUDGET - pay["amount"]) for lock in outputs[3:])
-            if self.states(close, "the payment is about to expire") and (
-                has_lock or self.left_proposal(pay, deadline, close)
+            is_due = close["height"] >= deadline + OVERTIME[self.world["margins"]]
+            if (
+                is_due
+                and self.states(close, "the payment is about to expire")
+                and (has_lock or (may_guess and self.left_proposal(pay, deadline, close)))
             ):
                 return True
             if self.states(close, "the payment has expired") and self.left_void_draft(
@@ -608,7 +614,7 @@ class FleetJudge:
         return bool(wakes[-1]["end"] < close["t"] and lapsed > self.world["phone_inbound"])
 
     def lost_its_coin(self, close: Line) -> bool:
-        """Whether a reorg can have taken a coin from this phone's top-up, for good.
+        """Whether a deep reorg can have taken a coin from this phone's top-up, for good.
 
         Another top-up of its relay began before, in the undone blocks, and a close then beat it.
         """
@@ -618,7 +624,7 @@ class FleetJudge:
             wakes = [w["start"] for w in self.wakes[phone] if since < w["start"] < until]
             return float(wakes[0]) if wakes and held > self.world["phone_inbound"] else math.inf
 
-        for reorg in self.of_phone[None, "reorg"]:
+        for reorg in (reorg for reorg in self.of_phone[None, "reorg"] if reorg["depth"] > 1):
             since = reorg["t"] - (reorg["depth"] + 1) * self.world["block_ms"]
             began = top_up_time(close["phone"], since, reorg["t"])
             receipts = self.of_phone[close["phone"], "received"]
@@ -697,14 +703,17 @@ class FleetJudge:
                 is_due = self.states(e, "a trunk lock is about to") and self.has_due_trunk_lock(e)
                 v.check("P8", was_out and is_due, "a close with no cause", story)
             elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
+                outputs = txs.get(e["txid"], {}).get("outputs", [])
                 excuse = (
                     "a reorg took its top-up's coin"
                     if self.states(e, "a reorg has") and self.lost_its_coin(e)
                     else "its relay took back an unused top-up"
                     if self.states(e, "its top-up was never used") and self.left_its_top_up(e)
+                    else "its payee may have had a claim lock, as towers were down"
+                    if self.is_in_mid_claim(e, outputs, may_guess=True)
                     else ""
                 )
-                has_cause = self.is_in_mid_claim(e, txs.get(e["txid"], {}).get("outputs", []))
+                has_cause = self.is_in_mid_claim(e, outputs, may_guess=False)
                 v.check("P8", has_cause, "a close with no cause", story, excuse)
                 unasked[phone] = has_cause and unasked.get(phone, True)
         for relay in (

@@ -151,9 +151,9 @@ class MarketJudge:
         paid = [sale for sale in sales if self.received(sale)]
         book: Line = next((it for it in self.record["books"][trader] if it["order"] == order), {})
         what = f"{order} is {book.get('state')}: {list(map(self.describe, paid or sales))}"
-        has_closed = self.moved(trader, ("close", *RESTORES), sales[0]["start"])
+        is_restored = self.moved(trader, RESTORES, sales[0]["start"])
         is_shown = book.get("paid", 0) == sum(map(self.received, sales))
-        excuse = "its trader's channel closed" * (has_closed and is_shown)
+        excuse = "its trader was restored" * (is_restored and is_shown)
         self.check("P41", len(paid) <= 1, "an order took two payments", what, excuse)
         self.check("P41", is_shown, "an order's state is wrong", what)
         for sale in (it for it in sales if self.lines(it, "buyer", "refunded")):

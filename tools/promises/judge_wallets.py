@@ -4,9 +4,11 @@ the chain.
 
 import collections
 import itertools
+import math
 from collections.abc import Iterator
 from typing import Any
 
+from cluster import PENALTY_WINDOW
 from scripts import MARGIN
 from verdict import Verdict
 
@@ -71,10 +73,11 @@ class WalletsJudge:
                     "file": file,
                 }
 
-    def without_lost_outbox(self, lines: list[Line]) -> list[Line]:
+    def without_lost_outbox(self, order: Line, lines: list[Line]) -> list[Line]:
         """An order that a lost phone had only queued may be given again to the restored one.
 
-        That is another payment, with the same id. The first must have been rejected unsaved.
+        That is another payment, with the same id. The first must have been rejected unsaved,
+        and the user must have given the order to another phone.
         """
         moved = [line for line in lines if line["kind"] in ("saved", "delivered", "refunded")]
         hashes, files = ({line.get(key) for line in moved} for key in ("hash", "file"))
@@ -86,8 +89,9 @@ class WalletsJudge:
             and line["hash"] not in hashes
             and line["hash"] not in self.got
             and line["file"] in self.superseded - files
+            and any(call["file"] != line["file"] for call in self.calls[order["memo"]])
         }
-        return [line for line in lines if line["file"] not in lost]
+        return [line for line in lines if line["file"] not in lost or line["kind"] != "rejected"]
 
     def count_closes(self, name: str) -> int:
         """Closes on chain that were not friendly: asked for, by a restore, or by the relay."""
@@ -108,10 +112,27 @@ class WalletsJudge:
         ]
         return "a whole relay, the towers or the chain was down" if faults else ""
 
-    def old_close(self, name: str) -> str:
-        """Only a channel of an earlier release keeps a refund after its close."""
-        is_old = self.closes[name] and self.record.get("upgrades")
-        return "the payer's channel was from before 0.7.0, and had closed" if is_old else ""
+    def old_until(self, name: str) -> float:
+        """Until when a user had no diary, and a channel from before 0.7.0."""
+        if tuple(map(int, self.record["first_release"].split(".")[:2])) >= (0, 7):
+            return -math.inf
+        syncs = (call for call in self.calls[name] if call["args"][0] == "sync")
+        return min(
+            (it["end"] for it in syncs if not it["is_old"] and not it["code"]), default=math.inf
+        )
+
+    def old_close(self, memo: str, blocks_late: int) -> str:
+        """Only a channel of an earlier release keeps a refund after its close, for two windows."""
+        if not (order := self.orders.get(memo)) or blocks_late > 2 * PENALTY_WINDOW:
+            return ""
+        until = self.old_until(order["payer"])
+        has_closed = any(
+            call["args"][0] in ("close", "restore")
+            or any(line["kind"] == "closing" for line in call["lines"])
+            for call in self.calls[order["payer"]]
+            if order["start"] < call["end"] and call["start"] < until
+        )
+        return "the payer's channel was from before 0.7.0, and had closed" * has_closed
 
     def judge(self) -> None:
         self.due = {name: user["initial"] for name, user in self.users.items()}
@@ -133,7 +154,7 @@ class WalletsJudge:
     def check_order(self, order: Line) -> None:
         v, live = self.verdict, []
         for number in self.ids[order["memo"]]:
-            lines = self.without_lost_outbox(self.sent[order["payer"], number])
+            lines = self.without_lost_outbox(order, self.sent[order["payer"], number])
             kinds, hashes = (
                 {line["kind"] for line in lines},
                 {line["hash"] for line in lines if line.get("hash")},
@@ -186,7 +207,8 @@ class WalletsJudge:
     ) -> None:
         v, ends = self.verdict, kinds & OUTCOMES
         was_restored = any(
-            move["user"] == order["payer"] and move["kind"] == "restore"
+            (move["user"], move["kind"]) == (order["payer"], "restore")
+            and move["end"] > order["start"]
             for move in self.record["moves"]
         )
         if not ends and not saved and not got and was_restored:
@@ -235,7 +257,8 @@ class WalletsJudge:
                 ),
                 order["start"],
             )
-            excuse = self.outage(expiry_t - 1, expiry_t) or self.old_close(order["payer"])
+            excuse = self.old_close(order["memo"], end["decided"] - saved["expiry"])
+            excuse = excuse or self.outage(expiry_t - 1, expiry_t)
             v.broke(
                 "P1", "decided after the expiry", f"{story}; decided at {end['decided']}", excuse
             )
@@ -245,7 +268,8 @@ class WalletsJudge:
                 self.closes[order["payer"]] or self.closes[order["payee"]],
                 "refunded before the cutoff",
                 f"{story}; at {end['decided']}",
-                "the upgrade moved its cutoff" * (end["decided"] >= saved["expiry"] - MARGIN),
+                "the upgrade moved its cutoff"
+                * (order["is_old"] and end["decided"] >= saved["expiry"] - MARGIN),
             )
         if not any(
             call["end"] > order["start"]
@@ -335,14 +359,14 @@ class WalletsJudge:
             "P16",
             snapshot["total"]
             == sum(
-                balance.get(part, 0) for part in ("spendable", "pending", "closing", "on_chain")
+                balance.get(part, 0)
+                for part in ("spendable", "purse", "pending", "closing", "on_chain")
             ),
             "the history does not add up",
             f"{where}: {snapshot['total']} against {balance}",
         )
         if not sync or self.outage(sync["start"], sync["end"]):
             return
-        excuse = self.old_close(name)
         if sync["code"] == 0 and balance["status"] == "open":
             queued = [line["memo"] for line in snapshot["open"] if line["status"] == "queued"]
             v.check(
@@ -350,7 +374,6 @@ class WalletsJudge:
                 not queued,
                 "shown as queued after a sync that succeeded",
                 f"{where}: {queued}",
-                "its hold is in a closed channel" if self.closes[name] else "",
             )
         for line in (line for line in snapshot["open"] if line["status"] == "saved"):
             expiry = next(
@@ -364,7 +387,7 @@ class WalletsJudge:
                     "stuck past the expiry",
                     f"{where}: {line['memo']} is saved at block {sync['height']}, with expiry "
                     f"{expiry}",
-                    excuse,
+                    self.old_close(line["memo"], sync["height"] - expiry),
                 )
 
     def check_files(self, user: Line) -> None:
@@ -401,7 +424,6 @@ class WalletsJudge:
                         "P16",
                         "a change that nothing explains",
                         f"{file}: {line}",
-                        "the history may have corrections",
                     )
         troubles = [
             e["message"]
@@ -548,13 +570,12 @@ class WalletsJudge:
     def check_restore(self, move: Line) -> None:
         v, story = self.verdict, f"{move['user']} at {move.get('start')} s"
         is_done = v.check("P20", not move["code"], "a restore failed", f"{story}: {move['errors']}")
-        # What an earlier release's own restore forgets is no fault of this one.
-        if is_done and move.get("before") and not move.get("is_old"):
+        if is_done and move.get("before"):
             lost = set(move["before"]) - set(move["after"])
-            has_no_diary = move.get("was_old", False) and lost <= self.old_hashes
+            has_no_diary = move["start"] < self.old_until(move["user"]) and lost <= self.old_hashes
             excuse = "its phone was lost before its first sync with 0.7.0" * has_no_diary
+            excuse = "an earlier release made the restore" if move["is_old"] else excuse
             story += f": {len(lost)} of {len(move['before'])}, such as {sorted(lost)[:1]}"
-            excuse = excuse or self.outage(move["start"], move["end"])
             v.check("P20", not lost, "a restore lost history", story, excuse)
 
     def check_equal(self, call: Line) -> None:

@@ -1,18 +1,22 @@
 """A network's only relay is replaced and switched off, while its phones sleep."""
 
 import contextlib
+import itertools
 import math
 import socket
 import time
 from collections.abc import Iterator
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
 
+import chain
 from cluster import Cluster, Node, Rig
 from judge_wallets import LIMIT_S
 from probes import brief
-from wallets import User, first, new_record
+from trials import Actor, Facts, Rule, Stage, Trials
+from wallets import first
 
-STEP_S = 120
+STEP_S, PRICE = 180, 2500
+TRIALS = Trials(network=lambda rig: Cluster(rig, relays=1, block_ms=250))
 
 
 def operate(rig: Rig, step: str) -> None:
@@ -21,6 +25,17 @@ def operate(rig: Rig, step: str) -> None:
         if rig.now() > deadline:
             raise RuntimeError(f"{step}: {result[1][-400:]}")
         time.sleep(1)
+    rig.must("deploy", "apply")
+
+
+def empty_and_remove(rig: Rig, relay: str, address: str) -> None:
+    """Its closes pay out one by one, and `remove` refuses a relay that has money."""
+    deadline, numbers = rig.now() + STEP_S, itertools.count()
+    while (result := rig.tool("deploy", "remove", relay))[0]:
+        if rig.now() > deadline:
+            raise RuntimeError(f"remove {relay}: {result[1][-400:]}")
+        rig.tool("deploy", "withdraw", relay, "all", address, "--id", f"last{next(numbers)}")
+        time.sleep(2)
     rig.must("deploy", "apply")
 
 
@@ -37,33 +52,39 @@ def switched_off(nodes: list[Node]) -> Iterator[None]:
         yield
 
 
-def play(rig: Rig, name: str) -> dict[str, Any]:
-    cluster, record = Cluster(rig, relays=1, block_ms=250), new_record()
-    sleepers = [User(cluster, record, name).open(0, 1000) for name in ("unaware", "left", "aware")]
+@TRIALS.add(
+    Rule(
+        "P3",
+        "a wake was not paid within 30 s",
+        lambda it: max(it["waits"]) <= LIMIT_S,
+        {"waits": [5, LIMIT_S + 1, 9]},
+    ),
+    Rule(
+        "P26", "a sleeper is cut off", lambda it: all(it["are_back"]), {"are_back": [True, False]}
+    ),
+    Rule("Q50", "a relay was removed with its money", lambda it: it["taken"], {"taken": 0}),
+)
+def replaced(stage: Stage) -> Facts:
+    cluster, rig = stage.cluster, stage.cluster.rig
+    sleepers = [stage.actor(name, balance=1000) for name in ("unaware", "left", "aware")]
     _, left, aware = sleepers
     left.call("leave", left.exit)
     operate(rig, "add-relay")
     aware.call("sync", "--stay", "--wait", 2)
-    payer = User(cluster, record, "payer").open(1, 1_000_000)
+    payer = stage.actor("payer", relay=1)
     for user in sleepers:
-        if not first(call := payer.call("pay", user.invoice, 2500), "saved"):
+        if not first(call := payer.call("pay", user.invoice, PRICE), "saved"):
             raise RuntimeError(f"no payment: {brief(call)}")
-    for step in ("drain relay-0", "retire relay-0 --force", "remove relay-0"):
+    for step in ("drain relay-0", "retire relay-0 --force"):
         operate(rig, step)
-    seen, notes = [], []
+    empty_and_remove(rig, "relay-0", payer.bank)
 
-    def wake(user: User) -> None:
+    def wake(user: Actor) -> tuple[float, bool]:
         sync = user.call("sync", "--wait", LIMIT_S + 5)
         waited = first(sync, "received").get("t", math.inf) - sync["start"]
-        notes.append(f"{user.name} waited {waited:.0f} s")
-        what = f"{user.name}, whose relay was replaced: {brief(sync)}"
-        seen.append(("P3", waited <= LIMIT_S, "a wake was not paid within 30 s", what))
-        sync = user.call("sync")
-        statuses = [line["status"] for line in user.read("history")]
-        is_back = sync["code"] == 0 and statuses.count("received") == 1
-        seen.append(("P26", is_back, "a sleeper is cut off", f"{user.name}: {brief(sync)}"))
+        return waited, user.call("sync")["code"] == 0 and user.amounts("received") == [PRICE]
 
-    with switched_off(cluster.service("relay-0")):
-        for thread in [rig.thread(wake, user) for user in sleepers]:
-            thread.join()
-    return {"observations": seen, "commands": record["calls"], "notes": notes}
+    with switched_off(cluster.service("relay-0")), ThreadPoolExecutor() as pool:
+        waits, are_back = zip(*pool.map(wake, sleepers), strict=True)
+    taken = sum(chain.coins(cluster.chain, payer.bank))
+    return {"waits": waits, "are_back": are_back, "taken": taken}

@@ -29,7 +29,6 @@ import fleet
 import lost_phone
 import market
 import probes
-import replaced
 import selftest
 import sick_leaders
 import wallets
@@ -40,11 +39,12 @@ from judge_market import MarketJudge
 from judge_speeds import SpeedsJudge
 from judge_wallets import WalletsJudge
 from ordeals import ORDEALS
+from selftest import TRIALS
 from verdict import Verdict
 
 CHAINS = ["chain-replicas", "old-chain"]
 WAVES = [
-    ["day", "cutoff", "probes", "leaving", "undone-leave", "replaced", "lost-phone", *CHAINS],
+    ["day", "cutoff", "probes", "leaving", "undone-leave", "lost-phone", *CHAINS, *TRIALS],
     ["wallets", "operator", "rotation", "business", "market", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
@@ -71,7 +71,8 @@ PLAYERS |= dict.fromkeys(CHAINS, chain_replicas.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= dict.fromkeys(["leader-disk", "leader-log"], sick_leaders.play)
 PLAYERS |= dict.fromkeys(["first-start", "conversion"], first_start.play)
-PLAYERS |= {"cut-short": cut_short.play, "replaced": replaced.play}
+PLAYERS |= {"cut-short": cut_short.play}
+PLAYERS |= {part: trials.play for part, trials in TRIALS.items()}
 PLAYERS |= {"business": business.play, "lost-phone": lost_phone.play}
 PLAYERS |= {"market": market.play}
 
@@ -81,6 +82,8 @@ def judge(part: str, record: dict[str, Any]) -> Verdict:
     if "observations" in record:
         for observation in record["observations"]:
             verdict.check(*observation)
+    elif part in TRIALS:
+        TRIALS[part].judge(record, verdict)
     elif part == "business":
         business.judge(record, verdict)
     elif part == "market":
@@ -106,7 +109,7 @@ def play(rig: Rig, part: str, out: Path, failures: list[str]) -> None:
         rig.errors.append(traceback.format_exc())
     finally:
         rig.close()
-    failures += [f"{part}: {error}" for error in rig.errors[:2]]
+    failures += [f"{part}: {error}" for error in rig.errors[:5]]
     print(f"{part} has ended after {rig.now():.0f} s", file=sys.stderr, flush=True)
 
 

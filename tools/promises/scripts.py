@@ -374,7 +374,7 @@ def slow_towers(seed: int) -> list[Line]:
 
 
 def void_splice(seed: int) -> list[Line]:
-    """A relay funds phone 2's top-up with the change of phone 0's, which then never exists.
+    """A relay could fund phone 2's top-up with the change of phone 0's, which then never exists.
 
     A reorg undoes that, the chain forgets its mempool, and phone 0's commitment takes its place.
     """
@@ -434,17 +434,17 @@ def thief(seed: int) -> list[Line]:
 
 
 def stalls(seed: int) -> list[Line]:
-    """Claims stop at every step and stand past their deadlines (about 36 s), in a flood.
+    """Claims stop at every step and stand past their deadlines (about 38 s), in a flood.
 
     Relay 1 falls silent, and then forgets what it had not read, so towers must claim for sleepers.
     Relay 2 loses the payers' relay, and has no verdicts. Relay 3 loses its payees in mid-claim.
     """
-    s = Script("stalls", seed, phones=2400, towers=3, block_ms=1000, block_txs=60, links="frames")
+    s = Script("stalls", seed, phones=2400, towers=3, block_ms=500, block_txs=60, links="frames")
     rng, payers = s.rng, itertools.cycle(s.phones_at(0)[:40])
 
     def payee(phone: int) -> int:
         for _ in range(rng.choice([1, 1, 3])):
-            s.pay(-0.001, next(payers), phone, rng.randint(1000, 40_000), expires_at=MARGIN + 11)
+            s.pay(-0.001, next(payers), phone, rng.randint(1000, 40_000), expires_at=MARGIN + 22)
         return phone
 
     for relay in (1, 2):
@@ -457,7 +457,7 @@ def stalls(seed: int) -> list[Line]:
     s.at(10.1, "pause", node="relay-1")
     s.down(29, 1, "relay-1")
     s.cut(10.1, 22, ["relay-2"], ["relay-0"])
-    s.at(12, "flood", txs=60, blocks=30, fee=rng.choice([3, 8, 20]))
+    s.at(26.5, "flood", txs=60, blocks=30, fee=rng.choice([3, 8, 20]))
     return s.end(97)
 
 

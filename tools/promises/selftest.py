@@ -9,6 +9,11 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import market_lies
+import replaced
+import trials_operator
+import trials_outages
+import trials_restores
+import trials_sales
 from scripts import MARGIN
 from verdict import Verdict
 
@@ -17,6 +22,14 @@ Record = dict[str, Any]
 Lie = tuple[
     str, str, str, Callable[[Record], object]
 ]  # The part, the promise, the finding, and how to plant it.
+
+TRIALS = {
+    "replaced": replaced.TRIALS,
+    "restores": trials_restores.TRIALS,
+    "sales": trials_sales.TRIALS,
+    "hung-servers": trials_outages.TRIALS,
+    "treasury": trials_operator.TRIALS,
+}
 
 
 def pick(lines: Iterable[Line], **wanted: object) -> Line:
@@ -291,7 +304,37 @@ def reject_on_lost_phone(record: Record) -> None:
 
 def lose_history(r: Record) -> None:
     pick(r["moves"], kind="restore", code=0)["before"].append("lost")
+
+
+def close_and_decide_late(r: Record, is_old: bool, blocks: int) -> None:
+    """A trader closes in its last command of one release, and that release's orders end late."""
+    name = user(r, "trader")["name"]
+    last = pick(reversed(r["calls"]), user=name, is_old=is_old)
+    r["calls"].append(last | {"args": ["close"], "tag": "", "lines": [], "code": 0})
+    history = user(r, "trader")["history"][last["file"]]
+    history.append({"kind": "close", "status": "closed", "amount": 0})
+    synced = [c for c in r["calls"] if (c["user"], c["args"][0], c["code"]) == (name, "sync", 0)]
+    since = 0 if is_old else pick(synced, is_old=False)["end"]
+    calls = (c for c in r["calls"] if (c["user"], c["is_old"]) == (name, is_old))
+    lines = [line for call in calls if call["start"] > since for line in call["lines"]]
+    queued = {line["id"] for line in lines if line["kind"] == "queued"}
+    ended = {event["id"] for event in events(r, "trader") if "decided" in event}
+    saved = pick((line for line in lines if line.get("id") in queued & ended), kind="saved")
+    printed = [line for call in r["calls"] if call["user"] == name for line in call["lines"]]
+    for line in printed + events(r, "trader") + history:
+        if "decided" in line and line.get("id") == saved["id"]:
+            line["decided"] = saved["expiry"] + blocks
     r["faults"] = []
+
+
+def lose_old_history(r: Record) -> None:
+    """The phone is lost just after its first sync with the new release."""
+    trader = user(r, "trader")
+    syncs = (call for call in r["calls"] if call["args"][0] == "sync")
+    at = pick(syncs, user=trader["name"], is_old=False, code=0)["end"]
+    paid = pick(trader["history"][trader["file"]], status="delivered")["hash"]
+    move = {"kind": "restore", "user": trader["name"], "code": 0, "errors": "", "is_old": False}
+    r["moves"].append(move | {"start": at, "end": at, "before": [paid], "after": []})
 
 
 def banker(r: Record) -> Line:
@@ -533,6 +576,9 @@ LIES: list[Lie] = [
     ),
     ("wallets", "P1", "two outcomes", reject_on_lost_phone),
     ("wallets", "P20", "a restore lost history", lose_history),
+    ("upgrade", "P20", "a restore lost history", lose_old_history),
+    ("upgrade", "P1", "decided after the expiry", lambda r: close_and_decide_late(r, False, 1)),
+    ("upgrade", "P1", "decided after the expiry", lambda r: close_and_decide_late(r, True, 500)),
     ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, reorg_t=100_000)),
     ("void-splice", "P8", "a close with no cause", lambda r: close_on_phone_2(r, close_t=8000)),
@@ -593,6 +639,7 @@ LIES: list[Lie] = [
     ("business", "P38", "an event was not posted", lambda r: r["events"][-1].update(kind="lie")),
 ]
 LIES += [("market", *lie) for lie in market_lies.LIES]
+LIES += [(part, *lie) for part, trials in TRIALS.items() for lie in trials.lies()]
 
 
 def plant_all(

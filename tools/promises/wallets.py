@@ -321,7 +321,6 @@ class User:
 
     def restore(self, payee: "User") -> None:
         """Half the phones are lost just after a sync, which must have saved their history."""
-        was_old = self.binary != self.rig.new_binary
         is_synced = self.rng.random() < 0.5 and not self.call("sync", "--wait", 10)["code"]
         before, start = self.read("history") if is_synced else [], self.rig.now()
         old, self.file = self.file, self.next_file()
@@ -344,7 +343,6 @@ class User:
                 "errors": call["errors"],
                 "start": start,
                 "end": call["end"],
-                "was_old": was_old,
                 "is_old": call["is_old"],
                 "before": paid_hashes(before),
                 "after": paid_hashes(self.read("history")),
@@ -570,6 +568,7 @@ def count_grants(cluster: Cluster, record: dict[str, Any]) -> None:
 def play(rig: Rig, name: str) -> dict[str, Any]:
     has_faults, record, over = name not in OPERATIONS, new_record(), threading.Event()
     cluster = Cluster(rig, relays=3 if name == "wallets" else 2, block_ms=1000)
+    record["first_release"] = rig.tool("--version")[1].split()[1]
     habits = ["merchant"] + ["sleeper"] * 2 + ["trader"] * 9
     if name in ORDEALS:
         cluster.adopt(with_shim=name in NEED_SHIM)
