@@ -39,20 +39,6 @@ fn seeds_with_long_margins_keep_every_promise() {
     }
 }
 
-/// The phone publishes the state from before its claim, just as its reveal is lost.
-#[test]
-fn a_claim_that_its_payees_own_breach_undid_is_made_again() {
-    pass([98_112_510]);
-    assert_eq!(random::run_plain(98_112_510, false).findings, []);
-}
-
-/// A reveal waits in the phone for 17 ms, in which its lock is settled and the next one is stored.
-#[test]
-fn a_reveal_that_leaves_after_its_lock_is_settled_breaks_no_rule() {
-    pass([98_107_806]);
-    assert_eq!(random::run_plain(98_107_806, false).findings, []);
-}
-
 /// The relay has just published the channel that it would turn into one of an older kind.
 #[test]
 fn a_cheat_ages_no_channel_that_it_has_published() {

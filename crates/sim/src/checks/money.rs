@@ -216,7 +216,7 @@ impl World {
         if history.thefts.values().any(|&theft| theft == (phone, Side::Guest)) {
             return;
         }
-        let sent = || trails.values().filter(move |it| it.order.from == phone && it.is_delivered());
+        let sent = || trails.values().filter(move |it| it.order.from == phone && it.is_paid());
         let got = |stage| {
             let own = trails.values().filter(|it| it.order.to == phone);
             own.map(|it| it.order.amount * it.count(stage) as u64).sum::<Amount>()
@@ -244,7 +244,7 @@ impl World {
             closes.iter().any(|close| close.locks.get(&sent.face.hash) == Some(&Fate::Open))
         };
         let is_left = |it: &Trail| it.sent.is_some_and(is_hold_left);
-        let refunded = trails.values().filter(|it| it.order.from == phone && !it.is_delivered());
+        let refunded = trails.values().filter(|it| it.order.from == phone && !it.is_paid());
         let dust: Amount =
             refunded.filter(|it| is_left(it)).map(cost).filter(|&it| it <= DUST).sum();
         let spare =
@@ -315,7 +315,7 @@ impl World {
             let (ends, amount) = (trail.relays, signed(trail.order.amount));
             let towards_guest = i64::from(ends == [host, guest]) - i64::from(ends == [guest, host]);
             match trail.sent.map(|sent| (sent.stage, sent.face.expiry)) {
-                _ if trail.is_delivered() => crossed += towards_guest * amount,
+                _ if trail.is_paid() => crossed += towards_guest * amount,
                 // The payee's relay may have been paid for it, and then keeps that.
                 Some((OutgoingStage::Refunded { decided }, expiry)) if decided >= expiry => {
                     in_doubt += towards_guest.abs() * amount;

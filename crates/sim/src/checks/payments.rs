@@ -48,6 +48,13 @@ impl<'a> Trail<'a> {
         self.sent.is_some_and(shows_delivered)
     }
 
+    /// A payer that has lost a store may never show what its payee has had from it.
+    pub fn is_paid(&self) -> bool {
+        let is_kept = |it: &Outgoing| !matches!(it.stage, OutgoingStage::Refunded { .. });
+        let is_received = self.count(IncomingStage::Received) > 0;
+        self.is_delivered() || (self.forgetful[0] && is_received && self.sent.is_some_and(is_kept))
+    }
+
     pub fn count(&self, stage: IncomingStage) -> usize {
         self.got.iter().filter(|got| got.stage == stage).count()
     }
@@ -166,7 +173,8 @@ impl World {
             let describe = || {
                 let sent = trail.sent.map(|sent| (sent.face, sent.stage));
                 let got: Vec<_> = trail.got.iter().map(|got| got.stage).collect();
-                format!("payment {id}, {:?}: sent {sent:?}, got {got:?}", trail.order)
+                let end = if trail.is_left_elsewhere { " and left elsewhere" } else { "" };
+                format!("payment {id}, {:?}: sent {sent:?}{end}, got {got:?}", trail.order)
             };
             findings.unless(self.has_one_outcome(trail), "promise 1", describe);
             findings.unless(

@@ -48,11 +48,6 @@ pub fn run_with(margins: Margins, seed: u64, trace: bool) -> Report {
     })
 }
 
-/// With no order, ticket or cancelling, for a seed that was pinned for what its plain payments do.
-pub fn run_plain(seed: u64, trace: bool) -> Report {
-    or_panic(|| Run { is_plain: true, ..Run::new(Mix::new(seed), trace) }.play())
-}
-
 /// The seed's world, with no life event and no need of a splice.
 pub fn run_roomy(seed: u64, trace: bool) -> Report {
     or_panic(|| Run::new(Mix::new(seed).roomy(), trace).play())
@@ -71,7 +66,6 @@ type Step = Box<dyn FnOnce(&mut Run)>;
 struct Run {
     world: World,
     mix: Mix,
-    is_plain: bool,
     /// By time, and then in the order in which they were planned.
     plans: BTreeMap<(u64, u64), Step>,
     planned: u64,
@@ -90,16 +84,7 @@ impl Run {
         let mut world = build(mix.shape.clone());
         let ambush = Ambush::lay(&mut world);
         let (plans, counts) = Default::default();
-        Self {
-            world,
-            mix,
-            is_plain: false,
-            plans,
-            planned: 0,
-            ambush,
-            limits: Default::default(),
-            counts,
-        }
+        Self { world, mix, plans, planned: 0, ambush, limits: Default::default(), counts }
     }
 
     fn play(mut self) -> Report {

@@ -10,7 +10,7 @@ const RUNS: u64 = 11;
 
 impl Run {
     pub(super) fn has_orders(&self) -> bool {
-        !self.is_plain && self.mix.shape.seed % RUNS == RUNS - 1
+        self.mix.shape.seed % RUNS == RUNS - 1
     }
 
     pub(super) fn compete(&mut self, (first, to): (usize, usize), price: Amount, expiry: Expiry) {

@@ -11,7 +11,7 @@ const RUNS: u64 = 3;
 
 impl Run {
     pub(super) fn haggle(&mut self, from: usize, to: usize, id: u64) {
-        if self.is_plain || !self.mix.shape.seed.is_multiple_of(RUNS) {
+        if !self.mix.shape.seed.is_multiple_of(RUNS) {
             return;
         }
         let send_within =

@@ -440,13 +440,19 @@ fn a_user_that_closes_unused_channels_still_gets_another() {
     }
 }
 
+/// The top-up is over a quarter of the relay's coins, as most of its money is in a trunk.
 #[test]
-fn honest_runs_with_lapsed_top_ups_close_no_channel() {
-    for seed in [92_000_238, 92_001_222, 92_002_800] {
-        for run in [tallyfern_sim::random::run_plain, tallyfern_sim::random::run] {
-            assert_eq!(run(seed, false).findings, [], "seed {seed}");
-        }
-    }
+fn a_lapsed_top_up_that_is_small_beside_the_trunks_closes_no_channel() {
+    let (relay_funds, trunk_balance) = (Some(2_000_000), 1_000_000);
+    let shape = Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) };
+    let mut world = World::new(Shape { assures_room: false, ..shape });
+    lure(&mut world, &[400_000]);
+    let channel = own_channel(&world, PAYEE);
+    let key = world.env.shape.seed_of(Party::Replica(1, 0)).coin_key().public();
+    let coins: Amount = world.ledger().coins(&key).iter().map(|it| it.amount).sum();
+    assert!(channel.state().balances.host > coins / 4, "the relay has {coins} in coins");
+    pass_a_day(&mut world);
+    assert_eq!(world.env.history.commitments.len(), 0);
 }
 
 #[test]

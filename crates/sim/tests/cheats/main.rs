@@ -32,6 +32,7 @@ mod on_payees;
 mod on_payers;
 mod on_records;
 mod openings;
+mod own_breaches;
 mod phones;
 mod published_locks;
 mod relay_closes;

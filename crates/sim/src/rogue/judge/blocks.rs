@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_channel::tx::BUDGET;
-use tallyfern_wire::chain::{OutputStatus, coin_script, is_commitment, shown_preimages};
+use tallyfern_wire::chain::{OutputStatus, coin_script, is_commitment, is_exit, shown_preimages};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, PaymentHash};
@@ -42,6 +42,8 @@ struct Confirmed {
     /// The phone whose funding it spends, or a script that has followed from that.
     closes_for: Option<usize>,
     is_splice: bool,
+    /// The scripts of its inputs and outputs, but for the payout of a channel that it ends.
+    moves: Vec<ScriptBuf>,
     /// What its holds have paid, if it is a split.
     from_holds: Amount,
 }
@@ -71,7 +73,7 @@ impl Blocks {
             channels().map(|(phone, channel)| (channel.terms().funding, *phone)).collect();
         let keys = channels().flat_map(|(_, it)| [it.terms().keys.host, it.terms().keys.guest]);
         let plain: BTreeSet<_> = keys.filter_map(|key| coin_script(&key)).collect();
-        let (mut values, mut all) = (BTreeMap::new(), Vec::new());
+        let (mut values, mut scripts, mut all) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let mut rates = BTreeMap::<_, Vec<Amount>>::new();
         let blocks = (1..=world.height()).filter_map(|height| world.ledger().block(height));
         for (at, tx) in blocks.enumerate().flat_map(|(at, it)| repeat(at).zip(it.txs)) {
@@ -80,10 +82,17 @@ impl Blocks {
             let is_splice = spent().any(|it| channels().any(|(_, of)| of.terms().funding == it))
                 && !is_commitment(&tx);
             let mut fee: Amount = spent().filter_map(|it| values.get(&it)).sum();
+            let ended = channels().find(|(_, of)| spent().any(|it| it == of.terms().funding));
+            let payout = ended.and_then(|(_, it)| coin_script(&it.terms().keys.guest));
+            let paid = tx.output.iter().map(|it| &it.script_pubkey);
+            let paid = paid.filter(|&it| Some(it) != payout.as_ref() || is_exit(&tx));
+            let moves =
+                Vec::from_iter(spent().filter_map(|it| scripts.get(&it)).chain(paid).cloned());
             let txid = tx.compute_txid();
             for (output, vout) in tx.output.iter().zip(0..) {
                 let (outpoint, value) = (OutPoint::new(txid, vout), output.value.to_sat());
                 values.insert(outpoint, value);
+                scripts.insert(outpoint, output.script_pubkey.clone());
                 fee = fee.saturating_sub(value);
                 // A relay may fund one phone's channel with change from another's close.
                 let is_funding = owners.contains_key(&outpoint);
@@ -92,15 +101,22 @@ impl Blocks {
                 }
             }
             rates.entry(at).or_default().push(fee / tx.vsize() as Amount);
-            all.push((at, tx, if is_splice { SPLICE_FEE } else { fee }, closes_for, is_splice));
+            all.push((
+                at,
+                tx,
+                if is_splice { SPLICE_FEE } else { fee },
+                closes_for,
+                is_splice,
+                moves,
+            ));
         }
         rates.retain(|_, block| block.len() >= world.env.shape.block_txs as usize);
         rates.values_mut().for_each(|block| block.sort_unstable());
-        let confirmed = |(at, tx, fee, closes_for, is_splice): (usize, _, _, _, _)| {
+        let confirmed = |(at, tx, fee, closes_for, is_splice, moves): (usize, _, _, _, _, _)| {
             let full = rates.range(at.saturating_sub(FLOOD_BLOCKS)..=at);
             let rate = full.map(|(_, block)| block[block.len() / 2]).max().unwrap_or(0);
             let (fair_fee, from_holds) = (fair_fee(&tx, fee, rate), from_holds(&tx, fee));
-            Confirmed { tx, fair_fee, closes_for, is_splice, from_holds }
+            Confirmed { tx, fair_fee, closes_for, is_splice, moves, from_holds }
         };
         let all = all.into_iter().map(confirmed).collect();
         let mut dust = BTreeMap::new();
@@ -131,7 +147,9 @@ impl Blocks {
             let leads_there = it.is_splice || parents.contains(&it.tx.compute_txid());
             let is_own = pays_phone || (it.closes_for == Some(phone) && leads_there);
             parents.extend(it.tx.input.iter().filter(|_| is_own).map(|it| it.previous_output.txid));
-            match is_own && !is_commitment(&it.tx) {
+            // Its relay pays for a top-up, a renewal and a friendly close.
+            let is_free = it.is_splice && !it.moves.iter().any(|it| scripts.contains(it));
+            match is_own && !is_commitment(&it.tx) && !is_free {
                 true => it.fair_fee,
                 false if it.closes_for == Some(phone) => it.from_holds,
                 false => 0,
@@ -174,7 +192,6 @@ mod tests {
 
     /// Whatever is excused, a relay could have stolen unseen.
     #[test]
-    #[should_panic(expected = "a fee that the relay paid is excused")]
     fn a_phone_may_have_paid_nothing_for_a_top_up() {
         let mut world = World::new(Shape { phone_room: 0, ..Shape::default() });
         let old = world.hosted_channel(1);
@@ -187,5 +204,24 @@ mod tests {
         let keys = BTreeSet::from([old, new].map(|it| it.terms().keys.guest));
         let excused = Blocks::read(&world).fees_of(1, &keys);
         assert_eq!(excused, 0, "a fee that the relay paid is excused");
+    }
+
+    #[test]
+    fn a_phone_may_have_paid_just_what_a_deposit_a_withdrawal_and_leaving_cost() {
+        let mut world = World::new(Shape::default());
+        world.wake(0);
+        world.deposit(0, 50_000).unwrap();
+        world.run_for(20_000);
+        world.withdraw(0, 5000).unwrap();
+        world.run_for(20_000);
+        world.leave(0).unwrap();
+        world.run_for(20_000);
+        assert!(world.wallet(0).channel().is_none());
+        let own = [world.env.shape.seed_of(Party::Phone(0)).coin_key().public(), world.bank_key(0)];
+        let keys: BTreeSet<_> =
+            world.channels_of(0).map(|it| it.terms().keys.guest).chain(own).collect();
+        let coins = keys.iter().flat_map(|key| world.ledger().coins(key)).map(|it| it.amount);
+        let paid = world.env.shape.phone_balance + 50_000 - coins.sum::<Amount>();
+        assert_eq!([paid, Blocks::read(&world).fees_of(0, &keys)], [3 * SPLICE_FEE; 2]);
     }
 }

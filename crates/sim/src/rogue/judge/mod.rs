@@ -35,7 +35,7 @@ struct Payout {
     hash: PaymentHash,
     amount: Amount,
     cost: Amount,
-    /// It was shown as delivered, or its hold was taken on chain.
+    /// It was shown as delivered, its hold was taken on chain, or only a lost store can have known.
     is_paid: bool,
     /// It was shown as refunded or rejected.
     is_undone: bool,
@@ -250,6 +250,9 @@ fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
         })?;
         let undoes = |event: &Event| matches!(event, Event::Refunded { id: it, .. } | Event::Rejected { id: it, .. } if *it == id);
         let (from, hash) = (order.from, sent.face.hash);
+        let is_forgotten = history.lost_payments.contains_key(&from)
+            && !history.cheats.contains(&Party::Phone(order.to))
+            && received(world, order.to).any(|(it, _)| it == hash);
         Some(Payout {
             from,
             to: order.to,
@@ -258,7 +261,8 @@ fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
             cost: order.amount + sent.fee,
             is_paid: is_delivered(world, from, id)
                 || world.shows_note_delivered(from, hash)
-                || blocks.shows_preimage(from, hash),
+                || blocks.shows_preimage(from, hash)
+                || is_forgotten,
             is_undone: world.events(from).any(undoes),
         })
     };
@@ -267,4 +271,42 @@ fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
 
 fn is_open(world: &World, channel: &Channel) -> bool {
     matches!(world.ledger().output(channel.terms().funding), OutputStatus::Unspent { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wallet::{Expiry, OutgoingStage};
+
+    use super::*;
+    use crate::Shape;
+
+    /// What both judges find once a payer's store and events lack a delivery.
+    fn found_with_no_delivery(has_lost_a_store: bool) -> [Vec<&'static str>; 2] {
+        let mut world = World::new(Shape::default());
+        let judge = Judge::seat(&mut world);
+        world.pay(0, 1, 5000, Expiry::After(1000)).unwrap();
+        world.drain();
+        let history = &mut world.env.history;
+        history.events.retain(|it| {
+            it.party != Party::Phone(0) || !matches!(it.what, Event::Delivered { .. })
+        });
+        history.lost_payments.extend(has_lost_a_store.then(|| (0, Vec::new())));
+        for payment in world.env.phone_stores[0].payments.values_mut() {
+            if let Direction::Outgoing(sent) = &mut payment.direction {
+                sent.stage = OutgoingStage::Elsewhere;
+            }
+        }
+        [judge.decide(&world, &[], &[]), world.check()]
+            .map(|findings| findings.iter().map(|it| it.check).collect())
+    }
+
+    #[test]
+    fn a_restored_payer_has_not_lost_what_its_payee_has_received() {
+        for has_lost_a_store in [false, true] {
+            for found in found_with_no_delivery(has_lost_a_store) {
+                assert_eq!(found.contains(&"phone loses"), !has_lost_a_store, "{found:?}");
+            }
+        }
+        assert!(!found_with_no_delivery(true)[1].contains(&"trunk money"));
+    }
 }
