@@ -30,6 +30,8 @@ pub enum Kind {
     ChainDisagrees,
     ImpossibleLine,
     ScriptNotPlayed,
+    /// A promise is broken in a way that the manual lists, such as a wait through an outage.
+    Shortfall,
 }
 
 impl Kind {
@@ -44,6 +46,7 @@ impl Kind {
             UnprovokedBreach | WrongBalance | MoneyNotOnChain => "promise 5",
             NeedlessClose | NeverReopened | UnansweredSummons => "the protocol",
             ChainDisagrees | ImpossibleLine | ScriptNotPlayed => "the record",
+            Shortfall => "promises 1 and 3",
         }
     }
 }

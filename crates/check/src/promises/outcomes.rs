@@ -28,6 +28,7 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
                 && closes
                     .any(|gap| gap.commitment.is_some_and(|it| it.revoked && it.by == "relay"));
             verdict.count("saved payments with no outcome shown");
+            verdict.require(!is_unprovable, Kind::Shortfall, format_args!("{name} is elsewhere"));
             return verdict.require(is_unprovable, Kind::SavedThenLost, name);
         }
         verdict.count("payments lost with an outbox");
@@ -60,11 +61,8 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
     verdict.require(has_margins, Kind::ImpossibleLine, example);
     if decided > expiry {
         verdict.count("payments decided past their expiry");
-        verdict.require(
-            run.relay_was_out(run.payers_relay(payment, saved), expiry),
-            Kind::DecidedLate,
-            example,
-        );
+        let was_out = run.relay_was_out(run.payers_relay(payment, saved), expiry);
+        verdict.require(false, if was_out { Kind::Shortfall } else { Kind::DecidedLate }, example);
     }
     if !payment.is_delivered() && decided < cutoff {
         verdict.count("payments refunded before their cutoff");

@@ -12,6 +12,8 @@ use crate::verdict::{Kind, Verdict};
 const PROMISED_MS: Millis = 30_000;
 /// A channel can go on for this long after a theft, until the block has reached both sides.
 const UNNOTICED_MS: Millis = 10_000;
+/// The only excuse that the promise itself makes.
+const NO_LONGER_HELD: &str = "waits over 30 s: refunded at the payer's close";
 
 type Span = Range<Millis>;
 
@@ -68,6 +70,8 @@ impl Waits<'_> {
                 chance = first_chance(&wait, &mut spans);
                 if chance.is_none() {
                     verdict.count(excuse);
+                    let example = format_args!("payment {id}, of the {excuse}");
+                    verdict.require(excuse == NO_LONGER_HELD, Kind::Shortfall, example);
                     break;
                 }
             }
@@ -103,6 +107,7 @@ impl Waits<'_> {
             .iter()
             .find(|gap| gap.end > run.locked_at(payment, saved) && is_refunded_early);
         [
+            (NO_LONGER_HELD, Vec::from_iter(payers_close.map(|it| after(it.start)))),
             ("waits over 30 s: a poor link", Vec::from_iter(poor_link(payee, stay))),
             ("waits over 30 s: servers were out", self.unserved_in(payers_relay, payment, wait)),
             ("waits over 30 s: the payee restarted", restarts(payee).collect()),
@@ -111,10 +116,6 @@ impl Waits<'_> {
                 moves.map(|it| it.start..it.end).collect(),
             ),
             ("waits over 30 s: the old relay, which may have had a lock, was out", old_relays),
-            (
-                "waits over 30 s: refunded at the payer's close",
-                Vec::from_iter(payers_close.map(|it| after(it.start))),
-            ),
         ]
     }
 
@@ -138,6 +139,8 @@ impl Waits<'_> {
             spans.extend(close.map(|gap| after(gap.start)));
             let Some(t) = first_chance(&wait, &mut spans) else {
                 verdict.count("payers told after 30 s: a close, a restart or an outage");
+                let example = format_args!("payment {id}: its payer was told after 30 s");
+                verdict.require(false, Kind::Shortfall, example);
                 continue;
             };
             let example =

@@ -1,4 +1,4 @@
-//! Each planted fault is found, and only what the manual excuses is excused.
+//! Each planted fault is found, and what the manual excuses is still found as a shortfall.
 
 mod drafts;
 mod moves;
@@ -93,7 +93,7 @@ fn a_late_decision_is_excused_only_by_its_own_relays_outage() {
     };
     assert_eq!(late(&["relay-0.0"]), [DecidedLate]);
     assert_eq!(late(&["relay-1.0", "relay-1.1"]), [DecidedLate]);
-    assert_eq!(late(&["relay-0.0", "relay-0.1"]), []);
+    assert_eq!(late(&["relay-0.0", "relay-0.1"]), [Shortfall]);
     assert_eq!(found(|it| it.line("refunded")["decided"] = 19.into()), [RefundedEarly]);
 }
 
@@ -108,11 +108,11 @@ fn the_chains_replicas_excuse_a_late_decision_only_without_a_majority() {
         })
     };
     assert_eq!(late(&["chain.0"]), [DecidedLate]);
-    assert_eq!(late(&["chain.0", "chain.2"]), []);
+    assert_eq!(late(&["chain.0", "chain.2"]), [Shortfall]);
 }
 
 #[test]
-fn a_pair_is_excused_only_while_it_lacks_a_member() {
+fn a_pair_that_lacks_a_member_falls_short() {
     let late = |faults: &[(i64, &str, &str)]| {
         found(|it| {
             it.line("refunded")["decided"] = 51.into();
@@ -123,9 +123,9 @@ fn a_pair_is_excused_only_while_it_lacks_a_member() {
     let [third, member] = ["relay-0.0", "relay-0.1"];
     let restarted_at =
         |t| late(&[(7000, "kill", third), (t, "kill", member), (t, "start", member)]);
-    assert_eq!((restarted_at(19_000), restarted_at(20_000)), (vec![], vec![DecidedLate]));
+    assert_eq!((restarted_at(19_000), restarted_at(20_000)), (vec![Shortfall], vec![DecidedLate]));
     let lost_at = |t| late(&[(7000, "pause", third), (t, "kill", member), (t, "resume", third)]);
-    assert_eq!((lost_at(15_000), lost_at(16_000)), (vec![DecidedLate], vec![]));
+    assert_eq!((lost_at(15_000), lost_at(16_000)), (vec![DecidedLate], vec![Shortfall]));
     let back = [(7000, "pause", third), (20_000, "resume", third), (21_000, "kill", member)];
     assert_eq!(late(&back), [DecidedLate]);
 }
@@ -148,7 +148,10 @@ fn a_slow_delivery_is_excused_only_while_servers_are_out() {
     assert_eq!(paid_at(35_000, &[]), []);
     assert_eq!(paid_at(35_100, &["relay-0.0", "relay-1.2", "tower-0"]), [NotPaidIn30s]);
     for dead in [&["chain"][..], &["relay-1.0", "relay-1.1"], &["tower-0", "tower-1"]] {
-        assert_eq!((paid_at(47_000, dead), paid_at(49_000, dead)), (vec![], vec![NotPaidIn30s]));
+        assert_eq!(
+            (paid_at(47_000, dead), paid_at(49_000, dead)),
+            (vec![Shortfall], vec![NotPaidIn30s])
+        );
     }
 }
 
@@ -160,7 +163,7 @@ fn a_restart_only_begins_the_30_seconds_again() {
             it.script.push(json!({"t": 9000, "op": "restart", "phone": 1}));
         })
     };
-    assert_eq!((paid_at(38_000), paid_at(40_000)), (vec![], vec![NotPaidIn30s]));
+    assert_eq!((paid_at(38_000), paid_at(40_000)), (vec![Shortfall], vec![NotPaidIn30s]));
 }
 
 #[test]
@@ -350,7 +353,7 @@ fn a_seed_gives_one_script_with_every_kind_of_fault() {
 
 #[test]
 fn a_long_delay_excuses_a_wait_only_if_it_is_as_good_as_a_cut() {
-    assert_eq!(found_with_a_delay(20_000), []);
+    assert_eq!(found_with_a_delay(20_000), [Shortfall]);
     assert_eq!(found_with_a_delay(4999), [NotPaidIn30s]);
 }
 

@@ -34,7 +34,7 @@ pub struct Counts {
     pub delivered: u64,
     pub refunded: u64,
     pub rejected: u64,
-    /// Also those that faults excuse.
+    /// Also those that are shortfalls.
     pub missed: u64,
     /// Commitments that confirmed and were not revoked.
     pub force_closes: u64,

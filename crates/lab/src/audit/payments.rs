@@ -64,7 +64,9 @@ fn check_unproved(record: &Record, payment: &Payment, found: &mut Violations) {
             && (it.by, it.revoked) == (Publisher::Relay, true)
             && it.at.t > payment.tap_t
     });
-    if !(is_restored && is_robbed) {
+    if is_restored && is_robbed {
+        found.add(Kind::Shortfall, payment, "elsewhere, after a restore and a breach");
+    } else {
         found.add(
             Kind::SavedThenLost,
             payment,
@@ -87,7 +89,10 @@ fn check_deadlines(record: &Record, payment: &Payment, saved: &Saved, found: &mu
         return;
     };
     let relay = record.relay_at(payment.from, payment.tap_t);
-    if decided > expiry && !record.faults.could_not_commit(relay, expiry.into()) {
+    if decided > expiry && record.faults.could_not_commit(relay, expiry.into()) {
+        let cause = format_args!("{outcome} at {decided}, as {relay} was out at expiry {expiry}");
+        found.add(Kind::Shortfall, payment, cause);
+    } else if decided > expiry {
         let cause = format_args!("{outcome} at {decided}, but {relay} worked at expiry {expiry}");
         found.add(Kind::DecidedLate, payment, cause);
     }
@@ -147,9 +152,13 @@ fn check_paid_promptly(
         .map(|stay| (stay.from.t.max(saved.t), stay.until_t.min(due_until_t), stay))
         .filter(|(from_t, until_t, _)| from_t + PROMISE_MS <= *until_t)
         .peekable();
-    if unpaid.peek().is_none() {
-        return;
-    }
+    let Some(&(first_t, ..)) = unpaid.peek() else { return };
+    let held_until_t = match payment.outcome {
+        Some(Outcome::Refunded { decided }) if decided < saved.cutoff => {
+            record.clock.time_until(decided.into(), record.world.block_ms)
+        }
+        _ => NEVER.t,
+    };
     counts.missed += 1;
     let unexcused = unpaid.find_map(|(from_t, until_t, stay)| {
         let has_link = !record.had_poor_link(payment.to, stay.from.t);
@@ -158,6 +167,9 @@ fn check_paid_promptly(
     if let Some(t) = unexcused {
         let cause = format_args!("phone {} had 30 s of coverage from t={t}, unpaid", payment.to);
         found.add(Kind::Missed, payment, cause);
+    } else if held_until_t > first_t + PROMISE_MS {
+        let cause = "unpaid for 30 s, through an outage, a close, a restart or a poor link";
+        found.add(Kind::Shortfall, payment, cause);
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Kind {
     WrongClose,
     WrongBalance,
     ChainDisagrees,
+    /// A promise is broken in a way that the manual lists, such as a wait through an outage.
+    Shortfall,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

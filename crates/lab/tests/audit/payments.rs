@@ -37,6 +37,7 @@ fn only_a_restore_and_a_breach_together_leave_a_payment_elsewhere() {
     assert!(is_lost(unproved().scripted(restart("empty"))));
     assert!(is_lost(robbed().scripted(restart("kept"))));
     assert!(!is_lost(robbed().scripted(restart("empty"))));
+    assert!(robbed().scripted(restart("empty")).audit().found.kinds().contains(&Shortfall));
     let paid = Run::clean().edit(json!({"ev": "delivered"}), json!({"ev": "elsewhere"}));
     assert!(paid.audit().found.kinds().contains(&ReceivedNotDelivered));
 }
@@ -67,21 +68,24 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
     decided(42).finds(&[]);
     let late = || decided(60);
     late().finds(&[DecidedLate]);
-    late().outage(&["relay-0"], 20.0, 118.0).finds(&[]);
-    late().outage(&["relay-0.0", "relay-0.2"], 20.0, 118.0).finds(&[]);
-    late().fault(20.0, "pause", &["relay-0"]).fault(118.0, "resume", &["relay-0"]).finds(&[]);
+    late().outage(&["relay-0"], 20.0, 118.0).finds(&[Shortfall]);
+    late().outage(&["relay-0.0", "relay-0.2"], 20.0, 118.0).finds(&[Shortfall]);
+    late()
+        .fault(20.0, "pause", &["relay-0"])
+        .fault(118.0, "resume", &["relay-0"])
+        .finds(&[Shortfall]);
     late().outage(&["relay-0.0"], 20.0, 118.0).finds(&[DecidedLate]);
     late().outage(&["relay-1"], 20.0, 118.0).finds(&[DecidedLate]);
     late().outage(&["relay-0"], 20.0, 30.0).finds(&[DecidedLate]);
     late().outage(&["relay-0"], 100.0, 118.0).finds(&[DecidedLate]);
     // A restarted replica cannot vote while another is dead, unless the two had become a pair.
     let without_one = || late().outage(&["relay-0.0"], 20.0, 118.0);
-    without_one().outage(&["relay-0.1"], 30.0, 31.0).finds(&[]);
+    without_one().outage(&["relay-0.1"], 30.0, 31.0).finds(&[Shortfall]);
     without_one().outage(&["relay-0.1"], 33.0, 34.0).finds(&[DecidedLate]);
     // A pair needs both its members until the third is back.
     let paused_until =
         |t| late().fault(5.0, "pause", &["relay-0.0"]).fault(t, "resume", &["relay-0.0"]);
-    paused_until(21.0).outage(&["relay-0.1"], 20.0, 118.0).finds(&[]);
+    paused_until(21.0).outage(&["relay-0.1"], 20.0, 118.0).finds(&[Shortfall]);
     paused_until(19.0).outage(&["relay-0.1"], 20.0, 118.0).finds(&[DecidedLate]);
     paused_until(21.0).outage(&["relay-0.1"], 13.0, 118.0).finds(&[DecidedLate]);
 
@@ -89,11 +93,11 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
         let line = json!({"ev": "fault", "op": "partition", "nodes": sides});
         late().with(at(20.0, line)).fault(118.0, "heal", &[])
     };
-    split(json!([["relay-0"], ["chain"]])).finds(&[]);
+    split(json!([["relay-0"], ["chain"]])).finds(&[Shortfall]);
     let sides =
         json!({"nodes": ["relay-0", "chain"], "sides": [["relay-0", "chain"], ["relay-1"]]});
     split(json!([])).edit(json!({"op": "partition"}), sides).finds(&[DecidedLate]);
-    split(json!([["relay-0.0"], ["relay-0.1"], ["relay-0.2"]])).finds(&[]);
+    split(json!([["relay-0.0"], ["relay-0.1"], ["relay-0.2"]])).finds(&[Shortfall]);
     split(json!([["relay-0.0"], ["relay-0.1", "relay-0.2", "chain"]])).finds(&[DecidedLate]);
 }
 
@@ -104,7 +108,7 @@ fn the_chains_replicas_excuse_a_late_outcome_only_without_a_majority() {
         run.script[0]["world"]["chain_replicas"] = json!(3);
         run
     };
-    late().outage(&["chain.0", "chain.2"], 20.0, 118.0).finds(&[]);
+    late().outage(&["chain.0", "chain.2"], 20.0, 118.0).finds(&[Shortfall]);
     for from_s in [20.0, 83.0] {
         late().outage(&["chain.0"], from_s, 118.0).finds(&[DecidedLate]);
     }
@@ -112,7 +116,7 @@ fn the_chains_replicas_excuse_a_late_outcome_only_without_a_majority() {
         let line = json!({"ev": "fault", "op": "partition", "nodes": [["relay-0"], replicas]});
         late().with(at(20.0, line)).fault(118.0, "heal", &[])
     };
-    cut_from(&["chain"]).finds(&[]);
+    cut_from(&["chain"]).finds(&[Shortfall]);
     cut_from(&["chain.0", "chain.1"]).finds(&[DecidedLate]);
 }
 
@@ -160,23 +164,23 @@ fn thirty_seconds_of_coverage_before_the_cutoff_get_a_payee_paid() {
 }
 
 #[test]
-fn a_miss_is_counted_but_excused_if_faults_left_no_clear_thirty_seconds() {
+fn a_miss_is_a_shortfall_if_faults_left_no_clear_thirty_seconds() {
     let towers = ["tower-0", "tower-1", "tower-3", "tower-4"];
     for nodes in [&["relay-0"][..], &["relay-1"], &["chain"], &towers] {
         let audit = paid_at(69.0).outage(nodes, 20.0, 35.0).audit();
-        assert_eq!((audit.counts.missed, audit.violations()), (1, 0), "{nodes:?}");
+        assert_eq!((audit.counts.missed, audit.found.kinds()), (1, vec![Shortfall]), "{nodes:?}");
         paid_at(69.0).outage(nodes, 20.0, 21.0).finds(&[Missed]);
         paid_at(69.0).outage(nodes, 45.0, 60.0).finds(&[Missed]);
     }
     paid_at(69.0).outage(&["relay-0.0", "relay-1.2", "tower-0"], 5.0, 60.0).finds(&[Missed]);
-    paid_at(69.0).fault(5.0, "partition", &["relay-0", "relay-1"]).finds(&[]);
+    paid_at(69.0).fault(5.0, "partition", &["relay-0", "relay-1"]).finds(&[Shortfall]);
     let delay =
         |ms| json!({"ev": "fault", "op": "delay", "nodes": ["relay-0", "relay-1"], "ms": ms});
-    paid_at(69.0).with(at(5.0, delay(20_000))).finds(&[]);
+    paid_at(69.0).with(at(5.0, delay(20_000))).finds(&[Shortfall]);
     paid_at(69.0).with(at(5.0, delay(100))).finds(&[Missed]);
     let wake = json!({"t": 10_000, "op": "wake", "phone": 1, "rtt_ms": 9000});
-    paid_at(69.0).scripted(wake).finds(&[]);
-    paid_at(69.0).scripted(json!({"t": 39_500, "op": "restart", "phone": 1})).finds(&[]);
+    paid_at(69.0).scripted(wake).finds(&[Shortfall]);
+    paid_at(69.0).scripted(json!({"t": 39_500, "op": "restart", "phone": 1})).finds(&[Shortfall]);
     paid_at(69.0).scripted(json!({"t": 12_000, "op": "restart", "phone": 1})).finds(&[Missed]);
 }
 
@@ -188,10 +192,10 @@ fn only_a_link_worse_than_the_promise_names_excuses_a_miss() {
     };
     on(json!({"rtt_ms": 3000, "kbit_s": 8, "loss_percent": 10, "fade_ms": 1000})).finds(&[Missed]);
     on(json!({"udp": false, "mtu": 576, "fade_ms": 5000})).finds(&[Missed]);
-    on(json!({"rtt_ms": 3001})).finds(&[]);
-    on(json!({"kbit_s": 7})).finds(&[]);
-    on(json!({"loss_percent": 10.1})).finds(&[]);
-    on(json!({"loss_percent": 1, "fade_ms": 1001})).finds(&[]);
+    on(json!({"rtt_ms": 3001})).finds(&[Shortfall]);
+    on(json!({"kbit_s": 7})).finds(&[Shortfall]);
+    on(json!({"loss_percent": 10.1})).finds(&[Shortfall]);
+    on(json!({"loss_percent": 1, "fade_ms": 1001})).finds(&[Shortfall]);
 }
 
 #[test]
@@ -231,13 +235,13 @@ fn a_payees_close_excuses_a_wait_only_until_its_next_channel_opens() {
     let closed = |s| paid_at(s).scripted(json!({"t": 1000, "op": "close", "phone": 1}));
     let opened = || at(20.0, json!({"ev": "opened", "phone": 1, "relay": 0}));
     let reopened = |s| closed(s).with(opened());
-    closed(69.0).finds(&[]);
-    reopened(50.0).finds(&[]);
+    closed(69.0).finds(&[Shortfall]);
+    reopened(50.0).finds(&[Shortfall]);
     reopened(50.1).finds(&[Missed]);
-    reopened(69.0).outage(&["relay-0"], 15.0, 60.0).finds(&[]);
+    reopened(69.0).outage(&["relay-0"], 15.0, 60.0).finds(&[Shortfall]);
     // Its old relay's help is needed only if the payee could have been in mid-claim there.
     let old_relay_out = |run: Run| run.outage(&["relay-1"], 15.0, 60.0);
-    old_relay_out(reopened(69.0)).finds(&[]);
+    old_relay_out(reopened(69.0)).finds(&[Shortfall]);
     old_relay_out(reopened(69.0).edit(json!({"ev": "online", "phone": 1}), at(14.0, json!({}))))
         .finds(&[Missed]);
 }
@@ -247,7 +251,7 @@ fn a_close_in_mid_claim_excuses_no_more_than_another() {
     let close = json!({"ev": "published", "phone": 1, "by": "relay", "state": 1, "revoked": false});
     let opened = json!({"ev": "opened", "phone": 1, "relay": 1});
     let reopened = |s| paid_at(s).with(at(15.0, close.clone())).with(at(20.0, opened.clone()));
-    reopened(50.0).finds(&[]);
+    reopened(50.0).finds(&[Shortfall]);
     reopened(50.1).finds(&[Missed]);
 }
 
@@ -255,7 +259,7 @@ fn a_close_in_mid_claim_excuses_no_more_than_another() {
 fn a_payers_close_excuses_only_the_payments_that_it_made_before_its_next_channel() {
     let closed = || paid_at(69.0).scripted(json!({"t": 0, "op": "close", "phone": 0}));
     let opened = || at(1.0, json!({"ev": "opened", "phone": 0, "relay": 0}));
-    closed().with(opened()).finds(&[]);
+    closed().with(opened()).finds(&[Shortfall]);
     let mut later = closed().with(opened());
     later.script.iter_mut().filter(|it| it["id"] == 1).for_each(|it| it["t"] = json!(2000));
     later.script[1..].sort_by_key(|line| line["t"].as_i64());
