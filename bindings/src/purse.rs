@@ -98,7 +98,7 @@ impl Wallet {
         self.change(|phone| phone.withhold_sale(id))
     }
 
-    /// The most that `accept` takes in open notes between two syncs. It is 0 at first.
+    /// The most that `accept` takes in open notes that are not yet collected. It is 0 at first.
     fn note_cap(&self) -> Result<u64, WalletError> {
         Ok(self.reader()?.wallet()?.note_cap())
     }

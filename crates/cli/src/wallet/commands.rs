@@ -97,7 +97,7 @@ pub enum Command {
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
-    /// Call off a payment that its relay has not saved yet.
+    /// Call off a payment that its relay has not saved yet, or withhold a sale in notes.
     Cancel(stall::Cancel),
     /// Show the proof that a payment is held, which its payee can check with no coverage.
     Ticket(stall::Ticket),

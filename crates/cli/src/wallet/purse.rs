@@ -49,7 +49,7 @@ pub struct Purse {
 #[derive(Args)]
 #[command(mut_arg("wait", |it| it.hide(true)), after_help = "Example:\n  tallyfern wallet till --cap 10000")]
 pub struct Till {
-    /// The most to accept in open notes between two syncs. A cheat can spend those twice. It is 0 at first.
+    /// The most to have accepted in open notes and not yet collected. A cheat can spend those twice. It is 0 at first.
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
     pub cap: Option<TypedAmount>,
     #[command(flatten)]

@@ -54,7 +54,7 @@ fn tiles(report: &Report) -> Markup {
     let others = format!("{refunded} refunded, {rejected} rejected");
     let closes = format!("and {}", count(counts.force_closes, "force-close"));
     let penalized = format!("{} of {}", grouped(counts.penalized), grouped(counts.breaches));
-    // Faults can excuse a miss, so the verdict is the audit's.
+    // An early refund can excuse a miss, so the verdict is the audit's.
     let missed_tone = if counts.missed > 0 { Tone::Warning } else { Tone::Plain };
     let is_unpunished = counts.penalized < counts.breaches;
     html! { .tiles {

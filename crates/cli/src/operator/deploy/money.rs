@@ -29,7 +29,7 @@ pub struct Fee {
     /// Such as relay-1.
     #[arg(value_parser = arguments::relay)]
     relay: u16,
-    /// For each payment, in the network's currency if it has one.
+    /// For each payment: 2 in the smallest unit, or '0.02 KES' in the network's currency.
     #[arg(long, value_name = "AMOUNT")]
     base: TypedAmount,
     /// Millionths of each payment's amount.
@@ -71,7 +71,7 @@ pub struct Withdraw {
     /// Such as relay-1.
     #[arg(value_parser = arguments::relay)]
     relay: u16,
-    /// In the network's currency if it has one, or `all` for what the relay can spare.
+    /// 2550 in the smallest unit, '25.50 KES' in the network's currency, or `all` for what the relay can spare.
     amount: String,
     /// On the chain.
     address: Address,
