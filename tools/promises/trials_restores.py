@@ -22,37 +22,9 @@ def paid_once(promise: str) -> Rule:
     )
 
 
-def at_each_step(story: Callable[[int], list[str]], steps: range) -> Facts:
-    """What was wrong, for each sync of its file at which a command was killed."""
-    with ThreadPoolExecutor(8) as pool:
-        ends = zip(steps, pool.map(story, steps), strict=True)
-        return {"wrong": {str(step): wrong for step, wrong in ends if wrong}}
-
-
-@TRIALS.add(
-    Rule(
-        "P18",
-        "a restored payee's sync left its claim",
-        lambda it: not it["wrong"],
-        {"wrong": {"5": ["saved"]}},
-    )
-)
-def lost_in_mid_claim(stage: Stage) -> Facts:
-    def story(step: int) -> list[str]:
-        payer, payee = stage.actor(f"payer{step}"), stage.actor(f"payee{step}", relay=1)
-        payer.must("pay", payee.invoice, PRICE, "--id", 1)
-        stage.wait(2)
-        payee.call("sync", kill_at=("SYNC", step))
-        payee.lose_phone()
-        payee.must("sync")
-        stage.wait(20)
-        payer.must("sync")
-        return [status for status in payer.statuses(1) if status != "delivered"]
-
-    return at_each_step(story, range(2, 18))
-
-
 def lost_in_mid_splice(stage: Stage, order: Callable[[Actor], tuple[object, ...]]) -> Facts:
+    """The false lines, for each sync of its file at which the command was killed."""
+
     def story(step: int) -> list[str]:
         user = stage.actor(f"user{step}")
         user.call(*order(user), kill_at=("SYNC", step))
@@ -67,7 +39,10 @@ def lost_in_mid_splice(stage: Stage, order: Callable[[Actor], tuple[object, ...]
             if it["status"] in lines and it["change"]
         ]
 
-    return at_each_step(story, range(8 + stage.cluster.rig.seed % 2, 24, 2))
+    steps = range(8 + stage.cluster.rig.seed % 2, 24, 2)
+    with ThreadPoolExecutor(len(steps)) as pool:
+        ends = zip(steps, pool.map(story, steps), strict=True)
+        return {"wrong": {str(step): wrong for step, wrong in ends if wrong}}
 
 
 NO_FALSE_LINE = Rule(

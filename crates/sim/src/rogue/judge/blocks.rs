@@ -42,7 +42,7 @@ struct Confirmed {
     /// The phone whose funding it spends, or a script that has followed from that.
     closes_for: Option<usize>,
     is_splice: bool,
-    /// The scripts of its inputs and outputs, but for the payout of a channel that it ends.
+    /// The scripts of its inputs and outputs, but for the payouts of a friendly close.
     moves: Vec<ScriptBuf>,
     /// What its holds have paid, if it is a split.
     from_holds: Amount,
@@ -82,10 +82,9 @@ impl Blocks {
             let is_splice = spent().any(|it| channels().any(|(_, of)| of.terms().funding == it))
                 && !is_commitment(&tx);
             let mut fee: Amount = spent().filter_map(|it| values.get(&it)).sum();
-            let ended = channels().find(|(_, of)| spent().any(|it| it == of.terms().funding));
-            let payout = ended.and_then(|(_, it)| coin_script(&it.terms().keys.guest));
-            let paid = tx.output.iter().map(|it| &it.script_pubkey);
-            let paid = paid.filter(|&it| Some(it) != payout.as_ref() || is_exit(&tx));
+            // A withdrawal has a funding and a bell beside its payout, and a deposit another input.
+            let is_friendly = tx.input.len() == 1 && tx.output.len() <= 2 && !is_exit(&tx);
+            let paid = tx.output.iter().map(|it| &it.script_pubkey).filter(|_| !is_friendly);
             let moves =
                 Vec::from_iter(spent().filter_map(|it| scripts.get(&it)).chain(paid).cloned());
             let txid = tx.compute_txid();
@@ -222,6 +221,6 @@ mod tests {
             world.channels_of(0).map(|it| it.terms().keys.guest).chain(own).collect();
         let coins = keys.iter().flat_map(|key| world.ledger().coins(key)).map(|it| it.amount);
         let paid = world.env.shape.phone_balance + 50_000 - coins.sum::<Amount>();
-        assert_eq!([paid, Blocks::read(&world).fees_of(0, &keys)], [3 * SPLICE_FEE; 2]);
+        assert_eq!([paid, Blocks::read(&world).fees_of(0, &keys)], [2 * SPLICE_FEE; 2]);
     }
 }
