@@ -8,3 +8,4 @@ They run beside `day`, which takes longer than they do.
 On 0.7.0 they show 29 broken cases. On 9f5a34f4, `restores` shows t2-record-2 to 6, 8 and 9.
 
 No story has a slow link, a damaged tower, a poor mesh or a deployment over ssh.
+A payee that is lost in mid-claim (t2-record-1) was tried by kills at each sync and by hung towers. Neither reached the case, so no story has it.

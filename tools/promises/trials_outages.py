@@ -80,29 +80,3 @@ def restored_with_no_towers(stage: Stage) -> Facts:
     user.must("sync")
     user.call(*order)
     return {"got": user.takings(), "coins": chain.coins(stage.cluster.chain, user.bank)}
-
-
-@TRIALS.add(
-    Rule(
-        "P18",
-        "a restored payee's sync left its claim",
-        lambda it: it["ends"] == ["delivered"],
-        {"ends": ["saved"]},
-    )
-)
-def lost_in_mid_claim(stage: Stage) -> Facts:
-    """Its claim lock is signed, and no tower has the record."""
-    payer, payee = stage.pair()
-    payer.must("pay", payee.invoice, PRICE, "--id", 1, "--offline")
-    awake = stage.cluster.rig.thread(payee.call, "sync", "--stay", "--wait", 6)
-    stage.wait(3)
-    with stage.without("tower"):
-        payer.call("sync", "--wait", WAIT_S)
-        awake.join()
-    if not payee.amounts("pending"):
-        raise RuntimeError("no claim has begun")
-    payee.lose_phone()
-    payee.must("sync")
-    stage.wait(20)
-    payer.must("sync")
-    return {"ends": payer.statuses(1)}
