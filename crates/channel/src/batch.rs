@@ -56,7 +56,8 @@ impl ClaimBatch {
             let first = self.locks.first().map(|(lock, _)| lock.timeout);
             let timeout = first.unwrap_or(self.margins.claim_timeout(expiry));
             let window = self.margins.window();
-            let lock = ClaimLock { hashes: Vec::new(), amount: 0, timeout, window };
+            let lock =
+                ClaimLock { hashes: Vec::new(), amount: 0, timeout, window, is_waivable: false };
             self.locks.push((lock, Mix::default()));
         }
         let (lock, mix) = &mut self.locks[at];

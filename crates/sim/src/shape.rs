@@ -188,10 +188,7 @@ impl Shape {
             group_changes: Vec::new(),
             margins: self.margins,
             currency: None,
-            features: FeatureRules {
-                on: Features::TICKETS.with(Features::NOTES),
-                required: Vec::new(),
-            },
+            features: FeatureRules { on: Features::of_program(false), required: Vec::new() },
             rotations: Default::default(),
             treasury: Default::default(),
             later: Default::default(),

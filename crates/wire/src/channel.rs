@@ -69,12 +69,57 @@ pub struct Lock {
 
 /// A batch of payments that a relay offers its phone, to be taken whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "MarkedLock", into = "MarkedLock")]
 pub struct ClaimLock {
     pub hashes: Vec<PaymentHash>,
     pub amount: Amount,
     pub timeout: Height,
     /// Blocks after the commitment in which only the payee can spend the lock.
     pub window: u16,
+    /// In the host's commitment, the payee can give it back before its timeout.
+    pub is_waivable: bool,
+}
+
+/// No height has this bit, so an earlier release refuses a lock with it.
+const WAIVABLE: u32 = 1 << 31;
+
+impl ClaimLock {
+    /// The timeout as it is sent and stored.
+    pub fn marked_timeout(&self) -> u32 {
+        if self.is_waivable { self.timeout | WAIVABLE } else { self.timeout }
+    }
+
+    pub fn from_marked(
+        hashes: Vec<PaymentHash>,
+        amount: Amount,
+        timeout: u32,
+        window: u16,
+    ) -> Self {
+        let (timeout, is_waivable) = (timeout & !WAIVABLE, timeout & WAIVABLE != 0);
+        Self { hashes, amount, timeout, window, is_waivable }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "ClaimLock")]
+struct MarkedLock {
+    hashes: Vec<PaymentHash>,
+    amount: Amount,
+    timeout: u32,
+    window: u16,
+}
+
+impl From<MarkedLock> for ClaimLock {
+    fn from(MarkedLock { hashes, amount, timeout, window }: MarkedLock) -> Self {
+        Self::from_marked(hashes, amount, timeout, window)
+    }
+}
+
+impl From<ClaimLock> for MarkedLock {
+    fn from(lock: ClaimLock) -> Self {
+        let (amount, timeout, window) = (lock.amount, lock.marked_timeout(), lock.window);
+        Self { hashes: lock.hashes, amount, timeout, window }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -209,7 +209,8 @@ mod tests {
     fn a_claim_lock_times_out_before_its_trunk_must_close_even_after_a_respite() {
         for (margins, left) in [(Margins::LONG, 1145), (Margins::SHORT, 22)] {
             let (timeout, window) = (margins.claim_timeout(50_000), margins.window());
-            let lock = ClaimLock { hashes: Vec::new(), amount: 1, timeout, window };
+            let lock =
+                ClaimLock { hashes: Vec::new(), amount: 1, timeout, window, is_waivable: false };
             assert_eq!(margins.payee_deadline(&lock), 50_000 - left);
             let published = 50_000 - left + margins.respite() + margins.margin();
             let timed_out = published + Height::from(window) + margins.settle_blocks();

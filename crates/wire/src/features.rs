@@ -13,7 +13,7 @@ use crate::Height;
 pub struct Features(u32);
 
 /// In order of bit. A bit keeps its meaning for good.
-const NAMES: [&str; 3] = ["wake", "tickets", "notes"];
+const NAMES: [&str; 4] = ["wake", "tickets", "notes", "waivers"];
 
 impl Features {
     pub const NONE: Self = Self(0);
@@ -23,6 +23,8 @@ impl Features {
     pub const TICKETS: Self = Self::bit(1);
     /// A phone locks notes with no payee, and spends them where neither phone has coverage.
     pub const NOTES: Self = Self::bit(2);
+    /// A payee gives back a published claim lock that it may no longer open.
+    pub const WAIVERS: Self = Self::bit(3);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

@@ -202,6 +202,8 @@ pub enum ToRelay {
     HandBack(PaymentHash, Amount),
     /// Wrapped, before their releases. These letters are one sale's notes, and go in one update.
     Together(Vec<PaymentHash>),
+    /// Wrapped. Signs the early timeout of the published claim lock that begins with this payment.
+    WaiveClaim(PaymentHash, Signature),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A commitment, and the transactions that are signed with it: its split and its second stage.
 
+use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid};
 use tallyfern_wire::chain::{COMMITMENT_LOCK_TIME_MARK, COMMITMENT_SEQUENCE_MARK};
@@ -44,10 +45,11 @@ impl Joint {
         Self { tx, path, value }
     }
 
-    /// The early split: the same, with no wait.
+    /// The early split or timeout: the same, with no wait.
     pub fn at_once(&self) -> Self {
         let mut early = self.clone();
         early.tx.input[0].sequence = Sequence::ZERO;
+        early.tx.lock_time = LockTime::ZERO;
         early
     }
 

@@ -133,9 +133,12 @@ impl<'a> Scripts<'a> {
             false => one_signs(builder, &self.keys[taker]),
         };
         let preimages = claim.hashes.iter().fold(Builder::new(), |all, hash| reveal(all, &hash.0));
+        // The signatures on a second stage fix its wait, and both sides can then sign another.
+        let is_unfixed = claim.is_waivable && is_joint(Side::Host);
+        let wait = if is_unfixed { Wait::default() } else { claim_wait(claim) };
         ClaimLeaves {
             success: end(preimages, Side::Guest),
-            timeout: end(wait_for(Builder::new(), claim_wait(claim)), Side::Host),
+            timeout: end(wait_for(Builder::new(), wait), Side::Host),
             penalty: leaf_node(&self.penalty_leaf(publisher, revocation)),
             tweaks: self.tweaks,
         }

@@ -1,15 +1,28 @@
-//! Giving a phone's refunded holds back on chain, with neither of the two waits (R25).
+//! Giving refunded holds and unopened claim locks back on chain, with no wait (R25).
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::HoldWaivers;
-use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::channel::{HoldWaivers, Side};
+use tallyfern_wire::crypto::{SignKey, Signature};
 
 use super::Commitment;
 use super::commitment::FIRST_HOLD;
 use super::path::Path;
 use super::published::{Outline, take};
 use crate::{State, Terms};
+
+/// Gives up the waivable claim locks in the host's commitment of `state`, each by its first hash.
+///
+/// The guest must never show their preimages, as the host could then keep the payments.
+pub fn waive_claims(
+    terms: &Terms,
+    state: &State,
+    guest: &SignKey,
+) -> Vec<(PaymentHash, Signature)> {
+    let stages = Commitment::new(terms, state, Side::Host).second_stages;
+    let locks = state.claims.iter().zip(stages).filter(|(lock, _)| lock.is_waivable);
+    locks.map(|(lock, stage)| (lock.hashes[0], guest.sign(stage.at_once().digest()))).collect()
+}
 
 /// Gives up the holds of a published `commitment` that `is_refunded`. `split` is the spend of its vault,
 /// if there is one yet. `None` if there are none, or if the commitment is not of `state`.

@@ -48,7 +48,7 @@ pub fn hold(payment: u32, amount: Amount) -> Lock {
 
 pub fn claim(payments: std::ops::Range<u32>, amount: Amount) -> ClaimLock {
     let hashes = payments.map(|payment| preimage(payment).hash()).collect();
-    ClaimLock { hashes, amount, timeout: 12, window: 5 }
+    ClaimLock { hashes, amount, timeout: 12, window: 5, is_waivable: false }
 }
 
 pub fn coin(ledger: &mut Ledger, key: &SignKey, amount: Amount) -> Coin {

@@ -62,7 +62,10 @@ pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
     shell.sync_until("sleeper", |_| true);
     let status = eventually(|| shell.feed("status", ""));
     let words = Vec::from_iter(status.split_whitespace()).join(" ");
-    assert!(words.contains("FEATURES PHONES tickets+notes 4 wake+tickets+notes 3"), "{status}");
+    assert!(
+        words.contains("FEATURES PHONES tickets+notes+waivers 4 wake+tickets+notes+waivers 3"),
+        "{status}"
+    );
 
     shell.ok(&format!("wallet pay -w p2 {} 70 --wait 90", shell.invoice("sleeper")));
     while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}

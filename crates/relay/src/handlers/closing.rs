@@ -1,11 +1,12 @@
 //! Beginning a channel's close, and recording what the chain shows of it.
 
 use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::closing::Waiver;
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::chain::{Spend, coin_script, is_commitment, is_summons};
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{ConnectionId, PhoneId, RelayId, Tag};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RelayId, Tag};
 
 use crate::borrows::ClosingHandler;
 use crate::parts::channels::{Close, Party, Phase, spends_from};
@@ -124,6 +125,15 @@ impl ClosingHandler<'_> {
         close.add_spend(Spend::new(height, tx.clone()));
         if is_ending || spends_from(tx, close.spends()[0].tx.compute_txid()) {
             self.closes.follow(tx.compute_txid(), tag);
+        }
+    }
+
+    pub fn on_claim_waived(&mut self, phone: PhoneId, hash: PaymentHash, signature: Signature) {
+        let tag = self.mail.get(&hash).filter(|it| it.payee == phone).and_then(|it| it.claim);
+        if let Some(tag) = tag.filter(|tag| self.channels.close(tag).is_some())
+            && self.closes.waivers_mut().keep(tag, hash, Waiver::Got(signature))
+        {
+            self.closes.resolve_again(tag, self.channels);
         }
     }
 

@@ -163,6 +163,10 @@ impl Relay {
                 self.parts.answering().on_claim_receipts(phone, (tag, state), &macs)
             }),
             ToRelay::AskLetter(hash) => self.parts.answering().answer_letter(connection, hash),
+            ToRelay::WaiveClaim(hash, signature) => {
+                session.count_unpaid_effort()?;
+                self.parts.closing().on_claim_waived(phone, hash, signature)
+            }
             ToRelay::AskOutcome(hash) => self.parts.answering().answer_outcome(connection, hash),
             ToRelay::AskWaivers(hashes) => {
                 return self.parts.answering().answer_waivers(connection, &hashes);

@@ -55,7 +55,13 @@ fn hide_verdicts(world: &mut World) {
 }
 
 fn lock_of(face: Face) -> ClaimLock {
-    ClaimLock { hashes: vec![face.hash], amount: face.amount, timeout: 1, window: 5 }
+    ClaimLock {
+        hashes: vec![face.hash],
+        amount: face.amount,
+        timeout: 1,
+        window: 5,
+        is_waivable: false,
+    }
 }
 
 /// The state after `state` with a claim lock for `face`. Nobody has signed it.

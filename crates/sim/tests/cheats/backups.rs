@@ -352,6 +352,7 @@ fn a_restored_payee_reveals_nothing_under_a_claim_lock_that_the_lost_one_refused
         amount: 50_000,
         timeout,
         window: MARGINS.window(),
+        is_waivable: false,
     };
     world.wake(PAYEE);
     world.run_for(500);

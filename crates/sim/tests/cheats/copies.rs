@@ -33,8 +33,13 @@ fn draw_secret(world: &mut World, phone: usize, from: Channel, state: u64) -> Ch
         }
         if channel.pending_changes().is_none() {
             let hashes = vec![PaymentHash([round as u8; 32])];
-            let claims =
-                vec![ClaimLock { hashes, amount: 1, timeout: 500, window: MARGINS.window() }];
+            let claims = vec![ClaimLock {
+                hashes,
+                amount: 1,
+                timeout: 500,
+                window: MARGINS.window(),
+                is_waivable: false,
+            }];
             let claim_end = (!channel.state().claims.is_empty()).then_some(ClaimEnd::Cancelled);
             forger.propose(&mut world.env, Changes { claims, claim_end, ..Changes::default() });
         }

@@ -60,7 +60,13 @@ fn deny_and_offer_again(is_breach: bool, is_letter_first: bool) {
         world.run_for(200);
     }
     let (hashes, timeout) = (vec![hash], world.margins().claim_timeout(expiry));
-    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }];
+    let claims = vec![ClaimLock {
+        hashes,
+        amount: AMOUNT,
+        timeout,
+        window: MARGINS.window(),
+        is_waivable: false,
+    }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     let claimed_twice = |world: &World| world.events(PAYEE).filter(|it| is_pending(it)).count() > 1;
     _ = world.run_until(2000, claimed_twice);

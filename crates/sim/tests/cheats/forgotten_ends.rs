@@ -96,7 +96,13 @@ fn a_restored_payee_does_not_show_as_lapsed_what_the_lost_one_had_received() {
     world.wake(PAYEE);
     world.run_for(1000);
     forger.state().spoil = |step| step.revocation = None;
-    let lock = ClaimLock { hashes: vec![letter.face.hash], amount: AMOUNT, timeout: 1, window: 5 };
+    let lock = ClaimLock {
+        hashes: vec![letter.face.hash],
+        amount: AMOUNT,
+        timeout: 1,
+        window: 5,
+        is_waivable: false,
+    };
     assert!(put_to_phone(
         &mut world,
         &forger,
@@ -128,7 +134,13 @@ fn a_backup_cannot_move_a_paid_claim_back_to_a_lock_that_times_out() {
     let expiry = hold(&mut world, FAR);
     let letter = write_letter(&world, PAYEE, 0, AMOUNT, expiry);
     let lock = |timeout, window| {
-        let lock = ClaimLock { hashes: vec![letter.face.hash], amount: AMOUNT, timeout, window };
+        let lock = ClaimLock {
+            hashes: vec![letter.face.hash],
+            amount: AMOUNT,
+            timeout,
+            window,
+            is_waivable: false,
+        };
         Changes { claims: vec![lock], ..Changes::default() }
     };
     let first = forger(&mut world, PAYEE);

@@ -57,6 +57,7 @@ impl Bait {
             amount: letters.iter().map(|it| it.face.amount).sum(),
             timeout,
             window,
+            is_waivable: false,
         }];
         forger.state().spoil = |step| step.revocation = None;
         assert!(put_to_phone(&mut world, &forger, Changes { claims, ..Changes::default() }));

@@ -77,6 +77,7 @@ fn a_payment_in_two_published_locks_is_not_given_away_for_the_smaller() {
             amount: 1,
             timeout,
             window: 5,
+            is_waivable: false,
         };
         vec![lock(small, 1), fair.clone(), lock(large, fair.timeout)]
     });

@@ -36,7 +36,13 @@ fn received() -> (World, Forger, Box<Letter>) {
 fn lock_again(world: &mut World, forger: &Forger, letter: &Letter) {
     let (hashes, timeout) =
         (vec![letter.face.hash], world.margins().claim_timeout(letter.face.expiry));
-    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }];
+    let claims = vec![ClaimLock {
+        hashes,
+        amount: AMOUNT,
+        timeout,
+        window: MARGINS.window(),
+        is_waivable: false,
+    }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     world.run_for(1000);
 }
@@ -85,7 +91,7 @@ fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock(
     let [early, late] = [0, 1].map(|number| write_letter(&world, PAYEE, number, AMOUNT, expiry));
     let lock = |letter: &Letter| {
         let hashes = vec![letter.face.hash];
-        ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }
+        ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window(), is_waivable: false }
     };
     let hide = |world: &mut World| {
         world.rewrite((RELAY, PHONE), |all| {

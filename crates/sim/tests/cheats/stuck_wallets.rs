@@ -110,7 +110,13 @@ fn pay_1(world: &mut World, expiry: Height) -> Channel {
     world.wake(PAYER);
     world.run_for(1000);
     assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
-    let claims = vec![ClaimLock { hashes, amount: 1, timeout, window: MARGINS.window() }];
+    let claims = vec![ClaimLock {
+        hashes,
+        amount: 1,
+        timeout,
+        window: MARGINS.window(),
+        is_waivable: false,
+    }];
     assert!(put_to_phone(world, &forger, Changes { claims, ..Changes::default() }));
     let claim_end = Some(ClaimEnd::Settled);
     put_to_phone(world, &forger, Changes { claim_end, ..Changes::default() });

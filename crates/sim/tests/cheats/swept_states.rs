@@ -48,7 +48,8 @@ fn list_a_paid_payment_with_a_swept_state(has_receipt: bool) {
 
     let channel = forger.state().channel.clone();
     let newest = channel.newest_state().clone();
-    let lock = ClaimLock { hashes: vec![hash], amount: AMOUNT, timeout: 1, window: 5 };
+    let lock =
+        ClaimLock { hashes: vec![hash], amount: AMOUNT, timeout: 1, window: 5, is_waivable: false };
     let mut locked = State { number: newest.number + 1, claims: vec![lock], ..newest };
     locked.balances.host -= AMOUNT;
     let mirror = mirror_with(&channel, (!has_receipt).then_some(locked));

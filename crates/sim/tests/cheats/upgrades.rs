@@ -74,7 +74,13 @@ fn it_reveals_under_no_claim_lock_that_its_relay_offers_unasked() {
     world.run_for(500);
     let (hashes, timeout) =
         (vec![letter.face.hash], world.margins().claim_timeout(letter.face.expiry));
-    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: MARGINS.window() }];
+    let claims = vec![ClaimLock {
+        hashes,
+        amount: AMOUNT,
+        timeout,
+        window: MARGINS.window(),
+        is_waivable: false,
+    }];
     forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
     world.run_for(2000);
     assert!(forger.state().heard.contains(&ToRelay::CancelClaims(1)));

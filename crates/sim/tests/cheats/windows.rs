@@ -1,14 +1,23 @@
 //! R20: every claim lock has the network's window, which holds all that a relay could stall.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_sim::cheats::{Job, Miner, Trick};
-use tallyfern_sim::{Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::phone::Obstacle;
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, Height};
 
 use crate::scene::*;
 
 const SMALL: Amount = 200;
+
+fn received(world: &World) -> usize {
+    world.events(PAYEE).filter(|it| is_received(it)).count()
+}
 
 /// The relay stalls every claim, and publishes all after their timeout. A block has one slot.
 fn assert_stalls_are_paid(payees: usize, lifetime: Height) {
@@ -76,6 +85,7 @@ fn wake_beside_a_lapsed_neighbour() -> World {
 #[test]
 fn no_sync_succeeds_while_a_payment_waits_for_a_lapsed_neighbour() {
     let mut world = wake_beside_a_lapsed_neighbour();
+    swallow_waivers(&mut world);
     assert!(world.run_until(60_000, |world| world.wallet(PAYEE).is_up_to_date()));
     world.sleep(PAYEE);
     assert_eq!(world.wallet(PAYEE).lasting_obstacle(), Some(Obstacle::Locked(1)));
@@ -86,9 +96,76 @@ fn no_sync_succeeds_while_a_payment_waits_for_a_lapsed_neighbour() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the timeout")]
 fn a_payment_does_not_wait_for_a_lapsed_neighbour() {
     let mut world = wake_beside_a_lapsed_neighbour();
-    let is_paid = world.run_until(60_000, |world| shows(world, PAYEE, is_received));
-    assert!(is_paid, "it waits for the timeout");
+    assert!(world.run_until(30_000, |world| world.wallet(PAYEE).is_up_to_date()));
+    assert_eq!(received(&world), 1, "it waits for the timeout");
+    assert_eq!(world.wallet(PAYEE).lasting_obstacle(), None);
+    world.finish();
+    let refunds = world.events(PAYER).filter(|it| matches!(it, Event::Refunded { id: 0, .. }));
+    assert_eq!(refunds.count(), 1, "the lapsed payment is paid too");
+}
+
+#[test]
+#[should_panic(expected = "it waits for the timeout")]
+fn a_restored_payees_payment_does_not_wait_for_a_lapsed_neighbour() {
+    let mut world = wake_beside_a_lapsed_neighbour();
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    assert!(world.run_until(60_000, |world| received(world) == 1), "it waits for the timeout");
+}
+
+/// Gives how many the payee has sent.
+fn swallow_waivers(world: &mut World) -> Rc<Cell<usize>> {
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    world.rewrite((Party::Phone(PAYEE), RELAY), move |all| {
+        let waivers = all.extract_if(.., |it| matches!(it, ToRelay::WaiveClaim(..)));
+        count.set(count.get() + waivers.count());
+    });
+    sent
+}
+
+/// The relay has the gated reveal, and no tower has its record.
+#[test]
+fn a_lock_whose_reveal_has_left_is_never_waived_not_even_after_a_restore() {
+    for is_restored in [false, true] {
+        let mut world = world();
+        hold(&mut world, NEAR);
+        hold(&mut world, 43_200);
+        let waivers = swallow_waivers(&mut world);
+        world.rewrite((Party::Phone(PAYEE), RELAY), |all| {
+            all.retain(|it| {
+                !matches!(
+                    it,
+                    ToRelay::Upload(_) | ToRelay::Page { .. } | ToRelay::ClaimReceipts(..)
+                )
+            })
+        });
+        world.wake(PAYEE);
+        wait(&mut world, |world| shows(world, PAYEE, is_pending));
+        world.vanish(PAYEE);
+        let lock = own_channel(&world, PAYEE).state().claims[0].clone();
+        assert!(lock.is_waivable);
+        world.run_to_height(MARGINS.payee_deadline(&lock) + 3);
+        if is_restored {
+            world.restore_from_seed(PAYEE);
+        }
+        world.wake(PAYEE);
+        world.run_for(60_000);
+        assert_eq!(waivers.get(), 0, "restored: {is_restored}");
+    }
+}
+
+#[test]
+fn a_lock_that_towers_would_no_longer_claim_is_waived_long_before_its_cutoff() {
+    let mut world = World::new(shape(2));
+    (0..2).for_each(|_| _ = hold(&mut world, 43_200));
+    world.wake(PAYEE);
+    wait(&mut world, |world| !world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
+    world.vanish(PAYEE);
+    world.set_status(world.env.shape.relay_of(PAYEE), RelayStatus::Retired);
+    pass_blocks(&mut world, 400);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| received(world) == 2));
 }

@@ -200,7 +200,13 @@ impl Channel {
 
     fn state(&self, number: StateNumber) -> State {
         let hashes = vec![preimage().hash()];
-        let claim = ClaimLock { hashes, amount: CLAIMED, timeout: 1, window: CLAIM_WINDOW };
+        let claim = ClaimLock {
+            hashes,
+            amount: CLAIMED,
+            timeout: 1,
+            window: CLAIM_WINDOW,
+            is_waivable: false,
+        };
         State {
             number,
             balances: Sides { host: BALANCES - number % 2 * CLAIMED, guest: 0 },

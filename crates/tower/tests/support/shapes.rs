@@ -37,6 +37,7 @@ impl<'a> Locked<'a> {
             amount: CLAIMED,
             timeout: 1,
             window: CLAIM_WINDOW,
+            is_waivable: false,
         };
         let state = State {
             number: 1,

@@ -1,13 +1,15 @@
 //! Claiming the locks that a channel closed over before two towers had their record (R4).
 //!
-//! Such a lock stands until its timeout, and its payments can be paid in no other way until then.
+//! While such a lock stands, its payments can be paid in no other way. One that is too late is waived.
 //! Letters last only for a session, so the phone asks the channel's relay for them again. A state's
 //! locks are opened all or none, so that any two records of one state take the same locks.
 
 use tallyfern_channel::closing::{Fate, Resolution};
+use tallyfern_channel::tx::waive_claims;
 use tallyfern_channel::{LiveState, State};
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, SETTLE_BLOCKS, is_final};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Height, PaymentHash};
@@ -29,9 +31,26 @@ impl UnlockingHandler<'_> {
         });
         let mut locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
         let is_in_time = unopened.is_some_and(|(_, published)| {
-            self.claims().may_begin_claim(&locks, published, tip)
+            !self.unopened.has_waived(line)
+                && self.claims().may_begin_claim(&locks, published, tip)
                 && locks.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
         });
+        if let Some((live, published)) = unopened.filter(|_| !is_in_time)
+            && !self.unopened.has_waived(line)
+            && self.may_waive(home, resolution, &live.state, (published, tip))
+        {
+            let (terms, key) = (home.channel.terms(), home.channel.keys().signer());
+            self.unopened.waive(line, waive_claims(terms, &live.state, key), tip);
+        }
+        let is_over = |fate: &Fate| match *fate {
+            Fate::TimedOut { height } => is_final(height, tip),
+            fate => fate != Fate::Open,
+        };
+        self.unopened.follow_waivers(
+            line,
+            resolution.done || resolution.claims.values().all(is_over),
+            tip,
+        );
         // A relay that the phone has left must hold up no sync over a lock that stays shut.
         locks.retain(|_| is_in_time || home.ticket.relay == self.relays.relay);
         let is_unfinal = resolution.has_unopened
@@ -47,6 +66,26 @@ impl UnlockingHandler<'_> {
         self.unopened.find(line, Found { locks, tip, is_in_time });
         self.open_fair_locks(line);
         self.guard_opened_locks(line, resolution, tip);
+    }
+
+    /// R25: only if no preimage has left the wallet, and no later wake can be in time to open the
+    /// locks. A restored wallet cannot know what its lost phone has revealed.
+    fn may_waive(
+        &self,
+        home: &Home,
+        resolution: &Resolution,
+        state: &State,
+        (published, tip): (Height, Height),
+    ) -> bool {
+        let publisher = resolution.ending.and_then(|it| it.commitment).map(|it| it.by);
+        let has_lapsed = |it: &ClaimLock| tip > self.directory.margins.claim_cutoff(it.timeout);
+        publisher == Some(Side::Host)
+            && !home.is_restored()
+            && !home.was_undone()
+            && state.claimed_hashes().all(|hash| !home.shown.contains(hash))
+            && state.claims.iter().all(|lock| lock.is_waivable)
+            && self.directory.features.on.contains(Features::WAIVERS)
+            && (state.claims.iter().all(has_lapsed) || tip >= published + BURIED_BLOCKS)
     }
 
     fn guard_opened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
@@ -85,6 +124,11 @@ impl UnlockingHandler<'_> {
         for hash in here {
             if self.link.talk().inquiries.ask_for_letter(hash) {
                 self.link.say(&ToRelay::AskLetter(hash));
+            }
+        }
+        for (line, hash, signature) in Vec::from_iter(self.unopened.waivers()) {
+            if self.conversation().is_here(line) && self.link.talk().inquiries.waive_claim(hash) {
+                self.link.talk().say_wrapped(&ToRelay::WaiveClaim(hash, signature));
             }
         }
     }

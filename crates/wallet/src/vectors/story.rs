@@ -127,7 +127,13 @@ fn opening(seed: &Secret) -> ([Channel; 2], Value) {
 fn update(channels: &mut [Channel; 2], Face { hash, amount, expiry }: Face) -> Vec<String> {
     let changes = Changes {
         added: vec![Lock { hash, amount: amount + 3, expiry, offered_by: Side::Guest }],
-        claims: vec![ClaimLock { hashes: vec![hash], amount, timeout: expiry - 15, window: 900 }],
+        claims: vec![ClaimLock {
+            hashes: vec![hash],
+            amount,
+            timeout: expiry - 15,
+            window: 900,
+            is_waivable: false,
+        }],
         ..Changes::default()
     };
     let (mut next, mut steps) = (channels[0].propose(changes, None).ok(), Vec::new());

@@ -34,6 +34,7 @@ fn any_commitment(publisher: Side, dice: &mut Dice) -> Option<(LiveState, Transa
         amount: dice.of([1, 1000, 1_000_000]),
         timeout: dice.height(10),
         window: dice.of([5, WINDOW]),
+        is_waivable: false,
     };
     let claims = (0..dice.below(5)).map(|_| claim(dice)).collect();
     let added = if dice.one_in(2) { FORGE.value(dice)? } else { Vec::new() };

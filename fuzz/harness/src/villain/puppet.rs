@@ -145,9 +145,13 @@ impl Villain {
                     let own = dice.recent(&state.locks).and_then(|it| self.secrets.get(&it.hash));
                     changes.settled.extend(own.map(|it| it.0).or(forge.value::<Preimage>(dice)));
                 }
-                4 | 5 => {
-                    changes.claims.push(ClaimLock { hashes: vec![hash], amount, timeout, window })
-                }
+                4 | 5 => changes.claims.push(ClaimLock {
+                    hashes: vec![hash],
+                    amount,
+                    timeout,
+                    window,
+                    is_waivable: false,
+                }),
                 6 => changes.claims.extend(forge.value::<ClaimLock>(dice)),
                 _ => changes.repaid.push(forge.value(dice)?),
             }

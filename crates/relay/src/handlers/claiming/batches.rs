@@ -26,7 +26,8 @@ impl ClaimingHandler<'_> {
         let (places, mut taken) = (self.sessions[&connection].shown().most_in_a_batch(), 0);
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
         let unread = OnceCell::new();
-        while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
+        'fill: while let Some((expiry, hash)) =
+            self.sessions[&connection].letters().next_ready(start)
             && taken < places
         {
             start = Bound::Excluded((expiry, hash));
@@ -44,7 +45,7 @@ impl ClaimingHandler<'_> {
             }
             for hash in sale {
                 if self.mail.get(&hash).is_some_and(|it| !batch.has_place(it.letter.face.amount)) {
-                    return batch.into_locks();
+                    break 'fill;
                 }
                 self.sessions[&connection].shown_mut().begin_batch();
                 self.sessions[&connection].letters_mut().unready(expiry, hash);
@@ -55,7 +56,9 @@ impl ClaimingHandler<'_> {
                 }
             }
         }
-        batch.into_locks()
+        // A payment on its own can hold no other up.
+        let is_waivable = taken > 1 && self.sessions[&connection].presence().can_waive_claims();
+        batch.into_locks().into_iter().map(|lock| ClaimLock { is_waivable, ..lock }).collect()
     }
 
     /// A ready letter, with the other notes of its sale. None while any of those is on its way.

@@ -12,7 +12,7 @@ use crate::Env;
 pub(super) fn fair_lock(env: &Env, Face { hash, amount, expiry }: Face) -> ClaimLock {
     let timeout = env.shape.margins.claim_timeout(expiry);
     let window = env.shape.margins.window();
-    ClaimLock { hashes: vec![hash], amount, timeout, window }
+    ClaimLock { hashes: vec![hash], amount, timeout, window, is_waivable: false }
 }
 
 impl Host {
@@ -106,7 +106,8 @@ impl Host {
         let Some(lock) = self.dice.any(ending.iter().chain(&*added)).cloned() else { return };
         for &hash in lock.hashes.iter().take(2) {
             let (timeout, window) = self.dice.of([(1, 5), (lock.timeout, lock.window)]);
-            let twin = ClaimLock { hashes: vec![hash], amount: 1, timeout, window };
+            let twin =
+                ClaimLock { hashes: vec![hash], amount: 1, timeout, window, is_waivable: false };
             added.insert(self.dice.of([0, added.len()]), twin);
         }
     }

@@ -108,3 +108,26 @@ fn a_restored_copy_learns_from_its_relay_that_a_queued_payment_was_delivered() {
     assert_eq!(shown!(world, 0, Delivered), 1, "it is not shown as delivered");
     world.finish();
 }
+
+#[test]
+fn a_restored_copy_learns_of_a_delivery_wherever_the_phones_last_two_wakes_were_cut() {
+    for (is_queued, first, second) in (0..32).map(|it| (it < 16, 1 + it / 4 % 4, 1 + it % 4)) {
+        let mut world = World::new(Shape::default());
+        hold(&mut world, 0, 3, LONG);
+        let mut copy = world.env.phone_stores[0].clone();
+        world.pay(0, 2, AMOUNT, LONG).unwrap();
+        if is_queued {
+            copy = world.env.phone_stores[0].clone();
+        }
+        world.pay(0, 3, AMOUNT, LONG).unwrap();
+        world.wake(2);
+        for frames in [first, second] {
+            world.cut_after(0, frames);
+            visit(&mut world, 0);
+        }
+        world.run_copy(0, copy);
+        visit(&mut world, 0);
+        world.take_over(0);
+        world.finish();
+    }
+}

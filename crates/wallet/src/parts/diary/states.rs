@@ -49,8 +49,9 @@ impl BriefState {
     ) -> Self {
         let mut holds = Vec::from_iter(state.locks.iter().map(|hold| (held(hold), *hold)));
         holds.sort_by_key(|(number, _)| *number);
-        let claim = |&ClaimLock { ref hashes, amount, timeout, window }| {
-            let hashes = list(hashes.iter().map(|hash| (claimed(hash), *hash)));
+        let claim = |lock: &ClaimLock| {
+            let (amount, timeout, window) = (lock.amount, lock.marked_timeout(), lock.window);
+            let hashes = list(lock.hashes.iter().map(|hash| (claimed(hash), *hash)));
             BriefClaim { hashes, amount, timeout, window }
         };
         let keys = |side: Side| (state.revocation_hashes[side], their_splits.map(|it| it[side]));
@@ -82,7 +83,7 @@ impl BriefState {
         let mut locks = unlist(&self.holds, hold_of)?;
         locks.sort_by_key(|hold| hold.hash);
         let claim = |&BriefClaim { ref hashes, amount, timeout, window }| {
-            Some(ClaimLock { hashes: unlist(hashes, &hash_of)?, amount, timeout, window })
+            Some(ClaimLock::from_marked(unlist(hashes, &hash_of)?, amount, timeout, window))
         };
         let claims = self.claims.iter().map(claim).collect::<Option<_>>()?;
         // The relay's keys fit no commitment of the phone's, which is then one that it does not know.

@@ -14,6 +14,7 @@ pub(crate) struct Inquiries {
     has_paid: bool,
     next_for_news_ms: u64,
     asked_letters: BTreeSet<PaymentHash>,
+    waived_claims: BTreeSet<PaymentHash>,
     awaits_waivers: bool,
     next_for_waivers_ms: u64,
     pub notes: NoteAsks,
@@ -41,6 +42,11 @@ impl Inquiries {
     /// Tells whether this is the first time.
     pub fn ask_for_letter(&mut self, hash: PaymentHash) -> bool {
         self.asked_letters.insert(hash)
+    }
+
+    /// Likewise.
+    pub fn waive_claim(&mut self, hash: PaymentHash) -> bool {
+        self.waived_claims.insert(hash)
     }
 
     pub fn awaits_waivers(&self) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash, deadlines};
@@ -21,12 +22,23 @@ pub(crate) struct Found {
     pub is_in_time: bool,
 }
 
+/// For a waived lock to go back, and its payments to be shown again.
+const WAIVER_BLOCKS: Height = 2 * deadlines::SETTLE_BLOCKS;
+
+/// The locks of one published state, once the phone has given them up.
+struct Waived {
+    signatures: Vec<(PaymentHash, Signature)>,
+    since: Height,
+    is_awaited: bool,
+}
+
 /// What one coverage knows of such locks.
 #[derive(Default)]
 pub(crate) struct Unopened {
     locks: BTreeMap<Line, Found>,
     /// How many payments that still have time lie in locks that stay shut.
     shut_in: BTreeMap<Line, usize>,
+    waived: BTreeMap<Line, Waived>,
     /// The wallet's own channel has closed over such locks, and its commitment is not yet final.
     unfinal: Option<Line>,
     /// The payments of those locks that their relay has not yet answered for.
@@ -46,6 +58,25 @@ impl Unopened {
         self.wanted.retain(|_, it| *it != line);
         self.wanted.extend(unanswered.map(|&it| (it, line)));
         self.locks.insert(line, found);
+    }
+
+    pub fn waive(&mut self, line: Line, signatures: Vec<(PaymentHash, Signature)>, tip: Height) {
+        self.waived.insert(line, Waived { signatures, since: tip, is_awaited: true });
+    }
+
+    pub fn has_waived(&self, line: Line) -> bool {
+        self.waived.contains_key(&line)
+    }
+
+    pub fn follow_waivers(&mut self, line: Line, are_back: bool, tip: Height) {
+        if let Some(waived) = self.waived.get_mut(&line) {
+            waived.is_awaited = !are_back && tip < waived.since + WAIVER_BLOCKS;
+        }
+    }
+
+    pub fn waivers(&self) -> impl Iterator<Item = (Line, PaymentHash, Signature)> {
+        let all = self.waived.iter();
+        all.flat_map(|(&line, it)| it.signatures.iter().map(move |&(hash, it)| (line, hash, it)))
     }
 
     pub fn await_finality(&mut self, line: Line, is_awaited: bool) {
@@ -127,7 +158,9 @@ impl Unopened {
     }
 
     pub fn lacks_locked_letters(&self, line: Line) -> bool {
-        self.lacks_letters(line) || self.unfinal == Some(line)
+        self.lacks_letters(line)
+            || self.unfinal == Some(line)
+            || self.waived.get(&line).is_some_and(|it| it.is_awaited)
     }
 
     pub fn new_locked_letters(&self) -> Vec<PaymentHash> {
