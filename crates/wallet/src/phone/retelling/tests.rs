@@ -85,6 +85,7 @@ fn restored_from(pages: &[DiaryPage]) -> Rig {
     let mut rig = Rig::new();
     let mut wallet = rig.phone.store().wallet().unwrap();
     wallet.handle(0, crate::Input::Online);
+    wallet.parts.diary.begin_volume(1);
     wallet.parts.diary.read_on(read(pages).into());
     wallet.parts.recalling().recall_diary(true, &mut |_| Vec::new());
     rig.phone.store_as_it_is(&wallet.take_turn(0));
