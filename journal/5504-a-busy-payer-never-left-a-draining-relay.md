@@ -1,10 +1,10 @@
-# A busy payer never left a draining relay
+# A busy payer never leaves a draining relay
 
-An independent test of the operator's tools found OP11. A friendly close needs a channel with no hold, and a payer that pays at each wake always has one.
+An independent test of the operator's tools found OP11. A friendly close needs a channel with no hold, and a payer that pays at each wake always has one. It is still open.
 
-Keeping its new payments queued would stop them for a day. So a phone that has just locked a hold at a draining relay asks to leave all the same, and the relay publishes its commitment.
-That pays the phone at once, and its held payments go on as after any close. A phone that pays no more still leaves as a friend.
+**Tried, in a8c57d95.** A phone that had just locked a hold asked to leave all the same, and the draining relay published its commitment. The payer then moved.
+But a drain under load had a forced close, with its fees and penalty window, and `a_deployed_relay_is_replaced_while_its_phones_pay` failed. That is worse than the bug, so it was undone.
 
-**Cost.** It is a new cause of a close. The relay waits a penalty window for its own share, and those holds end on chain.
+**Not tried.** Keeping new payments queued could stop them for a day. A splice that takes the balance out and leaves the holds needs a wallet with two open channels.
 
-Tests: `a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay`, `a_buyer_at_a_draining_relay_gets_his_ticket`.
+Test, expected to fail: `a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay`.

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::closing::Waiver;
-use tallyfern_channel::{Channel, Violation, require};
+use tallyfern_channel::{Violation, require};
 use tallyfern_wire::chain::{Spend, coin_script, is_commitment, is_summons};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::directory::RelayStatus;
@@ -177,8 +177,7 @@ impl ClosingHandler<'_> {
         }
     }
 
-    /// A phone in mid-update gets no answer, and asks again when it is at rest. A friendly close
-    /// carries no holds. The relay's commitment does, and it too pays the phone at once.
+    /// A phone with holds, or in mid-update, gets no answer, and asks again when it is at rest.
     pub fn on_leave(
         &mut self,
         connection: ConnectionId,
@@ -189,14 +188,8 @@ impl ClosingHandler<'_> {
         let tag = self.sessions[&connection]
             .tag()
             .filter(|_| self.sessions[&connection].splice() != Splice::Invited);
-        let Some(tag) = tag else { return Ok(()) };
-        let is_moving = |it: &Channel| it.is_at_rest() && it.terms().keys.guest == payout;
-        if self.channels.can_part(&tag) {
+        if let Some(tag) = tag.filter(|tag| self.channels.can_part(tag)) {
             self.close_mutually(tag, payout, None);
-        } else if self.settings.own_status() == RelayStatus::Draining
-            && self.channels.open(&tag).is_some_and(is_moving)
-        {
-            self.force_close(tag, "the relay is draining, and its phone moves with payments held");
         }
         Ok(())
     }

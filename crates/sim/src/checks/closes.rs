@@ -3,8 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Height, RelayId, Tag};
+use tallyfern_wire::{Height, Tag};
 
 use super::Findings;
 use super::payments::Trails;
@@ -61,9 +60,8 @@ impl World {
                 {
                     true
                 }
-                (_, Some((relay, stored)), Some((phone, _))) => {
+                (_, Some((_, stored)), Some((phone, _))) => {
                     self.env.wiretap.was_restored(phone, tag, close.at_ms)
-                        || self.moves_with_holds(*relay, &stored.channel)
                         || self.summons_of(&stored.channel).is_some_and(|it| it.height <= *height)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
@@ -104,13 +102,6 @@ impl World {
             .iter()
             .any(|asked| history.channels.get(asked).is_some_and(|it| it.0 == phone))
             || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
-    }
-
-    /// Its phone has asked to leave a draining relay, and a friendly close cannot carry holds.
-    fn moves_with_holds(&self, relay: u16, channel: &Channel) -> bool {
-        self.env.directory.status(RelayId(relay)) != RelayStatus::Serving
-            && self.env.wiretap.leaves.contains(&channel.terms().tag())
-            && !channel.state().locks.is_empty()
     }
 
     /// Two phones with the same words each had a channel at this relay.

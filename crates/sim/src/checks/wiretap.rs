@@ -1,6 +1,6 @@
 //! The rules that show on the wire, checked as each frame leaves against what is durable then.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
 use tallyfern_channel::{Channel, records};
@@ -41,8 +41,6 @@ pub(crate) struct Wiretap {
     opened_by: BTreeMap<Tag, u64>,
     /// When a relay first heard of each restore of a phone's words.
     restores: BTreeMap<(Party, u64), u64>,
-    /// The channels that their phones have asked to leave.
-    pub(super) leaves: BTreeSet<Tag>,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
 }
@@ -166,10 +164,6 @@ impl Env {
                         .extend(holds.map(|hold| (hold.hash, channel.terms().tag())));
                 }
                 self.check_step(me, channel, &step);
-            }
-            ToRelay::Leave(_) => {
-                let tag = self.stored_channel(phone).map(|it| it.terms().tag());
-                self.wiretap.leaves.extend(tag);
             }
             ToRelay::Offer(offer) => {
                 self.history.routes.insert(offer.face.hash, [relay, offer.payee_relay.0]);

@@ -45,6 +45,7 @@ fn a_sleeping_payee_does_not_count_as_waiting_once_the_outage_is_mended() {
 }
 
 #[test]
+#[should_panic(expected = "the payer has not moved")]
 fn a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay() {
     let mut world = World::new(Shape::default());
     let payees = [1, 3];

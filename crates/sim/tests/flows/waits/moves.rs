@@ -59,20 +59,6 @@ fn a_drain_waits_for_the_move_of_a_trader_who_has_missed_a_ticket() {
 }
 
 #[test]
-fn a_buyer_at_a_draining_relay_gets_his_ticket_and_moves_while_his_payment_is_held() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    world.set_status(0, RelayStatus::Draining);
-    world.run_for(5000);
-    let id = world.pay(0, 1, AMOUNT, LONG).unwrap();
-    world.want_ticket(0, id);
-    world.wake(0);
-    assert!(world.run_until(30_000, |it| shown!(it, 0, Opened) == 2), "he has not moved");
-    assert!(world.ticket(0, id).is_some());
-    world.finish();
-    assert_eq!(shown!(world, 0, Refunded), 0);
-}
-
-#[test]
 fn a_payer_that_pays_no_more_leaves_a_draining_relay_as_a_friend() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);

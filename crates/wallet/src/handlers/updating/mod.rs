@@ -68,7 +68,6 @@ impl UpdatingHandler<'_> {
         changes.repaid.iter().for_each(|repayment| self.incoming.finish(&repayment.hash));
         self.offering().save_holds_of(revoked);
         self.link.talk().offers.on_update(changes);
-        self.link.talk().inquiries.on_update(changes);
         self.link.talk().presigning.give(Cue::Change);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::channel::Changes;
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use crate::parts::purse::asks::NoteAsks;
@@ -10,8 +9,6 @@ use crate::parts::purse::asks::NoteAsks;
 #[derive(Default)]
 pub(crate) struct Inquiries {
     asked_to_leave: Option<StateNumber>,
-    /// The session has locked a new hold.
-    has_paid: bool,
     next_for_news_ms: u64,
     asked_letters: BTreeSet<PaymentHash>,
     waived_claims: BTreeSet<PaymentHash>,
@@ -24,14 +21,6 @@ impl Inquiries {
     /// Tells whether this is the first time in that state.
     pub fn ask_to_leave(&mut self, state: StateNumber) -> bool {
         self.asked_to_leave.replace(state) != Some(state)
-    }
-
-    pub fn on_update(&mut self, changes: &Changes) {
-        self.has_paid |= !changes.added.is_empty();
-    }
-
-    pub fn has_paid(&self) -> bool {
-        self.has_paid
     }
 
     /// The spliced channel counts its states afresh.
