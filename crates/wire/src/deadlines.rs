@@ -157,7 +157,7 @@ impl Margins {
 
     /// For a claim that has begun in time. It comes out of the margin for removing the trunk lock,
     /// which needs no transaction.
-    const fn overtime(self) -> Height {
+    pub const fn overtime(self) -> Height {
         self.margin().saturating_sub(OFF_CHAIN_BLOCKS)
     }
 

@@ -130,6 +130,7 @@ impl AdmittingHandler<'_> {
         };
         self.payments.add(payment);
         self.payments.set_room_lacking(&face.hash, room_lacking);
+        self.covering().on_admitted(face.amount);
         Ok(Admitted::Hold(hold))
     }
 }

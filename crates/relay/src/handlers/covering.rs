@@ -38,7 +38,19 @@ impl CoveringHandler<'_> {
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
         }
+        self.state_to_all();
+    }
+
+    /// Peers must not go on saving, until the next block, against money that has been taken.
+    pub fn on_admitted(&mut self, amount: Amount) {
+        if self.liquidity.take_from_stated(amount) {
+            self.state_to_all();
+        }
+    }
+
+    fn state_to_all(&mut self) {
         let intake = self.position().cover().intake();
+        self.liquidity.on_stated(intake);
         self.mail.set_intake(intake);
         self.settings.other_relays().for_each(|relay| self.state(relay, intake));
     }

@@ -57,7 +57,8 @@ impl TendingHandler<'_> {
                 (it.first_room.min(state.balances.host), is_used)
             })?;
             let is_in_touch = is_used || self.sessions.connection_of(&phone).is_some();
-            let is_stale = height >= top_up.since + UNUSED_TOP_UP_BLOCKS
+            let is_stale = (height >= top_up.since + UNUSED_TOP_UP_BLOCKS
+                && (!is_used || self.liquidity.is_short(height)))
                 || (!is_in_touch && self.mail.waiting_for(phone) < top_up.unclaimed / 2);
             let room = room.saturating_sub(top_up.had).min(top_up.most_room());
             is_stale.then_some((Reverse(room), tag, phone))

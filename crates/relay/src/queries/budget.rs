@@ -3,6 +3,7 @@
 
 use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
+use super::room::drawn_room;
 use crate::borrows::BudgetQuery;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
 use crate::timing::IDLE_WAIT_BLOCKS;
@@ -15,7 +16,7 @@ const LOSS_PART: Amount = 32;
 const LEAST_BOUND: Amount = 100_000;
 /// In a day, with no wait. One phone in a loop must not use up the bound of all.
 const MOST_IDLE_CLOSES: u32 = 4;
-/// In a day. Each further one needs twice as much waiting as the last, from the least top-up on.
+/// In a day. Each further one needs twice as much used or waiting as the last, from the least top-up on.
 const MOST_LATE_SPLICES: u32 = 3;
 
 impl BudgetQuery<'_> {
@@ -73,13 +74,25 @@ impl BudgetQuery<'_> {
 
     /// Whether the relay would pay for another splice of `old`. One that is under way must be ended.
     pub fn pays_for_splice(&self, phone: PhoneId, old: &Tag) -> bool {
-        let count = self.loans.account(phone, self.members).late_splices.at(self.chain.height());
-        let is_needed = |doublings| {
-            let waiting = self.mail.waiting_for(phone).min(self.utxos.funds());
-            waiting.checked_shr(doublings).is_some_and(|it| it >= MIN_TOP_UP)
+        let is_needed = |least| {
+            let drawn = self.channels.get(old).map_or(0, drawn_room);
+            self.mail.waiting_for(phone).min(self.utxos.funds()) + drawn >= least
         };
-        count.checked_sub(MOST_LATE_SPLICES).is_none_or(is_needed)
+        self.least_for_splice(phone, 0).is_none_or(is_needed)
             || self.channels.open(old).is_none_or(is_outdated)
             || !self.is_past_loss_bound()
+    }
+
+    /// Past the bound, a top-up for `waiting` gives so much that using it up earns the next.
+    pub fn room_until_next_splice(&self, phone: PhoneId, waiting: Amount) -> Amount {
+        let least = self.least_for_splice(phone, 1).filter(|_| self.is_past_loss_bound());
+        least.map_or(0, |it| it.min(waiting + self.free_funds() / 2))
+    }
+
+    /// What the phone must have used or have waiting, after so many more splices.
+    fn least_for_splice(&self, phone: PhoneId, more: u32) -> Option<Amount> {
+        let count = self.loans.account(phone, self.members).late_splices.at(self.chain.height());
+        let doublings = (count + more).checked_sub(MOST_LATE_SPLICES)?;
+        Some(MIN_TOP_UP.saturating_mul(Amount::saturating_pow(2, doublings)))
     }
 }

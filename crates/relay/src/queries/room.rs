@@ -118,6 +118,7 @@ impl RoomQuery<'_> {
             let most_extra = most_extra.min(self.budget().most_extra()).min(at_hand / 2);
             let ample = waiting + self.spare_room(connection, waiting);
             let wanted = topped_up_room(waiting, drawn, most_extra).max(ample);
+            let wanted = wanted.max(self.budget().room_until_next_splice(session.phone(), waiting));
             // The extra must not put the top-up out of reach.
             let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
             let wanted = wanted.min(self.settings.max_room);
@@ -167,7 +168,7 @@ impl RoomQuery<'_> {
 }
 
 /// What the phone has used of the room that its last funding gave.
-fn drawn_room(record: &ChannelRecord) -> Amount {
+pub(super) fn drawn_room(record: &ChannelRecord) -> Amount {
     record.first_room.saturating_sub(record.channel.state().balances.host)
 }
 

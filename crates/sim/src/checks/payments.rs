@@ -269,13 +269,14 @@ impl World {
                     .channels_of(trail.order.to)
                     .filter(hosted)
                     .filter_map(|it| self.funded_at(it));
-                let mut closes =
-                    self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
+                let breached =
+                    self.channels_of(trail.order.from).filter(|it| history.thief_of(it).is_some());
+                let mut breaches = breached.filter_map(|it| self.commitment_of(it));
                 let has_left = |it: &Channel| {
                     !hosted(&it) && self.funded_at(it).is_some_and(|height| height >= decided)
                 };
                 // No trunk can carry it after a payee that has left the payer's relay.
-                let is_too_large = trail.order.amount > self.env.shape.trunk_balance / 20
+                let is_too_large = trail.order.amount > self.env.shape.trunk_balance / 11
                     && own == other
                     && (self.wallet(trail.order.to).relay().0 != own
                         || self.channels_of(trail.order.to).any(has_left));
@@ -284,7 +285,7 @@ impl World {
                         .payers_channels(trail)
                         .any(|it| self.is_void(it) || self.had_undone_close(it, decided))
                     || joined.min().is_none_or(|height| height >= decided)
-                    || closes.any(|it| {
+                    || breaches.any(|it| {
                         *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided
                     })
             }

@@ -168,7 +168,6 @@ fn past_the_bound_a_merchant_is_topped_up_for_each_of_six_sales() {
 }
 
 #[test]
-#[should_panic(expected = "sale 6 waits")]
 fn past_the_bound_a_merchant_is_topped_up_for_each_of_ten_sales() {
     sell_past_the_bound(10);
 }
@@ -201,6 +200,16 @@ fn past_the_payees_bound(relay_funds: Amount) -> World {
     world
 }
 
+/// Another phone waits for more room than the payee's relay can give.
+fn run_short_after_two_hours(world: &mut World) {
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 12);
+    pass_blocks(world, 10);
+    let (invoice, expiry) = (world.wallet(3).invoice(), world.height() + life(970));
+    let letter = made_up(world, &invoice, 0, 10_000_000, expiry);
+    assert!(say(&mut world.env, RELAY, Party::Replica(1, 0), &letter));
+    world.wake(3);
+}
+
 #[test]
 fn past_the_bound_made_up_letters_do_not_use_up_a_payees_top_ups() {
     let mut world = past_the_payees_bound(3_000_000);
@@ -213,7 +222,7 @@ fn past_the_bound_a_payee_whose_channel_its_relay_took_back_gets_another() {
     let mut world = past_the_payees_bound(3_000_000);
     lure(&mut world, &[1_000_000]);
     let channel = own_channel(&world, PAYEE);
-    world.mine(DEFAULT_EXPIRY_BLOCKS / 12);
+    run_short_after_two_hours(&mut world);
     pass_blocks(&mut world, 100);
     assert!(is_spent(&world, &channel));
     churn_at(&mut world, 1, 1000..1600);
@@ -251,7 +260,7 @@ fn in_a_take_back() -> (World, Channel) {
     wait(&mut world, |world| shows(world, PAYEE, is_received));
     world.run_for(2000);
     world.sleep(PAYEE);
-    world.mine(DEFAULT_EXPIRY_BLOCKS / 12 - 50);
+    run_short_after_two_hours(&mut world);
     assert!(world.run_until(200_000, |world| in_mempool(world, revoked.terms().funding).is_some()));
     world.env.chain.is_mining = false;
     (world, revoked)
@@ -264,6 +273,7 @@ fn past_the_bound_a_take_back_earns_another_channel_only_once_it_is_final() {
     assert!(!gets_a_channel(stranger, &mut world), "it can still publish a revoked state");
     world.env.chain.is_mining = true;
     pass_blocks(&mut world, 3);
+    assert!(churn_at(&mut world, 1, 1000..1600) < 600);
     assert!(gets_a_channel(stranger, &mut world));
 }
 
@@ -279,6 +289,7 @@ fn past_the_bound_a_stranger_that_beats_a_take_back_with_a_revoked_state_gets_no
     }
     world.env.chain.is_mining = true;
     pass_blocks(&mut world, 10);
+    assert!(churn_at(&mut world, 1, 1000..1600) < 600);
     let stranger = &mut payees_double(&mut world);
     assert!(!gets_a_channel(stranger, &mut world), "it can burn another reserve");
 }
@@ -395,7 +406,6 @@ fn a_short_relay_keeps_the_channel_of_a_payee_whose_payment_has_expired() {
 }
 
 #[test]
-#[should_panic(expected = "its channel is closed")]
 fn a_payee_that_sleeps_for_three_hours_in_a_lapsed_top_up_keeps_its_channel() {
     let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
     let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) });

@@ -404,6 +404,10 @@ fn a_payee_whose_unused_top_up_was_taken_back_is_still_paid_in_time() {
     let mut world = topped_up_and_asleep();
     let before = purse(&world);
     world.mine(3600);
+    pass_blocks(&mut world, 10);
+    // It is rejected, so the relay is short.
+    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
+    visit(&mut world, PAYER);
     pass_blocks(&mut world, 50);
     assert!(purse(&world) > before + 3_000_000);
     world.wake(PAYEE);

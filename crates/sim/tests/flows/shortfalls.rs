@@ -2,6 +2,7 @@
 
 use tallyfern_sim::{Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 
 use crate::overloads::slow_commits;
@@ -70,5 +71,27 @@ fn a_payee_that_wakes_just_before_the_cutoff_is_paid_though_commits_are_slow() {
     let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
     slow_commits(&mut world, 0, 1200);
     world.run_to_height(world.cutoff(expiry) - 1);
+    assert_delivered(&mut world, PAYEE);
+}
+
+#[test]
+fn with_a_real_networks_margins_the_slowest_commits_refund_no_payee_that_is_in_time() {
+    let shape = Shape { phones: 2, replicas: 3, margins: Margins::LONG, ..Shape::default() };
+    let mut world = World::new(Shape { penalty_window: 1800, ..shape });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(1260));
+    (0..2).for_each(|relay| slow_commits(&mut world, relay, 3000));
+    world.run_to_height(world.cutoff(expiry) - 5);
+    assert_delivered(&mut world, PAYEE);
+    assert_eq!(crate::closers(&world), []);
+}
+
+#[test]
+fn a_payment_whose_payer_closes_is_still_delivered_at_its_cutoff() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(200));
+    world.close(PAYER).unwrap();
+    world.wake(PAYER);
+    world.run_to_height(world.cutoff(expiry) - 1);
+    assert_eq!(crate::closers(&world).len(), 1);
     assert_delivered(&mut world, PAYEE);
 }

@@ -117,13 +117,10 @@ impl ClaimingHandler<'_> {
     fn is_quick_enough(&self, expiry: Height, link_blocks: Height) -> bool {
         let is_slow =
             self.pace.was_strained(self.context.now_ms) || self.pace.delay_ms() >= SLOW_COMMIT_MS;
-        !is_slow
-            || self.is_in_time(
-                expiry,
-                link_blocks
-                    + self.pace.delay_blocks(self.settings, self.context.now_ms)
-                    + SETTLE_BLOCKS,
-            )
+        let delay = self.pace.delay_blocks(self.settings, self.context.now_ms) + SETTLE_BLOCKS;
+        // The close comes only after the overtime.
+        let delay = delay.saturating_sub(self.settings.margins().overtime());
+        !is_slow || self.is_in_time(expiry, link_blocks + delay)
     }
 
     /// Two round trips, and the block that has begun. With less, the relay would close over the lock.

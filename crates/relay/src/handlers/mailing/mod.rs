@@ -265,6 +265,13 @@ impl MailingHandler<'_> {
             return;
         };
         let (height, margins) = (self.chain.height(), self.settings.margins());
+        let release = self.sessions.of(&payee).and_then(|it| it.letters().sent_at_ms(&hash));
+        if release.is_some()
+            && (margins.cutoff(face.expiry)..=last_chance(face, margins)).contains(&height)
+        {
+            // The payer's relay may have taken the release in time, and its lock be on the way.
+            return self.effects.watch((height + 1, Due::Mail(hash)));
+        }
         if let Some(session) =
             self.sessions.touch_phone(&payee).filter(|it| it.letters().is_ready(face))
         {

@@ -113,6 +113,14 @@ fn a_lock_that_pins_a_trunk_strands_no_payment_that_was_saved_before() {
 }
 
 #[test]
+fn a_peer_hears_at_once_that_a_payment_has_taken_what_was_stated() {
+    let mut world = rich_and_poor(10_000_000);
+    // Both are offered within one block.
+    assert_eq!(offer(&mut world, 3, 5, &[9_500_000]), 9_500_000);
+    assert_eq!(offer(&mut world, 0, 1, &[1_000_000]), 0);
+}
+
+#[test]
 fn a_new_leader_keeps_to_what_a_peer_stated_before_it_went_down() {
     let mut world = rich_and_poor(3_000_000);
     (0..2).for_each(|relay| world.kill_relay(relay));
