@@ -59,8 +59,16 @@ pub(crate) enum Bid {
     Lowered,
     /// The smaller one that this relay named is of no use to it.
     Insisting,
+    /// The same with no refusal. A guest of 0.7.0 answers each smaller cap so, without end.
+    Repeated,
     /// This relay has insisted, and the peer has no more.
     Last,
+}
+
+impl Bid {
+    pub fn insists(self) -> bool {
+        matches!(self, Self::Insisting | Self::Repeated)
+    }
 }
 
 pub(crate) struct Plan {
@@ -229,7 +237,7 @@ impl Plan {
             _ => {}
         }
         let own = own.map(|(size, _)| size);
-        let is_due = bid == Bid::Insisting && cap <= self.most_cap() && cap < self.at_hand();
+        let is_due = bid.insists() && cap <= self.most_cap() && cap < self.at_hand();
         let granted = if is_due { cap } else { (self.free / GRANT_PART).max(SMALL.cap) };
         let granted = granted.max(own.map_or(0, |it| it.cap)).min(largest.cap);
         let granted = cap.min(granted).min(self.at_hand().saturating_sub(1));

@@ -59,7 +59,7 @@ impl PlanningHandler<'_> {
         if answer.is_some_and(|it| it.cap == cap) {
             trunks.on_cap_granted(cap);
             return answer;
-        } else if bid == Bid::Insisting {
+        } else if bid.insists() {
             trunks.on_cap_denied(cap, height);
         } else if bid == Bid::First && answer.is_none() {
             // With no coins the relay can name no cap, so the peer cannot insist.
@@ -70,7 +70,7 @@ impl PlanningHandler<'_> {
             (None, Bid::Counter) => plan
                 .to_insist_on(relay, haggle.insisted_on())
                 .inspect(|it| haggle.on_insisted(it.cap)),
-            (_, Bid::Last) => None,
+            (_, Bid::Last | Bid::Repeated) => None,
             _ => answer.inspect(|it| haggle.on_countered(cap, it.cap)),
         };
         self.peers.tell(relay, ToPeer::OpenRefused);

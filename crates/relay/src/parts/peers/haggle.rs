@@ -47,15 +47,20 @@ impl Haggle {
 
     /// A guest agrees to a cap by asking for it, and that is no new bid.
     pub fn agreed(&mut self, cap: Amount, height: Height) -> Option<Size> {
-        let (size, at) = self.wanted.take()?;
-        (size.cap == cap && height <= at + 1).then_some(size)
+        self.wanted.take_if(|(_, at)| height > *at + 1);
+        self.wanted.take_if(|(size, _)| size.cap == cap).map(|(size, _)| size)
     }
 
     pub fn on_refused(&mut self, now_ms: u64) {
-        self.refused_at_ms = Some(now_ms);
+        (self.refused_at_ms, self.wanted) = (Some(now_ms), None);
     }
 
     pub fn on_bid(&mut self, now_ms: u64) -> Bid {
+        if self.wanted.take().is_some()
+            && self.expected.take_if(|it| *it == Bid::Insisting).is_some()
+        {
+            return Bid::Repeated;
+        }
         let is_answer = self.refused_at_ms.take() == Some(now_ms);
         self.expected.take_if(|_| is_answer).unwrap_or(Bid::First)
     }

@@ -1,9 +1,10 @@
 //! A relay with enough money delivers all that it has saved, and an idle one spends nothing.
 
 use tallyfern_relay::FEE_RESERVE;
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wire::Amount;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::peer::ToPeer;
 
 use super::scene::{
     assert_idle, collect, fund, offer, pay, received, run_blocks, shape, vanish_in_mid_claim,
@@ -50,6 +51,17 @@ fn a_large_payment_reaches_a_poorer_relay_that_can_afford_it() {
         run_blocks(&mut world, 20);
         pay(&mut world, rich, poor, &[2_500_000]);
     }
+}
+
+#[test]
+fn a_guest_that_insists_with_no_refusal_as_one_of_0_7_0_does_gets_its_cap() {
+    let mut world = World::new(shape(2, 2, 10_000_000));
+    fund(&mut world, 1, [30_000_000]);
+    run_blocks(&mut world, 20);
+    world.rewrite((Party::Replica(1, 0), Party::Replica(0, 0)), |all| {
+        all.retain(|it| !matches!(it, ToPeer::OpenRefused))
+    });
+    pay(&mut world, 1, 0, &[2_500_000]);
 }
 
 #[test]

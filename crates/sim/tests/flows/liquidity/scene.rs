@@ -45,7 +45,7 @@ fn linger(world: &mut World, phone: usize) {
 pub fn offer(world: &mut World, from: usize, to: usize, amounts: &[Amount]) -> Amount {
     let before = world.events(from).count();
     let pay =
-        |&amount: &Amount| (world.pay(from, to, amount, Expiry::After(2000)).unwrap(), amount);
+        |&amount: &Amount| (world.pay(from, to, amount, Expiry::After(20_000)).unwrap(), amount);
     let orders = Vec::from_iter(amounts.iter().map(pay));
     let answers = |world: &World| shown!(world, from, Saved) + shown!(world, from, Rejected);
     let all = answers(world) + amounts.len();
