@@ -16,8 +16,14 @@ fn leader_of_relay_1(shell: &Shell) -> serde_json::Value {
 
 #[test]
 fn a_payee_that_has_given_up_counts_as_unpaid_until_it_is_paid() {
-    let shell = Rehearsal::start(&format!("{SMALL_CLUSTER} --relay-funds 20000000"));
-    shell.ok("deploy fund relay-0 100000000000");
+    let shell = Rehearsal::start(SMALL_CLUSTER);
+    let set_max_room = |amount: u64| {
+        let settings = format!("[relay]\nmax_room = {amount}");
+        std::fs::write(shell.path("tallyfern-data/settings.toml"), settings).unwrap();
+        shell.ok("deploy apply");
+        shell.ok("deploy stop relay-1 --force");
+        shell.ok("deploy start");
+    };
     shell.ok("wallet new -w alice --relay 0 --balance 50000000 --wait 90");
     shell.ok("wallet new -w bob --relay 1 --wait 90");
     shell.ok(&format!("wallet pay -w alice {} 40000000 --wait 90", shell.invoice("bob")));
@@ -28,13 +34,14 @@ fn a_payee_that_has_given_up_counts_as_unpaid_until_it_is_paid() {
         })
     };
     expect("/mailbox_letters", 1);
+    set_max_room(20_000_000);
     let syncing = shell.start("wallet sync -w bob --wait 90");
     expect("/phones_waiting/payments", 1);
     syncing.stop(rustix::process::Signal::TERM);
     expect("/phones_online", 0);
     assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
 
-    shell.ok("deploy fund relay-1 1000000000");
+    set_max_room(100_000_000);
     shell.sync_until("bob", |it| it["spendable"] == 41_000_000);
     expect("/phones_waiting/payments", 0);
 }
