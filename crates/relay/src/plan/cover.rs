@@ -14,7 +14,9 @@ use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
 const SLACK_PART: Amount = 5;
 /// One letter leaves this part of what is not owed to other payments.
 const LEFT_PART: Amount = 5;
-const LEAST_LOAN_PART: Amount = 32;
+const LEAST_LOAN_PART: Amount = 8;
+/// Beside the room that is lacking, this part of it stays for small letters, which have no stake.
+const FLOAT_PART: Amount = 32;
 /// Of a funding, and of the closes and joins that gather its coins.
 const FEES: Amount = 3 * TOP_UP_FEE;
 
@@ -41,7 +43,8 @@ impl Cover {
     /// The least with which the relay can deliver all that it has saved.
     pub fn needed(&self) -> Amount {
         let cap = Size::bare(self.largest_held).cap.max(self.held / SLACK_PART);
-        self.owed() + self.largest_stake.max(if cap == 0 { 0 } else { trunk_cost(cap) })
+        let for_letters = self.largest_stake.max(self.room / FLOAT_PART);
+        self.owed() + for_letters.max(if cap == 0 { 0 } else { trunk_cost(cap) })
     }
 
     /// What the relay may lend ahead of need.
@@ -59,10 +62,12 @@ impl Cover {
         (self.unowed() - self.unowed() / LEFT_PART).min(self.unpinned())
     }
 
-    /// The room that one top-up may add for peers' letters, of which this is the largest. It has a
-    /// floor, or small letters would take the same money at one splice each.
-    pub fn loan_beside(&self, largest: Amount) -> Amount {
-        self.intake().saturating_sub(stake(largest, 0)).max(self.intake() / LEAST_LOAN_PART)
+    /// The room that one top-up may add for peers' letters, of which this is the `largest`, beside
+    /// `own` for other payments. A full relay lends some of what it owes to sleepers, as that comes
+    /// back on the trunk. Small letters would take the same money, at one splice each.
+    pub fn loan_beside(&self, largest: Amount, own: Amount) -> Amount {
+        let least = self.means.saturating_sub(own + stake(largest, 0)) / LEAST_LOAN_PART;
+        self.intake().saturating_sub(stake(largest, 0)).max(least)
     }
 
     /// What the relay could have in coins, beyond the room that is lacking.

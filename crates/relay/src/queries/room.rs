@@ -149,9 +149,10 @@ impl RoomQuery<'_> {
                 waiting.clone().filter(move |it| (it.origin == self.settings.id) == is_own);
             letters.map(|it| it.letter.face.amount)
         };
-        let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.unowed());
+        let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.means);
         let own: Amount = amounts(true).sum();
-        let most = own.max(room) + cover.loan_beside(peers.clone().max().unwrap_or(0));
+        let most = own.max(room)
+            + cover.loan_beside(peers.clone().max().unwrap_or(0), own.saturating_sub(room));
         // Room for a part of a letter would be of no use.
         peers.fold(own, |sum, amount| if sum + amount <= most { sum + amount } else { sum })
     }

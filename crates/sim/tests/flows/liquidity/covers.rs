@@ -121,6 +121,18 @@ fn a_peer_hears_at_once_that_a_payment_has_taken_what_was_stated() {
 }
 
 #[test]
+fn a_relay_that_is_full_still_makes_room_for_many_small_letters_at_once() {
+    let [alice, shop, payer, sleeper] = [0, 1, 3, 5];
+    let mut world = rich_and_poor(10_000_000);
+    assert_eq!(offer(&mut world, alice, shop, &[5000; 100]), 500_000);
+    let halves = Vec::from_iter((10..24).rev().map(|bits| 1 << bits));
+    let held = offer(&mut world, payer, sleeper, &halves);
+    run_blocks(&mut world, 20);
+    collect(&mut world, shop, 500_000);
+    collect(&mut world, sleeper, held);
+}
+
+#[test]
 fn a_new_leader_keeps_to_what_a_peer_stated_before_it_went_down() {
     let mut world = rich_and_poor(3_000_000);
     (0..2).for_each(|relay| world.kill_relay(relay));
