@@ -1,6 +1,7 @@
 //! Runs a target on seeded inputs with no coverage, or replays one file.
 //!
 //!     seeds plots|decoders FIRST..END
+//!     seeds decoders FIRST..END PLACE      only the one at this place of `DECODERS`
 //!     RUST_LOG=debug seeds plots|decoders FILE
 
 use std::panic::catch_unwind;
@@ -10,12 +11,14 @@ use tallyfern_fuzz::dice::seeded_input;
 
 fn main() -> ExitCode {
     tracing_subscriber::fmt::init();
-    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let mut arguments: Vec<_> = std::env::args().skip(1).collect();
+    let place: Option<u8> = arguments.get(2).and_then(|it| it.parse().ok());
+    arguments.pop_if(|_| place.is_some());
     let (target, source): (fn(&[u8]), _) = match &arguments[..] {
         [name, source] if name == "plots" => (|input| drop(tallyfern_fuzz::play(input)), source),
         [name, source] if name == "decoders" => (tallyfern_fuzz::decode, source),
         _ => {
-            eprintln!("usage: seeds plots|decoders FIRST..END|FILE");
+            eprintln!("usage: seeds plots|decoders FIRST..END|FILE [PLACE]");
             return ExitCode::from(2);
         }
     };
@@ -24,7 +27,8 @@ fn main() -> ExitCode {
         target(&std::fs::read(source).expect("the input file can be read"));
         return ExitCode::SUCCESS;
     };
-    let fails = |&seed: &u64| catch_unwind(|| target(&seeded_input(seed))).is_err();
+    let input = |seed| Vec::from_iter(place.into_iter().chain(seeded_input(seed)));
+    let fails = |&seed: &u64| catch_unwind(|| target(&input(seed))).is_err();
     let failures = seeds.filter(fails).inspect(|seed| eprintln!("seed {seed} fails")).count();
     ExitCode::from(u8::from(failures > 0))
 }

@@ -2,12 +2,14 @@
 //! needs no corpus to get past the first check.
 
 mod admin;
+mod business;
 mod custody;
 mod datagrams;
 mod deployment;
 mod lives;
 mod log;
 mod mates;
+mod pages;
 mod published;
 mod stored;
 mod text;
@@ -79,6 +81,9 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     text::notes,
     text::name,
     text::named_order,
+    pages::pages,
+    business::sheet,
+    business::calls,
 ];
 
 pub fn decode(input: &[u8]) {

@@ -91,8 +91,10 @@ impl DiaryKeys {
         // A full page of 0.7.0 has no padding to stand for an empty second list.
         plain.push(0);
         Some(match codec::take_versioned::<[Vec<Entry>; 2]>(PAGE_VERSION, &plain) {
-            Ok((lists, _)) => lists.into_iter().flatten().collect(),
-            Err(_) => vec![Entry::Unreadable],
+            Ok((lists, _)) if lists.iter().flatten().all(Entry::is_in_bounds) => {
+                lists.into_iter().flatten().collect()
+            }
+            _ => vec![Entry::Unreadable],
         })
     }
 }

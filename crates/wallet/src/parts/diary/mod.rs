@@ -5,6 +5,7 @@
 //! the handler `recalling` takes that into the wallet. See `docs/diary.md`.
 
 pub(crate) mod assurance;
+mod bounds;
 pub(crate) mod calls;
 pub(crate) mod courier;
 mod doubting;
