@@ -245,7 +245,13 @@ impl GroupView {
 
     /// By the towers' own word.
     fn own_slack(&self) -> i64 {
-        self.sound().count() as i64 - self.towers.len().min(2) as i64
+        self.sound().count() as i64 - self.quorum() as i64
+    }
+
+    /// How many of its towers a payee needs.
+    pub(crate) fn quorum(&self) -> usize {
+        let has_witnesses = self.towers.iter().filter_map(Report::tower).any(|it| it.has_witnesses);
+        self.towers.len().min(2 + usize::from(has_witnesses))
     }
 
     /// A relay that reaches none, or that serves nobody, loses nothing with one more tower.

@@ -10,7 +10,6 @@ use crate::quorum::Quorum;
 use crate::{Network, Overview, RelayView, Report};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const TOWER_QUORUM: usize = 2;
 
 impl Network {
     /// The chain, and the relay or group that `node` is in. A group comes with all relays, as only
@@ -120,7 +119,9 @@ impl Overview {
         let oldest = self.family().filter_map(serial).min();
         let acknowledges = |report: &Report| report.tower().is_some_and(|it| it.acknowledges());
         let is_in_quorum = self.report(node).is_some_and(acknowledges)
-            && self.family().filter(|it| acknowledges(it)).count() == TOWER_QUORUM;
+            && self.groups.iter().any(|group| {
+                group.towers.iter().filter(|it| acknowledges(it)).count() == group.quorum()
+            });
         let is_silent = self.report(node).is_some_and(|it| it.status.is_none());
         let away = self.away_from_stopped_pair().filter(|it| is_silent && it.node != node);
         self.problems_beside(node, |report| {

@@ -75,6 +75,9 @@ pub struct TowerStatus {
     /// No phone uses its group yet.
     #[serde(default)]
     pub is_joining: bool,
+    /// A claim takes three towers of its group.
+    #[serde(default)]
+    pub has_witnesses: bool,
     /// The retiring towers whose records it has on its disk, as far as they are its group's to keep.
     #[serde(default)]
     pub inherited_from: Vec<TowerId>,

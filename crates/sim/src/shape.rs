@@ -68,7 +68,7 @@ pub struct Shape {
     pub added_relays: u16,
     /// 1 or 3.
     pub replicas: usize,
-    /// In groups of three.
+    /// In groups of three. The first has those that are left over too.
     pub towers: u16,
     pub tower_quotas: Quotas,
     /// In place of the relays' ninety days.
@@ -175,7 +175,7 @@ impl Shape {
         };
         let tower = |tower| TowerEntry {
             id: TowerId(tower),
-            group: GroupId(tower / GROUP_TOWERS),
+            group: GroupId(u16::saturating_sub(tower, self.towers % GROUP_TOWERS) / GROUP_TOWERS),
             link_key: self.seed_of(Party::Tower(tower)).link_key().public(),
             address: format!("{:?}", Party::Tower(tower)),
         };

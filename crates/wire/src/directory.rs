@@ -25,6 +25,8 @@ use crate::{Amount, GroupId, RelayId, TowerId, codec};
 /// version 4, which wallets in the field could not read: see [`LaterFields`].
 const DIRECTORY_VERSION: u8 = 3;
 pub const MAX_GROUP_TOWERS: usize = 5;
+/// The smallest group that has two honest towers running beside a colluder and a dead one.
+pub const WITNESSED_GROUP_TOWERS: u16 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -272,6 +274,17 @@ impl Directory {
     /// The acknowledgements that a phone needs: two, or one from a development group of one.
     pub fn quorum(&self, group: GroupId) -> usize {
         self.group(group).count().min(2)
+    }
+
+    /// Whether a claim in this group outlasts a colluding tower and a dead one at once (R15).
+    pub fn has_witnesses(&self, group: GroupId) -> bool {
+        self.features.on.contains(Features::WITNESSES)
+            && self.group(group).count() >= WITNESSED_GROUP_TOWERS.into()
+    }
+
+    /// The acknowledgements that a claim record needs.
+    pub fn claim_quorum(&self, group: GroupId) -> usize {
+        self.quorum(group) + usize::from(self.has_witnesses(group))
     }
 
     /// All but those of retired groups.

@@ -178,18 +178,26 @@ impl Envelope {
     }
 }
 
-/// Preimages that open with the shares of any two towers of a group, or of its only one.
+/// Preimages that open with the shares of any two or any three towers of a group, or of its only one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatedReveal {
     #[serde(with = "serde_bytes")]
     sealed: Vec<u8>,
-    /// For each of `quorums`, in order.
+    /// For each of `quorums` or of `triples`, in order.
     keys: Vec<WrappedKey>,
 }
 
 pub(crate) fn quorums(towers: usize) -> impl Iterator<Item = (usize, usize)> {
     let pairs = (0..towers).flat_map(|second| (0..second).map(move |first| (first, second)));
     pairs.chain((towers == 1).then_some((0, 0)))
+}
+
+fn triples(towers: usize) -> impl Iterator<Item = [usize; 3]> {
+    (2..towers).flat_map(|third| quorums(third).map(move |(first, second)| [first, second, third]))
+}
+
+fn triple_key([first, second, third]: [Share; 3]) -> Secret {
+    gate_key(&Share(gate_key(&first, &second).0), &third)
 }
 
 pub(crate) fn gate_key(first: &Share, second: &Share) -> Secret {
@@ -199,11 +207,21 @@ pub(crate) fn gate_key(first: &Share, second: &Share) -> Secret {
 impl GatedReveal {
     /// `fresh` must never have sealed anything else, the envelope included.
     pub fn seal(fresh: Secret, preimages: &[Preimage], shares: &[Share]) -> Self {
-        let keys = quorums(shares.len())
-            .map(|(first, second)| wrap(gate_key(&shares[first], &shares[second]), fresh));
+        let gates =
+            quorums(shares.len()).map(|(one, other)| gate_key(&shares[one], &shares[other]));
+        Self::behind(gates, fresh, preimages)
+    }
+
+    /// As `seal`, but it takes three shares.
+    pub fn seal_for_three(fresh: Secret, preimages: &[Preimage], shares: &[Share]) -> Self {
+        let gates = triples(shares.len()).map(|places| triple_key(places.map(|at| shares[at])));
+        Self::behind(gates, fresh, preimages)
+    }
+
+    fn behind(gates: impl Iterator<Item = Secret>, fresh: Secret, preimages: &[Preimage]) -> Self {
         Self {
             sealed: fresh.seal(ONLY_MESSAGE, &[], codec::encode(preimages)),
-            keys: keys.collect(),
+            keys: gates.map(|gate| wrap(gate, fresh)).collect(),
         }
     }
 
@@ -211,6 +229,11 @@ impl GatedReveal {
     pub fn open(&self, shares: &[Option<Share>]) -> Option<Vec<Preimage>> {
         let key = quorums(shares.len()).zip(&self.keys).find_map(|((first, second), key)| {
             unwrap(gate_key(&shares[first]?, &shares[second]?), key)
+        });
+        let key = key.or_else(|| {
+            triples(shares.len()).zip(&self.keys).find_map(|([first, second, third], key)| {
+                unwrap(triple_key([shares[first]?, shares[second]?, shares[third]?]), key)
+            })
         })?;
         codec::decode(&key.open(ONLY_MESSAGE, &[], &self.sealed)?).ok()
     }
@@ -255,6 +278,24 @@ mod tests {
         assert!(!towers[0].verifies(&subject, &Attestation { penalties: 4, ..attestation }));
         attestation.finding = Finding::Good;
         assert!(!towers[0].verifies(&subject, &attestation));
+    }
+
+    #[test]
+    fn a_reveal_opens_with_as_many_shares_as_it_was_sealed_for_and_no_fewer() {
+        let (fresh, preimages) = (Secret([6; 32]), [Preimage([7; 32])]);
+        for towers in [4, 5] {
+            let shares = Vec::from_iter((0..towers).map(|it| Share([it; 32])));
+            let reveals = [GatedReveal::seal, GatedReveal::seal_for_three];
+            for (needed, seal) in (2..).zip(reveals) {
+                let reveal = seal(fresh, &preimages, &shares);
+                for set in 0..1_u32 << towers {
+                    let given =
+                        (0..).zip(&shares).map(|(at, &it)| (set >> at & 1 == 1).then_some(it));
+                    let opened = reveal.open(&Vec::from_iter(given));
+                    assert_eq!(opened.is_some(), set.count_ones() >= needed);
+                }
+            }
+        }
     }
 
     /// It would vouch for records that it cannot read, if a relay spoke to it in its own version.

@@ -13,7 +13,7 @@ use crate::Height;
 pub struct Features(u32);
 
 /// In order of bit. A bit keeps its meaning for good.
-const NAMES: [&str; 4] = ["wake", "tickets", "notes", "waivers"];
+const NAMES: [&str; 5] = ["wake", "tickets", "notes", "waivers", "witnesses"];
 
 impl Features {
     pub const NONE: Self = Self(0);
@@ -25,6 +25,8 @@ impl Features {
     pub const NOTES: Self = Self::bit(2);
     /// A payee gives back a published claim lock that it may no longer open.
     pub const WAIVERS: Self = Self::bit(3);
+    /// In a group of four or five towers, a claim takes three.
+    pub const WITNESSES: Self = Self::bit(4);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

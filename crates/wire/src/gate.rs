@@ -6,6 +6,9 @@
 //!
 //! The number of wrapped keys (1 byte), the earliest timeout (4) and the shortest window (2) of the
 //! record's locks, the wrapped keys, and the sealed record. Its length is odd, as no earlier one's is.
+//!
+//! A *marked* record has a mark for each tower in the place of one more wrapped key. By its mark, a
+//! tower tells that it could open the record, before it has seen any mate's share.
 
 use crate::crypto::{SEAL_OVERHEAD_BYTES, Secret, VerifyKey, sha256};
 use crate::envelope::{ONLY_MESSAGE, PairKey, Share, WrappedKey, gate_key, quorums, unwrap, wrap};
@@ -13,7 +16,10 @@ use crate::stamp::RecordHash;
 use crate::{Height, StateNumber};
 
 /// For a group of five, the largest.
-const MAX_KEYS: usize = 10;
+const MAX_KEYS: usize = 11;
+/// The pairs of four and of five towers, and the marks.
+const MARKED_KEYS: [usize; 2] = [7, MAX_KEYS];
+const MARK_BYTES: usize = 8;
 const HEADER_BYTES: usize = 7;
 const KEY_BYTES: usize = size_of::<WrappedKey>();
 /// The most that the gate adds to a record.
@@ -51,18 +57,24 @@ impl Term {
     /// Whether a tower still takes the record from a phone. It then has a third of the window to
     /// reach a mate.
     pub fn admits_upload(self, published: Height, tip: Height) -> bool {
-        self.has_over_thirds(2, published, tip)
+        self.has_over_sixths(4, published, tip)
+    }
+
+    /// Whether a tower still takes the record with no share. It then has a sixth of the window to
+    /// reach a mate.
+    pub fn admits_bare_offer(self, published: Height, tip: Height) -> bool {
+        self.has_over_sixths(3, published, tip)
     }
 
     /// Whether a tower still takes the record from a mate. It then has a third of the window to claim.
     pub fn admits_offer(self, published: Height, tip: Height) -> bool {
-        self.has_over_thirds(1, published, tip)
+        self.has_over_sixths(2, published, tip)
     }
 
-    fn has_over_thirds(self, thirds: u64, published: Height, tip: Height) -> bool {
+    fn has_over_sixths(self, sixths: u64, published: Height, tip: Height) -> bool {
         let window_end = published.saturating_add(Height::from(self.window).saturating_sub(1));
         let left = window_end.max(self.timeout).saturating_sub(tip);
-        3 * u64::from(left) > thirds * u64::from(self.window)
+        6 * u64::from(left) > sixths * u64::from(self.window)
     }
 }
 
@@ -70,6 +82,7 @@ impl Term {
 pub struct GatedClaim<'a> {
     term: Term,
     keys: &'a [[u8; KEY_BYTES]],
+    marks: &'a [[u8; MARK_BYTES]],
     sealed: &'a [u8],
 }
 
@@ -95,18 +108,43 @@ impl<'a> GatedClaim<'a> {
         bytes
     }
 
+    /// Marks what `seal` has given for the same binding and the same four or five towers.
+    pub fn mark(record: &mut Vec<u8>, binding: Binding, towers: &[PairKey]) {
+        let count = usize::from(record[0]);
+        if !MARKED_KEYS.contains(&(count + 1)) {
+            return;
+        }
+        let at = HEADER_BYTES + count * KEY_BYTES;
+        let hash = sha256(&record[at..]);
+        let marks = towers.iter().flat_map(|tower| mark_of(tower.claim_share(binding, &hash)));
+        record.splice(at..at, marks.chain([0; KEY_BYTES]).take(KEY_BYTES));
+        record[0] += 1;
+    }
+
     /// `None` for a record of an earlier release, and for one that no phone would write.
     pub fn read(record: &'a [u8]) -> Option<Self> {
         let (&[count, t0, t1, t2, t3, w0, w1], rest) = record.split_first_chunk()?;
         let (keys, sealed) = rest.split_at_checked(usize::from(count) * KEY_BYTES)?;
         let (timeout, window) =
             (Height::from_le_bytes([t0, t1, t2, t3]), u16::from_le_bytes([w0, w1]));
-        let claim = Self { term: Term { timeout, window }, keys: keys.as_chunks().0, sealed };
+        let is_marked = MARKED_KEYS.contains(&count.into());
+        let (keys, marks) = keys.split_at(keys.len() - usize::from(is_marked) * KEY_BYTES);
+        let (keys, marks) = (keys.as_chunks().0, marks.as_chunks().0);
+        let claim = Self { term: Term { timeout, window }, keys, marks, sealed };
         (is_gated(record) && (1..=MAX_KEYS).contains(&count.into())).then_some(claim)
     }
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    pub fn is_marked(&self) -> bool {
+        !self.marks.is_empty()
+    }
+
+    /// Whether the phone has marked the record for the tower with this share.
+    pub fn is_marked_for(&self, share: Share) -> bool {
+        self.marks.contains(&mark_of(share))
     }
 
     pub fn share(&self, tower: &PairKey, binding: Binding) -> Share {
@@ -130,6 +168,10 @@ impl<'a> GatedClaim<'a> {
     pub fn open(&self, key: Secret) -> Option<Vec<u8>> {
         key.open(ONLY_MESSAGE, &[], self.sealed)
     }
+}
+
+fn mark_of(share: Share) -> [u8; MARK_BYTES] {
+    *Secret(share.0).derive("claim mark", &[]).0.first_chunk().expect("a secret is longer")
 }
 
 /// A tower need not know its place in the phone's directory.
@@ -169,6 +211,23 @@ mod tests {
                     assert_eq!(opened, (at != other_at).then(|| vec![5; 520]));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_mark_fits_only_a_tower_of_the_group_and_the_run_that_the_phone_sent() {
+        let stranger = sealed_for(6).1[5];
+        for count in [4, 5] {
+            let (mut bytes, towers) = sealed_for(count);
+            assert!(!GatedClaim::read(&bytes).unwrap().is_marked());
+            GatedClaim::mark(&mut bytes, BINDING, &towers);
+            let claim = GatedClaim::read(&bytes).unwrap();
+            let fits = |tower, binding| claim.is_marked_for(claim.share(tower, binding));
+            let shortened = Binding { before: RecordHash([1; 16]), ..BINDING };
+            assert!(towers.iter().all(|tower| fits(tower, BINDING) && !fits(tower, shortened)));
+            assert!(!fits(&stranger, BINDING) && bytes.len() <= 520 + MAX_GATE_BYTES);
+            let [own, other] = [0, 3].map(|at| claim.share(&towers[at], BINDING));
+            assert!(claim.key(own, other).is_some());
         }
     }
 

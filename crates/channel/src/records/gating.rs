@@ -39,3 +39,12 @@ pub fn gated_claim_record(
     let bytes = GatedClaim::seal(keys.uploader_secret(), plain, gate, towers);
     Some(Record { state, kind: RecordKind::Claim { deadline }, bytes })
 }
+
+/// For a group with witnesses, and what [`gated_claim_record`] has given for the same gate.
+pub fn mark_claim_record(
+    record: &mut Record,
+    (stamp_key, before, towers): (VerifyKey, RecordHash, &[PairKey]),
+) {
+    let binding = Binding { slot: Slot { stamp_key, state: record.state }, before };
+    GatedClaim::mark(&mut record.bytes, binding, towers);
+}

@@ -17,7 +17,7 @@ use tallyfern_wire::crypto::digest;
 
 pub use crate::tx::published::{funding_tag, state_number};
 pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record, claim_record_2, is_earlier_claim_record};
-pub use gating::{claim_term, gated_claim_record, has_claim_locks};
+pub use gating::{claim_term, gated_claim_record, has_claim_locks, mark_claim_record};
 pub use penalty::{penalty_record, penalty_record_1, penalty_record_bytes};
 pub use remedy::{Plan, Remedy, Task};
 pub use stamping::{stamp_key, stamp_signer};

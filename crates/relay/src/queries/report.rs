@@ -20,7 +20,7 @@ impl ReportQuery<'_> {
         let is_unreached = |&group: &GroupId| {
             let reached =
                 directory.group(group).filter(|it| self.towers.reaches(it.id, self.context.now_ms));
-            reached.count() < directory.quorum(group)
+            reached.count() < directory.claim_quorum(group)
         };
         let groups = BTreeSet::from_iter(directory.running_towers().map(|it| it.group));
         groups.into_iter().filter(is_unreached).collect()

@@ -13,7 +13,7 @@ use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, shown_preimages};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{PairKey, Record, Share, Subject};
 use tallyfern_wire::gate::{Binding, GatedClaim, Slot, is_gated};
-use tallyfern_wire::stamp::Run;
+use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::{Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, Preimage, Tag, codec};
 
@@ -65,11 +65,21 @@ impl Colluder {
     /// Offers the channel's record and its own share to `mate`, for the key. A bare offer leaves out
     /// the penalty records that came with it.
     pub fn offer(&self, env: &mut Env, tag: Tag, mate: Party, is_bare: bool) {
+        self.send(env, (tag, mate), is_bare, true);
+    }
+
+    /// As `offer`, but it keeps its share, as if it looked for a witness.
+    pub fn offer_no_share(&self, env: &mut Env, tag: Tag, mate: Party) {
+        self.send(env, (tag, mate), false, false);
+    }
+
+    fn send(&self, env: &mut Env, (tag, mate): (Tag, Party), is_bare: bool, has_share: bool) {
         let hoard = self.0.borrow();
         let Some((offer, &link)) = hoard.shut.get(&tag).zip(hoard.dialled.get(&mate)) else {
             return;
         };
         let mut offer = offer.clone();
+        offer.shares.retain(|_| has_share);
         if is_bare {
             let penalties = std::mem::take(&mut offer.run.penalties);
             offer.run.before = offer.run.before.then_all(&tag, &penalties);
@@ -109,8 +119,9 @@ impl Hoard {
         if self.asking.contains(&frame.connection) {
             let Ok(ToMate::Offer(offers)) = codec::decode(&frame.bytes) else { return };
             for Offer { name, ticket, run, shares } in offers {
-                let share = shares[0];
-                self.keep(name, ticket, run, Some(share));
+                let key = if let Claim::Opened(_, key) = run.claim { Some(key) } else { None };
+                self.keep(name, ticket, run, shares.first().copied());
+                key.inspect(|&key| self.open(&name.tag, key));
             }
             frame.bytes = codec::encode(&ToMate::Offer(Vec::new()));
             return;

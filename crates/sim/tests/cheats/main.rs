@@ -61,3 +61,4 @@ mod unopened;
 mod upgrades;
 mod void_fundings;
 mod windows;
+mod witnesses;

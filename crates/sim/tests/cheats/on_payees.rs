@@ -15,7 +15,10 @@ const PHONE: Party = Party::Phone(PAYEE);
 
 /// The payee is awake and has released. The real relay would now propose `Changes`.
 fn released(lifetime: Height) -> (World, Forger, Changes, Height) {
-    let mut world = world();
+    released_in(world(), lifetime)
+}
+
+fn released_in(mut world: World, lifetime: Height) -> (World, Forger, Changes, Height) {
     let expiry = hold(&mut world, lifetime);
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
@@ -176,18 +179,22 @@ fn a_relay_that_has_closed_unseen_gets_no_preimage() {
 }
 
 /// A relay and the first tower, after the payee's reveal.
-struct Plot {
-    world: World,
-    forger: Forger,
-    colluder: Colluder,
-    commitment: Transaction,
+pub struct Plot {
+    pub world: World,
+    pub forger: Forger,
+    pub colluder: Colluder,
+    pub commitment: Transaction,
     expiry: Height,
 }
 
 impl Plot {
     /// The relay gives the payee's upload to so many towers, its own first.
     fn new(towers: u16) -> Self {
-        let (mut world, forger, changes, expiry) = released(FAR);
+        Self::within(world(), towers)
+    }
+
+    pub fn within(world: World, towers: u16) -> Self {
+        let (mut world, forger, changes, expiry) = released_in(world, FAR);
         world.tap(move |frame, _| match (frame.from, frame.to) {
             (RELAY, Party::Tower(tower)) if tower >= towers && frame.bytes.len() > 500 => {
                 Action::Drop
@@ -210,7 +217,7 @@ impl Plot {
 
     /// The two get the preimage exactly if the payee is paid.
     #[track_caller]
-    fn assert_outcome(mut self, is_paid: bool) {
+    pub fn assert_outcome(mut self, is_paid: bool) {
         let read = self.colluder.read(&self.world.env, &self.commitment);
         self.forger.state().preimages.extend(read);
         assert_eq!(self.forger.state().preimages.is_empty(), !is_paid);
@@ -289,9 +296,9 @@ fn heirs_copy_whatever_a_retiring_tower_has_given_the_key_for() {
     plot.assert_outcome(true);
 }
 
-/// The assumption: at most one of a group's three towers colludes or is down for a third of the window.
+/// A group of three has no witnesses, so one of its towers may collude or be down, but not both.
 #[test]
-fn known_limit_a_colluding_tower_robs_a_payee_if_a_second_tower_stays_down() {
+fn known_limit_in_a_group_of_three_a_colluding_tower_robs_a_payee_if_a_second_tower_stays_down() {
     let mut plot = Plot::new(2);
     plot.world.vanish(PAYEE);
     plot.world.kill(TOWERS[2], Death::Crash);

@@ -2,6 +2,7 @@
 //!
 //! A shelf has at most one, for its latest state. It is in no summary and no copy, as a tower that
 //! cannot open a record must not get it late. Nearly all go within a second, with their penalty record.
+//! A marked record also waits here with its key, until a witness has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,8 @@ struct Entry {
     mark: u64,
     /// The mates that will never take it.
     declined_by: BTreeSet<TowerId>,
+    /// The mates that have said that they have it on disk.
+    held_by: BTreeSet<TowerId>,
 }
 
 #[derive(Default)]
@@ -111,6 +114,19 @@ impl Keyless {
         })
     }
 
+    pub fn note_holder(&mut self, name: &ShelfName, mate: TowerId) {
+        self.entries.entry(*name).and_modify(|entry| _ = entry.held_by.insert(mate));
+    }
+
+    pub fn has_holder_beside(&self, name: &ShelfName, mate: TowerId) -> bool {
+        self.entries.get(name).is_some_and(|entry| entry.held_by.iter().any(|&it| it != mate))
+    }
+
+    /// The record's line, and its number there.
+    pub fn place(&self, name: &ShelfName) -> Option<(Line, u64)> {
+        self.entries.get(name)?.place
+    }
+
     fn names_of(&self, tag: Tag) -> Vec<ShelfName> {
         let name = |byte| ShelfName { tag, writer: Writer::Stamp(VerifyKey([byte; 32])) };
         self.entries.range(name(0)..=name(u8::MAX)).map(|(name, _)| *name).collect()
@@ -126,7 +142,8 @@ impl Keyless {
         self.next_number += 1;
         self.lines.extend(place.map(|place| (place, name)));
         *self.counts.entry(row.sender).or_default() += 1;
-        self.entries.insert(name, Entry { row, place, mark, declined_by: BTreeSet::new() });
+        let (declined_by, held_by) = Default::default();
+        self.entries.insert(name, Entry { row, place, mark, declined_by, held_by });
     }
 
     fn remove(&mut self, name: &ShelfName) -> Option<Entry> {

@@ -6,9 +6,11 @@ use tallyfern_net::{ConnectionId, LinkId};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{TowerId, codec, frame};
 
-use super::offers::{MAX_UNANSWERED, Offerer, Ripeness, take_offer};
+use super::offers::{MAX_UNANSWERED, Offerer, Ripeness, STANDING_MS};
 use super::parting::Parting;
 use super::puller::Puller;
+use super::taking::take_offer;
+use super::witnesses::Witnesses;
 use super::{FromMate, Supplier, ToMate};
 use crate::archive::{Archive, DiskState};
 use crate::io::Output;
@@ -26,6 +28,7 @@ pub(crate) struct Mates {
     asked_ms: u64,
     offerers: BTreeMap<ConnectionId, Offerer>,
     ripeness: Ripeness,
+    witnesses: Witnesses,
     /// Once its group retires.
     parting: Option<Parting>,
     /// Answers to mates and heirs, each with the mark at which every key in it is on disk.
@@ -41,7 +44,11 @@ impl Mates {
     pub fn new(settings: &Settings) -> Self {
         let (directory, mates) = (&settings.directory, settings.mates().map(|mate| mate.id));
         let retires = directory.group_status(settings.group()) >= GroupStatus::Retiring;
-        Self { parting: retires.then(|| Parting::new(directory, mates)), ..Self::default() }
+        Self {
+            witnesses: Witnesses::new(directory, retires),
+            parting: retires.then(|| Parting::new(directory, mates)),
+            ..Self::default()
+        }
     }
 
     pub fn name_link(&mut self, link: LinkId, mate: TowerId) {
@@ -113,7 +120,7 @@ impl Mates {
             }
             let keys = (&*settings.directory, &settings.link_keys);
             let answer = supplier.answer(archive, now_ms, request, |archive, offer| {
-                take_offer(archive, keys, is_following, offer)
+                take_offer(archive, keys, (is_following, &self.witnesses), offer)
             })?;
             // A copy would show a key too, which a crash could still take from this tower.
             self.held_back.extend(answer.map(|it| (archive.keys_mark, from, codec::encode(&it))));
@@ -171,10 +178,12 @@ impl Mates {
         now_ms: u64,
         outputs: &mut Vec<Output>,
     ) -> Result<bool> {
-        let ripe = self.ripeness.update(now_ms, archive.keyless.next_number());
+        let ripe = self.ripeness.update(now_ms, STANDING_MS, archive.keyless.next_number());
+        self.witnesses.follow(archive, now_ms);
         let before = outputs.len();
         for (&connection, offerer) in &mut self.offerers {
-            if let Some(offers) = offerer.next_offers(archive, &settings.link_keys, now_ms, ripe)? {
+            let own = (&settings.link_keys, &self.witnesses);
+            if let Some(offers) = offerer.next_offers(archive, own, now_ms, ripe)? {
                 outputs.push(Output::Send(connection, codec::encode(&ToMate::Offer(offers))));
             }
         }

@@ -11,6 +11,8 @@ mod offers;
 mod parting;
 mod puller;
 mod supplier;
+mod taking;
+mod witnesses;
 
 pub(crate) use mates::Mates;
 pub(crate) use offers::MAX_OFFERS;

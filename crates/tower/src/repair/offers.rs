@@ -2,25 +2,26 @@
 //!
 //! A tower that has stored such a record offers it to its mates, with its share, once the record has
 //! stood for a while or its commitment has confirmed. A mate that takes it answers with the key.
+//! A marked record goes *bare*, with no share or key, until it has a [witness](super::witnesses).
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{PairKey, Share};
 use tallyfern_wire::gate::{Binding, GatedClaim};
-use tallyfern_wire::secrets::{LinkKeys, MAX_LINK_KEYS};
+use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
 
+use super::witnesses::Witnesses;
 use super::{PAGE_BYTES, ToMate};
-use crate::archive::{Archive, Bearer, Filed, Funding, Line, Room, ShelfName};
+use crate::archive::{Archive, Filed, Line, Room, ShelfName};
 use crate::store::{Result, Store};
 
 /// A usual payment's state is revoked sooner, and its record is never offered.
-const STANDING_MS: u64 = 5000;
+pub(crate) const STANDING_MS: u64 = 5000;
 /// Between passes over the records that a mate has put off, for each line. No window runs in the second.
 const RETRY_MS: [u64; 2] = [2000, 30_000];
 /// Each takes a key agreement and a signature check.
@@ -32,9 +33,10 @@ pub(crate) const MAX_UNANSWERED: usize = 16;
 pub struct Offer {
     pub name: ShelfName,
     pub ticket: Ticket,
-    /// As the phone sent it, with the penalty records that it owed.
+    /// As the phone sent it, with the penalty records that it owed. A marked one may have its key.
     pub run: Run,
     /// One for each link key that the offerer has had, as it cannot tell which the phone knew.
+    /// A bare offer has none.
     pub shares: Vec<Share>,
 }
 
@@ -45,6 +47,8 @@ pub enum Reply {
     NotNow,
     /// The record is junk, revoked or too late.
     Never,
+    /// The mate has the marked record on its disk, and gives no key yet.
+    Held,
 }
 
 /// Tells which records have stood for long enough.
@@ -57,12 +61,12 @@ pub(crate) struct Ripeness {
 
 impl Ripeness {
     /// Gives the number below which they have.
-    pub fn update(&mut self, now_ms: u64, next_number: u64) -> u64 {
+    pub fn update(&mut self, now_ms: u64, age_ms: u64, next_number: u64) -> u64 {
         if self.seen.back().map_or(self.below, |&(_, number)| number) < next_number {
             self.seen.pop_back_if(|(at_ms, _)| *at_ms == now_ms);
             self.seen.push_back((now_ms, next_number));
         }
-        while let Some((_, number)) = self.seen.pop_front_if(|it| it.0 + STANDING_MS <= now_ms) {
+        while let Some((_, number)) = self.seen.pop_front_if(|it| it.0 + age_ms <= now_ms) {
             self.below = number;
         }
         self.below
@@ -74,14 +78,26 @@ pub(crate) struct Offerer {
     mate: TowerId,
     /// For each line, the most urgent first.
     passes: [Pass; 2],
-    unanswered: VecDeque<(Line, Vec<(ShelfName, StateNumber)>)>,
+    unanswered: VecDeque<(Line, Vec<Offered>)>,
     has_ended: bool,
+}
+
+struct Offered {
+    name: ShelfName,
+    state: StateNumber,
+    is_bare: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Pass {
     from: u64,
     again_ms: Option<u64>,
+}
+
+impl Pass {
+    fn repeat_by(&mut self, at_ms: u64) {
+        self.again_ms = Some(self.again_ms.map_or(at_ms, |it| it.min(at_ms)));
+    }
 }
 
 impl Offerer {
@@ -98,7 +114,7 @@ impl Offerer {
     pub fn next_offers<S: Store>(
         &mut self,
         archive: &Archive<S>,
-        link_keys: &LinkKeys,
+        (link_keys, witnesses): (&LinkKeys, &Witnesses),
         now_ms: u64,
         ripe: u64,
     ) -> Result<Option<Vec<Offer>>> {
@@ -122,11 +138,19 @@ impl Offerer {
                 && let Some((name, number, _)) = due(&mut pass.from)
             {
                 pass.from = number + 1;
-                let (ticket, run) = archive.keyless_run(&name)?;
-                let Some((_, shares)) = own_shares(link_keys, &name, &ticket, &run) else {
+                let (ticket, mut run) = archive.keyless_run(&name)?;
+                let Some((claim, mut shares)) = own_shares(link_keys, &name, &ticket, &run) else {
                     continue;
                 };
-                names.extend(run.claim.record().map(|record| (name, record.state)));
+                let is_bare = claim.is_marked() && !witnesses.allow(archive, &name, self.mate);
+                if is_bare {
+                    (run, shares) = (with_key(run, None), Vec::new());
+                }
+                names.extend(run.claim.record().map(|it| Offered {
+                    name,
+                    state: it.state,
+                    is_bare,
+                }));
                 bytes += run.records().map(|record| record.bytes.len()).sum::<usize>();
                 offers.push(Offer { name, ticket, run, shares });
             }
@@ -147,19 +171,26 @@ impl Offerer {
     ) -> Result<()> {
         let Some((line, offered)) = self.unanswered.pop_front() else { return Ok(()) };
         let replies = replies.into_iter().chain(std::iter::repeat(Reply::NotNow));
-        for ((name, state), reply) in offered.into_iter().zip(replies) {
+        for (Offered { name, state, is_bare }, reply) in offered.into_iter().zip(replies) {
             if archive.keyless.state(&name) != Some(state) {
                 continue;
             }
+            let (pass, retry_ms) =
+                (&mut self.passes[line as usize], now_ms + RETRY_MS[line as usize]);
             let is_declined = match reply {
                 Reply::Key(key) => {
                     let (ticket, run) = archive.keyless_run(&name)?;
-                    file_opened(archive, (&name, &ticket), run, key, Room::Any)? == Filed::Refused
+                    archive.file_claim(&name, &ticket, &with_key(run, Some(key)), Room::Any)?
+                        == Filed::Refused
                 }
                 Reply::NotNow => {
-                    self.passes[line as usize]
-                        .again_ms
-                        .get_or_insert(now_ms + RETRY_MS[line as usize]);
+                    pass.repeat_by(retry_ms);
+                    false
+                }
+                Reply::Held => {
+                    archive.keyless.note_holder(&name, self.mate);
+                    let has_more = is_bare && archive.keyless.has_holder_beside(&name, self.mate);
+                    pass.repeat_by(if has_more { now_ms } else { retry_ms });
                     false
                 }
                 Reply::Never => true,
@@ -172,63 +203,7 @@ impl Offerer {
     }
 }
 
-/// The offerer may collude with the relay. So a tower gives the key only if it is sure to have the
-/// time to claim, or has given its share already. The reply must wait until the key is on disk.
-pub(crate) fn take_offer<S: Store>(
-    archive: &mut Archive<S>,
-    (directory, link_keys): (&Directory, &LinkKeys),
-    is_following: bool,
-    Offer { name, ticket: given, run, shares }: Offer,
-) -> Result<Reply> {
-    let Some(ticket) = archive.ticket_for(directory, &name, &given)? else {
-        // This tower's directory may be the older.
-        return Ok(Reply::NotNow);
-    };
-    let opened = own_shares(link_keys, &name, &ticket, &run).and_then(|(claim, own)| {
-        let open = |&theirs: &Share| own.iter().find_map(|&own| claim.key(own, theirs));
-        Some((claim.term(), shares.iter().take(MAX_LINK_KEYS).find_map(open)?))
-    });
-    let slot = run.claim.record().and_then(|record| name.slot(record.state));
-    // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
-    let is_stamped = slot.is_some_and(|slot| {
-        [ticket, given].iter().any(|ticket| run.is_stamped_by(&slot.stamp_key, ticket))
-    });
-    let Some(((term, key), slot)) = opened.zip(slot).filter(|_| is_stamped) else {
-        return Ok(Reply::Never);
-    };
-    if archive.is_revoked(&name, slot.state)? || archive.is_buried(&name.tag)? {
-        return Ok(Reply::Never);
-    }
-    let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
-    let (bearer, room) = match funding.published(slot) {
-        // Its penalty records came with it.
-        _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
-        _ if archive.totals.is_sealed => return Ok(Reply::Never),
-        _ if !is_following => return Ok(Reply::NotNow),
-        // The relay can fill its own quota, and a close makes room for only one run.
-        Some(published) if term.admits_offer(published, tip) => {
-            (Some(Bearer::LateClaimant), Room::Any)
-        }
-        Some(_) => return Ok(Reply::Never),
-        None if funding == Funding::Unspent => (Some(Bearer::Copier), Room::Quotas),
-        None => return Ok(Reply::NotNow),
-    };
-    let filed = bearer.map(|it| archive.file_penalties(&name, &ticket, &run, it)).transpose()?;
-    let filed = match filed.filter(|&it| it > Filed::Stored) {
-        Some(refusal) => refusal,
-        None => file_opened(archive, (&name, &ticket), run, key, room)?,
-    };
-    Ok(match filed {
-        Filed::Needless | Filed::Stored => {
-            archive.keys_mark = archive.mark();
-            Reply::Key(key)
-        }
-        Filed::Full => Reply::NotNow,
-        Filed::Refused => Reply::Never,
-    })
-}
-
-fn own_shares<'a>(
+pub(super) fn own_shares<'a>(
     link_keys: &LinkKeys,
     name: &ShelfName,
     ticket: &Ticket,
@@ -241,13 +216,11 @@ fn own_shares<'a>(
     Some((claim, shares.collect::<Option<_>>()?))
 }
 
-fn file_opened<S: Store>(
-    archive: &mut Archive<S>,
-    (name, ticket): (&ShelfName, &Ticket),
-    run: Run,
-    key: Secret,
-    room: Room,
-) -> Result<Filed> {
-    let Claim::Whole(record) = run.claim else { return Ok(Filed::Refused) };
-    archive.file_claim(name, ticket, &Run { claim: Claim::Opened(record, key), ..run }, room)
+pub(super) fn with_key(run: Run, key: Option<Secret>) -> Run {
+    let claim = match (run.claim, key) {
+        (Claim::Whole(record) | Claim::Opened(record, _), Some(key)) => Claim::Opened(record, key),
+        (Claim::Opened(record, _), None) => Claim::Whole(record),
+        (claim, _) => claim,
+    };
+    Run { claim, ..run }
 }

@@ -83,13 +83,13 @@ impl Supplier {
         archive: &mut Archive<S>,
         now_ms: u64,
         request: ToMate,
-        mut take_offer: impl FnMut(&mut Archive<S>, Offer) -> Result<Reply>,
+        mut take_offer: impl FnMut(&mut Archive<S>, (Offer, TowerId)) -> Result<Reply>,
     ) -> Result<Option<FromMate>> {
         let answer = match request {
             ToMate::NoMoreOffers => return Ok(None),
             ToMate::Offer(offers) => {
                 let offers =
-                    offers.into_iter().take(if self.is_for_heir() { 0 } else { MAX_OFFERS });
+                    offers.into_iter().take(MAX_OFFERS).filter_map(|it| Some((it, self.mate?)));
                 offers
                     .map(|it| take_offer(archive, it))
                     .collect::<Result<_>>()

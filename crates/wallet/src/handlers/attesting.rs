@@ -65,7 +65,7 @@ impl AttestingHandler<'_> {
         let directory = self.directory.clone();
         let (progress, findings) = self.towers.requests.count(number, (tower, answer), &directory);
         // So many refusals rule a quorum out.
-        let needed = directory.group(sent.group).count() - directory.quorum(sent.group) + 1;
+        let needed = directory.group(sent.group).count() - sent.quorum(&directory) + 1;
         let agree = |finding| findings.iter().filter(|&&it| it == finding).count() >= needed;
         if agree(Finding::Late) {
             self.towers.note_late_claim(sent.errand.claim);

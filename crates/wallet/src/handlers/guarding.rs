@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyfern_channel::LiveState;
-use tallyfern_channel::records::gated_claim_record;
+use tallyfern_channel::records::{gated_claim_record, mark_claim_record};
 use tallyfern_wire::envelope::Envelope;
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{RequestId, ToTower};
@@ -44,7 +44,10 @@ impl GuardingHandler<'_> {
         let gate = (stamp_key.public(), home.covered_hash, &pairs[..]);
         let record = gated_claim_record((&home.channel, live), preimages, directory.margins, gate);
         // A backup may lack the relay's signatures.
-        let Some(record) = record else { return self.note_owed_claim(line, false) };
+        let Some(mut record) = record else { return self.note_owed_claim(line, false) };
+        if directory.has_witnesses(group) {
+            mark_claim_record(&mut record, gate);
+        }
         let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, Vec::new(), Some(record));
         let (Envelope { body, keys }, subject) = Envelope::seal(fresh, &parcel, &pairs);
 
@@ -74,7 +77,7 @@ impl GuardingHandler<'_> {
             subject,
             links,
             greeted: BTreeSet::new(),
-            lacking: directory.quorum(group).max(1),
+            lacking: directory.claim_quorum(group).max(1),
             payments: preimages.iter().map(Preimage::hash).collect(),
         };
         let stale = self.closed_claims.begin(line, new);

@@ -138,6 +138,7 @@ fn roles() -> [Role; 3] {
         was_refilled: true,
         is_salvaging: false,
         is_joining: false,
+        has_witnesses: false,
         records: 1,
         record_bytes: 96,
         quota_bytes: 1 << 30,

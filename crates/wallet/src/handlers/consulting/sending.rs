@@ -1,6 +1,6 @@
 //! Making questions and envelopes, and sending them through the relay or directly.
 
-use tallyfern_channel::records::{gated_claim_record, penalty_record_bytes};
+use tallyfern_channel::records::{gated_claim_record, mark_claim_record, penalty_record_bytes};
 use tallyfern_wire::envelope::{Challenge, Envelope, GatedReveal, PairKey, Subject};
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
 use tallyfern_wire::stamp::Parcel;
@@ -60,19 +60,19 @@ impl ConsultingHandler<'_> {
     ) {
         let preimages = errand.claim.map(|_| self.claims().claimed_preimages());
         let (group, margins) = (route.group(&self.heights().group_order()), self.directory.margins);
-        let keys = self.pair_keys(group);
+        let (keys, has_witnesses) = (self.pair_keys(group), self.directory.has_witnesses(group));
         let (own_keys, home) = self.keys();
         let (ticket, stamp_key) = (home.ticket, own_keys.stamp(home));
         // For the last complete state, whatever update the relay has begun since.
         let live = home.channel.live_states().next().expect("a channel has a complete state");
         let claim = preimages.as_ref().map(|preimages| {
-            gated_claim_record(
-                (&home.channel, live),
-                preimages,
-                margins,
-                (stamp_key.public(), home.covered_hash, &keys),
-            )
-            .expect("the record is owed only with all its preimages")
+            let gate = (stamp_key.public(), home.covered_hash, &keys[..]);
+            let mut record = gated_claim_record((&home.channel, live), preimages, margins, gate)
+                .expect("the record is owed only with all its preimages");
+            if has_witnesses {
+                mark_claim_record(&mut record, gate);
+            }
+            record
         });
         let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, home.owed.clone(), claim);
         let (envelope, subject) = Envelope::seal(self.effects.draw(), &parcel, &keys);
@@ -91,8 +91,8 @@ impl ConsultingHandler<'_> {
             });
         }
         let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
-        let reveal =
-            preimages.map(|preimages| GatedReveal::seal(self.effects.draw(), &preimages, &shares));
+        let seal = if has_witnesses { GatedReveal::seal_for_three } else { GatedReveal::seal };
+        let reveal = preimages.map(|preimages| seal(self.effects.draw(), &preimages, &shares));
         self.link.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
     }
 

@@ -44,6 +44,15 @@ pub(crate) struct Sent {
     pub penalties: u64,
 }
 
+impl Sent {
+    pub fn quorum(&self, directory: &Directory) -> usize {
+        match self.errand.claim {
+            Some(_) => directory.claim_quorum(self.group),
+            None => directory.quorum(self.group),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Wait {
     Until(u64),
@@ -94,7 +103,7 @@ impl Request {
     fn is_hopeless(&self, directory: &Directory) -> bool {
         let size = directory.group(self.sent.group).count();
         let awaited = size.saturating_sub(self.answers.len() + self.cut_off.len());
-        awaited == 0 || self.good().count() + awaited < directory.quorum(self.sent.group)
+        awaited == 0 || self.good().count() + awaited < self.sent.quorum(directory)
     }
 
     /// From a quorum that agrees, as one wild height would make the phone refuse every claim.
@@ -218,8 +227,8 @@ impl Requests {
         let findings = request.answers.values().map(|answer| answer.finding).collect();
         let (towers, heights) = (request.good().map(|it| it.0), request.heights(directory));
         let (towers, sent) = (Vec::from_iter(towers), request.sent);
-        let has_quorum = towers.len() >= directory.quorum(sent.group);
-        if heights.is_some() || (has_quorum && sent.errand.is_upload()) {
+        let has_quorum = towers.len() >= sent.quorum(directory);
+        if has_quorum && (heights.is_some() || sent.errand.is_upload()) {
             let is_short = request.good().all(|(_, it)| it.penalties < sent.penalties);
             self.forget(number);
             // A late quorum for the same penalty records would take the route back to its own.

@@ -1,0 +1,155 @@
+//! A relay and one colluding tower of a group of four, while a second tower stops for good (R15).
+
+use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_wire::{GroupId, Height};
+
+use crate::groups::{grow, retire};
+use crate::on_payees::Plot;
+use crate::scene::*;
+
+const HONEST: [Party; 3] = [Party::Tower(1), Party::Tower(2), Party::Tower(3)];
+/// Two waits for a witness, one after the other.
+const PATIENCE_MS: u64 = 130_000;
+
+fn four() -> Shape {
+    Shape { towers: 4, ..shape(1) }
+}
+
+/// The relay gives the upload to so many towers, and the payee is never seen again.
+fn plot(towers: u16) -> Plot {
+    let mut plot = Plot::within(World::new(four()), towers);
+    plot.world.vanish(PAYEE);
+    plot
+}
+
+impl Plot {
+    fn publish(&mut self) {
+        assert!(self.world.confirm_instead(self.commitment.clone()));
+    }
+
+    /// The colluder pesters the first honest tower. `victim` stops as soon as the colluder has the key.
+    fn pester(&mut self, has_share: bool, seconds: u32, victim: Party) -> bool {
+        let (tag, colluder) = (self.forger.state().channel.terms().tag(), &self.colluder);
+        let has_key = (0..seconds).any(|_| {
+            match has_share {
+                true => colluder.offer(&mut self.world.env, tag, HONEST[0], false),
+                false => colluder.offer_no_share(&mut self.world.env, tag, HONEST[0]),
+            }
+            self.world.run_until(1000, |_| colluder.has_opened(tag))
+        });
+        self.world.kill(victim, Death::Crash);
+        has_key
+    }
+
+    /// Nothing passes between the first honest tower and the others.
+    fn part_honest_towers(&mut self) {
+        self.world.tap(move |frame, _| {
+            let ends = [frame.from, frame.to];
+            let is_cut = ends.contains(&HONEST[0]) && ends.iter().all(|it| HONEST.contains(it));
+            if is_cut { Action::Drop } else { Action::Pass }
+        });
+    }
+
+    /// As `assert_outcome`, with the first blocks after the close at their real pace.
+    #[track_caller]
+    fn assert_end(mut self, is_paid: bool) {
+        if !is_spent(&self.world, &self.forger.state().channel.clone()) {
+            self.publish();
+        }
+        self.world.run_for(PATIENCE_MS);
+        self.assert_outcome(is_paid);
+    }
+}
+
+#[test]
+fn a_colluder_and_one_honest_tower_do_not_open_a_reveal() {
+    let mut plot = plot(2);
+    plot.world.kill(HONEST[0], Death::Crash);
+    plot.assert_end(false);
+}
+
+#[test]
+fn a_colluding_tower_takes_nothing_while_a_second_tower_stays_down() {
+    for victim in [HONEST[0], HONEST[2]] {
+        let mut plot = plot(3);
+        plot.world.kill(victim, Death::Crash);
+        plot.assert_end(true);
+    }
+}
+
+#[test]
+fn a_payee_is_paid_whichever_tower_stops_as_the_colluder_gets_the_key() {
+    for (has_share, victim) in [(true, HONEST[0]), (true, HONEST[1]), (false, HONEST[0])] {
+        let mut plot = plot(1);
+        assert!(plot.pester(has_share, 60, victim));
+        plot.assert_end(true);
+    }
+}
+
+#[test]
+fn a_tower_shows_the_colluder_nothing_that_no_honest_mate_has() {
+    for (towers, has_share, is_published) in [(1, true, false), (1, true, true), (2, false, false)]
+    {
+        let mut plot = plot(towers);
+        plot.part_honest_towers();
+        if is_published {
+            plot.publish();
+        }
+        assert!(!plot.pester(has_share, if is_published { 50 } else { 130 }, HONEST[0]));
+        plot.assert_end(false);
+    }
+}
+
+/// A block comes while the first honest tower passes the record on.
+#[test]
+fn an_offer_at_the_last_block_that_one_tower_takes_reaches_the_others() {
+    let window = Height::from(MARGINS.window());
+    for (has_share, left) in [(true, window / 3), (false, window / 2)] {
+        let mut plot = plot(1);
+        plot.world.run_for(1100);
+        plot.world.env.chain.is_mining = false;
+        plot.publish();
+        let (tag, timeout) = {
+            let channel = &plot.forger.state().channel;
+            (channel.terms().tag(), channel.state().claims[0].timeout)
+        };
+        let end = timeout.max(plot.world.height() + window - 1);
+        let blocks = end - left - 1 - plot.world.height();
+        pass_blocks(&mut plot.world, blocks);
+        plot.world.tap(|frame, _| {
+            match HONEST.contains(&frame.from) && HONEST.contains(&frame.to) {
+                true => Action::Delay(1000),
+                false => Action::Pass,
+            }
+        });
+        match has_share {
+            true => plot.colluder.offer(&mut plot.world.env, tag, HONEST[0], false),
+            false => plot.colluder.offer_no_share(&mut plot.world.env, tag, HONEST[0]),
+        }
+        plot.world.run_for(100);
+        pass_blocks(&mut plot.world, 1);
+        plot.world.env.chain.is_mining = true;
+        assert!(plot.pester(has_share, 60, HONEST[0]));
+        plot.assert_end(true);
+    }
+}
+
+#[test]
+fn a_payment_ends_with_one_tower_of_four_down() {
+    let mut world = World::new(four());
+    world.kill(HONEST[0], Death::Crash);
+    hold(&mut world, FAR);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
+}
+
+#[test]
+fn a_group_of_four_hands_on_a_stalled_claim_as_it_retires() {
+    let mut plot = plot(3);
+    plot.world.remove_taps();
+    grow(&mut plot.world);
+    retire(&mut plot.world, GroupId(0));
+    plot.world.run_for(20_000);
+    plot.world.remove_group(GroupId(0), false).unwrap();
+    plot.assert_end(true);
+}

@@ -1,0 +1,120 @@
+//! What a tower does with a claim record that a mate offers (R15).
+
+use tallyfern_wire::TowerId;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::gate::{Slot, Term};
+use tallyfern_wire::secrets::{LinkKeys, MAX_LINK_KEYS};
+use tallyfern_wire::stamp::Claim;
+use tallyfern_wire::tower::Ticket;
+
+use super::offers::{Offer, Reply, own_shares, with_key};
+use super::witnesses::Witnesses;
+use crate::archive::{Archive, Bearer, Filed, Funding, Room};
+use crate::store::{Result, Store};
+
+/// What comes with a record. A tower passes on the next of these, which its mates take for longer.
+/// So a colluder cannot pick a block at which one honest tower takes a record and the next does not.
+#[derive(Clone, Copy)]
+enum Gift {
+    Nothing,
+    /// A share, which has opened this key.
+    Share(Secret),
+    Key(Secret),
+}
+
+/// An offer of a record that the phone has written for this tower's group.
+struct Genuine {
+    slot: Slot,
+    term: Term,
+    gift: Gift,
+    /// It is marked, and mates would take it from this tower.
+    can_be_witnessed: bool,
+}
+
+fn examine(link_keys: &LinkKeys, ticket: &Ticket, offer: &Offer) -> Option<Genuine> {
+    let Offer { name, ticket: given, run, shares } = offer;
+    let (claim, own) = own_shares(link_keys, name, ticket, run)?;
+    let is_marked = own.iter().any(|&share| claim.is_marked_for(share));
+    let open = |&theirs| own.iter().find_map(|&own| claim.key(own, theirs));
+    let gift = match run.claim {
+        Claim::Opened(_, key) if is_marked => claim.open(key).map(|_| Gift::Key(key))?,
+        Claim::Whole(_) if is_marked && shares.is_empty() => Gift::Nothing,
+        Claim::Whole(_) => Gift::Share(shares.iter().take(MAX_LINK_KEYS).find_map(open)?),
+        _ => return None,
+    };
+    let slot = name.slot(run.claim.record()?.state)?;
+    let has_own_ticket = run.is_stamped_by(&slot.stamp_key, ticket);
+    // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
+    (has_own_ticket || run.is_stamped_by(&slot.stamp_key, given)).then_some(())?;
+    Some(Genuine { slot, term: claim.term(), gift, can_be_witnessed: is_marked && has_own_ticket })
+}
+
+/// The offerer may collude with the relay. So a tower gives the key only if it is sure to have the
+/// time to claim, or has given its share already. The reply must wait until the record is on disk.
+pub(crate) fn take_offer<S: Store>(
+    archive: &mut Archive<S>,
+    (directory, link_keys): (&Directory, &LinkKeys),
+    (is_following, witnesses): (bool, &Witnesses),
+    (offer, mate): (Offer, TowerId),
+) -> Result<Reply> {
+    let Some(ticket) = archive.ticket_for(directory, &offer.name, &offer.ticket)? else {
+        // This tower's directory may be the older.
+        return Ok(Reply::NotNow);
+    };
+    let Some(Genuine { slot, term, gift, can_be_witnessed }) = examine(link_keys, &ticket, &offer)
+    else {
+        return Ok(Reply::Never);
+    };
+    let key = match gift {
+        Gift::Nothing => None,
+        Gift::Share(key) | Gift::Key(key) => Some(key),
+    };
+    let (name, run) = (offer.name, with_key(offer.run, key));
+    if archive.is_revoked(&name, slot.state)? || archive.is_buried(&name.tag)? {
+        return Ok(Reply::Never);
+    }
+    let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
+    let published = funding.published(slot);
+    let takes_bare = can_be_witnessed
+        && witnesses.can_be_one()
+        && published.is_none_or(|published| term.admits_bare_offer(published, tip));
+    let (bearer, room) = match published {
+        // Its penalty records came with it.
+        _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
+        _ if archive.totals.is_sealed => return Ok(Reply::Never),
+        _ if !is_following || (key.is_none() && !takes_bare) => return Ok(Reply::NotNow),
+        // The relay can fill its own quota, and a close makes room for only one run.
+        Some(published) if matches!(gift, Gift::Key(_)) || term.admits_offer(published, tip) => {
+            (Some(Bearer::LateClaimant), Room::Any)
+        }
+        Some(_) => return Ok(Reply::Never),
+        None if funding == Funding::Unspent => (Some(Bearer::Copier), Room::Quotas),
+        None => return Ok(Reply::NotNow),
+    };
+    let waiting = archive.keyless.state(&name);
+    // A later state's record leaves it no place to wait in.
+    let needs_witness = matches!(gift, Gift::Share(_))
+        && can_be_witnessed
+        && witnesses.can_be_one()
+        && waiting <= Some(slot.state)
+        && !(waiting == Some(slot.state) && witnesses.allow(archive, &name, mate));
+    let shown = key.filter(|_| !needs_witness);
+    let filed = bearer.map(|it| archive.file_penalties(&name, &ticket, &run, it)).transpose()?;
+    let filed = match filed.filter(|&it| it > Filed::Stored) {
+        Some(refusal) => refusal,
+        None if shown.is_some() => archive.file_claim(&name, &ticket, &run, room)?,
+        None => archive.file_keyless(&name, (&ticket, false), &run, room)?,
+    };
+    match filed {
+        Filed::Needless | Filed::Stored if archive.holds_claim(&name, slot.state)? => {}
+        Filed::Refused => return Ok(Reply::Never),
+        _ => return Ok(Reply::NotNow),
+    }
+    archive.keys_mark = archive.mark();
+    if archive.keyless.state(&name) == Some(slot.state) {
+        archive.keyless.note_holder(&name, mate);
+        return Ok(Reply::Held);
+    }
+    Ok(key.map_or(Reply::Held, Reply::Key))
+}

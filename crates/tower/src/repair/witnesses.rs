@@ -1,0 +1,48 @@
+//! When a tower may show a mate its share of a marked claim record, or the key (R15).
+//!
+//! The mate may collude, and this tower may stop the moment after. So a *witness*, which is any other
+//! mate, must have the record first. Whichever of the two is honest then outlasts this tower.
+
+use tallyfern_wire::TowerId;
+use tallyfern_wire::directory::Directory;
+
+use super::offers::Ripeness;
+use crate::archive::{Archive, Line, ShelfName};
+use crate::store::Store;
+
+/// A tower waits for a witness for this part of the claim window.
+const PATIENCE_PARTS: u64 = 30;
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    patience_ms: u64,
+    is_retiring: bool,
+    waits: Ripeness,
+    /// Records with lower numbers have waited for `patience_ms`.
+    overdue: u64,
+}
+
+impl Witnesses {
+    pub fn new(directory: &Directory, is_retiring: bool) -> Self {
+        let window_ms = u64::from(directory.margins.window()).saturating_mul(directory.block_ms);
+        Self { patience_ms: window_ms / PATIENCE_PARTS, is_retiring, ..Self::default() }
+    }
+
+    pub fn follow<S: Store>(&mut self, archive: &Archive<S>, now_ms: u64) {
+        self.overdue = self.waits.update(now_ms, self.patience_ms, archive.keyless.next_number());
+    }
+
+    /// A retiring tower is no witness, as its mates may have sealed their stores and open nothing more.
+    pub fn can_be_one(&self) -> bool {
+        !self.is_retiring
+    }
+
+    /// After a close every honest mate that runs takes the record, whatever its quotas. So if no
+    /// witness comes then, the colluder is among the silent ones, and `mate` is honest.
+    pub fn allow<S: Store>(&self, archive: &Archive<S>, name: &ShelfName, mate: TowerId) -> bool {
+        let is_overdue = |(line, number)| line == Line::Published && number < self.overdue;
+        self.is_retiring
+            || archive.keyless.has_holder_beside(name, mate)
+            || archive.keyless.place(name).is_some_and(is_overdue)
+    }
+}
