@@ -49,7 +49,7 @@ pub struct Wishes {
     /// Processes for each relay, 1 or 3 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// Watchtowers [default: 3]
+    /// Watchtowers [default: 4 for `deploy`, and 3 for `up`]
     #[arg(long)]
     towers: Option<u16>,
     /// Time between blocks [default: 2000]
@@ -64,6 +64,10 @@ pub struct Wishes {
 }
 
 impl Wishes {
+    pub fn towers(&self) -> Option<u16> {
+        self.towers
+    }
+
     pub fn new_shape(&self) -> anyhow::Result<Shape> {
         let usual = World::new(1);
         let world = World {

@@ -8,7 +8,7 @@ use tallyfern_wire::{GroupId, TowerId};
 
 use crate::plan::Plan;
 use crate::roster::Change;
-use crate::shape::{GROUP_TOWERS, MAX_TOWERS, check_count};
+use crate::shape::{MAX_TOWERS, check_count};
 
 /// What an operator can ask of a group that is in the directory.
 #[derive(Clone, Copy)]
@@ -91,9 +91,9 @@ impl Plan {
     }
 
     /// Gives its towers, whose addresses the caller must insert.
-    pub fn add_group(&mut self) -> anyhow::Result<(GroupId, Vec<TowerId>)> {
+    pub fn add_group(&mut self, size: u16) -> anyhow::Result<(GroupId, Vec<TowerId>)> {
         let (first, shape) = (self.shape.towers, &mut self.shape);
-        let towers = first.saturating_add(GROUP_TOWERS);
+        let towers = first.saturating_add(size);
         check_count("towers", towers, MAX_TOWERS)?;
         let group = GroupId(shape.group_ids().count() as u16);
         shape.tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();

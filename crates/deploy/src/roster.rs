@@ -233,7 +233,8 @@ impl Roster {
         }
         let own_host =
             Hosts::loopback_of(&self.plan.public(self.plan.shape.first_node()).ip().to_string());
-        let ((group, towers), mut ports) = (self.plan.add_group()?, Reservations::default());
+        let ((group, towers), mut ports) =
+            (self.plan.add_group(GROUP_TOWERS)?, Reservations::default());
         let nodes = Vec::from_iter(towers.into_iter().map(Node::Tower));
         for (place, &node) in nodes.iter().enumerate() {
             let (host, public) = match places.get(place) {

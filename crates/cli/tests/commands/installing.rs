@@ -114,7 +114,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     let (host, on_host) = (&hosts[2], |name: &str| shell.path(&hosts[2]).join(name));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 77").unwrap();
     let apply = |names: &str| {
         shell.fails(&format!("deploy apply {names} --ssh 'sh remote.sh'"), 1, "exit status: 9")
@@ -128,7 +128,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
 
     // Units do not name their network, so a second one under another root must leave them alone.
     let unit = fs::read(on_host("units/tallyfern-tower-0.service")).unwrap();
-    shell.ok("deploy init hosts.txt --key b.key --data b --root /opt/tallyfern/b --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key b.key --data b --root /opt/tallyfern/b --first-port 0");
     for line in ["apply", "stop --force"] {
         let line = format!("deploy {line} {host} --data b --ssh 'sh remote.sh'");
         shell.fails(&line, 1, "of another network");
@@ -155,7 +155,7 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     let noting = r#"sync() { echo "synced $*" >> "$here/done.log"; }"#;
     fs::write(shell.path("remote.sh"), format!("{noting}{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
     shell.fails("deploy apply chain --ssh 'sh remote.sh'", 1, "exit status: 9");
     let done = shell.read("done.log");
     assert!(done.contains("start tallyfern-chain"), "{done}");

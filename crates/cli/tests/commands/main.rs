@@ -51,3 +51,4 @@ mod theft;
 mod unfinished;
 mod unwell;
 mod withdrawing;
+mod witnesses;

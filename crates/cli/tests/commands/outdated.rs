@@ -58,7 +58,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     let (shell, hosts) = (Shell::new(), [0, 1, 2, 3].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
     // As 0.2.0 wrote it.
     let text = shell.read(STATE).replacen("version = 4", "version = 1", 1);
     let lines = Vec::from_iter(
@@ -109,7 +109,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     // Hosts that 0.2.0 installed have only their directory to show.
     hosts.iter().for_each(|it| fs::remove_file(shell.path(it).join("deployment.sealed")).unwrap());
     is_refused(theirs, "has directory 2");
-    shell.ok("deploy init hosts.txt --key other.key --data other --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key other.key --data other --first-port 0");
     is_refused("other", "belongs to another network");
 }
 
@@ -118,7 +118,7 @@ fn with_a_later_setting(earlier: &str) -> Shell {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
     set(&shell, "tallyfern-data", earlier);
     copy(&shell, "tallyfern-data", "theirs");
     set(&shell, "tallyfern-data", "max_disk_mib = 77");

@@ -367,7 +367,9 @@ impl Rehearsal {
         let shell = Self(Shell::new(), Hosts::new());
         std::fs::write(shell.path("hosts.txt"), [2, 3, 4, 5].map(|it| shell.host(it)).join("\n"))
             .unwrap();
-        shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));
+        let towers = if options.contains("--towers") { "" } else { "--towers 3" };
+        shell
+            .ok(&format!("deploy init hosts.txt {towers} --key signing.key --rehearsal {options}"));
         shell
     }
 }

@@ -38,7 +38,7 @@ fn no_command_gives_a_site_two_of_a_family() {
         (nine_hosts() + "a site=b", "a site cannot be called a,"),
     ] {
         fs::write(shell.path("hosts.txt"), hosts).unwrap();
-        shell.fails("deploy init hosts.txt --key signing.key", 1, cause);
+        shell.fails("deploy init hosts.txt --towers 3 --key signing.key", 1, cause);
     }
     fs::write(shell.path("hosts.txt"), nine_hosts()).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --relays 6 --towers 9");

@@ -15,7 +15,7 @@ export XDG_CONFIG_HOME=$scratch/config XDG_STATE_HOME=$scratch/state TALLYFERN_S
 trap '"$program" deploy stop --force >/dev/null; rm -rf "$scratch"' EXIT
 
 printf '127.0.62.%s\n' 1 2 3 >hosts.txt
-"$program" deploy init hosts.txt --key signing.key --block-ms 300 --first-port 17000
+"$program" deploy init hosts.txt --towers 3 --key signing.key --block-ms 300 --first-port 17000
 "$program" deploy apply
 "$program" wallet new --wallet alice --relay 0
 "$program" wallet new --wallet bob --relay 1

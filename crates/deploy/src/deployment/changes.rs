@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use tallyfern_admin::{Overview, Report};
 use tallyfern_wire::crypto::{Secret, SignKey};
-use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS};
+use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS, WITNESSED_GROUP_TOWERS};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
@@ -134,13 +134,19 @@ impl Deployment {
 
     /// No phone uses it until it is opened.
     pub fn add_group(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<GroupId> {
-        let towers = usize::from(GROUP_TOWERS);
-        ensure!([0, towers].contains(&wanted.len()), "name {towers} hosts, or none");
+        let sizes = self.shape().group_ids().map(|group| self.shape().towers_of(group).count());
+        let (least, safe) = (usize::from(GROUP_TOWERS), usize::from(WITNESSED_GROUP_TOWERS));
+        let usual = sizes.max().unwrap_or(0).clamp(least, safe);
+        let towers = if wanted.is_empty() { usual } else { wanted.len() };
+        ensure!(
+            (least..=MAX_GROUP_TOWERS).contains(&towers),
+            "name {least} to {MAX_GROUP_TOWERS} hosts, or none"
+        );
         let mut hosts = Vec::new();
         for place in 0..towers {
             hosts.push(self.choose_host(wanted.get(place), &hosts, &[], "the new group")?);
         }
-        let (group, towers) = self.state.plan.add_group()?;
+        let (group, towers) = self.state.plan.add_group(towers as u16)?;
         for (tower, host) in towers.into_iter().zip(hosts) {
             self.insert(Node::Tower(tower), &host)?;
         }

@@ -7,11 +7,13 @@ use std::str::FromStr;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_net::Reservations;
+use tallyfern_wire::directory::WITNESSED_GROUP_TOWERS;
 
 use super::{Hosting, State};
 use crate::Hosts;
 use crate::Node;
 use crate::plan::Addresses;
+use crate::shape::GROUP_TOWERS;
 
 const MAX_SITE_BYTES: usize = 32;
 
@@ -110,6 +112,25 @@ impl Hosting {
             ),
             _ => Ok(()),
         }
+    }
+
+    /// Whether four towers can fail apart.
+    pub(super) fn has_room_for_witnesses(&self) -> bool {
+        let sites = self.machines.iter().map(|it| it.site.as_ref().unwrap_or(&it.name));
+        std::collections::BTreeSet::from_iter(sites).len() >= WITNESSED_GROUP_TOWERS.into()
+    }
+
+    /// For an operator who has named no number. Only a rehearsal gets fewer than is safe.
+    pub fn usual_towers(&self) -> anyhow::Result<u16> {
+        if self.has_room_for_witnesses() {
+            return Ok(WITNESSED_GROUP_TOWERS);
+        }
+        ensure!(
+            self.is_rehearsal,
+            "a group of 4 towers needs 4 hosts in different sites. Add one, or give --towers 3, \
+             with which a relay that has one tower on its side can steal while a second is down"
+        );
+        Ok(GROUP_TOWERS)
     }
 
     pub(super) fn check(&self) -> anyhow::Result<()> {

@@ -36,11 +36,11 @@ pub use running::Operation;
 pub use sealed::PlanCopy;
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
-use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, WITNESSED_GROUP_TOWERS};
 use tallyfern_wire::features::FeatureRules;
+use tallyfern_wire::{GroupId, RelayId};
 
 use self::money::MoneyOrders;
 use self::rotation::NewKeys;
@@ -132,10 +132,15 @@ impl Deployment {
         ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
         key_file::check_place(key_path, dir)?;
         hosting.check_sites_are_known()?;
-        let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
+        let is_in_fours =
+            shape.towers.is_multiple_of(WITNESSED_GROUP_TOWERS) && hosting.has_room_for_witnesses();
+        let tower_groups = shape.tower_ids().map(|tower| match is_in_fours {
+            true => GroupId(tower.0 / WITNESSED_GROUP_TOWERS),
+            false => shape.group_of(tower),
+        });
         let shape = Shape {
             secret: Secret::random(),
-            tower_groups,
+            tower_groups: tower_groups.collect(),
             assured_room: None,
             chain_replicas: shape.replicas,
             ..shape

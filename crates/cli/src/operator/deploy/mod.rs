@@ -66,7 +66,8 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     };
     let hosts = count(hosting.machines.len() as u64, "host");
     let is_closed = !hosting.is_rehearsal && hosting.machines.iter().any(|it| it.private.is_none());
-    let shape = Shape { relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
+    let towers = wishes.wishes.towers().map_or_else(|| hosting.usual_towers(), Ok)?;
+    let shape = Shape { towers, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
     let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
         tallyfern_wire::files::sync_path(folder)
@@ -81,6 +82,13 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         wishes.key.path.display(),
         deployment.directory().authority,
     ))?;
+    let directory = deployment.directory();
+    if !directory.group_ids().all(|group| directory.has_witnesses(group)) {
+        say(
+            "In a group of three towers, a relay that has one on its side can steal while a second is\n\
+             down. Before the network holds money, give each group a fourth with `deploy add-tower`.",
+        )?;
+    }
     if is_closed {
         say(format_args!(
             "On a host with no private address the admin interfaces listen on loopback. Open the\n\

@@ -145,7 +145,7 @@ pub enum Command {
         #[command(flatten)]
         key: Key,
     },
-    /// Add a group of three towers. No phone uses it until it is opened.
+    /// Add a group of towers: four, or three if no group has more. No phone uses it until it is opened.
     AddGroup {
         /// Its towers' hosts, separated by commas [default: those with the fewest nodes]
         #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
