@@ -1,4 +1,4 @@
-//! That a wallet which says that a reorg has cancelled its withdrawal says what the chain says.
+//! That a wallet which says that its withdrawal is cancelled says what the chain says.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use super::money::DUST;
 use crate::{Env, Noted, Party, World};
 
 const WARNING: &str = "the withdrawal is cancelled, as a reorg has left money in a channel";
+const REPLACED: &str = "the withdrawal is cancelled, as it waits for the watchtowers";
 const SHORTAGE: &str = "nothing was withdrawn";
 
 impl Env {
@@ -30,7 +31,8 @@ impl Env {
         let is_short = text.starts_with(SHORTAGE)
             && self.history.lost_payments.contains_key(&(phone % self.shape.phones))
             && free + wallet.balance().spendable < amount + SPLICE_FEE;
-        if is_undone || is_short {
+        let is_replaced = text.starts_with(REPLACED) && wallet.channel().is_none();
+        if is_undone || is_short || is_replaced {
             self.history.cancellations.push(self.noted(Party::Phone(phone), amount));
         }
     }
@@ -70,7 +72,7 @@ impl World {
             paid.iter().filter(|coin| coin.amount == amount).count() <= others.count()
         };
         let mut noted = self.env.history.cancellations.iter();
-        (text.starts_with(WARNING) || text.starts_with(SHORTAGE))
+        [WARNING, SHORTAGE, REPLACED].iter().any(|it| text.starts_with(it))
             && noted.any(|it| {
                 (it.party, it.at_ms) == (warning.party, warning.at_ms) && is_unpaid(it.what)
             })
