@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use bitcoin::{BlockHash, Transaction};
+use bitcoin::{BlockHash, OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Height;
 
@@ -46,6 +46,14 @@ impl Cursor {
     pub fn genesis() -> Self {
         Self { height: 0, hash: BlockHash::all_zeros() }
     }
+}
+
+/// A phone's funding, and a tip that had it. A reorg may undo both, but the chain then remembers the
+/// block. A chain that has neither runs on old or empty disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub funding: OutPoint,
+    pub block: Cursor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -10,7 +10,7 @@ pub mod package;
 pub mod protocol;
 mod rejection;
 
-pub use block::{Block, ChainEvent, Cursor, median_time};
+pub use block::{Anchor, Block, ChainEvent, Cursor, median_time};
 pub use client::{ChainClient, ChainControl, ChainError, Look};
 pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};
 pub use lean::without_padding;

@@ -13,7 +13,7 @@ use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
 
-use crate::{Cursor, FaucetId, MAX_CHECK_COST};
+use crate::{Anchor, Cursor, FaucetId, MAX_CHECK_COST};
 
 const VERSION: u8 = 1;
 
@@ -56,8 +56,8 @@ pub enum Request {
     LeanOutputs(Vec<OutPoint>),
     SignedFaucet(FaucetId, Vec<(VerifyKey, Amount)>, Signature),
     Lead,
-    /// As `Tip`, but refused if the chain never had this block, on any branch.
-    TipAfter(Cursor),
+    /// As `Tip`, but refused by a chain that has lost the anchor.
+    TipAfter(Anchor),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

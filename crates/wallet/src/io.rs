@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
-use tallyfern_chain::Cursor;
+use tallyfern_chain::{Anchor, Cursor};
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
@@ -63,8 +63,8 @@ pub enum Output {
 /// Broadcast first, then read the tip, then the outputs.
 #[derive(Clone, Debug, Default)]
 pub struct ChainQuery {
-    /// A chain that never had this block must give no answer.
-    pub anchor: Option<Cursor>,
+    /// A chain that has lost it must give no answer.
+    pub anchor: Option<Anchor>,
     /// Packages. One that the chain refuses is no failure.
     pub broadcast: Vec<Vec<Transaction>>,
     pub outputs: Vec<OutPoint>,

@@ -8,7 +8,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use super::{ChainClient, ChainError, Greeting, check_height};
 use crate::package::check_package_size;
 use crate::protocol::{MAX_REQUEST_ITEMS, Request};
-use crate::{Cursor, Rejection};
+use crate::{Anchor, Cursor, Rejection};
 
 /// What is sent before any answer is read must fit the sockets' buffers, or both ends would wait.
 const MAX_KEYS_AT_ONCE: usize = 256;
@@ -36,10 +36,10 @@ impl ChainClient {
         self.look_after(None, packages, outpoints, keys).await
     }
 
-    /// As [`Self::look`], but a chain that never had the block `seen` refuses.
+    /// As [`Self::look`], but a chain that has lost the `anchor` refuses.
     pub async fn look_after(
         &self,
-        seen: Option<Cursor>,
+        anchor: Option<Anchor>,
         mut packages: Vec<Vec<Transaction>>,
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
@@ -56,7 +56,7 @@ impl ChainClient {
         let first_outpoints = outpoints.chunks(MAX_REQUEST_ITEMS).next();
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
-            .chain([seen.map_or(Request::Tip, Request::TipAfter), Request::FeeRate])
+            .chain([anchor.map_or(Request::Tip, Request::TipAfter), Request::FeeRate])
             .chain(first_outpoints.map(|first| Request::LeanOutputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();

@@ -12,7 +12,7 @@ pub(super) async fn ask_together(
     mut queries: Vec<ChainQuery>,
 ) -> Vec<Option<ChainAnswer>> {
     let all = ChainQuery {
-        anchor: queries.iter().filter_map(|query| query.anchor).max_by_key(|it| it.height),
+        anchor: queries.iter().filter_map(|query| query.anchor).max_by_key(|it| it.block.height),
         broadcast: queries.iter_mut().flat_map(|query| take(&mut query.broadcast)).collect(),
         outputs: queries.iter().flat_map(|query| query.outputs.iter().copied()).collect(),
         keys: queries.iter().flat_map(|query| query.keys.iter().copied()).collect(),

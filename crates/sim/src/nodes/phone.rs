@@ -307,7 +307,7 @@ impl Phone {
                 let outputs = query.outputs.iter().map(status).collect();
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
                 let (tip, fee_rate) = (ledger.tip(), ledger.fee_rate());
-                let is_same_chain = query.anchor.is_none_or(|it| ledger.has_had(it));
+                let is_same_chain = query.anchor.is_none_or(|it| ledger.holds(it));
                 is_same_chain.then_some(ChainAnswer { tip, fee_rate, outputs, coins })
             }),
         }

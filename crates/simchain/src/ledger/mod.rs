@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::median_time;
-use tallyfern_chain::{Block, ChainEvent, Cursor, Rejection};
+use tallyfern_chain::{Anchor, Block, ChainEvent, Cursor, Rejection};
 use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, Preimage};
@@ -172,9 +172,8 @@ impl<S: Store> Ledger<S> {
         self.history().block_after(self.history().cursor_at(height.checked_sub(1)?)?)
     }
 
-    /// On any branch.
-    pub fn has_had(&self, block: Cursor) -> bool {
-        self.history().fork_point(block).is_some()
+    pub fn holds(&self, anchor: Anchor) -> bool {
+        self.history().holds(anchor)
     }
 
     /// What a follower at `cursor` would hear: a rewind if need be, each block, then `AtTip`.

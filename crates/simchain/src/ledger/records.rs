@@ -17,7 +17,7 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid, consensus};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyfern_chain::{Block, Cursor};
+use tallyfern_chain::{Anchor, Block, Cursor};
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, codec};
@@ -148,6 +148,10 @@ impl<'a, R: Read> History<'a, R> {
             cursor = self.record(&undone_key(cursor.hash))?;
         }
         Some(cursor)
+    }
+
+    pub fn holds(&self, Anchor { funding, block }: Anchor) -> bool {
+        self.fork_point(block).is_some() || self.status(funding) != OutputStatus::Unknown
     }
 
     pub fn headers_after(&self, height: Height) -> impl Iterator<Item = Header> + use<'a, R> {

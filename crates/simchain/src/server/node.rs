@@ -133,8 +133,8 @@ impl Node {
         Ok(match request {
             Request::Lead => self.lead(),
             Request::Tip => ok(published.tip),
-            Request::TipAfter(seen) => {
-                let tip = move |view: &View| History(view).fork_point(seen).map(|_| published.tip);
+            Request::TipAfter(anchor) => {
+                let tip = move |view: &View| History(view).holds(anchor).then_some(published.tip);
                 encode(self.read(published.view, tip).await?.ok_or_else(Refusal::unknown_block))
             }
             Request::Outputs(outpoints) => {

@@ -140,3 +140,14 @@ fn a_crash_keeps_what_was_promised_and_loses_the_mempool() {
     assert_eq!(ledger.output(b.outpoint), OutputStatus::Unspent { height: 2, amount: COIN });
     assert_eq!(restart(&ledger).mempool_len(), 0);
 }
+
+#[test]
+fn a_chain_that_has_the_funding_holds_an_anchor_from_another_branch() {
+    let mut ledger = Ledger::default();
+    let funding = ledger.faucet(&[(key(1).public(), 50_000)]).unwrap()[0].outpoint;
+    ledger.mine(1);
+    let mut snapshot = ledger.clone();
+    snapshot.mine(5);
+    let anchor = tallyfern_chain::Anchor { funding, block: snapshot.tip() };
+    assert!(ledger.holds(anchor) && !Ledger::default().holds(anchor));
+}

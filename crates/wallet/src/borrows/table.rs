@@ -30,7 +30,7 @@ query! {
 
 query! {
     anchoring: AnchoringQuery;
-    reads chain, channels, directory, towers, unburied;
+    reads chain, channels, unburied;
 }
 
 query! {
@@ -149,7 +149,7 @@ handler! {
     asking: AskingHandler;
     changes chain;
     reads channels, diary, directory, funds, incoming, link, outgoing, ownership, recovery, relays,
-        towers, unburied;
+        unburied;
     calls anchoring, money, reorgs;
 }
 

@@ -40,7 +40,7 @@ impl AskingHandler<'_> {
     ) {
         outputs.extend(self.unburied.to_ask());
         let to_anchor = self.anchoring().unanchored();
-        outputs.extend(to_anchor.map(|(_, funding)| funding));
+        outputs.extend(to_anchor);
         outputs.extend(self.diary.transfers.to_ask());
         let (page, void) = (self.recovery.page_to_scan(), self.awaited_amends());
         let keys = self.money().payout_keys(page.clone().chain(void.iter().copied()));
@@ -53,7 +53,7 @@ impl AskingHandler<'_> {
             at_ms: self.context.now_ms(),
             to_anchor,
         });
-        let anchor = self.unburied.anchor().map(|it| it.block);
+        let anchor = self.anchoring().anchor();
         self.effects.output(Output::AskChain(ChainQuery { anchor, broadcast, outputs, keys }));
     }
 

@@ -57,7 +57,7 @@ impl Wallet {
         let needs_tip = self.parts.channels.home.is_none() && !self.parts.accepted.is_empty();
         self.parts.context.is_online()
             && (self.parts.chain.recheck_at_ms().is_some() || self.parts.unburied.is_empty())
-            && !self.parts.anchoring().is_awaited()
+            && !self.parts.anchoring().is_due()
             && !self.parts.chain.is_suspicious()
             && !self.parts.recovery.scans
             && (!needs_tip || self.parts.chain.covered_tip().is_some())

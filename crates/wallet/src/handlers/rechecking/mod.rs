@@ -3,12 +3,12 @@
 mod coins;
 mod lines;
 
+use tallyfern_chain::Anchor;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use crate::borrows::RecheckingHandler;
 use crate::io::Event;
-use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::recent::Role;
 use crate::parts::chain::unburied::PATIENCE_BLOCKS;

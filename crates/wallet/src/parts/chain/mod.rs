@@ -1,6 +1,5 @@
 //! The question that the chain is being asked, and what its last answer left to do.
 
-pub(crate) mod anchor;
 pub(crate) mod facts;
 pub(crate) mod recent;
 pub(crate) mod summons;
@@ -11,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_chain::Anchor;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::channel::HoldWaivers;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::io::ChainAnswer;
-use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::waivers::Waivers;
 use crate::timing::{CHAIN_BACKOFF, EAGER_MS};
@@ -49,8 +48,8 @@ pub(crate) struct Asked {
     pub void: Vec<u32>,
     pub only_rechecks: bool,
     pub at_ms: u64,
-    /// The channel that the answer may anchor, and its funding.
-    pub to_anchor: Option<(u32, OutPoint)>,
+    /// The funding that the answer may anchor.
+    pub to_anchor: Option<OutPoint>,
 }
 
 #[derive(Default)]
@@ -63,8 +62,6 @@ pub(crate) struct ChainWatch {
     silence: Option<(u64, u64)>,
     /// On a slow link: when a question would find the funding final, and the round trip.
     final_at_ms: Option<(u64, u64)>,
-    /// The phone has signed a funding in this coverage.
-    has_expected_funding: bool,
     /// What the closes watch and offer.
     watch: BTreeSet<OutPoint>,
     packages: Vec<Vec<Transaction>>,
@@ -79,8 +76,8 @@ pub(crate) struct ChainWatch {
     crowded_at: Height,
     /// With the time of its question.
     tip: Option<(Height, u64)>,
-    /// The last channel whose anchor this coverage has got, or has asked for in vain.
-    tried_anchor: Option<u32>,
+    /// The last funding whose anchor this coverage has got, or has asked for in vain.
+    tried_anchor: Option<OutPoint>,
 }
 
 impl ChainWatch {
@@ -142,7 +139,7 @@ impl ChainWatch {
     ) -> Option<Answered> {
         let Asked { outputs: asked, page, void, only_rechecks, at_ms, to_anchor } =
             self.asked.take()?;
-        self.tried_anchor = to_anchor.map(|(channel, _)| channel).or(self.tried_anchor);
+        self.tried_anchor = to_anchor.or(self.tried_anchor);
         self.not_before_ms = if only_rechecks { 0 } else { now_ms + block_ms / 2 };
         self.recheck_at_ms = Some(now_ms + RECHECK_BLOCKS * block_ms);
         let answer = answer.filter(|it| {
@@ -163,8 +160,8 @@ impl ChainWatch {
         self.suspicious &= only_rechecks;
         let facts = Facts { tip, fee_rate, spends, statuses };
         self.crowded_at = if facts.has_room() { self.crowded_at } else { tip };
-        let is_funded = |(_, funding): &(u32, OutPoint)| matches!(facts.status(funding), Some(&OutputStatus::Unspent { height, .. }) if height <= block.height);
-        let anchor = to_anchor.filter(is_funded).map(|(channel, _)| Anchor { channel, block });
+        let is_funded = |funding: &OutPoint| matches!(facts.status(funding), Some(&OutputStatus::Unspent { height, .. }) if height <= block.height);
+        let anchor = to_anchor.filter(is_funded).map(|funding| Anchor { funding, block });
         Some(Answered { facts, page, void, coins, only_rechecks, anchor })
     }
 
@@ -180,8 +177,8 @@ impl ChainWatch {
         self.silence.map_or(0, |(at_ms, pause_ms)| at_ms + pause_ms)
     }
 
-    pub fn has_tried_anchor(&self, channel: u32) -> bool {
-        self.tried_anchor == Some(channel)
+    pub fn has_tried_anchor(&self, funding: OutPoint) -> bool {
+        self.tried_anchor == Some(funding)
     }
 
     pub fn is_asking(&self) -> bool {
@@ -241,11 +238,6 @@ impl ChainWatch {
 
     pub fn expect_final_at(&mut self, at_ms: u64, slow_round_trip_ms: Option<u64>) {
         self.final_at_ms = slow_round_trip_ms.map(|ms| (at_ms, ms));
-        self.has_expected_funding = true;
-    }
-
-    pub fn has_expected_funding(&self) -> bool {
-        self.has_expected_funding
     }
 
     pub fn count_calm_blocks(&mut self, funding: Txid, tip: Height, has_room: bool) -> Height {

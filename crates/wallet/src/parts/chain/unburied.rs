@@ -2,12 +2,12 @@
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
+use tallyfern_chain::Anchor;
 use tallyfern_channel::closing::Resolution;
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash, Preimage, Tag, upgrade};
 
-use crate::parts::chain::anchor::Anchor;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::recent::{Recent, Role, Standing};
 use crate::parts::stored::Stored;
