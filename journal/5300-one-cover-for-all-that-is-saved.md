@@ -17,5 +17,5 @@ A peer's letters are judged beside that peer's only, or one lying relay could sh
 
 **Left.** A lock can pin a trunk after a payment was saved, and that payment then waits. A relay that is full can pay late.
 
-**Cost.** Payments over 9,754 write one more sum at each relay. A payment beyond a statement takes one more round trip between the relays, and is rejected if the payee's relay is down for 8 s.
+**Cost.** Payments over 9,754 write one more sum at each relay. A payment beyond a statement takes one more round trip between the relays. See also [5312](5312-small-payments-to-a-relay-that-was-down-were-rejected.md).
 A peer's made-up letter can keep four fifths of what a relay does not owe. The first leader after the upgrade indexes the payments again.

@@ -51,6 +51,13 @@ impl AdmittingHandler<'_> {
                 Ok(())
             }
             (_, Inquiry::Answered(answer)) => answer,
+            // A relay that is down can deliver them in turn, as each brings its room's money back.
+            (&Destination::Payee(to, _), Inquiry::Asked(times))
+                if is_stated(to, amount)
+                    && (times >= MOST_INQUIRIES || self.peers.link_to(to).is_none()) =>
+            {
+                Ok(())
+            }
             (Destination::Payee(..), Inquiry::Asked(..MOST_INQUIRIES)) => return Ok(None),
             _ => Err(Rejection::RelayFunds),
         };

@@ -133,6 +133,18 @@ fn a_relay_that_is_full_still_makes_room_for_many_small_letters_at_once() {
 }
 
 #[test]
+fn payments_that_each_fit_a_statement_are_saved_while_the_payees_relay_is_down() {
+    let mut world = rich_and_poor(3_000_000);
+    world.kill_relay(1);
+    for payee in [1, 3, 5] {
+        assert_eq!(offer(&mut world, 0, payee, &[100_000; 10]), 1_000_000);
+    }
+    world.start_relay(1);
+    run_blocks(&mut world, 5);
+    [1, 3, 5].into_iter().for_each(|payee| collect(&mut world, payee, 1_000_000));
+}
+
+#[test]
 fn a_new_leader_keeps_to_what_a_peer_stated_before_it_went_down() {
     let mut world = rich_and_poor(3_000_000);
     (0..2).for_each(|relay| world.kill_relay(relay));
