@@ -23,7 +23,6 @@ fn a_restored_payer_gives_no_token_though_the_lost_ones_last_page_was_dropped() 
 }
 
 #[test]
-#[should_panic(expected = "a hold that was paid is left to the relay")]
 fn a_restored_payer_gives_no_token_though_no_tower_took_the_last_page() {
     assert_no_token_is_given(Pages::Lost);
 }
@@ -54,6 +53,11 @@ fn assert_no_token_is_given(pages: Pages) {
     assert_eq!(is_shown(&world), carries_pages, "it is shown once towers have it");
     if pages == Pages::Lost {
         world.partition(&[&[PHONE], &TOWERS]);
+        world.wake(PAYER);
+        if !world.run_until(120_000, is_shown) {
+            world.heal();
+            world.sleep(PAYER);
+        }
     }
     world.wake(PAYER);
     wait(&mut world, is_shown);

@@ -283,6 +283,47 @@ fn a_restored_trader_is_told_of_a_missed_ticket() {
 }
 
 #[test]
+#[should_panic(expected = "it awaits a refunded ticket")]
+fn a_restored_file_awaits_no_ticket_that_another_phone_has_declined() {
+    let mut world = World::new(Shape { phones: 3, ..Shape::default() });
+    let [_, id] = [2, BUYER].map(|buyer| {
+        let id = world.pay_order((buyer, TRADER), (0, AMOUNT), AMOUNT, LONG).unwrap();
+        world.want_ticket(buyer, id);
+        visit(&mut world, buyer);
+        id
+    });
+    let ticket = world.ticket(BUYER, id).unwrap();
+    accept(&mut world, &ticket).unwrap();
+    let first = world.image(TRADER);
+    world.restore_from_seed(TRADER);
+    [TRADER, BUYER].into_iter().for_each(|phone| world.wake(phone));
+    pass_blocks(&mut world, 30);
+    assert_eq!(shown!(world, BUYER, Declined), 1);
+    world.run_image(TRADER, first);
+    world.take_over(TRADER);
+    world.wake(TRADER);
+    pass_blocks(&mut world, 60);
+    assert_eq!(shown!(world, TRADER, Missed), 1, "it awaits a refunded ticket");
+}
+
+#[test]
+fn a_restored_buyer_has_his_ticket() {
+    for is_late in [false, true] {
+        let mut world = World::new(Shape::default());
+        let ticket = buy(&mut world, LONG);
+        world.restore_from_seed(BUYER);
+        if is_late {
+            world.partition(&[&[Party::Phone(BUYER)], &[0, 1, 2].map(Party::Tower)]);
+        }
+        world.wake(BUYER);
+        pass_blocks(&mut world, 15);
+        world.heal();
+        pass_blocks(&mut world, 30);
+        assert_eq!(world.ticket(BUYER, 0), Some(ticket), "{is_late}");
+    }
+}
+
+#[test]
 fn the_choice_to_pay_anonymously_outlasts_each_restore() {
     let mut world = World::new(Shape::default());
     for pays_anonymously in [true, false, true] {

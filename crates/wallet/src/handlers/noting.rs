@@ -61,6 +61,11 @@ impl News<'_> {
         let is_open = is_open && sent.delivery().is_none();
         let progress = Progress { line: sent.line, is_open, step: Step::of_sent(sent) };
         self.add_payment(number, progress, sent.purchase.slip.sold(), || Begun::of_sent(sent));
+        let is_untold = || is_open && self.writer.print(Subject::Ticket(number)).is_none();
+        if let Some(ticket) = sent.handling.ticket().filter(|_| is_untold()) {
+            let entry = Entry::Ticket(number, ticket.clone().into());
+            self.others.push((entry, Some(Print::of(&number)), Haste::Soon));
+        }
     }
 
     /// `is_all` if those that have not changed in this turn count too.

@@ -7,7 +7,7 @@ use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{PaymentHash, StateNumber, Tag};
 
 use crate::borrows::VouchingHandler;
-use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::receipts::Kind;
 
 /// With each update of a claim on a slow link. They take 0.4 s at 8 kbit/s.
@@ -55,11 +55,16 @@ impl VouchingHandler<'_> {
                 && (got.settled || got.paying_state().is_some_and(|from| from < state))
         });
         let kept: Vec<_> = kept.map(|got| got.face).collect();
-        // More would make a backlog late. Without them a restore ends a payment as *elsewhere*.
+        // More would make a backlog late. One then stands for all.
         let is_claiming = (home.channel.pending_changes())
             .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
         if is_claiming && self.link.slow_round_trip_ms().is_some() && kept.len() > MAX_SLOW_RENEWALS
         {
+            if !self.incoming.iter().any(is_owed_back) {
+                // The relay keeps only a few for each payment.
+                let carrier = kept[state as usize % kept.len()].hash;
+                self.leave_receipt(Kind::NoRepayment, tag, carrier, state);
+            }
             return;
         }
         for face in kept {

@@ -30,7 +30,17 @@ impl WritingHandler<'_> {
         // A relay's word that it has more outcomes does not count, as that would cost it nothing.
         let is_put_off = self.backups().is_reopening_after_restore()
             || (self.link.slow_round_trip_ms().is_some() && self.backups().is_link_needed());
-        if !self.backups().has_pages_to_store() || is_put_off {
+        // An honest relay takes the hold at once, so a lying one gains nothing from silent towers.
+        let awaits_relay = || {
+            !self.diary.writer.is_written()
+                && self.backups().keeps_diary()
+                && self.conversation().trading_session().is_some()
+                && self
+                    .outgoing
+                    .iter()
+                    .all(|it| it.delivery().is_none() || self.channels.is_open(it.line))
+        };
+        if !(self.backups().has_pages_to_store() || awaits_relay()) || is_put_off {
             self.paying().show_heard_deliveries();
         }
         self.say_last_words();

@@ -27,7 +27,9 @@ pub enum NoTicket {
          amount that could be paid to any relay"
     )]
     Unfetched,
-    #[error("the payment is from before a restore, which brings back no tickets. It is still paid")]
+    #[error(
+        "the payment is from before a restore, which has not found its ticket. It is still paid"
+    )]
     Restored,
     #[error("the payment was made from the purse. Give that order again to see its code")]
     InNotes,

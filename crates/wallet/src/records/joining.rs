@@ -5,6 +5,7 @@ mod tests;
 
 use std::cmp::max_by_key;
 
+use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PaymentHash, codec};
 
@@ -94,6 +95,16 @@ impl Payment {
     /// Whether it is a note of whose sale its writer knew nothing.
     pub(crate) fn lacks_sale(&self) -> bool {
         self.outgoing().is_some_and(|it| it.purse().is_some())
+    }
+
+    pub(crate) fn ticket(&self) -> Option<&PaymentTicket> {
+        self.outgoing()?.handling.ticket()
+    }
+
+    pub(crate) fn take_ticket(&mut self, ticket: Option<&PaymentTicket>) {
+        if let (Direction::Outgoing(sent), Some(ticket)) = (&mut self.direction, ticket) {
+            sent.handling.keep_ticket(ticket.clone());
+        }
     }
 
     /// For one that nothing can be learnt of any more. If it is undecided, it ends as *elsewhere*.

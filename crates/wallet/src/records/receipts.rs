@@ -16,6 +16,8 @@ pub(crate) enum Kind {
     FairLock(Amount),
     /// The phone has shown it as received, so no later state or channel hands it back.
     Received(Amount),
+    /// The update to that state hands back no claim at all, whichever payment carries this.
+    NoRepayment,
 }
 
 impl Kind {
@@ -29,6 +31,7 @@ impl Kind {
         let subject = (tag, hash, state);
         let (purpose, text) = match self {
             Self::ReturnedHold => ("returned hold", codec::encode(&subject)),
+            Self::NoRepayment => ("no repayment", codec::encode(&subject)),
             Self::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
             Self::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
             Self::Received(amount) => ("received amount", codec::encode(&(hash, amount))),

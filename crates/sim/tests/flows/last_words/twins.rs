@@ -160,3 +160,27 @@ fn no_restores_among_payments_leave_money_unexplained() {
         assert_eq!(line, None, "money is unexplained: {case}");
     }
 }
+
+#[test]
+fn a_payee_on_a_slow_link_that_is_lost_in_mid_backlog_has_received_all() {
+    const BACKLOG: u64 = 120;
+    for lost_ms in (10_000..70_000).step_by(6000) {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        (0..BACKLOG).for_each(|it| _ = world.pay(OTHER, OWNER, 1000 + it, DAY).unwrap());
+        visit(&mut world, OTHER);
+        refuse_pages(&mut world);
+        let usual = (world.env.shape.phone_rtt_ms, None);
+        (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (1000, Some(8));
+        world.wake(OWNER);
+        world.run_for(lost_ms);
+        world.vanish(OWNER);
+        world.run_for(5000);
+        world.remove_taps();
+        (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = usual;
+        world.restore_from_seed(OWNER);
+        stay(&mut world, 300_000);
+        let is_received = |it: &&PaymentSummary| it.status == PaymentStatus::Received;
+        let received = payments(&world).iter().filter(is_received).count() as u64;
+        assert_eq!(received, BACKLOG, "some are not received after {lost_ms} ms");
+    }
+}

@@ -154,12 +154,15 @@ impl RecallingHandler<'_> {
         } else if !joined.open {
             joined.move_to(known.line());
         }
+        joined.take_ticket(known.ticket().or(told.ticket()));
+        let has_more =
+            joined.open != known.open || (known.open && joined.ticket() != known.ticket());
         let is_named = known.lacks_sale() && !told.lacks_sale();
         let since_ms = dating.shown_from_ms().saturating_add(DATE_SLACK_MS);
         let is_earlier = dates.get(&known.number).is_none_or(|&at_ms| since_ms <= at_ms);
         let is_earlier = is_earlier && known.lacks_sale() == told.lacks_sale();
         let is_news = joined.reach() != known.reach();
-        if is_news || is_named || is_earlier || joined.open != known.open {
+        if is_news || is_named || is_earlier || has_more {
             let is_dated = is_named || is_earlier || (is_news && !told.lacks_sale());
             if is_dated && told.reach() == joined.reach() {
                 self.effects.revise_afresh(known.number);

@@ -21,6 +21,9 @@ impl RestoringHandler<'_> {
         let claims = home.states().flat_map(|state| &state.claims);
         let fair = claims.filter(|claim| pays_in_full(std::slice::from_ref(claim), &letters));
         let locked: BTreeSet<_> = fair.flat_map(|claim| &claim.hashes).collect();
+        let no_repayment =
+            |&hash| self.vouched_states((Kind::NoRepayment, home.ticket.tag), receipts, hash);
+        let keeping_all = BTreeSet::from_iter(letters.keys().flat_map(no_repayment));
         for (hash, letter) in letters {
             let amount = letter.face.amount;
             let vouched = |kind| self.vouched_from((kind, home.ticket.tag), receipts, hash);
@@ -29,6 +32,8 @@ impl RestoringHandler<'_> {
                 .or_else(|| vouched(Kind::FairLock(amount)).or(received).map(|_| NO_STATE));
             let kind = (Kind::Claim(amount), home.ticket.tag);
             let paid_until = self.vouched_states(kind, receipts, hash).max();
+            let paid_until =
+                paid_until.and_then(|from| (from..).find(|it| !keeping_all.contains(&(it + 1))));
             let is_restored = |line| self.channels.line(line).is_some_and(Home::is_restored);
             match self.incoming.get(&hash) {
                 _ if paid_from.is_none() && !locked.contains(&hash) => {}

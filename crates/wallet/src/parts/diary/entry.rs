@@ -8,6 +8,7 @@ use tallyfern_channel::Terms;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::ExitSignatures;
 use tallyfern_wire::payment::Face;
+use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::sale::Slip;
 use tallyfern_wire::tower::Ticket;
@@ -58,6 +59,8 @@ pub(crate) enum Subject {
     /// Likewise, no earlier page has their deposits.
     Coins = 2,
     Intake(ChannelName) = 3,
+    /// By its payment's number.
+    Ticket(u64) = 20,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub(crate) enum Entry {
     Coins(Option<Vec<OutPoint>>),
     /// The splice into this channel takes so much in from the wallet's coins, and so has a fee.
     Intake(ChannelName, Amount),
+    Ticket(u64, Box<PaymentTicket>),
 }
 
 impl Entry {
@@ -93,6 +97,7 @@ impl Entry {
                 | Self::Sources(..)
                 | Self::Coins(_)
                 | Self::Intake(..)
+                | Self::Ticket(..)
         )
     }
 
@@ -109,6 +114,7 @@ impl Entry {
             Self::Sources(number, _) => Subject::Sources(number),
             Self::Coins(_) => Subject::Coins,
             Self::Intake(name, _) => Subject::Intake(name),
+            Self::Ticket(number, _) => Subject::Ticket(number),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

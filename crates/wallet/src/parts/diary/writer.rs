@@ -217,6 +217,7 @@ impl Writer {
     /// The payment or transfer has had its last entry.
     pub fn end(&mut self, number: u64) {
         self.told.remove(&Subject::Progress(number));
+        self.told.remove(&Subject::Ticket(number));
         self.began.remove(&number);
     }
 

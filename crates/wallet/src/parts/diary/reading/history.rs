@@ -48,7 +48,8 @@ pub(crate) struct RecalledTransfer<'a> {
 
 impl RecalledPayment<'_> {
     fn join(&mut self, later: Self) {
-        let joined = self.payment.join(&later.payment);
+        let mut joined = self.payment.join(&later.payment);
+        joined.take_ticket(self.payment.ticket().or(later.payment.ticket()));
         let had_end = self.payment.reach() == joined.reach() && joined.reach() != Reach::Locked;
         // A writer that lacked a note's sale counted it only from its delivery.
         match (self.payment.lacks_sale(), later.payment.lacks_sale()) {
@@ -89,7 +90,10 @@ impl Reading {
             let progress = self.get(volume, Subject::Progress(number));
             let Some(&Entry::Progress(_, progress)) = progress else { continue };
             let first = places.len() as u64;
-            let Some(payment) = begun.payment(first, progress) else { continue };
+            let Some(mut payment) = begun.payment(first, progress) else { continue };
+            if let Some(Entry::Ticket(_, ticket)) = self.get(volume, Subject::Ticket(number)) {
+                payment.take_ticket(Some(ticket));
+            }
             places.push((volume, number));
             let lines = all.entry(payment.key()).or_default();
             // Its page has overtaken the one that names its channel. So its relay still has it.
