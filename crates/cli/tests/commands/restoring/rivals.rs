@@ -22,4 +22,10 @@ fn an_id_that_another_phone_has_paid_is_delivered_though_this_file_had_it_queued
     assert!(repeat.contains("delivered"), "{repeat}");
     let events = shell.ok("wallet events -w alice");
     assert!(events.rfind("delivered") > events.rfind("cancelled"), "{events}");
+
+    shell.ok("wallet sync -w alice --wait 90");
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.feed("wallet restore -w second --wait 90", &words).unwrap();
+    let events = shell.ok("wallet events -w second");
+    assert!(events.rfind("delivered") > events.rfind("cancelled"), "{events}");
 }

@@ -134,7 +134,8 @@ impl RecallingHandler<'_> {
                 return;
             }
             // The last event with its id was of another payment.
-            let has_rival = told.outgoing().is_some() && !dates.is_empty();
+            let may_pay = matches!(told.reach(), Reach::Offered | Reach::Locked | Reach::Paid);
+            let has_rival = may_pay && told.outgoing().is_some() && !dates.is_empty();
             if has_rival {
                 self.end_rival_of(&told);
             }
@@ -169,6 +170,8 @@ impl RecallingHandler<'_> {
             } else {
                 dating.revisions.clear();
             }
+            let is_unsent = |it: &Payment| matches!(it.reach(), Reach::Rejected | Reach::Cancelled);
+            let is_news = is_news && !(is_unsent(&known) && is_unsent(&joined));
             self.enter(Some(known), joined, is_dated.then_some(&dating), is_news);
         } else {
             // A history that the restore began with has its line, but not the doubt about its sale.

@@ -75,3 +75,16 @@ fn an_order_without_a_channel_changes_nothing() {
     );
     assert!(!parts.is_unsaved() && parts.effects.events().is_empty());
 }
+
+#[test]
+fn a_payment_whose_delivery_was_heard_is_not_given_up() {
+    let (mut outgoing, preimage) = (OutgoingPayments::default(), Preimage([3; 32]));
+    let (face, (purchase, memo)) = (Face { hash: preimage.hash(), ..FACE }, Default::default());
+    let terms = Terms { id: 4, face, fee: 1, purchase, memo, line: 0 };
+    outgoing.recover(0, terms, Origin::UnmarkedLabel, None);
+    _ = outgoing.hear_delivery(&preimage, 9, tallyfern_wire::deadlines::Margins::SHORT);
+    let mut effects = crate::effects::Effects::new(SEED, SEED);
+    outgoing.leave_to_other_copy(&face.hash, &mut effects);
+    assert_eq!(effects.events(), [Event::Delivered { id: 4, decided: 9 }]);
+    assert!(outgoing.finished().all(|it| it.check().is_ok()));
+}
