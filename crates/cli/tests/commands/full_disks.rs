@@ -1,5 +1,7 @@
 //! A wallet or towers on small disks, in a mount namespace of their own.
 
+mod offices;
+
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually};
 
 const SET_UP: &str = r#"mkdir disk && mount -t tmpfs -o size=1m tmpfs disk || exit

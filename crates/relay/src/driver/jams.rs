@@ -4,6 +4,9 @@
 //! network delays both. So does a lost site, but only until its failover is over. A network that is cut
 //! gives no late answers, and has all its room again once it is mended.
 
+#[cfg(test)]
+mod new_jitter;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! While one replica is away, the other two carry on through restarts and lost disks.
 
+mod young;
+
 use std::sync::Arc;
 
 use rand::Rng;

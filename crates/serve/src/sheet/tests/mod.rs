@@ -1,3 +1,4 @@
+mod decimal_commas;
 mod slips;
 
 use super::*;

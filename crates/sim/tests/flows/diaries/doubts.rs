@@ -2,6 +2,8 @@
 //!
 //! `DOUBT_SEEDS=1000..2000 cargo test --workspace --test flows no_paid_id` runs other seeds.
 
+mod lost_lines;
+mod lost_moves;
 mod outcomes;
 mod traceless;
 

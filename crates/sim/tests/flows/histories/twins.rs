@@ -1,5 +1,6 @@
 //! That a restored wallet has the transfers of a twin that was never lost.
 
+mod found_coins;
 mod in_flight;
 
 use rand::{Rng, SeedableRng};

@@ -1,5 +1,6 @@
 //! Half a year is too long for a network to run, so these carry the pages between real files by hand.
 
+mod drawn_ids;
 mod sales;
 
 use tallyfern_wire::crypto::{Secret, sha256};

@@ -3,6 +3,9 @@
 //! A refund's id follows from the words, the sale's hash and the refund's number. A restore gets
 //! every id back, so any wallet with the words finds all of a sale's refunds, or knows that it cannot.
 
+#[cfg(test)]
+mod failures;
+
 use std::collections::BTreeMap;
 
 use tallyfern_wire::invoice::Invoice;

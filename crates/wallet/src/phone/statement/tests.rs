@@ -1,3 +1,5 @@
+mod first_lines;
+
 use super::*;
 use crate::phone::store::Booked;
 use crate::phone::tests::{Rig, turn};
