@@ -63,14 +63,16 @@ impl BackupsQuery<'_> {
     }
 
     /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.
-    /// But a withdrawal waits for its page.
+    /// But a withdrawal waits for its page, and a relay that has refused a channel may never give one.
     pub fn is_reopening_after_restore(&self) -> bool {
         self.channels.home.is_none()
             && (self.recovery.restore.is_some() || self.funds.stays)
             && self.channels.ended.iter().any(Home::is_restored)
             && self.diary.writer.has_stored_volume()
             && !matches!(self.funds.wish, Some(Wish::PayOut(_)))
-            && self.link.session().is_none_or(|session| !session.application.is_committed())
+            && self.link.session().is_none_or(|session| {
+                !session.application.is_committed() && !session.application.has_met_refusal()
+            })
     }
 
     /// Every hello carries it.

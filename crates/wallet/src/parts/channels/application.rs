@@ -124,6 +124,11 @@ impl Application {
         })
     }
 
+    /// At any time in this session.
+    pub fn has_met_refusal(&self) -> bool {
+        self.not_before_ms > 0
+    }
+
     pub fn was_refused(&self) -> bool {
         self.was_refused
     }
