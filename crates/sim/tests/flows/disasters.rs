@@ -1,7 +1,8 @@
 //! Losses and floods that are beyond what the network outlasts today.
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
-use tallyfern_wire::GroupId;
+use tallyfern_tower::Quotas;
+use tallyfern_wallet::Event;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 
@@ -11,25 +12,30 @@ const PAYER: usize = 0;
 const PAYEE: usize = 1;
 
 fn after_a_payment() -> World {
-    let mut world = World::new(Shape { phones: 2, block_txs: 20, ..Shape::default() });
+    let mut world = World::new(Shape { phones: 2, towers: 6, block_txs: 20, ..Shape::default() });
     hold(&mut world, PAYER, PAYEE, LONG);
     [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
     world
 }
 
 #[test]
-#[should_panic(expected = "the payee is robbed")]
+#[should_panic(expected = "the breach is not punished")]
 fn an_old_state_is_guarded_though_its_group_was_removed_by_force() {
     let mut world = after_a_payment();
-    let group = world.add_group();
+    let lost = world
+        .events(PAYEE)
+        .find_map(|it| match it {
+            Event::TowerAck { tower, .. } => Some(world.env.directory.tower(*tower)?.group),
+            _ => None,
+        })
+        .unwrap();
+    for tower in world.env.directory.clone().group(lost) {
+        world.kill(Party::Tower(tower.id.0), Death::Crash);
+    }
+    world.retire_group(lost).unwrap();
     world.restart_towers();
     world.run_for(4000);
-    world.open_group(group).unwrap();
-    (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
-    world.retire_group(GroupId(0)).unwrap();
-    world.restart_towers();
-    world.run_for(4000);
-    world.remove_group(GroupId(0), true).unwrap();
+    world.remove_group(lost, true).unwrap();
     world.restart_towers();
     world.run_for(4000);
     assert!(world.steal(PAYEE, Side::Host));
@@ -37,7 +43,7 @@ fn an_old_state_is_guarded_though_its_group_was_removed_by_force() {
     world.wake(PAYEE);
     world.run_for(60_000);
     let left = world.wallet(PAYEE).holdings().total();
-    assert!(left >= BALANCE + AMOUNT, "the payee is robbed, and has {left}");
+    assert!(left > 2 * BALANCE, "the breach is not punished: the payee has {left}");
 }
 
 #[test]
@@ -107,4 +113,23 @@ fn a_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_paid() {
         world.run_until(120_000, |it| shown!(it, PAYEE, Received) > before),
         "the payment waits"
     );
+}
+
+#[test]
+#[should_panic(expected = "the payment does not finish")]
+fn strangers_who_pay_each_other_do_not_use_up_their_relays_quota() {
+    let is_finished = |strangers_payments| {
+        let tower_quotas = Quotas { relay_bytes: 80_000, ..Quotas::UNLIMITED };
+        let mut world = World::new(Shape { relays: 1, tower_quotas, ..Shape::default() });
+        [2, 3].into_iter().for_each(|stranger| world.wake(stranger));
+        for _ in 0..strangers_payments {
+            _ = world.pay(2, 3, 1, LONG);
+            world.run_for(1000);
+        }
+        world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+        [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+        world.run_until(60_000, |it| shown!(it, PAYEE, Received) == 1)
+    };
+    assert!(is_finished(0));
+    assert!(is_finished(600), "the payment does not finish");
 }

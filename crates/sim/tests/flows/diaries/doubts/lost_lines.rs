@@ -1,10 +1,11 @@
-//! Payments whose end a restored wallet or an old image does not learn.
+//! What a restored wallet or an old image gets wrong about its past.
 
-use tallyfern_wallet::Expiry;
+use tallyfern_sim::World;
+use tallyfern_wallet::{AcceptError, Doubt, Expiry};
 use tallyfern_wire::directory::RelayStatus;
 
-use super::{DAY, pay, restore_and_stay, stall_pages, stay, takes_new_orders};
-use crate::diaries::{OTHER, OWNER, history, world};
+use super::{DAY, pay, restore_and_stay, sell_offline, stall_pages, stay};
+use crate::diaries::{OTHER, OWNER, history, restore, world};
 use crate::{AMOUNT, hold, shown, visit};
 
 #[test]
@@ -50,7 +51,7 @@ fn a_restore_repeats_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as a new sale")]
+#[should_panic(expected = "she has forgotten it")]
 fn a_restored_trader_knows_a_ticket_that_she_has_accepted() {
     let mut world = world();
     let id = world.pay(OTHER, OWNER, AMOUNT, Expiry::After(43_200)).unwrap();
@@ -61,30 +62,27 @@ fn a_restored_trader_knows_a_ticket_that_she_has_accepted() {
     world.kill_relay(1);
     world.accept(OWNER, &ticket, None).unwrap();
     stay(&mut world, OWNER, 30_000);
-    let before = world.accept(OWNER, &ticket, None).unwrap_err();
+    let knows_it = |world: &mut World| {
+        matches!(world.accept(OWNER, &ticket, None), Err(AcceptError::AcceptedBefore { .. }))
+    };
+    assert!(knows_it(&mut world));
     restore_and_stay(&mut world);
-    let again = world.accept(OWNER, &ticket, None);
-    assert!(again.is_err(), "it counts as a new sale, though the lost phone said: {before}");
+    assert!(knows_it(&mut world), "she has forgotten it");
 }
 
 #[test]
 #[should_panic(expected = "a lasting doubt")]
-fn a_restore_that_is_abandoned_at_any_frame_leaves_no_lasting_doubt() {
-    let is_in_doubt = |&(restores, frames): &(u32, u32)| {
+fn a_restore_that_is_abandoned_after_a_second_leaves_no_lasting_doubt() {
+    // The history's length decides which page overtakes which.
+    let is_in_doubt = |&payments: &u32| {
         let mut world = world();
-        for _ in 0..restores {
-            pay(&mut world);
-            restore_and_stay(&mut world);
-        }
-        super::sell_offline(&mut world, 7);
-        world.restore_from_seed(OWNER);
-        world.cut_after(OWNER, frames);
-        stay(&mut world, OWNER, 10_000);
+        (0..payments).for_each(|_| _ = pay(&mut world));
+        sell_offline(&mut world, 7);
         restore_and_stay(&mut world);
-        world.wallet(OWNER).doubts().to_string().contains("towers lack")
+        restore(&mut world);
+        stay(&mut world, OWNER, 1000);
+        restore_and_stay(&mut world);
+        world.wallet(OWNER).doubts().has(Doubt::LostPages)
     };
-    let _ = takes_new_orders;
-    let all =
-        Vec::from_iter((0..3).flat_map(|it| (10..70).map(move |f| (it, f))).filter(is_in_doubt));
-    assert_eq!(all, [], "a lasting doubt");
+    assert_eq!((0..12).find(is_in_doubt), None, "a lasting doubt");
 }
