@@ -126,10 +126,12 @@ fn strangers_who_pay_each_other_do_not_use_up_their_relays_quota() {
             _ = world.pay(2, 3, 1, LONG);
             world.run_for(1000);
         }
-        world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
         [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
-        world.run_until(60_000, |it| shown!(it, PAYEE, Received) == 1)
+        (1..=5).all(|count| {
+            world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+            world.run_until(30_000, |it| shown!(it, PAYEE, Received) == count)
+        })
     };
     assert!(is_finished(0));
-    assert!(is_finished(600), "the payment does not finish");
+    assert!(is_finished(100), "the payment does not finish");
 }

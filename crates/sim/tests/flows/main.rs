@@ -42,6 +42,7 @@ mod slow_links;
 mod stall;
 mod summons;
 mod takeovers;
+mod trickles;
 mod waits;
 mod waivers;
 

@@ -23,4 +23,5 @@ mod rig;
 mod schedules;
 mod stamps;
 mod surveys;
+mod unused_budgets;
 mod upgrade;
