@@ -103,7 +103,7 @@ impl ChoosingHandler<'_> {
         let is_answered = self.link.session().is_some() && !self.conversation().is_visiting();
         let is_waiting = match &self.channels.home {
             _ if self.channels.next.is_some() => true,
-            Some(home) => home.is_usable() && self.funds.has_coins_to_deposit(),
+            Some(home) => home.is_usable() && self.money().has_coins_to_deposit(),
             None => self.funds.stays || self.funds.opening.is_some(),
         };
         if is_answered && !is_waiting {

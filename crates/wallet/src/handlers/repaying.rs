@@ -52,7 +52,7 @@ impl RepayingHandler<'_> {
             (home.channel.state().balances.guest + owed).saturating_sub(self.money().held_back());
         // Chain fees can leave less than a debt. The wallet then hands back all that it has.
         let expects_more = self.channels.is_closing()
-            || self.funds.has_coins_to_deposit()
+            || self.money().has_coins_to_deposit()
             || !home.channel.state().locks.is_empty()
             || !home.channel.is_at_rest();
         for got in debts {

@@ -25,7 +25,7 @@ impl WatchingHandler<'_> {
     fn has_chain_work(&self) -> bool {
         let awaits_coins = self.money().lacks_channel() && self.money().reopening_coins().is_none();
         let awaits_deposit = self.channels.usable_home().is_some()
-            && self.funds.has_coins_to_deposit()
+            && self.money().has_coins_to_deposit()
             && self.money().deposit_coins().is_none();
         self.channels.next.is_some()
             || self.recovery.restore.is_some()

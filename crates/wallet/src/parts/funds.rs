@@ -38,10 +38,6 @@ impl Funds {
         self.coins.iter().map(|own| own.coin)
     }
 
-    pub fn has_coins_to_deposit(&self) -> bool {
-        self.stays && OwnCoin::sum(&largest(&self.coins)) > 2 * SPLICE_FEE
-    }
-
     /// What the coins that pass `test` are worth, with those that a first channel is to take in.
     pub fn plain_money(&self, test: impl Fn(&OwnCoin) -> bool) -> Amount {
         let opening = self.opening.as_ref();

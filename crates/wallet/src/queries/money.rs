@@ -35,9 +35,19 @@ impl<'a> MoneyQuery<'a> {
         Some(largest(&coins.copied().collect::<Vec<_>>()))
     }
 
+    /// A wallet that is leaving does so only for a debt that its channel cannot pay.
+    fn takes_coins_in(&self) -> bool {
+        let is_short = |home: &Home| home.channel.state().balances.guest < self.held_back();
+        self.funds.stays || (self.has_debts() && self.channels.usable_home().is_some_and(is_short))
+    }
+
+    pub fn has_coins_to_deposit(&self) -> bool {
+        self.takes_coins_in() && OwnCoin::sum(&largest(&self.funds.coins)) > 2 * SPLICE_FEE
+    }
+
     pub fn deposit_coins(&self) -> Option<Vec<OwnCoin>> {
         self.unspent_coins()
-            .filter(|coins| self.funds.stays && OwnCoin::sum(coins) > 2 * SPLICE_FEE)
+            .filter(|coins| self.takes_coins_in() && OwnCoin::sum(coins) > 2 * SPLICE_FEE)
     }
 
     /// Whether a withdrawal is more than the channel has, and the wallet's coins would make it up.
@@ -46,7 +56,7 @@ impl<'a> MoneyQuery<'a> {
         let needed = self.funds.withdrawing() + self.held_back();
         let lacking = needed.saturating_sub(home.channel.state().balances.guest);
         matches!(self.funds.wish, Some(Wish::Withdraw { .. }))
-            && self.funds.has_coins_to_deposit()
+            && self.has_coins_to_deposit()
             && (1..=OwnCoin::sum(&self.funds.coins)).contains(&lacking)
     }
 

@@ -162,7 +162,7 @@ impl Wallet {
                     || home.cover.has_gap()
                     || self.parts.unburied.has_lost_splice(home)
                     || !self.parts.relays.move_is_stored
-                    || self.parts.funds.has_coins_to_deposit()
+                    || self.parts.money().has_coins_to_deposit()
             })
     }
 

@@ -237,3 +237,23 @@ fn a_payee_that_has_left_does_not_keep_a_refunded_payment() {
     assert!(world.withdraw(PAYEE, 1).is_err(), "it withdraws pending money");
     assert_not_kept(world);
 }
+
+#[test]
+fn a_payee_that_leaves_before_its_close_has_paid_out_hands_it_back() {
+    let (mut world, expiry) = paid_unheard();
+    world.run_to_height(expiry + 5);
+    visit(&mut world, PAYER);
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    world.run_for(8000);
+    bring_relay_back(&mut world);
+    let is_at_empty_channel = |world: &World| {
+        let wallet = world.wallet(PAYEE);
+        wallet.channel().is_some_and(|it| it.state().balances.guest == 0)
+            && wallet.balance().on_chain == 0
+            && stage(world) == Some(IncomingStage::Lapsed)
+    };
+    assert!(world.run_until(60_000, is_at_empty_channel), "the case is not reached");
+    world.leave(PAYEE).unwrap();
+    assert_not_kept(world);
+}
