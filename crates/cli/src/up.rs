@@ -49,7 +49,7 @@ pub struct Wishes {
     /// Processes for each relay, 1 or 3 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// Watchtowers [default: 4 for `deploy`, and 3 for `up`]
+    /// Watchtowers [default: 4 if `deploy` has four sites, and otherwise 3]
     #[arg(long)]
     towers: Option<u16>,
     /// Time between blocks [default: 2000]

@@ -16,10 +16,11 @@ fn group_sizes(shell: &Shell) -> Vec<usize> {
 }
 
 #[test]
-fn a_network_gets_groups_of_three_only_if_its_operator_asks() {
+fn a_network_gets_groups_of_three_only_on_three_sites() {
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test").unwrap();
-    shell.fails("deploy init hosts.txt --key signing.key", 1, "4 hosts in different sites");
+    let said = shell.ok("deploy init hosts.txt --key three.key --data three");
+    assert!(said.contains("In a group of three towers"), "{said}");
     fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test\nd.test").unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --towers 12");
     assert_eq!(group_sizes(&shell), [4, 4, 4]);

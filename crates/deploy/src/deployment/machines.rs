@@ -120,17 +120,9 @@ impl Hosting {
         std::collections::BTreeSet::from_iter(sites).len() >= WITNESSED_GROUP_TOWERS.into()
     }
 
-    /// For an operator who has named no number. Only a rehearsal gets fewer than is safe.
-    pub fn usual_towers(&self) -> anyhow::Result<u16> {
-        if self.has_room_for_witnesses() {
-            return Ok(WITNESSED_GROUP_TOWERS);
-        }
-        ensure!(
-            self.is_rehearsal,
-            "a group of 4 towers needs 4 hosts in different sites. Add one, or give --towers 3, \
-             with which a relay that has one tower on its side can steal while a second is down"
-        );
-        Ok(GROUP_TOWERS)
+    /// For an operator who has named no number. A site with two of four towers could not be lost.
+    pub fn usual_towers(&self) -> u16 {
+        if self.has_room_for_witnesses() { WITNESSED_GROUP_TOWERS } else { GROUP_TOWERS }
     }
 
     pub(super) fn check(&self) -> anyhow::Result<()> {

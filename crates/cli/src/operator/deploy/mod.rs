@@ -66,7 +66,7 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     };
     let hosts = count(hosting.machines.len() as u64, "host");
     let is_closed = !hosting.is_rehearsal && hosting.machines.iter().any(|it| it.private.is_none());
-    let towers = wishes.wishes.towers().map_or_else(|| hosting.usual_towers(), Ok)?;
+    let towers = wishes.wishes.towers().unwrap_or_else(|| hosting.usual_towers());
     let shape = Shape { towers, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
     let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
