@@ -97,6 +97,8 @@ pub struct History {
     pub claim_deadlines: BTreeMap<PaymentHash, Height>,
     /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
     pub cancellations: Vec<Noted<Amount>>,
+    /// When each phone was last told to leave.
+    pub told_to_leave_ms: BTreeMap<usize, u64>,
     /// When each relay was first listed as retired.
     pub retired_ms: BTreeMap<u16, u64>,
     /// The channels whose users asked for a close.

@@ -31,7 +31,9 @@ impl Env {
         let is_short = text.starts_with(SHORTAGE)
             && self.history.lost_payments.contains_key(&(phone % self.shape.phones))
             && free + wallet.balance().spendable < amount + SPLICE_FEE;
-        let is_replaced = text.starts_with(REPLACED) && wallet.channel().is_none();
+        let is_replaced = text.starts_with(REPLACED)
+            && wallet.channel().is_none()
+            && self.history.told_to_leave_ms.get(&phone) == Some(&self.now_ms());
         if is_undone || is_short || is_replaced {
             self.history.cancellations.push(self.noted(Party::Phone(phone), amount));
         }

@@ -37,6 +37,7 @@ impl World {
 
     pub fn leave(&mut self, phone: usize) -> Result<(), FundsError> {
         self.env.trace(Party::Phone(phone), format_args!("is told to leave"));
+        self.env.history.told_to_leave_ms.insert(phone, self.env.now_ms());
         let to = self.bank_key(phone);
         self.with_wallet(phone, |wallet| wallet.leave(to))
     }
