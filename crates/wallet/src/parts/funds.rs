@@ -8,7 +8,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use crate::effects::Effects;
 use crate::io::Event;
 use crate::parts::stored::Stored;
-use crate::records::coins::{OwnCoin, Payout, Wish, largest};
+use crate::records::coins::{OwnCoin, Payout, Wish};
 use crate::records::orders::Opening;
 
 const IN_DOUBT: &str = "a reorg has undone the coins of a withdrawal, which is still paid if they \

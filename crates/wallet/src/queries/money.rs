@@ -194,7 +194,14 @@ impl<'a> MoneyQuery<'a> {
 
     /// What must stay with the wallet, when money goes to `to`.
     pub fn kept_from(&self, to: VerifyKey) -> Amount {
-        let held = self.held_back();
+        // A scan can find a claim's coin before its close has been read.
+        let may_be_in_coins = |got: &&Incoming| {
+            got.stage == IncomingStage::Pending
+                && !(got.settled && self.may_go_back(got))
+                && self.channels.line(got.line).is_some_and(|it| it.phase.is_closing())
+        };
+        let unread = self.incoming.iter().filter(may_be_in_coins).map(|got| got.face.amount);
+        let held = self.held_back() + unread.sum::<Amount>();
         if held > 0 && to == self.settings.seed.coin_key().public() { 0 } else { held }
     }
 

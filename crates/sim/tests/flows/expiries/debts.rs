@@ -257,3 +257,30 @@ fn a_payee_that_leaves_before_its_close_has_paid_out_hands_it_back() {
     world.leave(PAYEE).unwrap();
     assert_not_kept(world);
 }
+
+#[test]
+fn a_leave_sends_no_claims_coin_that_a_scan_has_found_before_its_close_is_read() {
+    leave_after_a_restore_with_no_towers(reveal_to_a_dead_relay(super::world()));
+}
+
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_is_restored_with_no_towers_as_its_next_channel_opens_hands_it_back() {
+    let mut world = reveal_to_a_dead_relay(super::world());
+    visit(&mut world, PAYEE);
+    leave_after_a_restore_with_no_towers(world);
+}
+
+fn leave_after_a_restore_with_no_towers(mut world: World) {
+    world.restore_from_seed(PAYEE);
+    let towers = Vec::from_iter((0..world.env.shape.towers).map(Party::Tower));
+    world.partition(&[&[Party::Phone(PAYEE)], &towers]);
+    world.wake(PAYEE);
+    // As a phone's unfinished leave does in every turn.
+    for _ in 0..1000 {
+        world.run_for(20);
+        _ = world.leave(PAYEE);
+    }
+    assert!((1..=BALANCE).contains(&banked(&world)), "it has sent {}", banked(&world));
+    assert_not_kept(world);
+}
