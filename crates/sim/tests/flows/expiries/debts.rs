@@ -282,5 +282,7 @@ fn leave_after_a_restore_with_no_towers(mut world: World) {
         _ = world.leave(PAYEE);
     }
     assert!((1..=BALANCE).contains(&banked(&world)), "it has sent {}", banked(&world));
+    // Silent towers are asked again at the next wake.
+    world.sleep(PAYEE);
     assert_not_kept(world);
 }
