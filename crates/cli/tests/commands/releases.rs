@@ -305,6 +305,22 @@ fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
     assert!(shell.ok(&format!("{pay} found")).contains("is not paid twice"), "it is paid again");
 }
 
+#[test]
+fn a_phone_that_was_lost_before_it_had_a_diary_pays_no_id_again() {
+    let network = release("0.6.2");
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let victim = shell.read("invoices/victim");
+    let pay =
+        |name, id| format!("wallet pay -w {name} {} 30000 --id {id} --wait 90", victim.trim());
+    let words = shell.ok("wallet words -w payer");
+    for name in ["found", "again"] {
+        shell.feed(&format!("wallet restore -w {name} --wait 90"), &words).unwrap();
+        shell.fails(&pay(name, 2), 1, "the lost phone left no history");
+    }
+    shell.ok("wallet allow-orders -w again");
+    shell.ok(&pay("again", 70));
+}
+
 /// Its label does not mark the payee.
 #[test]
 fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {
