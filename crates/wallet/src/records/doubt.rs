@@ -20,6 +20,8 @@ pub enum Doubt {
     /// The sum of the notes that may have paid for a sale with no coverage.
     Notes(Amount),
     ReadOnly,
+    /// The words have had a channel, and no page is from before the restore that learnt so.
+    NoDiary,
 }
 
 impl fmt::Display for Doubt {
@@ -37,6 +39,7 @@ impl fmt::Display for Doubt {
                 write!(f, "the lost phone may have spent {sum} in notes while it had no coverage")
             }
             Self::ReadOnly => f.write_str("this file is read-only, and another may have paid"),
+            Self::NoDiary => f.write_str("the lost phone left no history at the towers"),
         }
     }
 }

@@ -36,6 +36,9 @@ impl RestoringHandler<'_> {
         let Some(index) = homes.iter().map(|home| home.index).chain(said).max() else {
             return Ok(());
         };
+        if index >= self.channels.next_channel {
+            self.diary.on_unknown_channel();
+        }
         let was_unknown = self.channels.homes().next().is_none() && self.channels.next.is_none();
         // A channel proves its index, so no relay draws the wallet to itself by naming a high one.
         let proven = homes.iter().map(|home| home.index).max();

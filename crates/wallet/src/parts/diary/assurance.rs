@@ -20,6 +20,8 @@ pub(crate) struct Assurance {
     pub(super) silent: BTreeSet<RelayId>,
     /// The backups that have come further than the pages explain.
     pub(super) ahead: BTreeSet<Sighting>,
+    /// The words had a channel before this volume, so some page must be older.
+    pub(super) used_before: Option<u64>,
     /// Something is missing that no reading will find.
     pub(super) is_lost: bool,
     /// Its writer has heard from every group, so it replaces those of earlier volumes.
@@ -44,6 +46,11 @@ impl Assurance {
         self.silent.extend(&other.silent);
         self.ahead.extend(&other.ahead);
         self.is_lost |= other.is_lost;
+        other.used_before.into_iter().for_each(|volume| self.note_use_before(volume));
+    }
+
+    pub(super) fn note_use_before(&mut self, volume: u64) {
+        self.used_before = Some(self.used_before.map_or(volume, |it| it.min(volume)));
     }
 
     /// Whether `read` lacks a page that it needs, from `start` on.

@@ -65,7 +65,9 @@ impl Diary {
 
     /// `None` while towers are unread, or a relay that may have a later bookmark is silent.
     pub fn has_all_pages(&self) -> Option<bool> {
-        let doubts = self.doubts(false);
+        let mut doubts = self.doubts(false);
+        // A phone that wrote no page has lost none.
+        doubts.retain(|&it| it != Doubt::NoDiary);
         (doubts.is_empty() || doubts.contains(&Doubt::LostPages)).then_some(doubts.is_empty())
     }
 
@@ -150,6 +152,12 @@ impl StoredDiary {
     pub fn weigh_backup(&mut self, relay: RelayId, bookmark: Option<PageId>, cut: Option<u32>) {
         let bookmark = bookmark.filter(|it| it.volume < self.writer.volume());
         self.edit().proof.on_backup(relay, bookmark, cut);
+    }
+
+    /// A relay has named a channel that is later than any that the wallet knows. It may be over.
+    pub fn on_unknown_channel(&mut self) {
+        let volume = self.writer.volume();
+        self.edit().proof.on_use_before(volume);
     }
 
     /// `sent` is the sum of the backup's payments, if those are all that no bookmark covers.

@@ -58,6 +58,10 @@ impl Proof {
         const FOUND_GAP: u8 = 1;
         let own = &mut self.evidence.own;
         own.is_lost |= std::mem::take(&mut self.old_verdict) == FOUND_GAP;
+        // Its restore found no diary, and kept no note of whether the words had been used.
+        if self.told.as_ref().is_some_and(BTreeMap::is_empty) {
+            own.note_use_before(volume);
+        }
         for (tag, (state, was_told)) in std::mem::take(&mut self.old_backups) {
             own.ahead.insert(Sighting { volume, tag, state, was_told, worth: None });
         }
@@ -113,7 +117,13 @@ impl Proof {
     }
 
     pub fn on_sighting(&mut self, channel: Sighting) {
+        self.on_use_before(channel.volume);
         self.evidence.own.ahead.insert(channel);
+    }
+
+    /// A relay has shown a use of the words that the file does not know.
+    pub fn on_use_before(&mut self, volume: u64) {
+        self.evidence.own.note_use_before(volume);
     }
 
     /// This file goes on in another volume.
@@ -141,6 +151,8 @@ impl Proof {
         all.silent.retain(|relay| !self.evidence.answered.contains(relay));
         let is_cut = |(relay, index)| self.evidence.cuts.get(relay) >= Some(index);
         all.is_lost |= self.evidence.open.iter().any(is_cut);
+        let read = &self.evidence.read;
+        all.used_before.take_if(|&mut volume| read.last_of_runs().any(|it| it.volume < volume));
         all
     }
 
@@ -191,6 +203,8 @@ impl Proof {
         let sum = sums.reduce(u64::saturating_add);
         if all.is_lost || sum.is_some() || (self.told.is_some() && self.lacks_pages()) {
             doubts.push(Doubt::LostPages);
+        } else if self.told.is_some() && all.used_before.is_some() {
+            doubts.push(Doubt::NoDiary);
         }
         doubts.extend(sum.filter(|&it| it > 0).map(Doubt::Unexplained));
         doubts

@@ -68,6 +68,16 @@ impl Store {
         })
     }
 
+    /// The id with which this payment was first stored. Its record may have another by now.
+    pub(in crate::phone) fn first_id(&self, number: u64) -> Result<Option<u64>, Error> {
+        at(&self.path, || {
+            let query = "SELECT order_id FROM payments WHERE number = ?";
+            let mut statement = self.connection.prepare_cached(query)?;
+            let id: Option<i64> = statement.query_row([number], |row| row.get(0))?;
+            Ok(id.map(i64::cast_unsigned))
+        })
+    }
+
     /// As [`Self::order`], for the highest of these ids that has one. They must be below 2^63, or all from it on.
     pub fn last_order(&self, ids: RangeInclusive<u64>) -> Result<Option<Entry>, Error> {
         let ids = [*ids.start(), *ids.end()].map(u64::cast_signed);

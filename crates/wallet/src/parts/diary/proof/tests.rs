@@ -19,6 +19,14 @@ fn a_relays_cut_is_a_doubt_only_for_a_channel_that_the_diary_has_open() {
 }
 
 #[test]
+fn a_restore_by_the_last_release_that_found_no_diary_is_in_doubt() {
+    let stored = codec::encode_versioned(7, &[1_u8, 0, 0, 0]);
+    let mut proof: Proof = upgrade::decode_raised(8, &stored).unwrap();
+    proof.upgrade(9);
+    assert_eq!(proof.doubts(), [Doubt::NoDiary]);
+}
+
+#[test]
 fn a_page_that_cannot_be_read_counts_as_lost() {
     let page = DiaryKeys::new(&Secret([1; 32])).seal(Default::default(), &[], [0; 12]);
     for (entries, doubts) in [(vec![], vec![]), (vec![Entry::Unreadable], vec![Doubt::LostPages])] {
@@ -27,6 +35,18 @@ fn a_page_that_cannot_be_read_counts_as_lost() {
         proof.on_diary(&reading, None, std::iter::empty());
         assert_eq!(proof.doubts(), doubts);
     }
+}
+
+#[test]
+fn used_words_are_in_doubt_until_a_page_from_before_the_restore_is_found() {
+    let (mut reading, mut proof) = (Reading::default(), Proof::default());
+    proof.on_diary(&reading, None, std::iter::empty());
+    proof.on_use_before(9);
+    assert_eq!(proof.doubts(), [Doubt::NoDiary]);
+    let page = DiaryKeys::new(&Secret([1; 32])).seal(Default::default(), &[], [0; 12]);
+    reading.add(&page, Vec::new(), GroupId(0));
+    proof.on_diary(&reading, Some(9), std::iter::empty());
+    assert_eq!((proof.doubts(), proof.assurance(true).used_before), (vec![], None));
 }
 
 #[test]
