@@ -2,6 +2,7 @@
 
 pub mod doubts;
 mod rivals;
+mod transfers;
 
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, new_id};
 
