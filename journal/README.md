@@ -85,6 +85,10 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 - One join merges a restore's transfers ([4700](4700-one-join-for-transfers.md)).
 - A debt follows the wallet to its next channel ([4406](4406-a-debt-follows-the-wallet.md)).
 - One plan moves a relay's money ([4800](4800-one-plan-for-a-relays-money.md)).
+- One join merges a restore's payments ([5100](5100-one-join-for-payments.md)), and the chain ends its open transfers ([5600](5600-the-chain-ends-a-lost-phones-transfers.md)).
+- Money that may go back stays with the wallet ([5200](5200-money-that-may-go-back-stays.md)).
+- A relay saves only what it can cover ([5300](5300-one-cover-for-all-that-is-saved.md)).
+- A claim is shown only once two honest towers have it ([5700](5700-a-colluder-and-a-dead-tower.md)).
 - A tower's salvage trusts only checksums ([4001](4001-damage-costs-only-what-it-touches.md)).
 
 ## All entries
