@@ -316,3 +316,39 @@ fn lose_a_link(kbit_s: u64, sales: u8, prices: &[Amount]) {
         );
     }
 }
+
+/// Two buyers at one relay pay the same orders, with notes of one expiry.
+fn is_contest_collected(kbit_s: u64, prices: &[Amount], within_ms: u64) -> bool {
+    let mut world = world();
+    for buyer in [FAR, 2] {
+        let wish = PurseWish { sales: 4, blocks: 200, ..PurseWish::of(100_000) };
+        world.with_wallet(buyer, |wallet| wallet.keep_purse(wish)).unwrap();
+        world.wake(buyer);
+    }
+    for buyer in [FAR, 2] {
+        visit(&mut world, buyer);
+        for order in (0..).zip(prices.iter().copied()) {
+            world.pay_order_from_purse((buyer, TRADER), order).unwrap();
+        }
+        visit(&mut world, buyer);
+    }
+    world.env.shape.phone_kbit_s = Some(kbit_s);
+    world.wake(TRADER);
+    let amount = |it: &Event| if let Event::Received { amount, .. } = it { *amount } else { 0 };
+    let total: Amount = prices.iter().sum();
+    world.run_until(within_ms, |it| it.events(TRADER).map(amount).sum::<Amount>() == total)
+}
+
+#[test]
+fn a_rivals_notes_for_the_same_orders_hold_no_sale_up() {
+    let prices = [31_237, 24_411, 18_979];
+    let paid = [8, 32, 1000].map(|kbit_s| is_contest_collected(kbit_s, &prices, 30_000));
+    assert_eq!(paid, [true; 3]);
+}
+
+#[test]
+fn contested_orders_are_paid_in_one_wake_though_their_letters_take_long_to_read() {
+    let prices = [31_237, 24_411, 18_979, 25_373];
+    let paid = [8, 32, 1000].map(|kbit_s| is_contest_collected(kbit_s, &prices, 120_000));
+    assert_eq!(paid, [true; 3]);
+}

@@ -78,6 +78,9 @@ impl Session {
         if self.letters.shown.take_token(hash, token) {
             self.presence.on_release();
             self.letters.gathering.on_release(&hash, self.presence.heard_ms());
+            if mail.get(&hash).is_some_and(|it| it.upstream.is_none()) {
+                self.letters.sales.begin_wait(hash, self.presence.heard_ms());
+            }
             self.letters.want_letter(hash, mail);
         }
     }

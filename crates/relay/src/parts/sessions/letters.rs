@@ -88,12 +88,12 @@ impl Letters {
     }
 
     /// A phone releases the first of a long backlog before it has read the rest. Gives the payer's
-    /// relay and the expiry of each letter that it may have yet to read.
+    /// relay and the expiry of each letter that it has neither released nor named.
     pub fn unread(&self, mail: &Mailboxes) -> BTreeSet<(RelayId, Height)> {
         let shown = self.shown.in_places().take_while(|_| self.shown.backlog() > FIRST_PLACES);
-        let unreleased =
-            shown.filter(|it| self.shown.token(it).is_none()).filter_map(|it| mail.get(it));
-        let unread = unreleased.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
+        let is_unanswered = |it: &&_| self.shown.token(it).is_none() && self.sale_of(it).is_none();
+        let unanswered = shown.filter(is_unanswered).filter_map(|it| mail.get(it));
+        let unread = unanswered.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
         unread.map(|it| (it.origin, it.letter.face.expiry)).collect()
     }
 

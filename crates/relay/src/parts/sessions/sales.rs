@@ -14,12 +14,12 @@ const READING_MS: u64 = 40_000;
 #[derive(Clone)]
 pub(crate) struct Sale {
     pub notes: Arc<[PaymentHash]>,
-    named_ms: u64,
+    since_ms: u64,
 }
 
 impl Sale {
     pub fn waits_until_ms(&self, may_grow: bool) -> u64 {
-        self.named_ms + if may_grow { READING_MS } else { WHOLE_SALE_MS }
+        self.since_ms + if may_grow { READING_MS } else { WHOLE_SALE_MS }
     }
 }
 
@@ -30,9 +30,14 @@ impl Sales {
     /// Naming a note again makes it wait no longer, so a phone cannot keep a trunk's lock idle.
     pub fn name(&mut self, notes: Arc<[PaymentHash]>, now_ms: u64) {
         for &hash in notes.iter() {
-            let named_ms = self.of(&hash).map_or(now_ms, |it| it.named_ms);
-            self.0.insert(hash, Sale { notes: notes.clone(), named_ms });
+            let since_ms = self.of(&hash).map_or(now_ms, |it| it.since_ms);
+            self.0.insert(hash, Sale { notes: notes.clone(), since_ms });
         }
+    }
+
+    /// For a note that is released with no lock yet. It may have been named long before.
+    pub fn begin_wait(&mut self, hash: PaymentHash, now_ms: u64) {
+        self.0.entry(hash).and_modify(|it| it.since_ms = now_ms);
     }
 
     pub fn of(&self, hash: &PaymentHash) -> Option<&Sale> {

@@ -34,9 +34,16 @@ impl ClaimingHandler<'_> {
         refusals.iter().flatten().for_each(|refusal| self.link.say(refusal));
     }
 
-    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
     pub fn release_letters(&mut self) {
         self.sort_letters();
+        self.release_due_letters();
+        if let Some(session) = self.link.session_mut() {
+            session.inbox.name_waiting().iter().for_each(|it| session.say_wrapped(it));
+        }
+    }
+
+    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
+    fn release_due_letters(&mut self) {
         let is_due =
             self.conversation().trading_session().is_some_and(|it| it.inbox.has_unreleased());
         let home = self.channels.usable_home().filter(|home| self.unburied.may_trade(home));

@@ -66,6 +66,9 @@ pub(crate) struct Inbox {
     /// Those of this turn, for `Wallet::decline_repeats`.
     new: Vec<PaymentHash>,
     has_declined: bool,
+    /// Neither released nor named, so the relay cannot tell that they have been read.
+    unanswered: BTreeSet<PaymentHash>,
+    has_released_notes: bool,
     /// The relay has letters that it has yet to show.
     has_more: bool,
 }
@@ -159,6 +162,7 @@ impl Inbox {
     pub fn take_early(&mut self, letter: &Letter) {
         self.new.push(letter.face.hash);
         self.early.insert(letter.face.hash, letter.clone());
+        self.unanswered.insert(letter.face.hash);
     }
 
     fn keep(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
@@ -167,6 +171,7 @@ impl Inbox {
         let is_for_order = opened.bill().is_some();
         if self.letters.insert(hash, opened).is_none() {
             self.unreleased.push(hash);
+            self.unanswered.insert(hash);
             // Until it has a ruling.
             self.waiting.extend(is_for_order.then_some(hash));
         }
@@ -210,6 +215,7 @@ impl Inbox {
         due.sort_by_cached_key(|it| places[&it.sale()]);
         let mut sales = BTreeMap::<_, Vec<_>>::new();
         if due.iter().any(|it| it.is_note()) {
+            self.has_released_notes = true;
             for note in self.letters.values().filter(|it| it.is_note()) {
                 sales.entry(note.sale()).or_default().push(note.face.hash);
             }
@@ -221,14 +227,32 @@ impl Inbox {
             messages.extend(sales.remove(&letter.sale()).filter(is_sale).map(ToRelay::Together));
             let (hash, token) = (letter.face.hash, letter.secret.release_token());
             messages.push(ToRelay::Release(Release { hash, token }));
+            self.unanswered.remove(&hash);
         }
         messages
+    }
+
+    /// The relay holds released notes back until it knows that no other letter is of their sale.
+    #[must_use]
+    pub fn name_waiting(&mut self) -> Vec<ToRelay> {
+        if !self.has_released_notes {
+            return Vec::new();
+        }
+        let waits = |hash: &_| self.waiting.contains(hash) || self.early.contains_key(hash);
+        let mut sales = BTreeMap::<_, Vec<_>>::new();
+        for hash in self.unanswered.extract_if(.., waits) {
+            let sale = self.letters.get(&hash).map_or(hash, OpenLetter::sale);
+            sales.entry(sale).or_default().push(hash);
+        }
+        let lists = sales.values().flat_map(|notes| notes.chunks(MAX_PURSE_NOTES));
+        lists.map(|notes| ToRelay::Together(notes.into())).collect()
     }
 
     /// No other lock can be paid by it after this.
     pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
         self.unreleased.retain(|it| it != hash);
         self.waiting.remove(hash);
+        self.unanswered.remove(hash);
         self.incomplete.remove(hash);
         self.letters.remove(hash)
     }
