@@ -51,7 +51,7 @@ fn follow_events(
     store: &Store,
     mark: Option<(u64, u64)>,
 ) -> Result<Option<(u64, u64)>, Refusal> {
-    let take_in = |kept: KeptEvent, restore: Option<Height>| {
+    let take_in = |restore: Option<Height>, kept: KeptEvent| {
         let number = restore.map_or(0, |height| number_after_restore(height, kept.number));
         let content = codec::encode(&(kept.number, &kept.event));
         // The time comes first, so that the index grows at its end.
@@ -71,8 +71,8 @@ fn follow_events(
         let page = store.events_from(mark.map_or(0, |it| it.0 + 1), PAGE)?;
         let Some(last) = page.last() else { return Ok(mark) };
         mark = Some(mark_of(last));
-        let restore = store.restore_rank()?;
-        page.into_iter().try_for_each(|kept| take_in(kept, restore))?;
+        let eras = store.eras()?;
+        page.into_iter().try_for_each(|kept| take_in(eras.restore_before(kept.number), kept))?;
     }
 }
 

@@ -78,6 +78,8 @@ impl Phone {
             self.mark = Some(self.store.lock_mark(&self.keystore, name)?);
             extras.mark_name = Some(name);
         }
+        let recovery = &self.wallet.parts.recovery;
+        extras.restored_at = (recovery.generation > 0).then(|| recovery.generations_height());
         self.store.write_with(turn, booked, &extras, now_ms)?;
         self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark))?;
         if !self.wallet.parts.is_unsaved() {

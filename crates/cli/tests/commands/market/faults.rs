@@ -110,3 +110,39 @@ fn a_sync_that_is_collecting_goes_on_though_its_calls_to_the_chain_fail() {
     sync.unwrap().wait().unwrap();
     assert_eq!(market.statuses("bob"), ["received"]);
 }
+
+#[test]
+fn events_keep_their_numbers_through_a_restore_in_place_and_a_handover_without_the_office() {
+    let market = Market::open();
+    let numbers = |wallet: &str, sales: usize| {
+        for end in ["", "-wal", "-shm", "-stamp"] {
+            let file = market.wallet_file(wallet).with_extension(format!("wallet-office{end}"));
+            std::fs::remove_file(file).ok();
+        }
+        // An office that was still there would refuse the token's name.
+        let secret = token(&market, wallet, "a --may read");
+        let daemon = Daemon::start(&market, wallet);
+        let find = |page: &serde_json::Value| {
+            let all = page["events"].as_array().into_iter().flatten();
+            Vec::from_iter(
+                all.filter(|it| it["kind"] == "received").map(|it| it["number"].as_u64()),
+            )
+        };
+        find(&daemon.client(&secret).get_until("/v1/events", |it| find(it).len() >= sales))
+    };
+    let bob = market.invoice("bob");
+    market.ok(&format!("wallet pay -w alice {bob} 600 --wait 90"));
+    let (first, words) = (numbers("bob", 1), market.ok("wallet words -w bob"));
+    market.feed("wallet restore -w other --wait 90", &words).unwrap();
+    market.command("wallet sync -w bob --wait 90").output().unwrap();
+    market.feed("wallet restore -w bob --wait 90", &words).unwrap();
+    market.ok(&format!("wallet pay -w alice {bob} 700 --wait 90"));
+    let both = numbers("bob", 2);
+    assert_eq!(both[..1], first, "an old event has a new number");
+    assert!(both[1] > Some(1 << 52));
+
+    let code = market.feed("wallet heir -w heir", &words).unwrap();
+    market.ok(&format!("wallet hand-over -w bob {} my.estate --wait 90", code.trim()));
+    market.ok("wallet inherit -w heir my.estate");
+    assert_eq!(numbers("heir", 2), both);
+}

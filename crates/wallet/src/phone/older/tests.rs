@@ -93,9 +93,10 @@ fn the_id_of_a_sale_that_0_7_0_renamed_goes_into_the_diary_at_the_upgrade() {
 fn a_leave_in_an_estate_of_0_7_0_takes_no_new_coin() {
     let mut rig = Rig::new();
     rig.phone.set_exit(Some(rig.phone.wallet.address())).unwrap();
-    // 0.7.0's papers end before the list of deposits.
+    // 0.7.0's papers end before the lists of deposits and eras.
     let mut papers = rig.phone.store.papers().unwrap().encode();
-    (papers[0], _) = (2, papers.pop());
+    papers.truncate(papers.len() - 2);
+    papers[0] = 2;
     rig.phone.deposits = Papers::decode(&papers).unwrap().deposits().into();
     let outpoint = OutPoint { vout: 1, ..OutPoint::null() };
     rig.phone.on_look(vec![Coin { outpoint, amount: 300_000 }]).unwrap();

@@ -10,6 +10,7 @@ use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::upgrade;
 
+use super::eras::Eras;
 use super::tally::Writing;
 use super::{DEPOSITS_VERSION, EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
 use crate::phone::older::unnamed_deposits;
@@ -51,6 +52,8 @@ pub struct Papers {
     /// The coins that must not go to `exit`.
     #[serde(with = "upgrade::added_since_0_7")]
     deposits: Vec<OutPoint>,
+    #[serde(with = "upgrade::added_since_0_7")]
+    eras: Eras,
 }
 
 impl Papers {
@@ -123,6 +126,7 @@ impl Papers {
             "past ids",
             &codec::encode_versioned(PAST_IDS_VERSION, &self.past_ids),
         )?;
+        self.eras.put(writing)?;
         received::note_all(to, &store.seed)?;
         store.index_all(to)?;
         writing.recount()
@@ -134,8 +138,9 @@ impl Store {
         let (exit, kept) = (self.exit()?.map(|to| to.key()), self.events(u32::MAX)?);
         let farewell = kept.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
         let events = at(&self.path, || self.rows("events"))?;
-        let deposits = self.deposits()?;
-        let mut papers = Papers { exit, deposits, events, ..self.history_papers(&self.books()?)? };
+        let (deposits, eras) = (self.deposits()?, self.eras()?);
+        let mut papers =
+            Papers { exit, deposits, events, eras, ..self.history_papers(&self.books()?)? };
         papers.events.retain(|row| Some(row.0) != farewell);
         Ok(papers)
     }
@@ -153,6 +158,7 @@ impl Store {
                 books: books.encode(),
                 exit: None,
                 deposits: Vec::new(),
+                eras: Eras::default(),
                 past_ids,
                 revisions: self.rows("revisions")?,
                 bills: self.rows("bills")?,

@@ -1,7 +1,7 @@
 //! Events, kept from the step that caused them until the app has acknowledged them.
 
 use rusqlite::Connection;
-use tallyfern_wire::{Height, codec, upgrade};
+use tallyfern_wire::{codec, upgrade};
 
 use super::sealing::{Cipher, Place};
 use super::{Store, at};
@@ -82,12 +82,6 @@ impl Store {
             })?;
             rows.filter(counts).take(limit as usize).collect()
         })
-    }
-
-    /// It rises with the height of each restore, whatever the clock says. `None` before the first.
-    pub fn restore_rank(&self) -> Result<Option<Height>, Error> {
-        let recovery = &self.account()?.parts.recovery;
-        Ok((recovery.generation > 0).then(|| recovery.generations_height()))
     }
 
     pub(super) fn last_event(&self) -> Result<u64, Problem> {

@@ -108,7 +108,7 @@ fn a_received_payment_is_found_by_its_hash_whether_it_was_upgraded_written_or_in
     check_and_forget(&store);
     let (directory, seed) = (store.wallet().unwrap().parts.directory, store.seed);
     let heir = Wallet::await_handover(Setup { directory, seed, entropy: seed }).heir().unwrap();
-    let extras = Extras { inheritance: Some((heir, store.papers().unwrap())), mark_name: None };
+    let extras = Extras { inheritance: Some((heir, store.papers().unwrap())), ..Extras::default() };
     store.write_with(&turn(9..10, &[]), &Booked::default(), &extras, 0).unwrap();
     check_and_forget(&store);
 }

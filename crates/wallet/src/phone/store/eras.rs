@@ -1,0 +1,54 @@
+//! Which restore each event has followed. A restore in place leaves the earlier events in the file.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::{Height, codec};
+
+use super::tally::Writing;
+use super::{Store, at};
+use crate::phone::{Error, Problem};
+
+const PART: &str = "eras";
+const ERAS_VERSION: u8 = 1;
+/// The events of any older era count as before the first restore, so no number of theirs rises.
+const MAX_ERAS: usize = 1000;
+
+/// For each restore, oldest first: the number of the last event before it, and its height.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Eras(Vec<(u64, Height)>);
+
+impl Eras {
+    /// The height of the last restore before this event, if there was one.
+    pub fn restore_before(&self, event: u64) -> Option<Height> {
+        self.0.iter().rfind(|(last_event, _)| *last_event < event).map(|&(_, height)| height)
+    }
+
+    pub(super) fn put(&self, writing: &Writing) -> Result<(), Problem> {
+        writing.put_part(PART, &codec::encode_versioned(ERAS_VERSION, self))
+    }
+}
+
+impl Store {
+    /// Read it after the events that it is for.
+    pub fn eras(&self) -> Result<Eras, Error> {
+        at(&self.path, || self.read_eras())
+    }
+
+    /// A damaged row must not stop every write.
+    fn read_eras(&self) -> Result<Eras, Problem> {
+        match self.read_part(PART, ERAS_VERSION) {
+            Err(Problem::Damaged(_)) => Ok(Eras::default()),
+            read => Ok(read?.unwrap_or_default()),
+        }
+    }
+
+    /// The events from here on follow the restore at `height`.
+    pub(super) fn note_era(&self, writing: &Writing, height: Height) -> Result<(), Problem> {
+        let Eras(mut all) = self.read_eras()?;
+        if all.last().is_some_and(|it| it.1 == height) {
+            return Ok(());
+        }
+        all.push((self.last_event()?, height));
+        all.drain(..all.len().saturating_sub(MAX_ERAS));
+        Eras(all).put(writing)
+    }
+}
