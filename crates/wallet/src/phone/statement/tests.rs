@@ -90,15 +90,14 @@ fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
 }
 
 #[test]
-fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right() {
+fn a_slow_clock_moves_no_line_that_a_true_one_has_dated() {
     let mut rig = Rig::new();
-    store(&mut rig, 0, 10, IncomingStage::Pending, "");
-    store(&mut rig, 8 * 24 - 1, 50, IncomingStage::Pending, "");
-    store(&mut rig, 8 * 24 - 1, 10, IncomingStage::Lapsed, "");
-    store(&mut rig, 24, 70, IncomingStage::Pending, "");
-    store(&mut rig, 9 * 24, 80, IncomingStage::Pending, "");
-    assert_eq!(figures(&statement(&rig, 16, 16, "UTC").total), [10, 120, 10, 120]);
-    assert_eq!(figures(&statement(&rig, 23, 24, "UTC").total), [120, 80, 0, 200]);
+    // On the fourth use the clock is three days slow.
+    for (day, number) in [(0, 10), (7, 20), (8, 30), (5, 40), (9, 50)] {
+        store(&mut rig, day * 24, number, IncomingStage::Pending, "");
+    }
+    let money_in = |day| statement(&rig, day, day, "UTC").total.money_in;
+    assert_eq!([22, 23, 24].map(money_in), [20, 30, 50]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::sealing::Place;
 use super::tally::Writing;
 use super::{HistoryLine, Store, at};
 use crate::parts::diary::entry::is_told;
-use crate::phone::{Clock, Error, Problem, Transfer, TransferStatus};
+use crate::phone::{Error, Problem, Transfer, TransferStatus};
 use crate::records::revision::{Revision, Worth};
 use crate::{Direction, Payment, Turn};
 
@@ -88,11 +88,6 @@ impl Dates {
         Ok(Self { last_ms, now_ms: if is_believed { clock_ms } else { clock_ms.max(last_ms) } })
     }
 
-    /// By how much a new line is dated before the last one.
-    pub fn set_back_ms(&self) -> u64 {
-        self.last_ms.saturating_sub(self.now_ms)
-    }
-
     /// For a line that has no row yet.
     pub fn began_ms(&self, turn: &Turn, number: u64) -> u64 {
         match turn.recalled_ms.get(&number) {
@@ -125,7 +120,6 @@ impl Store {
         if turn.payments.is_empty() && transfers.is_empty() && turn.revisions.is_empty() {
             return Ok(Vec::new());
         }
-        self.note_setback(clock_ms)?;
         at(&self.path, || {
             let revised_ms = Dates::read(&self.connection, clock_ms)?.now_ms;
             let payments = turn.payments.iter().filter(|it| !it.is_unspent_note());
@@ -186,21 +180,19 @@ impl Store {
         &self,
         from_ms: u64,
     ) -> Result<(Amount, BTreeMap<u64, Career>), Error> {
-        let (setbacks, _) = self.setbacks_at(Clock::now().unix_ms())?;
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
             let (from, mut all) = ([page_end(Some(from_ms))], BTreeMap::<u64, Career>::new());
-            let query = "SELECT place, number, revised_ms, body FROM revisions";
+            let query = "SELECT number, revised_ms, body FROM revisions";
             let mut query = self
                 .connection
                 .prepare(&format!("{query} WHERE {REVISED_SINCE} ORDER BY place"))?;
-            for row in query.query_map(from, |row| <(u64, u64, u64, Vec<u8>)>::try_from(row))? {
-                let (place, number, revised_ms, stored) = row?;
-                let revised_ms = setbacks.revisions_time(place, revised_ms);
+            for row in query.query_map(from, |row| <(u64, u64, Vec<u8>)>::try_from(row))? {
+                let (number, revised_ms, stored) = row?;
                 let body = self.cipher.open(Place::Revision(number), &stored)?;
                 let (created_ms, old) = codec::decode_versioned(REVISION_VERSION, &body)?;
                 let career = all.entry(number).or_default();
-                career.set_worth(setbacks.lines_time(number, created_ms), old);
+                career.set_worth(created_ms, old);
                 // A clock that has gone back must not put a change before what it changes.
                 let since_ms = career.worths.iter().map(|it| it.0).fold(revised_ms, u64::max);
                 career.worths.push((since_ms, Worth::default()));
@@ -210,13 +202,14 @@ impl Store {
             let transfer = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
             for line in payments.chain(self.transfers(&filter, from)?.into_iter().map(transfer)) {
                 let career = all.entry(line.number()).or_default();
-                let (created_ms, worth) = match &line {
-                    HistoryLine::Payment(it) => (it.created_ms, (&it.payment).into()),
-                    HistoryLine::Transfer { created_ms, transfer } => {
-                        (*created_ms, transfer.into())
+                match &line {
+                    HistoryLine::Payment(it) => {
+                        career.set_worth(it.created_ms, (&it.payment).into())
                     }
-                };
-                career.set_worth(setbacks.lines_time(line.number(), created_ms), worth);
+                    HistoryLine::Transfer { created_ms, transfer } => {
+                        career.set_worth(*created_ms, transfer.into())
+                    }
+                }
                 career.line = Some(line);
             }
             Ok((self.read_wallet()?.holdings().total(), all))
