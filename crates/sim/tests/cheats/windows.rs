@@ -3,10 +3,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tallyfern_channel::Channel;
+use tallyfern_channel::tx::Commitment;
 use tallyfern_sim::cheats::{Job, Miner, Trick};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::phone::Obstacle;
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, Height};
@@ -129,7 +132,13 @@ fn swallow_waivers(world: &mut World) -> Rc<Cell<usize>> {
 /// The relay has the gated reveal, and no tower has its record.
 #[test]
 fn a_lock_whose_reveal_has_left_is_never_waived_not_even_after_a_restore() {
-    for is_restored in [false, true] {
+    for restore in [
+        "none",
+        "from the words",
+        "of an earlier file",
+        "by copying that file",
+        "of the whole handset",
+    ] {
         let mut world = world();
         hold(&mut world, NEAR);
         hold(&mut world, 43_200);
@@ -143,29 +152,77 @@ fn a_lock_whose_reveal_has_left_is_never_waived_not_even_after_a_restore() {
             })
         });
         world.wake(PAYEE);
+        wait(&mut world, |world| own_channel(world, PAYEE).pending_changes().is_some());
+        let earlier = world.image(PAYEE);
         wait(&mut world, |world| shows(world, PAYEE, is_pending));
         world.vanish(PAYEE);
-        let lock = own_channel(&world, PAYEE).state().claims[0].clone();
+        let channel = own_channel(&world, PAYEE);
+        let lock = channel.state().claims[0].clone();
         assert!(lock.is_waivable);
         world.run_to_height(MARGINS.payee_deadline(&lock) + 3);
-        if is_restored {
-            world.restore_from_seed(PAYEE);
+        assert_published(&world, &channel);
+        match restore {
+            "from the words" => _ = world.restore_from_seed(PAYEE),
+            "of an earlier file" => {
+                world.run_copy(PAYEE, earlier.0);
+                world.take_over(PAYEE);
+            }
+            "by copying that file" => _ = world.run_copy(PAYEE, earlier.0),
+            "of the whole handset" => world.run_image(PAYEE, earlier),
+            _ => {}
         }
         world.wake(PAYEE);
         world.run_for(60_000);
-        assert_eq!(waivers.get(), 0, "restored: {is_restored}");
+        assert_eq!(waivers.get(), 0, "restore: {restore}");
     }
 }
 
-#[test]
-fn a_lock_that_towers_would_no_longer_claim_is_waived_long_before_its_cutoff() {
-    let mut world = World::new(shape(2));
-    (0..2).for_each(|_| _ = hold(&mut world, 43_200));
+/// The relay's commitment is on chain, with the claim lock of the channel's newest state that has one.
+#[track_caller]
+fn assert_published(world: &World, channel: &Channel) {
+    let live = channel.live_states().filter(|it| !it.state.claims.is_empty()).last().unwrap();
+    let txid = Commitment::new(channel.terms(), &live.state, Side::Host).txid();
+    assert!(world.ledger().height_of(txid).is_some(), "the lock is not published");
+}
+
+/// The relay has published a lock that its sleeping payee has not opened. Gives its cutoff.
+fn published_before_the_cutoff() -> (World, Height) {
+    let mut world = world();
+    let cutoff = MARGINS.cutoff(hold(&mut world, life(30)));
+    hold(&mut world, 43_200);
     world.wake(PAYEE);
     wait(&mut world, |world| !world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
     world.vanish(PAYEE);
-    world.set_status(world.env.shape.relay_of(PAYEE), RelayStatus::Retired);
-    pass_blocks(&mut world, 400);
+    let channel = world.hosted_channel(PAYEE);
+    world.set_status(0, RelayStatus::Retired);
+    world.run_to_height(cutoff - 10);
+    assert_published(&world, &channel);
+    (world, cutoff)
+}
+
+#[test]
+fn a_published_lock_is_opened_before_its_cutoff_and_waived_only_well_after_it() {
+    for (blocks, expected) in [(0, (2, 0)), (11, (0, 0)), (11 + MARGINS.grace(), (0, 1))] {
+        let (mut world, _) = published_before_the_cutoff();
+        let waivers = swallow_waivers(&mut world);
+        world.run_to_height(world.height() + blocks);
+        world.wake(PAYEE);
+        world.run_for(20_000);
+        assert_eq!((received(&world), waivers.get()), expected, "after {blocks} blocks");
+    }
+}
+
+/// The second world is the first one's past.
+#[test]
+fn a_waived_lock_is_not_opened_at_a_later_wake_that_sees_a_lower_height() {
+    let (mut world, cutoff) = published_before_the_cutoff();
+    let waivers = swallow_waivers(&mut world);
+    world.run_to_height(cutoff + 1);
     world.wake(PAYEE);
-    assert!(world.run_until(30_000, |world| received(world) == 2));
+    wait(&mut world, |_| waivers.get() == 1);
+    let (mut past, _) = published_before_the_cutoff();
+    past.run_image(PAYEE, world.image(PAYEE));
+    past.wake(PAYEE);
+    past.run_for(20_000);
+    assert!(!shows(&past, PAYEE, |it| is_pending(it) || is_received(it)), "it is opened too");
 }

@@ -361,9 +361,8 @@ handler! {
 
 handler! {
     unlocking: UnlockingHandler;
-    changes chain, link, towers, unopened;
-    lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
-        waits;
+    changes chain, channels, link, towers, unopened;
+    lends backup_fetch, closed_claims, diary_calls, directory_lookup, incoming, numbers, waits;
     reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
         visits, wake_token;
     calls claiming, claims, conversation, guarding;

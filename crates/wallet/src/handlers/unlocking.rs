@@ -8,7 +8,7 @@ use tallyfern_channel::closing::{Fate, Resolution};
 use tallyfern_channel::tx::waive_claims;
 use tallyfern_channel::{LiveState, State};
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{BURIED_BLOCKS, SETTLE_BLOCKS, is_final};
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::ToRelay;
@@ -31,13 +31,13 @@ impl UnlockingHandler<'_> {
         });
         let mut locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
         let is_in_time = unopened.is_some_and(|(_, published)| {
-            !self.unopened.has_waived(line)
+            !home.has_waived
                 && self.claims().may_begin_claim(&locks, published, tip)
                 && locks.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
         });
-        if let Some((live, published)) = unopened.filter(|_| !is_in_time)
+        if let Some((live, _)) = unopened.filter(|_| !is_in_time)
             && !self.unopened.has_waived(line)
-            && self.may_waive(home, resolution, &live.state, (published, tip))
+            && self.may_waive(home, resolution, &live.state, tip)
         {
             let (terms, key) = (home.channel.terms(), home.channel.keys().signer());
             self.unopened.waive(line, waive_claims(terms, &live.state, key), tip);
@@ -62,30 +62,29 @@ impl UnlockingHandler<'_> {
         let is_coming = home.has_had_backup
             && resolution.ending.is_none()
             && home.report().is_none_or(|it| it.exit_height.is_none());
+        // The waiver leaves only once this is stored.
+        if self.unopened.has_waived(line) && !home.has_waived {
+            self.channels.edit_line(line).has_waived = true;
+        }
         self.guarding().note_owed_claim(line, is_unfinal || is_coming);
         self.unopened.find(line, Found { locks, tip, is_in_time });
         self.open_fair_locks(line);
         self.guard_opened_locks(line, resolution, tip);
     }
 
-    /// R25: only if no preimage has left the wallet, and no later wake can be in time to open the
-    /// locks. A restored wallet cannot know what its lost phone has revealed.
-    fn may_waive(
-        &self,
-        home: &Home,
-        resolution: &Resolution,
-        state: &State,
-        (published, tip): (Height, Height),
-    ) -> bool {
+    /// R25: only if no preimage has left the wallet, and the cutoff is so long past that no
+    /// copy of it could wake in time. A restored wallet cannot know what its lost phone has revealed.
+    fn may_waive(&self, home: &Home, resolution: &Resolution, state: &State, tip: Height) -> bool {
         let publisher = resolution.ending.and_then(|it| it.commitment).map(|it| it.by);
-        let has_lapsed = |it: &ClaimLock| tip > self.directory.margins.claim_cutoff(it.timeout);
+        let margins = self.directory.margins;
+        let has_lapsed = |it: &ClaimLock| tip > margins.claim_cutoff(it.timeout) + margins.grace();
         publisher == Some(Side::Host)
             && !home.is_restored()
             && !home.was_undone()
             && state.claimed_hashes().all(|hash| !home.shown.contains(hash))
             && state.claims.iter().all(|lock| lock.is_waivable)
             && self.directory.features.on.contains(Features::WAIVERS)
-            && (state.claims.iter().all(has_lapsed) || tip >= published + BURIED_BLOCKS)
+            && state.claims.iter().all(has_lapsed)
     }
 
     fn guard_opened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
@@ -108,7 +107,7 @@ impl UnlockingHandler<'_> {
         // A diary lacks the relay's signatures on second stages, so towers could not use the record.
         let publisher = resolution.ending.and_then(|it| it.commitment).map(|it| it.by);
         let is_usable = publisher == Some(Side::Host) || live.their_commitment.is_some();
-        if is_usable && (has_revealed || may_begin) {
+        if is_usable && !home.has_waived && (has_revealed || may_begin) {
             let live = live.clone();
             self.guarding().note_owed_claim(line, true);
             if has_revealed || has_stood {

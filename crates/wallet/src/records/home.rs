@@ -60,6 +60,9 @@ pub(crate) struct Home {
     /// A restore has yet to ask the chain about it, and it may have paid out long ago.
     #[serde(with = "upgrade::added_since_0_7")]
     pub is_unchecked: bool,
+    /// The phone has waived its published claim locks, and must never open them (R25).
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub has_waived: bool,
 }
 
 /// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
@@ -133,6 +136,7 @@ impl Home {
             places: upgrade::Dropped::default(),
             cover: Cover::default(),
             is_unchecked: false,
+            has_waived: false,
         }
     }
 
