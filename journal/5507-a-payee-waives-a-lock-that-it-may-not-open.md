@@ -19,4 +19,4 @@ A restored wallet cannot know the first, and still waits. So does a payee that p
 
 **Cost.** Two bytes in a draft with several payments.
 
-Tests: `a_payment_does_not_wait_for_a_lapsed_neighbour`, `is_waived_long_before_its_cutoff`, `is_never_waived_not_even_after_a_restore`.
+Tests: `a_payment_does_not_wait_for_a_lapsed_neighbour`, `is_never_waived_not_even_after_a_restore`. Journal 5970 has since made the rule stricter.

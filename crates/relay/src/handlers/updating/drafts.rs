@@ -9,9 +9,6 @@ use crate::borrows::UpdatingHandler;
 use crate::effects::Due;
 use crate::timing::NEAR_CUTOFF_BLOCKS;
 
-/// Several round trips of the slowest link.
-const DRAFT_SILENCE_MS: u64 = 15_000;
-
 impl UpdatingHandler<'_> {
     pub fn on_claim_deadline(&mut self, tag: Tag) {
         self.void_overdue_draft(tag);
@@ -31,22 +28,11 @@ impl UpdatingHandler<'_> {
         }
     }
 
-    /// A payee's deadline waits, once, for the payee to find a relay that has been out.
+    /// A claim's deadline waits, once, for the payee to find a relay that has been out.
     fn is_overdue(&self, deadline: Height) -> bool {
         let back = self.chain.back_after_missing(deadline);
         let found_by = back.map_or(0, |it| it + self.settings.margins().respite());
         deadline.max(found_by) <= self.chain.height()
-    }
-
-    /// Whether its phone is there, or has had no relay to answer.
-    fn may_be_answered(&self, tag: &Tag, deadline: Height) -> bool {
-        let connection =
-            self.channels.phone_of(tag).and_then(|it| self.sessions.connection_of(&it));
-        let (respite, back) =
-            (self.settings.margins().respite(), self.chain.back_after_missing(Height::MAX));
-        let heard_ms = connection.map(|it| self.sessions[&it].presence().heard_ms());
-        heard_ms.is_some_and(|it| self.context.now_ms <= it + DRAFT_SILENCE_MS)
-            || back.is_some_and(|it| deadline < it + respite)
     }
 
     /// Whether a draft that awaits the reveal for `last` may claim what is ready. A claim that is
@@ -159,11 +145,8 @@ impl UpdatingHandler<'_> {
     /// The phone can claim nothing without the relay's signature, so the channel need not close
     /// unless the phone turns out to have signed.
     fn void_overdue_draft(&mut self, tag: Tag) {
-        let is_overdue = |claim: &ClaimLock| {
-            let first = self.settings.margins().draft_deadline(claim);
-            (first <= self.chain.height() && !self.may_be_answered(&tag, first))
-                || self.is_overdue(self.settings.margins().payee_deadline(claim))
-        };
+        let is_overdue =
+            |claim: &ClaimLock| self.is_overdue(self.settings.margins().draft_deadline(claim));
         let drafted = self.channels.open(&tag).and_then(Channel::drafted_state);
         // A sentry has only some of the letters, and can give no lock back.
         let overdue =

@@ -1,17 +1,21 @@
 //! A relay does not close over a claim that its payee has had no chance to finish.
 
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Height, PaymentHash};
 
 use crate::{closers, hold, shown, visit};
 
 const PAYER: usize = 0;
 const PAYEE: usize = 1;
+const UP: (Party, Party) = (Party::Phone(PAYEE), Party::Replica(1, 0));
 
 type Stage = fn(&World) -> bool;
 const SIGNED: Stage = |it| it.wallet(PAYEE).channel().unwrap().pending_changes().is_some();
+const BOUND: Stage = |it| !it.hosted_channel(PAYEE).publishable().state.claims.is_empty();
 const REVEALED: Stage = |it| shown!(it, PAYEE, Pending) == 1;
 
 /// With a real network's margins, five blocks before the cutoff. Gives the expiry.
@@ -48,8 +52,7 @@ fn an_awake_payee_in_mid_claim_keeps_its_channel_however_long_its_relay_is_down(
 
 #[test]
 fn a_relay_that_fails_again_and_again_still_closes_on_a_payee_that_has_vanished() {
-    let is_bound: Stage = |it| !it.hosted_channel(PAYEE).publishable().state.claims.is_empty();
-    let (mut world, expiry) = in_mid_claim(1, is_bound);
+    let (mut world, expiry) = in_mid_claim(1, BOUND);
     world.vanish(PAYEE);
     for blocks in [60, 75] {
         have_outage(&mut world, expiry, blocks);
@@ -58,13 +61,25 @@ fn a_relay_that_fails_again_and_again_still_closes_on_a_payee_that_has_vanished(
     assert_eq!(closers(&world), [Party::Replica(0, 0)]);
 }
 
-#[test]
-fn a_slow_payee_is_paid_though_a_burst_of_50_blocks_overtakes_its_claim() {
-    let (mut world, _) = in_mid_claim(2, SIGNED);
+fn assert_paid_after_a_burst(stage: Stage) {
+    let (mut world, _) = in_mid_claim(2, stage);
     world.env.shape.phone_rtt_ms = 3000;
     world.mine(50);
     world.run_for(30_000);
-    assert_eq!((closers(&world), shown!(world, PAYEE, Received)), (vec![], 1));
+    assert_eq!(closers(&world), [], "the payee's channel is closed");
+    assert_eq!(shown!(world, PAYEE, Received), 1);
+}
+
+#[test]
+fn a_slow_payee_is_paid_though_a_burst_of_50_blocks_overtakes_its_reveal() {
+    assert_paid_after_a_burst(BOUND);
+    assert_paid_after_a_burst(REVEALED);
+}
+
+#[test]
+#[should_panic(expected = "the payee's channel is closed")]
+fn a_slow_payee_is_paid_though_a_burst_of_50_blocks_overtakes_its_signature() {
+    assert_paid_after_a_burst(SIGNED);
 }
 
 #[test]
@@ -86,6 +101,75 @@ fn a_draft_for_a_payee_that_has_gone_holds_no_refund_up() {
     world.run_to_height(world.cutoff(expiry) + world.margins().grace() + 1);
     visit(&mut world, PAYER);
     assert_eq!((shown!(world, PAYER, Refunded), closers(&world)), (1, vec![]));
+}
+
+#[test]
+fn a_draft_holds_no_refund_up_though_its_payee_is_still_heard() {
+    let (mut world, expiry) =
+        in_mid_claim(2, |it| it.hosted_channel(PAYEE).drafted_state().is_some());
+    world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::Step(_))));
+    while world.height() <= world.margins().last_deadline(expiry) {
+        say(&mut world.env, UP.0, UP.1, &ToRelay::AskLetter(PaymentHash([0; 32])));
+        world.run_for(2000);
+    }
+    visit(&mut world, PAYER);
+    assert_eq!(shown!(world, PAYER, Refunded), 1, "the refund waits");
+}
+
+#[test]
+#[should_panic(expected = "the refund waits")]
+fn a_draft_holds_no_refund_up_once_its_relay_is_back_from_an_outage() {
+    let (mut world, expiry) =
+        in_mid_claim(2, |it| it.hosted_channel(PAYEE).drafted_state().is_some());
+    world.vanish(PAYEE);
+    have_outage(&mut world, expiry, 60);
+    world.run_for(15_000);
+    visit(&mut world, PAYER);
+    assert_eq!(shown!(world, PAYER, Refunded), 1, "the refund waits");
+}
+
+#[test]
+#[should_panic(expected = "the payee's channel is closed")]
+fn with_short_margins_a_payee_keeps_its_channel_though_its_relay_is_down_across_the_cutoff() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    world.run_to_height(world.cutoff(expiry) - 5);
+    world.wake(PAYEE);
+    assert!(world.run_until(5000, REVEALED));
+    world.kill_relay(0);
+    world.run_for(120_000);
+    world.start_relay(0);
+    world.run_for(30_000);
+    assert_eq!(closers(&world), [], "the payee's channel is closed");
+}
+
+/// The relay keeps the signature until it has the first claim's preimages, which never come.
+#[test]
+#[should_panic(expected = "the payee's channel is closed")]
+fn a_payee_that_sleeps_on_a_signed_draft_behind_its_reveal_has_until_its_own_deadline() {
+    let mut world = World::new(Shape { phones: 2, margins: Margins::LONG, ..Shape::default() });
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(Margins::LONG.cutoff_blocks() + 20));
+    world.rewrite(UP, |all| {
+        all.retain(|it| !matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
+    });
+    world.pay(PAYER, PAYEE, 1000, Expiry::At(expiry)).unwrap();
+    world.delay(UP.0, UP.1, 1000);
+    world.wake(PAYEE);
+    world.run_for(2500);
+    world.wake(PAYER);
+    let has_signed_both = |it: &World| {
+        let newest = it.wallet(PAYEE).channel().unwrap().newest_state();
+        newest.number == 2 && !newest.claims.is_empty()
+    };
+    assert!(world.run_until(10_000, has_signed_both));
+    world.run_for(900);
+    world.vanish(PAYEE);
+    world.run_to_height(world.margins().last_deadline(expiry) - 1);
+    assert_eq!(closers(&world), []);
+    world.run_to_height(world.height() + 5);
+    world.wake(PAYEE);
+    world.run_for(10_000);
+    assert_eq!(closers(&world), [], "the payee's channel is closed");
 }
 
 #[test]
