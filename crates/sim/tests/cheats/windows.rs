@@ -162,7 +162,7 @@ fn a_lock_whose_reveal_has_left_is_never_waived_not_even_after_a_restore() {
         world.run_to_height(MARGINS.payee_deadline(&lock) + 3);
         assert_published(&world, &channel);
         match restore {
-            "from the words" => _ = world.restore_from_seed(PAYEE),
+            "from the words" => world.restore_from_seed(PAYEE),
             "of an earlier file" => {
                 world.run_copy(PAYEE, earlier.0);
                 world.take_over(PAYEE);
