@@ -20,7 +20,8 @@ pub(crate) struct Assurance {
     pub(super) silent: BTreeSet<RelayId>,
     /// The backups that have come further than the pages explain.
     pub(super) ahead: BTreeSet<Sighting>,
-    /// The words had a channel before this volume, so some page must be older.
+    /// The words had a channel before this volume, so some page must be older. No page is older
+    /// than volume 0, which a file from before diaries names until it has told all its ids.
     pub(super) used_before: Option<u64>,
     /// Something is missing that no reading will find.
     pub(super) is_lost: bool,

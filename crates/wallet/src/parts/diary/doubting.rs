@@ -234,15 +234,24 @@ impl StoredDiary {
         if kept > self.proof.complete_from() {
             self.edit().proof.on_complete(kept);
         }
-        let assurance = self.proof.assurance(is_final);
-        if self.writer.volume() == 0 && assurance == (Assurance { is_final, ..Default::default() })
+        let mut assurance = self.proof.assurance(is_final);
+        let lacking_ids = |it: &Assurance| Assurance { used_before: Some(0), ..it.clone() };
+        if self.doubting.rewriting == Rewriting::None && self.writer.has_untold_ids() {
+            assurance = lacking_ids(&assurance);
+        }
+        let told = self.writer.print(Subject::Assurance);
+        if self.writer.volume() == 0
+            && told.is_none()
+            && assurance == (Assurance { is_final, ..Default::default() })
         {
             return;
         }
         let print = Some(Print::of(&assurance));
-        if self.writer.print(Subject::Assurance) != print {
+        if told != print {
+            let ends_doubt = self.proof.complete_from() > from
+                || told == Some(Print::of(&lacking_ids(&assurance)));
             // A doubt needs no page before the next one, which could hide its cause.
-            let haste = if self.proof.complete_from() > from { Haste::Soon } else { Haste::None };
+            let haste = if ends_doubt { Haste::Soon } else { Haste::None };
             self.edit().writer.tell(Entry::Assurance(assurance.into()), print, haste);
         }
     }

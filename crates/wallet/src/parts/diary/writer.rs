@@ -148,6 +148,11 @@ impl Writer {
         self.retelling = rest;
     }
 
+    /// Whether an upgrade or a rewriting has yet to tell some ids.
+    pub fn has_untold_ids(&self) -> bool {
+        matches!(self.retelling, Some(Retelling::Ids { lines_before: 1.., .. }))
+    }
+
     pub fn has_retold_all(&self) -> bool {
         self.retelling.is_none() && self.has_told_all() && self.is_written()
     }

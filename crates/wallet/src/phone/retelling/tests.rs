@@ -2,6 +2,7 @@
 
 mod drawn_ids;
 mod sales;
+mod upgrades;
 
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::diary::DiaryPage;
