@@ -67,6 +67,23 @@ fn a_dead_home_group_costs_no_round_trip() {
     world.finish();
 }
 
+/// The other two could give a height, but no claim can use them.
+#[test]
+fn two_dead_towers_of_four_do_not_keep_a_payee_from_the_next_group() {
+    for phone_kbit_s in [Some(8), None] {
+        let shape = || Shape { phones: 2, towers: 7, phone_rtt_ms: RTT_MS, ..Shape::default() };
+        let mut worlds =
+            (0..20).map(|seed| World::new(Shape { seed, penalty_window: 40, ..shape() }));
+        let has_four_first = |world: &World| towers_of(world, 1).contains(&Party::Tower(0));
+        let mut world = worlds.find(has_four_first).unwrap();
+        world.env.shape.phone_kbit_s = phone_kbit_s;
+        let (usual, _) = collect(&mut world);
+        kill(&mut world, 1);
+        let (taken, used) = collect(&mut world);
+        assert!(taken <= usual + 1 && !used.contains(&0), "{taken} for {usual}, to {used:?}");
+    }
+}
+
 #[test]
 fn two_dead_groups_are_dialled_at_one_wake_and_then_cost_nothing_until_they_are_back() {
     for dead in [2, 3] {

@@ -22,7 +22,11 @@ impl CarryingHandler<'_> {
     pub fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
         let Question { request, group, challenge, reserve } = question;
         let mut choices = [(request, group)].into_iter().chain(reserve);
-        let Some((request, group)) = choices.find(|&it| !self.turn_down(connection, it)) else {
+        // A claim goes to the group that has given the height.
+        let is_for_claim = choices.clone().any(|(_, group)| !self.is_down(group, true));
+        let Some((request, group)) =
+            choices.find(|&it| !self.turn_down(connection, it, is_for_claim))
+        else {
             return false;
         };
         self.forward(
@@ -38,9 +42,21 @@ impl CarryingHandler<'_> {
         )
     }
 
+    fn is_down(&self, group: GroupId, is_for_claim: bool) -> bool {
+        let directory = &self.settings.directory;
+        let needed =
+            if is_for_claim { directory.claim_quorum(group) } else { directory.quorum(group) };
+        self.towers.lacks(needed, group, directory, self.context.now_ms)
+    }
+
     /// Tells the phone if the group is down, so that it need not wait.
-    fn turn_down(&mut self, connection: ConnectionId, (request, group): (u32, GroupId)) -> bool {
-        let is_down = self.towers.is_down(group, &self.settings.directory, self.context.now_ms);
+    fn turn_down(
+        &mut self,
+        connection: ConnectionId,
+        (request, group): (u32, GroupId),
+        is_for_claim: bool,
+    ) -> bool {
+        let is_down = self.is_down(group, is_for_claim);
         if is_down {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
         }
@@ -49,7 +65,9 @@ impl CarryingHandler<'_> {
 
     pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
         let Upload { request, group, envelope, reveal } = upload;
-        if self.turn_down(connection, (request, group)) {
+        let is_for_claim =
+            reveal.is_some() && self.sessions[&connection].presence().uses_witnesses();
+        if self.turn_down(connection, (request, group), is_for_claim) {
             return Ok(());
         }
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();

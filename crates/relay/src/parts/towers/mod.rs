@@ -106,12 +106,17 @@ impl Towers {
 
     /// Also a group that this relay has not heard of.
     pub fn is_down(&self, group: GroupId, directory: &Directory, now_ms: u64) -> bool {
+        self.lacks(directory.quorum(group), group, directory, now_ms)
+    }
+
+    /// Whether fewer than `needed` of the group's towers may answer.
+    pub fn lacks(&self, needed: usize, group: GroupId, directory: &Directory, now_ms: u64) -> bool {
         let may_answer = |tower| match self.link(tower) {
             TowerLink::Down { since_ms } => now_ms < since_ms + TOWER_DOWN_MS,
             TowerLink::Up { .. } => true,
         };
         let hopes = directory.group(group).filter(|tower| may_answer(tower.id)).count();
-        hopes < directory.quorum(group).max(1) || directory.group_status(group).is_retired()
+        hopes < needed.max(1) || directory.group_status(group).is_retired()
     }
 
     pub fn is_linked(&self, tower: TowerId) -> bool {

@@ -143,8 +143,12 @@ impl ConsultingHandler<'_> {
 
     pub fn wait_for(&mut self, route: Route, errand: Errand, bytes: u64) -> Wait {
         // A direct upload sends a copy to each tower.
-        let (round_trips, copies) =
-            if route.is_direct() { (DIRECT_ROUND_TRIPS, 3) } else { (2, 1) };
+        let (round_trips, copies) = if route.is_direct() {
+            let group = route.group(&self.heights().group_order());
+            (DIRECT_ROUND_TRIPS, self.directory.group(group).count() as u64)
+        } else {
+            (2, 1)
+        };
         // The link's patience is as long as the relay's stalls have made it, and records cannot wait.
         let longest_ms = match errand {
             Errand { claim: Some(_), .. } => CLAIM_WAIT_MS.max(2 * self.directory.block_ms),
