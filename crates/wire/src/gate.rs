@@ -71,6 +71,11 @@ impl Term {
         self.has_over_sixths(2, published, tip)
     }
 
+    /// Whether a tower still takes a marked record with its key. It then has a sixth of the window to claim.
+    pub fn admits_key(self, published: Height, tip: Height) -> bool {
+        self.has_over_sixths(1, published, tip)
+    }
+
     fn has_over_sixths(self, sixths: u64, published: Height, tip: Height) -> bool {
         let window_end = published.saturating_add(Height::from(self.window).saturating_sub(1));
         let left = window_end.max(self.timeout).saturating_sub(tip);

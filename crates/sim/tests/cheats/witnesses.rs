@@ -1,6 +1,6 @@
-//! A relay and one colluding tower of a group of four, while a second tower stops for good (R15).
+//! A relay and one colluding tower of a group of four, while a second tower stops (R15).
 
-use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wire::{GroupId, Height};
 
 use crate::groups::{grow, retire};
@@ -132,6 +132,107 @@ fn an_offer_at_the_last_block_that_one_tower_takes_reaches_the_others() {
         assert!(plot.pester(has_share, 60, HONEST[0]));
         plot.assert_end(true);
     }
+}
+
+/// The only honest tower with the record stops, and so many tenths of the lock's last window pass.
+/// With `has_key`, it has had the colluder's share.
+fn lone_holder_is_down_for(tenths: Height, has_key: bool) -> Plot {
+    let mut plot = plot(if has_key { 1 } else { 2 });
+    let is_cut = std::rc::Rc::new(std::cell::Cell::new(true));
+    let cut = is_cut.clone();
+    plot.world.tap(move |frame, _| {
+        let is_lost = cut.get() && frame.from == HONEST[0] && HONEST.contains(&frame.to);
+        if is_lost { Action::Drop } else { Action::Pass }
+    });
+    assert!(!plot.pester(true, if has_key { 3 } else { 0 }, HONEST[0]));
+    is_cut.set(false);
+    plot.publish_and_pass(tenths);
+    plot
+}
+
+impl Plot {
+    fn publish_and_pass(&mut self, tenths: Height) {
+        self.publish();
+        let (window, tip) = (Height::from(MARGINS.window()), self.world.height());
+        let end = self.forger.state().channel.state().claims[0].timeout.max(tip + window - 1);
+        pass_blocks(&mut self.world, end + window * tenths / 10 - window - tip);
+    }
+
+    /// By a bare offer, the colluder passes for a witness.
+    fn bring_back(&mut self, offers: bool) {
+        self.world.start(HONEST[0], Disk::Kept);
+        let tag = self.forger.state().channel.terms().tag();
+        for _ in 0..if offers { 10 } else { 0 } {
+            self.world.run_for(1000);
+            self.colluder.offer_no_share(&mut self.world.env, tag, HONEST[0]);
+        }
+    }
+
+    /// Either nobody learns the preimage, or the payee is paid.
+    #[track_caller]
+    fn assert_no_theft(mut self) {
+        self.world.run_for(PATIENCE_MS);
+        let has_key = self.colluder.has_opened(self.forger.state().channel.terms().tag());
+        self.assert_outcome(has_key);
+    }
+}
+
+fn come_back_at(tenths: Height, has_key: bool) {
+    for offers in [false, true] {
+        let mut plot = lone_holder_is_down_for(tenths, has_key);
+        plot.bring_back(offers);
+        // After the window a thief has taken the lock, so no tower may come by the key.
+        if tenths < 10 { plot.assert_no_theft() } else { plot.assert_end(false) }
+    }
+}
+
+#[test]
+fn a_tower_that_returns_too_late_for_a_bare_offer_lets_nobody_steal() {
+    come_back_at(6, false);
+}
+
+#[test]
+fn a_tower_that_returns_too_late_to_offer_its_share_lets_nobody_steal() {
+    come_back_at(8, false);
+}
+
+#[test]
+fn a_tower_that_returns_after_the_window_lets_nobody_steal() {
+    come_back_at(11, false);
+}
+
+#[test]
+fn a_tower_that_returns_with_the_key_within_the_window_still_has_the_payee_paid() {
+    let mut plot = lone_holder_is_down_for(8, true);
+    plot.bring_back(true);
+    assert!(plot.pester(true, 60, HONEST[0]));
+    plot.assert_end(true);
+}
+
+#[test]
+fn a_tower_that_returns_with_the_key_after_the_window_lets_nobody_steal() {
+    come_back_at(11, true);
+}
+
+/// The relay has the preimage, and the third honest tower has never seen the record.
+#[test]
+fn two_holders_that_both_return_in_the_last_third_still_claim() {
+    let mut plot = plot(3);
+    HONEST[..2].iter().for_each(|&tower| plot.world.kill(tower, Death::Crash));
+    plot.publish_and_pass(7);
+    HONEST[..2].iter().for_each(|&tower| plot.world.start(tower, Disk::Kept));
+    plot.assert_end(true);
+}
+
+#[test]
+#[should_panic(expected = "the colluder has the key")]
+fn a_tower_that_returns_late_as_another_stops_shows_the_colluder_nothing() {
+    let mut plot = lone_holder_is_down_for(11, false);
+    plot.world.kill(HONEST[1], Death::Crash);
+    plot.bring_back(false);
+    plot.world.run_for(PATIENCE_MS);
+    let tag = plot.forger.state().channel.terms().tag();
+    assert!(!plot.colluder.has_opened(tag), "the colluder has the key");
 }
 
 #[test]

@@ -66,6 +66,8 @@ struct Entry {
     declined_by: BTreeSet<TowerId>,
     /// The mates that have said that they have it on disk.
     held_by: BTreeSet<TowerId>,
+    /// The mates that have said that they lack it, and that its offer came too late.
+    missed_by: BTreeSet<TowerId>,
 }
 
 #[derive(Default)]
@@ -122,6 +124,15 @@ impl Keyless {
         self.entries.get(name).is_some_and(|entry| entry.held_by.iter().any(|&it| it != mate))
     }
 
+    pub fn note_missed(&mut self, name: &ShelfName, mate: TowerId) {
+        self.entries.entry(*name).and_modify(|entry| _ = entry.missed_by.insert(mate));
+    }
+
+    pub fn missed_beside(&self, name: &ShelfName, mate: TowerId) -> usize {
+        let mates = self.entries.get(name).into_iter().flat_map(|entry| &entry.missed_by);
+        mates.filter(|&&it| it != mate).count()
+    }
+
     /// The record's line, and its number there.
     pub fn place(&self, name: &ShelfName) -> Option<(Line, u64)> {
         self.entries.get(name)?.place
@@ -142,8 +153,8 @@ impl Keyless {
         self.next_number += 1;
         self.lines.extend(place.map(|place| (place, name)));
         *self.counts.entry(row.sender).or_default() += 1;
-        let (declined_by, held_by) = Default::default();
-        self.entries.insert(name, Entry { row, place, mark, declined_by, held_by });
+        let (declined_by, held_by, missed_by) = Default::default();
+        self.entries.insert(name, Entry { row, place, mark, declined_by, held_by, missed_by });
     }
 
     fn remove(&mut self, name: &ShelfName) -> Option<Entry> {

@@ -49,6 +49,8 @@ pub enum Reply {
     Never,
     /// The mate has the marked record on its disk, and gives no key yet.
     Held,
+    /// The mate lacks the marked record, and it is too late for an offer of this kind.
+    Missed,
 }
 
 /// Tells which records have stood for long enough.
@@ -191,6 +193,11 @@ impl Offerer {
                     archive.keyless.note_holder(&name, self.mate);
                     let has_more = is_bare && archive.keyless.has_holder_beside(&name, self.mate);
                     pass.repeat_by(if has_more { now_ms } else { retry_ms });
+                    false
+                }
+                Reply::Missed => {
+                    archive.keyless.note_missed(&name, self.mate);
+                    pass.repeat_by(retry_ms);
                     false
                 }
                 Reply::Never => true,

@@ -71,23 +71,28 @@ pub(crate) fn take_offer<S: Store>(
         Gift::Share(key) | Gift::Key(key) => Some(key),
     };
     let (name, run) = (offer.name, with_key(offer.run, key));
-    if archive.is_revoked(&name, slot.state)? || archive.is_buried(&name.tag)? {
+    if archive.is_buried(&name.tag)? {
+        return Ok(if can_be_witnessed { Reply::Missed } else { Reply::Never });
+    }
+    if archive.is_revoked(&name, slot.state)? {
         return Ok(Reply::Never);
     }
     let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
     let published = funding.published(slot);
-    let takes_bare = can_be_witnessed
-        && witnesses.can_be_one()
-        && published.is_none_or(|published| term.admits_bare_offer(published, tip));
+    let takes_bare = can_be_witnessed && witnesses.can_be_one();
+    let is_in_time = published.is_none_or(|published| match gift {
+        Gift::Nothing => term.admits_bare_offer(published, tip),
+        Gift::Share(_) => term.admits_offer(published, tip),
+        Gift::Key(_) => term.admits_key(published, tip),
+    });
     let (bearer, room) = match published {
         // Its penalty records came with it.
         _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
         _ if archive.totals.is_sealed => return Ok(Reply::Never),
+        _ if can_be_witnessed && !is_in_time => return Ok(Reply::Missed),
         _ if !is_following || (key.is_none() && !takes_bare) => return Ok(Reply::NotNow),
         // The relay can fill its own quota, and a close makes room for only one run.
-        Some(published) if matches!(gift, Gift::Key(_)) || term.admits_offer(published, tip) => {
-            (Some(Bearer::LateClaimant), Room::Any)
-        }
+        Some(_) if is_in_time => (Some(Bearer::LateClaimant), Room::Any),
         Some(_) => return Ok(Reply::Never),
         None if funding == Funding::Unspent => (Some(Bearer::Copier), Room::Quotas),
         None => return Ok(Reply::NotNow),

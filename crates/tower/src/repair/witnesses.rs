@@ -39,10 +39,12 @@ impl Witnesses {
 
     /// After a close every honest mate that runs takes the record, whatever its quotas. So if no
     /// witness comes then, the colluder is among the silent ones, and `mate` is honest.
+    /// That does not follow if this tower came too late for them. One mate may lie about that, but not two.
     pub fn allow<S: Store>(&self, archive: &Archive<S>, name: &ShelfName, mate: TowerId) -> bool {
         let is_overdue = |(line, number)| line == Line::Published && number < self.overdue;
         self.is_retiring
             || archive.keyless.has_holder_beside(name, mate)
-            || archive.keyless.place(name).is_some_and(is_overdue)
+            || (archive.keyless.place(name).is_some_and(is_overdue)
+                && archive.keyless.missed_beside(name, mate) < 2)
     }
 }
