@@ -165,7 +165,10 @@ impl RecallingHandler<'_> {
         let is_news = joined.reach() != known.reach();
         if is_news || is_named || is_earlier || has_more {
             let is_dated = is_named || is_earlier || (is_news && !told.lacks_sale());
-            if is_dated && told.reach() == joined.reach() {
+            if is_dated
+                && (told.reach() == joined.reach()
+                    || (is_named && told.change() == joined.change()))
+            {
                 self.effects.revise_afresh(known.number);
             } else {
                 dating.revisions.clear();
