@@ -41,7 +41,9 @@ fn a_leader_that_only_its_followers_reach_serves_through_them_and_says_so() {
         fs::write(shell.path(&name), config).unwrap();
         (leader == hidden).then_some(nodes)
     };
-    let _nodes = [0, 0, 0, 1, 2].into_iter().find_map(with_hidden_leader).expect("it never leads");
+    // The first replica usually wins, but on a busy machine any may.
+    let mut tries = [0, 0, 0, 1, 2].into_iter().cycle().take(40);
+    let _nodes = tries.find_map(with_hidden_leader).expect("it never leads");
     shell.ok(&format!("wallet pay -w alice {bob} 500 --wait 90"));
     shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
     let (_, status) = eventually(|| leader(&shell));
