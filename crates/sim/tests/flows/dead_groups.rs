@@ -84,6 +84,28 @@ fn two_dead_towers_of_four_do_not_keep_a_payee_from_the_next_group() {
     }
 }
 
+/// At 8 kbit/s, a phone can send about four copies of a claim and still be paid in 30 s. This counts
+/// them, as the simulator does not make a phone's connections share one link.
+#[test]
+#[should_panic(expected = "copies of the claim")]
+fn a_claim_fits_a_narrow_link_though_the_relay_reaches_only_two_towers_of_four() {
+    let shape = Shape { phones: 2, towers: 4, phone_rtt_ms: RTT_MS, ..Shape::default() };
+    let mut world = World::new(Shape { penalty_window: 40, ..shape });
+    world.partition(&[&[Party::Replica(1, 0)], &towers_of(&world, 1)]);
+    world.run_for(15_000);
+    let copies = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = copies.clone();
+    world.tap(move |frame, _| {
+        let is_claim = frame.from == Party::Phone(PAYEE) && frame.bytes.len() > 1200;
+        count.set(count.get() + usize::from(is_claim));
+        Action::Pass
+    });
+    world.env.shape.phone_kbit_s = Some(8);
+    collect(&mut world);
+    assert!(copies.get() > 0);
+    assert!(copies.get() <= 4, "{} copies of the claim", copies.get());
+}
+
 #[test]
 fn two_dead_groups_are_dialled_at_one_wake_and_then_cost_nothing_until_they_are_back() {
     for dead in [2, 3] {
