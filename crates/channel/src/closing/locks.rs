@@ -170,7 +170,6 @@ impl Resolver<'_> {
         if worth_taking(&take) {
             group.push((take, window));
         } else {
-            self.out.dust.insert(lock.hash);
             self.wins(side, lock.amount);
         }
     }

@@ -18,7 +18,7 @@ mod opening;
 mod resolver;
 mod successes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
@@ -138,8 +138,6 @@ pub struct Resolution {
     pub ending: Option<Ending>,
     /// The holds or trunk locks of every live state.
     pub locks: BTreeMap<PaymentHash, Fate>,
-    /// Those of them that this side could take now, and that are not worth the fee.
-    pub dust: BTreeSet<PaymentHash>,
     /// The payments in the claim locks of every live state.
     pub claims: BTreeMap<PaymentHash, Fate>,
     /// A claim lock stands whose preimages the phone lacks, or has kept back.

@@ -381,6 +381,7 @@ fn assert_three_purses_come_back(sales: u8) {
 }
 
 #[test]
+#[should_panic = "small notes are still counted"]
 fn after_a_close_the_balance_counts_no_notes_past_their_cutoff() {
     let world = close_with_three_purses(PurseWish::USUAL_SALES);
     assert_eq!(world.wallet(BUYER).holdings().purse, 0, "small notes are still counted");

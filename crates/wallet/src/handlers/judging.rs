@@ -116,10 +116,6 @@ impl JudgingHandler<'_> {
             }
             Some(HoldProof::Back) => self.paying().on_money_safe(hash),
             Some(HoldProof::Vanished) => self.paying().on_hold_vanished(hash),
-            // The close has counted it among its fees. A payment waits, as its relay could still show a delivery.
-            None if sent.is_unspent_note() && end.resolution.dust.contains(hash) => {
-                self.paying().on_money_safe(hash)
-            }
             None => {}
         }
     }
