@@ -145,6 +145,10 @@ impl FundingHandler<'_> {
         let channel = home
             .map(|home| &home.channel)
             .filter(|it| [wanted, Some(it.terms().keys.guest)].contains(&Some(payout)));
+        // Its relay has stopped trading, and waits for a signature that will not come.
+        let is_called_off = wanted.is_none()
+            && channel.is_none()
+            && home.is_some_and(|it| it.custody == Custody::Own);
         if let Some((channel, farewell)) =
             channel.and_then(|it| Some((it, Farewell::new(it.terms(), it.state(), &payout)?)))
         {
@@ -156,7 +160,7 @@ impl FundingHandler<'_> {
             let tx = farewell.signed(Sides { host, guest });
             self.channels.sign_farewell(tx);
         }
-        self.closing().begin_closing(false);
+        self.closing().begin_closing(is_called_off);
         Ok(())
     }
 }
