@@ -61,7 +61,7 @@ impl From<Error> for WalletError {
         let kind = match &error {
             _ if error.read_only().is_some() => Self::ReadOnly,
             Error::ReadOnly(_) => Self::ReadOnly,
-            Error::Keystore(_) => Self::Keystore,
+            Error::Keystore(_) | Error::SaleUnshown(_) => Self::Keystore,
             Error::Handover(
                 HandoverError::OtherHeir | HandoverError::Restoring | HandoverError::NotAwaiting,
             ) => Self::NotReady,

@@ -316,7 +316,7 @@ pub fn put(
         office.put(key, &kept)
     })?;
     phone.queue_rows(id, orders)?;
-    Ok(phone.store_queued().map(|()| (before, count))?)
+    Ok(phone.store_order().map(|()| (before, count))?)
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {

@@ -12,7 +12,9 @@ type Job<On> = Box<dyn FnOnce(&Office, &mut On) -> Result<Reply, Refusal> + Send
 type Reply = Box<dyn FnOnce() + Send>;
 
 pub fn stopping<E>(_: E) -> Refusal {
-    Refusal::new(Code::Storage, "the daemon is stopping. Repeat the call once it is back")
+    let cause =
+        "the daemon is stopping, and may have stored this call. Repeat it once the daemon is back";
+    Refusal::new(Code::Storage, cause)
 }
 
 /// The callers' end.

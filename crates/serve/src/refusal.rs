@@ -135,7 +135,7 @@ impl From<Error> for Refusal {
                 return Self::new(Code::KeyTaken, cause);
             }
             Error::IdUnchecked(_) | Error::IdPast(_) => Code::KeyTaken,
-            Error::Store { .. } | Error::Keystore(_) => Code::Storage,
+            Error::Store { .. } | Error::Keystore(_) | Error::SaleUnshown(_) => Code::Storage,
             Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
                 Code::TooLittleMoney
             }

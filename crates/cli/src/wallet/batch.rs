@@ -175,6 +175,7 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
         report(&before, new, true, printer);
         return Ok(());
     }
+    online.note_order();
     let queued = batches::get(&office, online.phone.store(), batch)?.queued();
     let sent = if queued.is_empty() { Ok(()) } else { online.until_sent(&queued).await? };
     let after = batches::get(&office, online.phone.store(), batch)?;

@@ -130,6 +130,7 @@ pub async fn withdraw(
         online.printer.line(&Line::quote(amount, SPLICE_FEE));
     }
     let status = online.phone.withdraw_as(id, amount, to)?.status;
+    online.note_order();
     if is_repeat {
         online.printer.line(&Line::Repeated {
             id: Id(id),
@@ -162,6 +163,7 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     let own = online.phone.wallet().address();
     let to = to.unwrap_or(own);
     online.phone.leave(to)?;
+    online.note_order();
     if needs == Needs::RelayAndChain {
         end_channel(&mut online).await?;
     }
@@ -234,6 +236,7 @@ pub async fn close(
         Some(number) => online.phone.close_numbered(number)?,
         None => online.phone.close_channel()?,
     }
+    online.note_order();
     if let Some((closed, present)) = number.zip(present).filter(|it| it.0 != it.1 && !unchecked) {
         let is_made =
             |it: &Phone| it.wallet().status() != Status::Open || !it.wallet().is_publishing();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use tallyfern_serve::Seat;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::phone::{Error, Intent, Outage, OwnId, Phone, Status};
@@ -64,13 +64,29 @@ pub struct Online<'a> {
     pub printer: &'a Printer,
     deadline: Instant,
     heard: Payments,
+    has_ordered: bool,
 }
 
 impl<'a> Online<'a> {
     pub fn new(phone: Held, budget: &Budget, printer: &'a Printer) -> Self {
         printer.count_as(phone.directory());
         let heard = if phone.is_shared() { Payments::None } else { Payments::All };
-        Self { phone, printer, deadline: Instant::now() + budget.duration(), heard }
+        Self {
+            phone,
+            printer,
+            deadline: Instant::now() + budget.duration(),
+            heard,
+            has_ordered: false,
+        }
+    }
+
+    /// The command's order is stored, so a failure of the disk is no refusal from here on.
+    pub fn note_order(&mut self) {
+        self.has_ordered = true;
+    }
+
+    fn is_interruption(&self, error: &Error) -> bool {
+        self.has_ordered && matches!(error, Error::Store { .. } | Error::Keystore(_))
     }
 
     /// A command that has the wallet to itself prints all payments' news, as no other will.
@@ -191,7 +207,11 @@ impl<'a> Online<'a> {
             !it.wallet().outbox().any(|id| ids.contains(&id))
                 && !ids.iter().any(|&id| it.wallet().is_unsubmitted(id))
         };
-        self.until_idle_or(is_synced, are_sent).await
+        let sent = self.until_idle_or(is_synced, are_sent).await;
+        sent.or_else(|error| match error.downcast_ref() {
+            Some(cause) if self.is_interruption(cause) => Ok(Err(cause.to_string())),
+            _ => Err(error),
+        })
     }
 
     /// Prints events until `is_done`, or else gives the cause.
@@ -218,7 +238,12 @@ impl<'a> Online<'a> {
                 || refusal.get().is_some()
                 || (outage(phone, awaited).is_some_and(is_lasting) && !is_link_busy)
         };
-        self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await?;
+        match self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await {
+            Err(cause) if self.is_interruption(&cause) => {
+                return Err(cause).context("the order is stored, and the next sync carries on");
+            }
+            ran => ran?,
+        };
         if let Some(reason) = refusal.get() {
             bail!("{} refused the channel: {}", self.phone.wallet().relay(), quoted(reason));
         }

@@ -75,6 +75,7 @@ pub async fn see_through(
     is_repeat: bool,
     is_offline: bool,
 ) -> anyhow::Result<()> {
+    online.note_order();
     online.hear_of(Payments::One(id));
     let status =
         online.phone.store().payment_as_ordered(id)?.context("the payment cannot be found")?.status;

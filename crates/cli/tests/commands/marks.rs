@@ -1,5 +1,7 @@
 //! The mark, which tells a wallet's file from its copies.
 
+mod failures;
+
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;

@@ -62,6 +62,16 @@ impl Phone {
         self.finish_turn()
     }
 
+    /// An order stands once the file has it, so its call must succeed even if its mark then fails.
+    /// The next call reports that.
+    pub fn store_order(&mut self) -> Result<(), Error> {
+        self.check_disk()?;
+        match self.store_queued() {
+            Err(_) if self.mark_failure.is_some() => Ok(()),
+            stored => stored,
+        }
+    }
+
     /// The file, and then the mark. A file that does not match is left as it is.
     pub(super) fn store_turn(
         &mut self,
@@ -81,7 +91,9 @@ impl Phone {
         let recovery = &self.wallet.parts.recovery;
         extras.restored_at = (recovery.generation > 0).then(|| recovery.generations_height());
         self.store.write_with(turn, booked, &extras, now_ms)?;
-        self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark))?;
+        (self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark)))
+            .inspect_err(|cause| self.mark_failure = Some(cause.to_string()))
+            .map_err(Error::Keystore)?;
         if !self.wallet.parts.is_unsaved() {
             return Ok(());
         }

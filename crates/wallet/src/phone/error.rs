@@ -54,6 +54,11 @@ pub enum Error {
     UnknownEvent(u64),
     #[error("this device's keystore cannot be used: {0}")]
     Keystore(std::io::Error),
+    #[error(
+        "the sale is stored, but its code cannot be shown, as {0}. Once that works, give the same \
+         order again to see the code, or cancel it. Otherwise the next sync pays it"
+    )]
+    SaleUnshown(Box<Error>),
     #[error("the old phone belongs to another network than this one")]
     OtherNetwork,
     #[error("this wallet has no payment with the id {0}")]
@@ -179,7 +184,13 @@ impl From<std::io::Error> for Problem {
 
 impl From<rusqlite::Error> for Problem {
     fn from(error: rusqlite::Error) -> Self {
+        let code = error.sqlite_error().map(|it| it.extended_code.get());
         match error.sqlite_error_code() {
+            // The whole change is in the log by then, and the next opening may find it there.
+            _ if code == Some(rusqlite::ffi::SQLITE_IOERR_FSYNC) => Self::Io(format!(
+                "{error}. What was asked may be stored all the same, so repeat an order only \
+                 under the same id"
+            )),
             Some(ErrorCode::NotADatabase) => Self::NotAWallet,
             Some(ErrorCode::DatabaseBusy) => Self::InUse,
             // The statements are fixed, so one that does not fit the file means damage.

@@ -103,6 +103,8 @@ pub struct Phone {
     wake_at: Option<Instant>,
     events: VecDeque<Event>,
     write_failed: bool,
+    /// Why the keystore refused the mark of the last turn, which the file has.
+    mark_failure: Option<String>,
 }
 
 impl Phone {
@@ -215,6 +217,7 @@ impl Phone {
             wake_at,
             events,
             write_failed,
+            mark_failure: None,
         };
         phone.recall_hosts();
         phone.judge_older_notes();
@@ -282,7 +285,7 @@ impl Phone {
     /// Resolves to close the channel on chain, relay or no relay. It goes ahead under coverage.
     pub fn close_channel(&mut self) -> Result<(), Error> {
         self.wallet.close()?;
-        self.finish_turn()
+        self.store_order()
     }
 
     /// The last resort for a copy whose relay is gone. If the copy is old, it forfeits the channel.
@@ -405,6 +408,9 @@ impl Phone {
 
     /// After a failed write, what is in memory must not be acted on or shown.
     fn check_disk(&self) -> Result<(), Error> {
+        if let Some(cause) = &self.mark_failure {
+            return Err(Error::Keystore(std::io::Error::other(cause.clone())));
+        }
         if self.write_failed { Err(self.store.error(Problem::WriteFailedEarlier)) } else { Ok(()) }
     }
 

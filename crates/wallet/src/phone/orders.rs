@@ -196,7 +196,7 @@ impl Phone {
     /// pays nothing more.
     pub fn withdraw_as(&mut self, id: u64, amount: Amount, to: Address) -> Result<Transfer, Error> {
         self.queue_withdrawal(id, amount, to)?;
-        self.store_queued()?;
+        self.store_order()?;
         let lost = || self.store.error(Problem::Damaged("a withdrawal cannot be found".into()));
         self.store.withdrawal(id)?.ok_or_else(lost)
     }

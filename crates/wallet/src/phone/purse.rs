@@ -88,7 +88,9 @@ impl Phone {
         let permit = self.check_ids([(&order).into()])?;
         let paid = self.wallet.pay_from_purse(self.clock.unix_ms(), order)?;
         self.spend(permit);
-        self.finish_turn().map(|()| paid)
+        self.store_order()?;
+        // Until the mark is stored, the file before this one could spend the notes again.
+        self.check_disk().map(|()| paid).map_err(|cause| Error::SaleUnshown(cause.into()))
     }
 
     /// Checks a new order as [`Self::pay_from_purse`] does, and spends nothing.

@@ -75,7 +75,7 @@ impl Phone {
         let id = order.id;
         self.queue(vec![order])?;
         self.queue_wishes(id, wishes)?;
-        self.store_queued()?;
+        self.store_order()?;
         self.store.known_order(id)
     }
 

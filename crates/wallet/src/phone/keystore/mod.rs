@@ -70,8 +70,8 @@ impl LockedMark {
         Ok(lock.map_err(Error::Keystore)?.map(|lock| Self { keystore, name, _lock: lock }))
     }
 
-    pub fn write(&self, mark: Mark) -> Result<(), Error> {
-        self.keystore.write(&self.name.text(), mark).map_err(Error::Keystore)
+    pub fn write(&self, mark: Mark) -> io::Result<()> {
+        self.keystore.write(&self.name.text(), mark)
     }
 }
 

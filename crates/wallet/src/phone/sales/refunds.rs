@@ -118,7 +118,7 @@ impl Phone {
     pub fn refund(&mut self, order: RefundOrder) -> Result<Refund, Error> {
         self.store_queued()?;
         let refund = self.queue_refund(order, |_, _| Ok::<_, Error>(()))?;
-        self.store_queued().map(|()| refund)
+        self.store_order().map(|()| refund)
     }
 
     /// As [`Self::refund`], for a caller of [`Self::queue`]. `approve` sees a new refund's id and its total
