@@ -28,9 +28,9 @@ const TABLES: [Prefix; 13] = [
 ];
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing. It
-/// broadcasts only penalties, and commitments at a summons's last call, which are right however old the
-/// copy is. Penalties are also right if it is too new, so it has all of the replica's log: the last
-/// revocations may not have been applied.
+/// broadcasts only penalties, spends of a published trunk's outputs, and commitments at a summons's last
+/// call, which are right however old the copy is. Penalties are also right if it is too new, so it has
+/// all of the replica's log: the last revocations may not have been applied.
 pub struct Sentry {
     relay: Relay,
     log_end: (u64, u64),

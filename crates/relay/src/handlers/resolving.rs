@@ -108,7 +108,8 @@ impl ResolvingHandler<'_> {
         let punishes =
             published.is_some_and(|it| it.standing == Standing::Revoked && Some(it.by) != own_side);
         let answers = resolution.ending.is_none() && self.channels.is_last_call(tag, self.chain);
-        if punishes || answers || !self.context.is_sentry {
+        let takes_trunk_locks = published.is_some() && self.channels.phone_of(&tag).is_none();
+        if punishes || answers || takes_trunk_locks || !self.context.is_sentry {
             self.effects.broadcast(resolution.packages);
         }
     }
