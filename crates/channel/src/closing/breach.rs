@@ -21,7 +21,7 @@ impl Resolver<'_> {
         secret: &RevocationSecret,
         vault: Take,
     ) {
-        let (mut open, mut locks) = (Vec::new(), Vec::new());
+        let (mut open, mut locks, mut rests) = (Vec::new(), Vec::new(), Vec::new());
         let fate = self.punish_revocable(vault, height, &mut open);
         self.set_every_fate(fate);
         let mut fates = vec![fate];
@@ -40,8 +40,14 @@ impl Resolver<'_> {
                 None if secrets_shown(&spend.tx, claim.outpoint) == [secret.0] => {
                     self.penalized(outline.publisher, claim.value);
                 }
-                // Taken with the claim record: its budget pays the fee, and the rest goes back.
-                None => self.penalized(outline.publisher, claim.value.saturating_sub(BUDGET)),
+                // Taken with the claim record, whose budget has paid the fee.
+                None => {
+                    self.penalized(outline.publisher, claim.value.saturating_sub(BUDGET));
+                    // The rest is the host's own, so it is no theft if that gets away.
+                    if let Some(rest) = outline.rest_penalty(spend, secret) {
+                        self.punish_revocable(rest, spend.height, &mut rests);
+                    }
+                }
             }
         }
         let stolen = fates.into_iter().find(|fate| matches!(fate, Fate::Stolen { .. }));
@@ -50,7 +56,7 @@ impl Resolver<'_> {
         self.out.penalty = stolen.or(Some(if is_over { taken } else { Fate::Open }));
         // Each goes alone. A cheater can replace a spend of a lock by its second stage, and would
         // so keep out whatever shared that transaction.
-        for (take, confirmed) in &open {
+        for (take, confirmed) in open.iter().chain(&rests) {
             let window = self.scripts.penalty_wait().window(*confirmed);
             self.offer_sweep(&[take], Urgency::Patient(window), 0);
         }

@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, TapNodeHash, Transaction, TxIn, Txid};
-use tallyfern_wire::chain::funding_leaf;
+use tallyfern_wire::chain::{Spend, funding_leaf};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side, Sides};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, RevocationHash, RevocationSecret, StateNumber, Tag};
@@ -11,7 +11,7 @@ use super::commitment::{OTHER_BALANCE, VAULT, claim_index, read_number};
 use super::funding::tag;
 use super::path::Path;
 use super::scripts::{Scripts, Wait, pay_to};
-use super::success::PlacedLock;
+use super::success::{PlacedLock, REST};
 use super::sweep::Take;
 
 /// The tag of the channel that `tx` ends, if it spends a funding-shaped output. Only the first
@@ -123,6 +123,12 @@ impl<'a> Outline<'a> {
     ) -> Option<Take> {
         let path = self.scripts.revocable(self.publisher, &secret.hash());
         take(spend, OutPoint::new(txid, VAULT), path, vec![secret.0])
+    }
+
+    /// `None` unless `spend`, of a claim lock, has left the publisher some of the budget.
+    pub fn rest_penalty(&self, spend: &Spend, secret: &RevocationSecret) -> Option<Take> {
+        let path = self.scripts.revocable(self.publisher, &secret.hash());
+        take(&spend.tx, OutPoint::new(spend.txid(), REST), path, vec![secret.0])
     }
 }
 

@@ -284,3 +284,15 @@ fn control_a_phone_keeps_no_budget() {
 fn a_phone_that_refuses_the_newest_kind_keeps_no_budget() {
     assert_keeps_no_budget(SoloClaimPhone);
 }
+
+/// A tower had the revoked state's claim record before its penalty record.
+#[test]
+fn a_phone_punishes_what_a_thrifty_success_has_left_to_a_cheat() {
+    let (mut ledger, [thrifty, _]) = rungs(Phone);
+    let (_, channel, _) = published(Phone, Host, 1);
+    ledger.submit(thrifty).unwrap();
+    ledger.mine(1);
+    let [phone] = finish(&mut ledger, [&channel.victim(Guest)]);
+    assert!(received(&phone) > channel.terms.capacity - 3000, "the cheat keeps the budget");
+    assert!(matches!(phone.penalty, Some(Fate::Penalized { .. })));
+}

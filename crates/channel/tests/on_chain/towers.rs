@@ -319,12 +319,11 @@ fn a_penalty_that_comes_in_part_and_then_whole_pays_all_that_it_has() {
 }
 
 #[test]
-fn the_budget_that_a_claim_record_returns_to_a_thief_is_no_fee_of_the_victims() {
+fn the_budget_that_a_claim_record_has_spent_is_no_fee_of_the_victims() {
     let (mut ledger, channel, tower) = claim_lock_published(CLAIM);
     tower.finish(&mut ledger);
     let [victim] = finish(&mut ledger, [&channel.victim(Guest)]);
-    let (vault, claim) =
-        (victim.penalty_taken - 5000, victim.coins.iter().find(|it| it.amount == 5000));
-    assert!(claim.is_some() && vault < channel.terms.capacity - BUDGET);
-    assert!(victim.chain_fees < BUDGET / 10, "it pays only for the vault: {}", victim.chain_fees);
+    assert!(victim.coins.iter().any(|it| it.amount == 5000));
+    assert!(victim.penalty_taken > channel.terms.capacity - BUDGET / 4);
+    assert!(victim.chain_fees < BUDGET / 10, "it pays only for penalties: {}", victim.chain_fees);
 }
