@@ -32,7 +32,8 @@ impl Outage {
             Self::OldDisks => "has old disks, and serves nobody",
             Self::NoChain => "does not have the chain's tip",
             Self::NoWitness => {
-                "serves nobody until a tower or relay says whether its disks are old"
+                "serves nobody until half of the towers and relays say whether its disks are old. If \
+                 they have lost their own, see \"All disks old\" in replication.md"
             }
             Self::NoTowers => "reaches a quorum of no group of towers",
         }

@@ -115,6 +115,7 @@ async fn serve(config: Config, settings: Settings) -> Result<()> {
         desk.is_cut_off_from_chain(),
     ));
     let mut driver = Driver {
+        operators_word: config.data_dir.join("disks-are-latest"),
         settings,
         link_key,
         switchboard,
@@ -186,6 +187,8 @@ async fn broadcast(chain: &ChainClient, packages: Vec<Vec<bitcoin::Transaction>>
 }
 
 struct Driver {
+    /// The file by which an operator tells a waiting leader that its disks are the latest.
+    operators_word: std::path::PathBuf,
     settings: Settings,
     link_key: Arc<DhKey>,
     switchboard: Switchboard,
@@ -283,6 +286,10 @@ impl Driver {
             state = next;
         };
         relay.take_over(self.replica.observer().standing().first_term, Secret::random());
+        if relay.awaits_witnesses() {
+            // An old disk may have brought it back.
+            std::fs::remove_file(&self.operators_word).ok();
+        }
         Ok(Some((relay, Gate::after(batches))))
     }
 
@@ -482,6 +489,9 @@ impl Driver {
     }
 
     fn look(&self, term: &mut Term) {
+        if term.relay.awaits_witnesses() && std::fs::remove_file(&self.operators_word).is_ok() {
+            term.relay.take_operators_word();
+        }
         let (at, now_ms) = (Instant::now(), self.now_ms());
         // While it reads no input, it cannot tell whether blocks come.
         let reads = term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;

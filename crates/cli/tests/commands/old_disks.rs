@@ -227,3 +227,29 @@ async fn an_abandoned_relay_is_kept_until_its_payers_can_hear_their_refunds() {
     });
     assert!(!is_stopped, "it is stopped before its payer can hear of the refund");
 }
+
+#[test]
+fn a_relay_whose_witnesses_have_all_lost_their_disks_waits_for_its_operators_word() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    for name in ["alice", "bob"] {
+        shell.ok(&format!("wallet new -w {name} --wait 90"));
+    }
+    shell.ok(&format!("wallet pay -w alice {} 2500 --wait 90", shell.invoice("bob")));
+    shell.ok("deploy stop relay-0 group-0 --force");
+    for tower in 0..3 {
+        std::fs::remove_dir_all(on_some_host(&shell, &format!("data/tower-{tower}"))).unwrap();
+    }
+    // One that comes back with an old disk does not count.
+    let word = on_some_host(&shell, "data/relay-0.0").join("disks-are-latest");
+    std::fs::write(&word, "").unwrap();
+    shell.ok("deploy start group-0");
+    shell.fails("deploy start --wait 6", 1, "not well");
+    eventually(|| match shell.feed("status", "") {
+        Err(said) if said.contains("All disks old") => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+
+    std::fs::write(&word, "").unwrap();
+    shell.sync_until("bob", |it| it["spendable"].as_u64() > Some(BALANCE));
+    assert_eq!(shell.statuses("bob"), ["received"]);
+}

@@ -19,12 +19,12 @@ impl RefusingHandler<'_> {
             let signed = self.settings.signed_directory.as_deref().filter(|_| is_later);
             let directory = signed.map(|it| ToPhone::Directory(Box::new(it.clone())));
             directory.into_iter().chain([ToPhone::Halted]).collect()
-        } else if !self.rollback.is_serving() {
-            self.effects.close_at_once(connection);
-            return true;
         } else if is_ahead {
             // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
             vec![ToPhone::Behind]
+        } else if !self.rollback.is_serving() {
+            self.effects.close_at_once(connection);
+            return true;
         } else {
             return false;
         };

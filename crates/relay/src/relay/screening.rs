@@ -68,10 +68,21 @@ impl Relay {
         self.parts.witnessing().hand_out_edition();
     }
 
+    pub fn awaits_witnesses(&self) -> bool {
+        self.parts.rollback.is_unconfirmed()
+    }
+
+    /// The operator says that the disks are the latest, as the witnesses have lost theirs.
+    pub fn take_operators_word(&mut self) {
+        self.parts.rollback.take_operators_word();
+    }
+
     /// Takes up what has waited for the witnesses, once they have answered.
     fn serve_if_due(&mut self) {
-        let Parts { rollback, settings, context, effects, .. } = &mut self.parts;
-        let Some(put_off) = rollback.end_wait_if_due(settings, context.now_ms, effects) else {
+        let Parts { rollback, settings, context, effects, payments, .. } = &mut self.parts;
+        let holds_any = || payments.has_any();
+        let Some(put_off) = rollback.end_wait_if_due(settings, holds_any, context.now_ms, effects)
+        else {
             return;
         };
         // Their commitments have been held back.

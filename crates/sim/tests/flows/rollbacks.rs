@@ -265,7 +265,6 @@ fn a_witness_with_an_empty_disk_does_not_end_the_wait_for_the_others() {
 
 /// The one witness that answers has been down since before the backup.
 #[test]
-#[should_panic(expected = "it serves from old disks")]
 fn a_witness_that_was_down_does_not_vouch_for_old_disks() {
     let mut world = World::new(Shape { relays: 1, ..Shape::default() });
     world.run_for(START_MS);
@@ -281,9 +280,8 @@ fn a_witness_that_was_down_does_not_vouch_for_old_disks() {
     assert!(status.is_unconfirmed || status.old_disks.is_some(), "it serves from old disks");
 }
 
-/// Every witness has lost its disk. It goes on from its old disks until the payee wakes, and bears the loss.
+/// Every witness has lost its disk.
 #[test]
-#[should_panic(expected = "a delivered payment is refunded")]
 fn a_witness_with_an_empty_disk_does_not_vouch_for_old_ones() {
     let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
     wipe_towers(&mut world);

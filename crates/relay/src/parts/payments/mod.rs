@@ -190,6 +190,11 @@ impl Payments {
         self.totals.lockless.of(&relay).copied()
     }
 
+    /// Those that have ended count too.
+    pub fn has_any(&self) -> bool {
+        self.table.keys(..).next().is_some()
+    }
+
     pub fn held_bands(&self, tip: Height) -> Vec<HeldBand> {
         self.index.expiries().bands(tip)
     }

@@ -55,19 +55,13 @@ struct Editions {
 
 #[derive(Default)]
 struct WitnessWait {
-    vouching: Vouching,
+    /// The witnesses that have shown an edition.
+    shown: BTreeSet<Node>,
+    /// Since when half of the witnesses have agreed with the disks.
+    vouched_ms: Option<u64>,
+    has_operators_word: bool,
     /// With their size.
     put_off: BTreeMap<PeerLink, (Vec<ToPeer>, usize)>,
-}
-
-/// Whether an answer has shown that its witness still has what it was handed.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Vouching {
-    #[default]
-    None,
-    /// One has, and the next turn at the chain's tip starts the wait for the rest.
-    Heard,
-    Since(u64),
 }
 
 impl Witnesses {
@@ -152,14 +146,10 @@ impl Rollback {
     /// `has_edition` tells whether the witness has shown one with this relay's seal.
     pub fn on_answer(&mut self, witness: Node, connection: ConnectionId, has_edition: bool) {
         let handed = self.witnesses.handed(witness);
-        let Witnesses { answered, blank, editions, wait, .. } = &mut self.witnesses;
+        let Witnesses { answered, blank, wait, .. } = &mut self.witnesses;
         answered.insert(witness, connection);
-        let is_new = editions.get(&()).is_none_or(|it| it.handed.is_empty());
-        if let Some(wait) = wait
-            && wait.vouching == Vouching::None
-            && (has_edition || is_new)
-        {
-            wait.vouching = Vouching::Heard;
+        if let Some(wait) = wait {
+            wait.shown.extend(has_edition.then_some(witness));
         }
         blank.extend((!has_edition && handed > 0).then_some(witness));
     }
@@ -175,28 +165,38 @@ impl Rollback {
         mates.filter_map(|mate| self.witnesses.answered.get(&Node::Tower(mate)).copied()).collect()
     }
 
-    /// The relay serves nobody until a witness has shown an edition, or all have answered. If that
-    /// wait ends now, gives what peers have said during it.
+    /// It stands in for the witnesses that have lost their editions, and not for silent ones.
+    pub fn take_operators_word(&mut self) {
+        self.witnesses.wait.iter_mut().for_each(|wait| wait.has_operators_word = true);
+    }
+
+    /// The relay serves nobody until half of its witnesses agree with its disks, or all have
+    /// answered. If all have lost their editions, nobody can tell whether a held payment has been
+    /// delivered. If the wait ends now, gives what peers have said during it.
     pub fn end_wait_if_due(
         &mut self,
         settings: &Settings,
+        holds_payments: impl Fn() -> bool,
         now_ms: u64,
         effects: &mut Effects,
     ) -> Option<Vec<(PeerLink, Vec<ToPeer>)>> {
-        let wait = self.witnesses.wait.as_mut()?;
-        if wait.vouching == Vouching::Heard {
-            wait.vouching = Vouching::Since(now_ms);
-        }
-        let (directory, answered) = (&settings.directory, &self.witnesses.answered);
+        let (witnesses, directory) = (&self.witnesses, &settings.directory);
+        let wait = witnesses.wait.as_ref()?;
         let peers = settings.other_relays().filter(|&relay| !directory.status(relay).has_ended());
         let towers = directory.running_towers().map(|tower| Node::Tower(tower.id));
-        let has_all = peers.map(Node::Relay).chain(towers).all(|it| answered.contains_key(&it));
-        let is_over = match wait.vouching {
-            _ if has_all => true,
-            Vouching::Since(ms) => effects.is_due(ms + STRAGGLER_MS, Timer::Witnesses),
-            Vouching::None | Vouching::Heard => false,
+        let listed = Vec::from_iter(peers.map(Node::Relay).chain(towers));
+        let answered = || listed.iter().filter(|it| witnesses.answered.contains_key(it));
+        let needs_none = |it: &Node| wait.has_operators_word || witnesses.handed(*it) == 0;
+        let has_proof = !wait.shown.is_empty() || listed.iter().all(needs_none);
+        let agreeing = answered().filter(|it| wait.shown.contains(it) || needs_none(it)).count();
+        let has_all = answered().count() == listed.len() && (has_proof || !holds_payments());
+        let is_vouched = has_proof && 2 * agreeing >= listed.len();
+        let is_over = |wait: &mut WitnessWait| {
+            let since_ms = is_vouched.then(|| *wait.vouched_ms.get_or_insert(now_ms));
+            has_all
+                || since_ms.is_some_and(|ms| effects.is_due(ms + STRAGGLER_MS, Timer::Witnesses))
         };
-        let (wait, term) = (self.witnesses.wait.take_if(|_| is_over)?, self.term);
+        let (wait, term) = (self.witnesses.wait.take_if(is_over)?, self.term);
         self.change(|it| (it.served_in, it.is_unconfirmed) = (Some(term), false));
         Some(wait.put_off.into_iter().map(|(link, (messages, _))| (link, messages)).collect())
     }

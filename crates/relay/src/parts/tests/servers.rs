@@ -85,19 +85,21 @@ fn the_height_is_fresh_only_once_it_has_reached_a_recent_answer() {
 }
 
 #[test]
-fn a_start_waits_for_one_witness_and_then_briefly_for_the_rest() {
+fn a_start_waits_for_half_of_the_witnesses_and_then_briefly_for_the_rest() {
     let Parts { mut rollback, mut effects, settings, .. } = parts();
     rollback.take_over(None, 0);
-    let steps = [(60_000, false), (61_000, true), (61_000 + STRAGGLER_MS, false)];
-    let serves = steps.map(|(now_ms, has_answer)| {
-        if has_answer {
-            rollback.on_answer(Node::Relay(PEER), LINK, true);
+    let (peer, tower) = (Node::Relay(PEER), Node::Tower(settings.directory.towers[0].id));
+    let steps =
+        [(1000, Some(peer)), (60_000, None), (61_000, Some(tower)), (61_000 + STRAGGLER_MS, None)];
+    let serves = steps.map(|(now_ms, witness)| {
+        if let Some(witness) = witness {
+            rollback.on_answer(witness, LINK, true);
         }
         effects.set_time(now_ms);
-        rollback.end_wait_if_due(&settings, now_ms, &mut effects);
+        rollback.end_wait_if_due(&settings, || true, now_ms, &mut effects);
         rollback.is_serving()
     });
-    assert_eq!(serves, [false, false, true]);
+    assert_eq!(serves, [false, false, false, true]);
 }
 
 #[test]
