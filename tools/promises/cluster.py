@@ -237,9 +237,9 @@ class Cluster:
         self.height = chain.tip(self.chain)
         rig.thread(self.watch_height)
 
-    def apply(self) -> None:
+    def apply(self, *options: str) -> None:
         self.rig.is_deployed = True
-        self.rig.must("deploy", "apply")
+        self.rig.must("deploy", "apply", *options)
         configs = sorted(self.rig.dir.glob("net/hosts/*/config/*.toml"))
         self.nodes = {path.stem: Node(self.rig, path) for path in configs}
         miners = self.service("chain")

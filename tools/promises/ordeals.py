@@ -58,7 +58,8 @@ def upgrade_by_deploy(cluster: Cluster) -> None:
     with cluster.fault("upgrade", list(cluster.nodes.values()), is_outage=True):
         kill_old_release(cluster)
         rig.must("deploy", "replicate-chain")
-        cluster.apply()
+        # Undrained, so that payments in every state go through the upgrade.
+        cluster.apply("--move-cutoffs")
         cluster.adopt()
     time.sleep(LENGTH_S / 3)
     with cluster.fault("empty", [first := cluster.nodes["chain.0"]], is_outage=False):

@@ -37,7 +37,18 @@ pub struct Options {
     #[arg(long, value_name = "DIR", env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
     data: PathBuf,
     #[command(flatten)]
+    upgrade: Upgrade,
+    #[command(flatten)]
     wishes: Wishes,
+}
+
+#[derive(Args)]
+pub struct Upgrade {
+    // Off, as payees lose time that they were promised. It spares the wait for a drain: give it if
+    // the old release can no longer run (journal 6400).
+    /// Upgrade from before 0.7.0 though payments are held. Their cutoffs come 39 minutes sooner.
+    #[arg(long, global = true, env = "TALLYFERN_MOVE_CUTOFFS")]
+    pub move_cutoffs: bool,
 }
 
 #[derive(Args)]
@@ -148,6 +159,12 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
     let mut cluster =
         if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
     options.wishes.check_against(&cluster, dir)?;
+    if cluster.folder().has_early_chain() && !options.upgrade.move_cutoffs {
+        let advice = "Run the old release until `status` shows none held";
+        for node in cluster.shape().nodes() {
+            cluster.folder().check_keeps_cutoffs(node, advice)?;
+        }
+    }
     Roster::open(dir)?.turn_on_new_features()?;
     cluster.reload()?;
     let shape = cluster.shape();

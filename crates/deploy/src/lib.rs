@@ -9,6 +9,7 @@ mod groups;
 mod hosts;
 mod lineup;
 mod node;
+mod old_cutoffs;
 mod plan;
 pub mod process;
 mod roster;

@@ -13,7 +13,7 @@ use std::process::Command;
 use rustix::process::geteuid;
 
 use crate::installing::files_in;
-use crate::releases::renew_marks;
+use crate::releases::{checksums, renew_marks};
 use crate::rig::{Hosts, MARKS, Shell, eventually};
 
 const TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
@@ -45,6 +45,10 @@ impl Machines {
 
     /// Stopped, with 2,500 held for Bob.
     pub fn of_0_6_2() -> Self {
+        Self::of_fixture("0.6.2")
+    }
+
+    fn of_fixture(name: &str) -> Self {
         let names = [1, 2, 3].map(|it| format!("127.0.62.{it}"));
         // The fixture's addresses are signed, so runs on one machine take turns.
         let turn = loop {
@@ -56,7 +60,8 @@ impl Machines {
             }
         };
         let machines = Self::new(names, Some(turn));
-        let (shell, archive) = (&machines.shell, format!("{TESTS}/releases/deployed/0.6.2.tar.xz"));
+        let (shell, archive) =
+            (&machines.shell, format!("{TESTS}/releases/deployed/{name}.tar.xz"));
         assert!(shell.command_of("tar").args(["-xpf", &archive]).status().unwrap().success());
         renew_marks(&shell.path(MARKS));
         machines
@@ -162,7 +167,7 @@ fn assert_nodes_are_kept_apart(machines: &Machines) {
 
 #[test]
 fn a_network_that_is_upgraded_by_the_changelog_pays_a_sleeping_phone() {
-    let machines = Machines::of_0_6_2();
+    let machines = Machines::of_fixture("0.6.2-drained");
 
     for step in [
         "stop --force",
@@ -174,7 +179,7 @@ fn a_network_that_is_upgraded_by_the_changelog_pays_a_sleeping_phone() {
     ] {
         machines.deploy(step);
     }
-    // The earlier release holds 2,500 for him.
+    // The earlier release has paid him 2,500 while it was drained.
     machines.assert_a_sleeper_is_paid(70, 1_002_570);
     assert_nodes_are_kept_apart(&machines);
 }
@@ -204,12 +209,10 @@ fn a_unit_may_write_where_roots_link_leads_and_a_nodes_link_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the upgrade has moved its cutoff")]
 fn an_upgrade_leaves_a_held_payment_its_cutoff() {
     let machines = Machines::of_0_6_2();
-    machines.deploy("apply");
-    let reference = machines.shell.payments("alice")[0]["reference"].clone();
-    let held = &machines.shell.json(&format!("payment {reference}"))[0]["outgoing"];
-    let [cutoff, expiry] = ["cutoff", "expiry"].map(|it| held[it].as_u64().unwrap());
-    assert_eq!(expiry - cutoff, 30, "the upgrade has moved its cutoff");
+    let before = checksums(&machines.shell, "machines/*/root machines/*/units");
+    let refusal = "relay-0.0 holds payments from before 0.7.0 (1)";
+    machines.shell.fails(&Machines::line("apply"), 1, refusal);
+    assert_eq!(checksums(&machines.shell, "machines/*/root machines/*/units"), before);
 }

@@ -61,13 +61,17 @@ fn the_disks_of_an_upgrade_that_was_called_off_do_not_join_the_next() {
     };
     sh("mkdir backup; cp -a tallyfern-data machines backup");
     machines.deploy("replicate-chain --key signing.key");
-    machines.deploy("apply chain");
+    machines.deploy("apply chain --move-cutoffs");
     machines.deploy("stop --force");
     sh("for it in machines/*/root/data/chain.*; do mv $it backup/$it; done
         rm -r tallyfern-data machines; mv backup/* .");
 
     machines.deploy("replicate-chain --key signing.key");
-    machines.shell.fails(&Machines::line("apply --wait 5"), 1, "the chain has no leader");
+    machines.shell.fails(
+        &Machines::line("apply --move-cutoffs --wait 5"),
+        1,
+        "the chain has no leader",
+    );
     for host in [1, 2] {
         let log = machines.path(host, &format!("run/tallyfern-chain.{host}.service.log"));
         eventually(|| match fs::read_to_string(&log).unwrap() {

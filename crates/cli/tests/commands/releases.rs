@@ -1,6 +1,7 @@
 //! Today's program on the disks that each earlier release left behind. The scripts in `../releases`
 //! tell their story.
 
+mod cutoffs;
 mod market;
 
 use std::fs;
@@ -25,6 +26,9 @@ use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{MARKS, Shell, eventually};
 use crate::theft::{PENALTY_WINDOW, key_of};
+
+/// The archives were not drained.
+const WITH_HELD_PAYMENTS: &str = "--move-cutoffs";
 
 /// A release's network, moved to ports that are free here.
 struct Network {
@@ -72,6 +76,14 @@ pub fn extract(archive: &Path) -> Shell {
     let mut tar = Command::new("tar");
     assert!(tar.arg("-xf").arg(archive).current_dir(shell.path("")).status().unwrap().success());
     shell
+}
+
+/// Of every file in the folder.
+pub fn checksums(shell: &Shell, folder: &str) -> String {
+    let script = format!("find {folder} -type f -exec cksum {{}} + | sort -k3");
+    let sums = shell.command_of("sh").args(["-c", &script]).output().unwrap().stdout;
+    assert!(!sums.is_empty());
+    String::from_utf8(sums).unwrap()
 }
 
 impl Network {
@@ -231,7 +243,7 @@ fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
 async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
     for network in releases() {
         let shell = &network.shell;
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         let has = |name, amount: u64| {
             shell.sync_until(name, |it| it["spendable"] == amount && it["sending"] == 0)
         };
@@ -266,7 +278,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 #[test]
 fn support_finds_the_payments_that_ended_before_the_upgrade() {
     let network = release("0.6.2");
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     for (reference, story) in [
         ("824a-2e81-ab48-8438", "was delivered at block 39."),
         ("d7a4-d16d-7a67-4dcc", "was refunded at block 59,"),
@@ -279,7 +291,7 @@ fn support_finds_the_payments_that_ended_before_the_upgrade() {
 #[test]
 fn an_equal_payment_from_before_the_upgrade_is_not_paid_again() {
     let network = release("cut/0.6.2");
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     let payee = shell.invoice(&network.wallets("payee-")[0]);
     shell.fails(&format!("wallet pay -w payer {payee} 50000 --wait 90"), 3, "an equal order");
 }
@@ -287,7 +299,7 @@ fn an_equal_payment_from_before_the_upgrade_is_not_paid_again() {
 #[test]
 fn orders_from_before_the_upgrade_are_compared_unless_their_user_gave_an_id() {
     let network = release("0.6.2");
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     let to = crate::leaving::address(shell, "payee");
     shell.fails(&format!("wallet withdraw -w splicer 20000 {to} --wait 90"), 3, "an equal order");
     shell.ok(&format!("wallet pay -w payer {} 30000 --wait 90", shell.invoice("victim")));
@@ -296,7 +308,7 @@ fn orders_from_before_the_upgrade_are_compared_unless_their_user_gave_an_id() {
 #[test]
 fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
     let network = release("0.6.2");
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     let victim = shell.read("invoices/victim");
     let pay = format!("wallet pay {} 30000 --id 2 --wait 90 -w", victim.trim());
     assert!(shell.ok(&format!("{pay} payer")).contains("is not paid twice"));
@@ -308,7 +320,7 @@ fn an_id_that_was_paid_before_the_upgrade_is_known_after_a_restore() {
 #[test]
 fn a_phone_that_was_lost_before_it_had_a_diary_pays_no_id_again() {
     let network = release("0.6.2");
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     let victim = shell.read("invoices/victim");
     let pay =
         |name, id| format!("wallet pay -w {name} {} 30000 --id {id} --wait 90", victim.trim());
@@ -326,7 +338,7 @@ fn a_phone_that_was_lost_before_it_had_a_diary_pays_no_id_again() {
 fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {
     let network = release("0.4.0");
     let shell = &network.shell;
-    let _up = shell.up("");
+    let _up = shell.up(WITH_HELD_PAYMENTS);
     shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w payer")).unwrap();
     let invoice = shell.read("invoices/splicer");
     let pay = |amount| format!("wallet pay -w found {} {amount} --id 5", invoice.trim());
@@ -342,7 +354,7 @@ fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {
 async fn a_trunk_of_an_older_kind_is_replaced_and_closed_as_friends() {
     for network in releases_with_older_trunks() {
         let shell = &network.shell;
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         let deadline = shell.chain().tip().await.unwrap().height + 100;
         // No phone's channel is so large.
         let is_trunk = |tx: &Transaction| {
@@ -361,7 +373,7 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
     for network in releases() {
         let shell = &network.shell;
         let seed = network.relay_seed();
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
 
         // The victim sleeps, so only the towers' old records can do it.
         let loot = shell.loot("victim", Side::Host);
@@ -380,7 +392,7 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
         let shell = &network.shell;
         let (before, balance) = (shell.channel("cheat"), shell.balance("cheat"));
         assert_ne!(before.terms().kind, ChannelKind::Phone);
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         let after = shell
             .sync_until("cheat", |_| shell.channel("cheat").terms().kind == ChannelKind::Phone);
         assert_eq!(after["spendable"], balance["spendable"]);
@@ -390,7 +402,7 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
 #[test]
 fn a_relay_names_the_height_at_which_it_closes_its_channels_from_before_0_6_0() {
     let network = release("0.5.0");
-    let _up = network.shell.up("");
+    let _up = network.shell.up(WITH_HELD_PAYMENTS);
     let height = eventually(|| {
         let said = network.shell.command("status --json").output().unwrap().stdout;
         let said = String::from_utf8(said).unwrap();
@@ -406,7 +418,7 @@ fn a_relay_names_the_height_at_which_it_closes_its_channels_from_before_0_6_0() 
 fn a_releases_network_gets_a_new_relay_that_funds_a_channel() {
     for network in ["27862d2", "0.5.0"].map(release) {
         let shell = &network.shell;
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         let relay = shell.directory().relays.len();
         shell.ok("relays add");
         shell.ok(&format!("wallet new -w late --relay {relay} --wait 90"));
@@ -418,7 +430,7 @@ fn a_releases_network_gets_a_new_relay_that_funds_a_channel() {
 async fn a_releases_records_outlast_the_group_that_had_them() {
     let network = early_releases().next().unwrap();
     let (shell, seed) = (&network.shell, network.relay_seed());
-    let _up = shell.up("");
+    let _up = shell.up(WITH_HELD_PAYMENTS);
     for step in ["add", "open 1", "retire 0", "remove 0"] {
         eventually(|| shell.feed(&format!("groups {step}"), ""));
     }
@@ -431,7 +443,7 @@ fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first
     for network in early_releases() {
         let shell = &network.shell;
         let before = shell.channel("cheat");
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         shell.ok(&format!("wallet pay -w cheat {} 5 --offline", shell.invoice("payee")));
         shell.copy_wallet("cheat", "copy");
         shell.ok("wallet sync -w cheat --wait 90");
@@ -450,7 +462,7 @@ fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first
 async fn claims_and_updates_that_were_cut_short_under_a_release_are_finished_with_no_close() {
     for network in cut_short() {
         let shell = &network.shell;
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         network.assert_payees_are_paid(0);
         let shop = shell.invoice("shop");
         network.each("payer-", |name| {
@@ -473,7 +485,7 @@ async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() 
         let shell = &network.shell;
         let has_revealed = |name: &String| !shell.payments(name).is_empty();
         let revealed = Vec::from_iter(network.wallets("payee-").into_iter().filter(has_revealed));
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         // The payments expire a little after 3,000, and their window is the penalty window.
         let (deadline, tip) = (3050 - PENALTY_WINDOW, shell.chain().tip().await.unwrap().height);
         shell.control().mine(deadline - tip).await.unwrap();
@@ -507,7 +519,7 @@ fn with_locks_in_advance() -> Network {
 async fn locks_that_a_release_took_in_advance_pay_nobody_past_the_cutoff() {
     let network = with_locks_in_advance();
     let shell = &network.shell;
-    let _up = shell.up("");
+    let _up = shell.up(WITH_HELD_PAYMENTS);
     // The locks' deadline has come, and a closing channel's sync does not end.
     network.each("payee-", |name| drop(shell.feed(&format!("wallet sync -w {name}"), "")));
     shell.control().set_block_ms(Some(200)).await.unwrap();
@@ -540,7 +552,7 @@ async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_
     let network = Network::unpack(
         &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/cut/0.4.0.tar.xz"),
     );
-    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (shell, _up) = (&network.shell, network.shell.up(WITH_HELD_PAYMENTS));
     let (chain, control) = (shell.chain(), shell.control());
     let (mut packages, mut deadline) = (Vec::new(), u32::MAX);
     for channel in network.wallets("payee-").iter().map(|name| shell.channel(name)) {
@@ -566,7 +578,7 @@ async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_
 async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_them() {
     for network in cut_short() {
         let (shell, seed) = (&network.shell, network.relay_seed());
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         shell.ok("wallet sync -w payer --wait 90");
         let (sent, mut claimed) = (shell.payments("payer"), 0);
         for name in network.wallets("payee-") {
@@ -603,7 +615,7 @@ async fn a_channel_of_a_release_at_an_abandoned_relay_is_told_to_close_unchecked
     for network in early_releases() {
         let shell = &network.shell;
         shell.ok("relays abandon 1 --force");
-        let _up = shell.up("");
+        let _up = shell.up(WITH_HELD_PAYMENTS);
         for command in ["sync", "sync", "close"] {
             // On a busy machine a short wait ends before the relay answers, each time.
             let mut wait = 1;
@@ -631,7 +643,7 @@ async fn the_repeat_of_a_cut_unchecked_close_of_a_release_swallows_no_later_clos
     let shell = &network.shell;
     shell.ok("relays abandon 1 --force");
     shell.fails("wallet close -w victim --unchecked --wait 1", 1, "is not finished");
-    let _up = shell.up("");
+    let _up = shell.up(WITH_HELD_PAYMENTS);
     shell.sync_until("victim", |it| it["status"] == "open");
 
     shell.fails("wallet close -w victim --unchecked --wait 90", 1, "nothing was closed");

@@ -65,7 +65,7 @@ fn a_receipt_from_before_the_upgrade_outlasts_each_disk_in_turn() {
     // As 0.6.2 noted a delivery at block 9.
     let receipt = [[0xab; 8], [1, 0, 9, 0, 0, 0, 0, 0]].concat();
     std::fs::write(machines.path(1, "root/data/relay-0.1/receipts"), &receipt).unwrap();
-    machines.deploy("apply");
+    machines.deploy("apply --move-cutoffs");
     // As 0.7.0 left it, whose nodes are only restarted.
     std::fs::write(machines.path(1, "root/data/relay-0.1/receipts.old"), receipt).unwrap();
     machines.deploy("restart relay-0.0");

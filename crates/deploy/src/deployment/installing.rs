@@ -27,7 +27,13 @@ impl Operation<'_> {
         let (deployment, root) = (self.deployment, self.deployment.root());
         for host in hosts {
             (self.tell)(format!("Checking {host}"));
-            let staged = self.shell.stage(host, root, &deployment.host_folder(host), self.program);
+            let staged = self.shell.stage(
+                host,
+                root,
+                &deployment.host_folder(host),
+                self.program,
+                self.may_move_cutoffs,
+            );
             staged.with_context(|| format!("{host} cannot run its nodes"))?;
         }
         // If two names lead to one machine, the later has staged its folder over the earlier's.

@@ -4,6 +4,7 @@
 //! elsewhere, and each host gets a folder with only its own nodes' secrets.
 
 mod changes;
+mod draining;
 mod features;
 mod files;
 mod installing;

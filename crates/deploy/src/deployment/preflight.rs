@@ -21,7 +21,7 @@ const UNUSABLE: [&str; 8] = ["/home", "/root", "/tmp", "/var/tmp", "/run", "/dev
 
 /// Checks the configs that wait in `root`'s folder `incoming`. The units in `running` hold their
 /// own ports.
-pub async fn check_host(root: &Path, running: &[String]) -> Result<()> {
+pub async fn check_host(root: &Path, running: &[String], may_move_cutoffs: bool) -> Result<()> {
     let (folder, mut towers) = (Folder(root.into()), BTreeMap::<u64, Vec<_>>::new());
     reachable(root)?;
     for entry in fs::read_dir(root.join("incoming/config"))? {
@@ -44,6 +44,10 @@ pub async fn check_host(root: &Path, running: &[String]) -> Result<()> {
         }
         check_is_not_planted(&folder.data(node))?;
         let disk = writable(&folder.data(node)).with_context(|| format!("the disk of {node}"))?;
+        // Releases before 0.7.0 had no file of secrets.
+        if !is_running && !may_move_cutoffs && !root.join(secrets_name(node)).exists() {
+            folder.check_keeps_cutoffs(node, super::draining::ADVICE)?;
+        }
         if let NodeConfig::Tower(config) = config {
             towers.entry(disk.metadata()?.dev()).or_default().push((config, disk));
         }

@@ -71,12 +71,22 @@ impl Operation<'_> {
 
     /// Runs a script on the node's host, in which `$disk` is its data folder.
     fn on_disk(&self, node: Node, script: &str, input: Stdio) -> anyhow::Result<Vec<u8>> {
+        let disk = Folder("$root".into()).data(node);
+        self.on_host(node, &format!("disk={}; {script}", disk.display()), input)
+    }
+
+    /// Runs a script on the node's host, in which `$root` is the host's folder.
+    pub(super) fn on_host(
+        &self,
+        node: Node,
+        script: &str,
+        input: Stdio,
+    ) -> anyhow::Result<Vec<u8>> {
         let (deployment, host) = (self.deployment, self.deployment.host(node));
         let (shell, root) = match deployment.state.hosting.is_rehearsal {
             true => (&Shell::local(&deployment.host_folder(host)), "."),
             false => (&self.shell, deployment.root()),
         };
-        let disk = Folder(root.into()).data(node);
-        shell.run_for_bytes(host, &format!("set -e; disk={}; {script}", disk.display()), input)
+        shell.run_for_bytes(host, &format!("set -e; root={root}; {script}"), input)
     }
 }

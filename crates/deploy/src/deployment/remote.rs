@@ -27,6 +27,7 @@ impl Shell {
         root: &str,
         folder: &Folder,
         program: &Path,
+        may_move_cutoffs: bool,
     ) -> anyhow::Result<()> {
         let binary = std::fs::File::open(program)
             .with_context(|| format!("cannot read {}", program.display()))?;
@@ -38,7 +39,10 @@ impl Shell {
         let mut tar = Command::new("tar");
         tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(HOST_FOLDERS).arg(HOST_NAME);
         let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
-        let script = format!("root={root}\n{}", include_str!("stage.sh"));
+        let script = format!(
+            "root={root}\nexport TALLYFERN_MOVE_CUTOFFS={may_move_cutoffs}\n{}",
+            include_str!("stage.sh")
+        );
         let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
         let packed = tar.wait()?;
         staged?;

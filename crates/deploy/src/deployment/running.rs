@@ -16,7 +16,7 @@ use crate::{Folder, Node, Stage};
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// The first release that speaks this one's protocols.
-const OLDEST_MATE: [u32; 2] = [0, 7];
+pub(super) const OLDEST_MATE: [u32; 2] = [0, 7];
 /// The first release whose replicas can follow a leader of this one.
 const OLDEST_FOLLOWER: [u32; 2] = [0, 8];
 /// A node's first start makes one of these in its data folder. The second is an older chain's.
@@ -30,7 +30,15 @@ pub struct Operation<'a> {
     pub program: &'a Path,
     /// For each wait.
     pub patience: Duration,
+    /// Upgrade from before 0.7.0 though payments are held.
+    pub may_move_cutoffs: bool,
     pub tell: &'a dyn Fn(String),
+}
+
+/// The node's version, if that is older than `release`.
+pub(super) fn version_before(report: &Report, release: [u32; 2]) -> Option<&str> {
+    let version = report.status.as_ref().map(|it| &*it.version);
+    version.filter(|it| it.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release))
 }
 
 impl Deployment {
@@ -114,6 +122,7 @@ impl Operation<'_> {
 
     pub(super) async fn check_and_install(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let deployment = self.deployment;
+        self.check_rehearsal_is_drained()?;
         deployment.write_files()?;
         let is_whole = nodes == deployment.nodes();
         let has_any =
@@ -132,12 +141,8 @@ impl Operation<'_> {
     /// It could not be restarted in turn, and the chain would pass deadlines while its relay is down.
     async fn check_no_old_release_runs(&self, upgraded: &[&str]) -> anyhow::Result<()> {
         let overview = self.deployment.network().overview().await;
-        let older = |report: &Report, release: [u32; 2]| {
-            let version = report.status.as_ref().map(|it| it.version.clone());
-            version.filter(|it| it.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release))
-        };
         for report in overview.reports() {
-            if let (node, Some(version)) = (&report.node, older(report, OLDEST_MATE)) {
+            if let (node, Some(version)) = (&report.node, version_before(report, OLDEST_MATE)) {
                 anyhow::bail!(
                     "{node} runs {version}, which cannot work beside this release. No node was \
                      started. Run `tallyfern deploy stop --force`, and then repeat this command"
@@ -148,7 +153,7 @@ impl Operation<'_> {
             if matches!(node, Node::Replica(..))
                 && !upgraded.contains(&self.deployment.host(node))
                 && let Some(report) = overview.report(&node.to_string())
-                && let Some(version) = older(report, OLDEST_FOLLOWER)
+                && let Some(version) = version_before(report, OLDEST_FOLLOWER)
             {
                 anyhow::bail!(
                     "{node} runs {version}, and would stop once an upgraded replica leads. No node \
@@ -228,6 +233,7 @@ impl Operation<'_> {
             }
         }
         if nodes == self.deployment.nodes() {
+            self.check_is_drained().await?;
             for Machine { name, .. } in &self.deployment.state.hosting.machines {
                 // A dead host that the plan no longer needs must not keep the others running.
                 let leftovers = self.deployment.leftovers_on(name, &self.shell);
@@ -431,7 +437,7 @@ impl Operation<'_> {
         relays.filter_map(lack).collect()
     }
 
-    fn control(&self, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
+    pub(super) fn control(&self, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         self.control_on(self.deployment.host(node), doing, verb, node)
     }
 

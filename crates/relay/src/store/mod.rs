@@ -34,7 +34,7 @@ pub use self::prefix::Prefix;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::sums::Sums;
 pub(crate) use self::survey::Survey;
-pub(crate) use self::table::{Table, read_all, read_one, write_one};
+pub(crate) use self::table::{Table, read_all, read_one, read_record, write_one};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {

@@ -35,7 +35,10 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Certify(certify) => say(certify.run(&open()?)?)?,
         Command::Fee(fee) => say(fee.run(&mut open()?, options)?)?,
         Command::Withdraw(withdraw) => say(withdraw.run(&mut open()?, options)?)?,
-        Command::CheckHost { root, running_units } => block_on(check_host(root, running_units))?,
+        Command::CheckHost { root, running_units } => {
+            block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?
+        }
+        Command::DrainPayments { key } => say(drain_payments(&open()?, key, options)?)?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
             for setting in deployment.record_settings()? {
@@ -163,8 +166,18 @@ fn operation<'a>(
         shell: shell(options)?,
         program,
         patience,
+        may_move_cutoffs: options.upgrade.move_cutoffs,
         tell: &|line| drop(say(line)),
     })
+}
+
+fn drain_payments(deployment: &Deployment, key: &Key, options: &Options) -> anyhow::Result<String> {
+    let (key, program) = (deployment.signing_key(&key.path)?, local::this_program()?);
+    let held = block_on(operation(deployment, options, &program)?.drain_payments(&key))?;
+    Ok(format!(
+        "The relays reject new payments, and still hold {}. Upgrade once `status` shows none.",
+        count(held, "payment")
+    ))
 }
 
 fn apply_everywhere(deployment: &Deployment, options: &Options) -> anyhow::Result<()> {

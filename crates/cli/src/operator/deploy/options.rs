@@ -11,7 +11,7 @@ use super::money::{Fee, Withdraw};
 use super::rotate::Rotate;
 use crate::arguments::{self, number, relay};
 use crate::groups::Group;
-use crate::up::{DEFAULT_DATA_DIR, Wishes};
+use crate::up::{DEFAULT_DATA_DIR, Upgrade, Wishes};
 
 /// Less would not pay for its own spending.
 const MIN_FUNDING: Amount = 10_000;
@@ -38,6 +38,8 @@ pub struct Options {
     /// The longest time to wait for one node.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
     pub wait: u32,
+    #[command(flatten)]
+    pub upgrade: Upgrade,
 }
 
 #[derive(Subcommand)]
@@ -81,6 +83,11 @@ pub enum Command {
         /// The file of the signing key. It is needed only if hosts have directories that have parted ways.
         #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
         key: Option<PathBuf>,
+    },
+    /// Before an upgrade from 0.6.2 or earlier: reject new payments, so that the held ones can end.
+    DrainPayments {
+        #[command(flatten)]
+        key: Key,
     },
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
