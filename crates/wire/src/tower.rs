@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhPublic, SignKey, Signature, digest};
-use crate::diary::DiaryRequest;
+use crate::diary::{DiaryName, DiaryRequest};
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
 use crate::peer::Edition;
@@ -79,7 +79,24 @@ pub enum ToTower {
     /// From a relay, to be shown to it on each new link (R24). It has no answer.
     Keep(Edition),
     Diary(Box<DiaryRequest>),
+    /// From a relay, wrapped.
+    Grant(Grant),
 }
+
+/// A relay's word that its channel is funded. The tower keeps room that only that phone can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub tag: Tag,
+    /// The room is for this diary's pages, and otherwise for the channel's records.
+    pub diary: Option<DiaryName>,
+    /// Towers have kept room for this channel, or for the one that it was spliced from.
+    pub is_renewal: bool,
+}
+
+/// Answers a grant for records that is no renewal, if the tower keeps the room. It comes wrapped, in
+/// a frame with no [`FromTower`], and is too short to be taken for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Granted(pub Tag);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FromTower {

@@ -33,6 +33,7 @@ mod outages;
 mod outdated;
 mod paying;
 mod preflight;
+mod quotas;
 mod relays;
 mod releases;
 mod remote;

@@ -212,9 +212,9 @@ handler! {
 
 handler! {
     carrying: CarryingHandler;
-    changes rollback, sessions, towers;
+    changes channels, rollback, sessions, towers;
     lends closes, gauges, liquidity, loans, mail, payments, peers, receipts;
-    reads chain, channels, forwardings, members, notes, recent, releases;
+    reads chain, forwardings, members, notes, recent, releases;
     calls revealing;
 }
 

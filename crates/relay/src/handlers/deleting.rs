@@ -9,7 +9,7 @@ impl DeletingHandler<'_> {
     pub fn delete_channel(&mut self, tag: Tag) {
         let party = self.channels.remove(tag).party;
         self.loans.losses_mut().forget_close(&tag);
-        self.towers.allowances_mut().forget(&tag);
+        self.towers.forget_channel(&tag);
         self.loans.recount(party, self.channels, self.recent);
         if let Party::Relay(relay) = party {
             self.peers.trunks_mut(relay).remove(&tag);

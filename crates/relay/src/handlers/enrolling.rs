@@ -20,7 +20,10 @@ impl EnrollingHandler<'_> {
         let funding = Unconfirmed::new(inputs, replaces);
         let (channel, phase) = (Box::new(channel), Phase::Funding(Box::new(funding)));
         let signed_at = self.chain.height();
-        let tag = self.channels.add(ChannelRecord { party, channel, phase, signed_at, first_room });
+        let old = replaces.and_then(|old| self.channels.get(&old));
+        let has_had_grant = old.is_some_and(|old| old.has_had_grant);
+        let record = ChannelRecord { party, channel, phase, signed_at, first_room, has_had_grant };
+        let tag = self.channels.add(record);
         if let Some(old) = replaces {
             self.channels.set_phase(old, Phase::Splicing);
         }

@@ -163,7 +163,13 @@ impl Relay {
         match self.parts.servers.get(&connection) {
             Some(Node::Relay(relay)) => self.on_peer_frame(relay, connection, read(bytes)?),
             Some(Node::Tower(tower)) => {
-                read(bytes)?
+                let answers = read(bytes)?;
+                if answers.is_empty() {
+                    read(bytes)?
+                        .into_iter()
+                        .for_each(|it| self.parts.carrying().on_granted(tower, it));
+                }
+                answers
                     .into_iter()
                     .for_each(|answer| self.parts.carrying().on_tower_answer(tower, answer));
                 Ok(())

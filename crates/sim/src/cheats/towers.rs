@@ -119,7 +119,7 @@ impl Liar {
             ToTower::Upload { request, ticket, body, .. } => {
                 (*request, ticket.tag, ticket.uploader, Subject::of_body(body))
             }
-            ToTower::Keep(_) | ToTower::Diary(_) => return vec![message],
+            ToTower::Keep(_) | ToTower::Diary(_) | ToTower::Grant(_) => return vec![message],
         };
         let key = PairKey::new(&env.shape.seed_of(tower).link_key(), &uploader, &tag);
         let Some(key) = key.filter(|_| request != OWN_REQUEST) else { return vec![message] };

@@ -53,7 +53,7 @@ impl Env {
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
-            ToTower::Keep(_) | ToTower::Diary(_) => return,
+            ToTower::Keep(_) | ToTower::Diary(_) | ToTower::Grant(_) => return,
             ToTower::Upload { request, ticket, key, body, .. } => {
                 let agree = || {
                     PairKey::new(

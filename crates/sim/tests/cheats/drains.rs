@@ -555,6 +555,7 @@ fn with_no_setting_every_phone_of_a_relay_can_close_on_its_first_day_and_come_ba
 fn assert_guarded_after_junk(strangers: usize, is_funded: bool) {
     let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, ..shape(1) });
+    crate::quotas::withhold_grants(&mut world);
     for number in 0..strangers {
         let mut stranger = Handset::new(&mut world, number, 0);
         if is_funded {
@@ -604,6 +605,7 @@ fn many_funded_channels_cannot_fill_a_relays_quota() {
 fn after_junk_pages(strangers: usize) -> World {
     let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, phone_room: 0, ..shape(1) });
+    crate::quotas::withhold_grants(&mut world);
     for number in 0..strangers {
         let mut stranger = Handset::new(&mut world, number, 0);
         stranger.open(&mut world, 0, 0).unwrap();

@@ -255,6 +255,7 @@ fn a_payee_does_not_pay_for_the_few_small_payments_that_ride_with_a_large_one() 
 fn the_largest_batch_is_paid_after_a_close_though_every_quota_is_full() {
     let mut world = world();
     world.env.shape.tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
+    crate::quotas::withhold_grants(&mut world);
     for tower in TOWERS {
         world.kill(tower, Death::Crash);
         world.start(tower, Disk::Kept);

@@ -35,6 +35,7 @@ mod openings;
 mod own_breaches;
 mod phones;
 mod published_locks;
+mod quotas;
 mod relay_closes;
 mod repeats;
 mod restored_claims;

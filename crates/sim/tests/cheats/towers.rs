@@ -55,11 +55,11 @@ fn plant(world: &mut World, state: StateNumber) {
     assert!(has_junk(0));
 }
 
-/// The relay stores junk for the payee's channel under eight uploaders of its own.
+/// The relay stores junk for the payee's channel under ten uploaders of its own.
 fn crowd(world: &mut World, is_target: impl Fn(GroupId) -> bool) {
     let (tag, directory) = (ticket(world).tag, world.env.directory.clone());
     let identity = world.env.shape.seed_of(RELAY).identity_key();
-    for seed in 1..=8 {
+    for seed in 1..=10 {
         let own = DhKey::new(Secret([seed; 32]));
         let ticket = Ticket::new(RelayId(0), &identity, tag, own.public());
         for tower in directory.towers.iter().filter(|it| is_target(it.group)) {
@@ -153,6 +153,7 @@ fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
         let mut world = World::new(Shape { towers: 9, ..shape(1) });
         // Only now, as no channel would open with so little room for its diary.
         world.env.shape.tower_quotas = Quotas { relay_bytes: 4100, ..Quotas::UNLIMITED };
+        crate::quotas::withhold_grants(&mut world);
         world.restart_towers();
         world.run_for(5000);
         let home = world.env.directory.home_group(&ticket(&world).tag).0;

@@ -116,7 +116,6 @@ fn a_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_paid() {
 }
 
 #[test]
-#[should_panic(expected = "the payment does not finish")]
 fn strangers_who_pay_each_other_do_not_use_up_their_relays_quota() {
     let is_finished = |strangers_payments| {
         let tower_quotas = Quotas { relay_bytes: 80_000, ..Quotas::UNLIMITED };

@@ -8,11 +8,11 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, codec};
 
-use super::{Archive, DiskState, Filed, keys};
+use super::grants::Holder;
+use super::room::{Cargo, Resize};
+use super::{Archive, DiskState, Filed, Reach, keys};
 use crate::store::{Result, Store};
 
-/// Diaries may take this part of a relay's quota and of the disk's, on top of what records take.
-const QUOTA_PART: u64 = 4;
 /// What a diary and a page take on disk besides their sealed bytes.
 const DIARY_OVERHEAD_BYTES: u64 = 192;
 const PAGE_OVERHEAD_BYTES: u64 = 96;
@@ -28,6 +28,15 @@ pub(crate) enum Origin {
     Writer,
     /// Only its signature can tell.
     Unknown,
+}
+
+/// Who hands a page in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Carrier {
+    /// It says that the channel has earned the room.
+    TicketsRelay,
+    Copier,
+    Anybody,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,20 +88,13 @@ impl<S: Store> Archive<S> {
 
     /// For pages that cost their sender nothing. Half of each quota is kept from them.
     fn has_spare_room_for_pages(&self, relay: RelayId, moving_bytes: u64) -> bool {
-        self.diary_bytes_of(relay) + moving_bytes < self.diary_quota_of_a_relay() / 2
-            && self.totals.all_diary_bytes() < self.diary_quota() / 2
+        let ([of_relay, all], [relays_quota, disks_quota]) =
+            (self.used_bytes((relay, Cargo::Pages)), self.quotas_for(Cargo::Pages));
+        of_relay + moving_bytes < relays_quota / 2 && all < disks_quota / 2
     }
 
     pub(super) fn diary_quota(&self) -> u64 {
-        self.quotas.disk_bytes / QUOTA_PART
-    }
-
-    fn diary_quota_of_a_relay(&self) -> u64 {
-        self.quotas.relay_bytes / QUOTA_PART
-    }
-
-    fn diary_bytes_of(&self, relay: RelayId) -> u64 {
-        self.totals.diary_bytes.get(&relay).copied().unwrap_or(0)
+        self.quotas_for(Cargo::Pages)[1]
     }
 
     fn diary_page(&self, key: &DiaryName, id: PageId) -> Result<Option<DiaryPage>> {
@@ -127,17 +129,15 @@ impl<S: Store> Archive<S> {
         diary: (&DiaryName, &Ticket),
         page: (&DiaryPage, Origin),
     ) -> Result<Filed> {
-        self.file_page_if_room(directory, diary, page, |_| true)
+        self.file_page_from(directory, diary, page, Carrier::Copier)
     }
 
-    /// `is_earned_at` is asked about the relay whose room the page would take, which need not be
-    /// the ticket's.
-    pub fn file_page_if_room(
+    pub fn file_page_from(
         &mut self,
         directory: &Directory,
         (key, ticket): (&DiaryName, &Ticket),
         (page, origin): (&DiaryPage, Origin),
-        is_earned_at: impl Fn(RelayId) -> bool,
+        carrier: Carrier,
     ) -> Result<Filed> {
         let old = match self.diary(key)? {
             None => self.name_diary(directory, (key, ticket), page)?,
@@ -148,7 +148,12 @@ impl<S: Store> Archive<S> {
             return Ok(if is_same { Filed::Needless } else { Filed::Refused });
         }
         let mut new = old.clone().unwrap_or(Diary::new(*ticket, Contents::default(), 0));
-        let moves = ticket.relay != new.ticket.relay && Some(page.id) > new.contents.pages.last();
+        // Whoever sees a page can send it under another relay's ticket, to part the diary from its grant.
+        let moves = ticket.relay != new.ticket.relay
+            && Some(page.id) > new.contents.pages.last()
+            && (carrier == Carrier::TicketsRelay
+                || self.has_grant_for_diary(key, ticket.relay)?
+                || !self.has_grant_for_diary(key, new.ticket.relay)?);
         let is_genuine =
             if origin == Origin::Writer { page.is_well_formed() } else { page.is_of(key) };
         if !is_genuine || ((moves || old.is_none()) && !ticket.is_valid(directory)) {
@@ -159,9 +164,12 @@ impl<S: Store> Archive<S> {
         }
         new.ticket = if moves { *ticket } else { new.ticket };
         let (relay, moving_bytes) = (new.ticket.relay, if moves { new.bytes } else { 0 });
-        if !is_earned_at(relay) && !self.has_spare_room_for_pages(relay, moving_bytes) {
-            return Ok(Filed::Full);
-        }
+        let reach = match carrier {
+            Carrier::TicketsRelay if relay == ticket.relay => Reach::Reserve,
+            Carrier::Copier => Reach::Quotas,
+            _ if self.has_spare_room_for_pages(relay, moving_bytes) => Reach::Quotas,
+            _ => Reach::Nothing,
+        };
         new.contents.keep_from = new.contents.keep_from.max(page.keep_from);
         let Contents { keep_from, pages } = &mut new.contents;
         let gone = std::iter::from_fn(|| pages.pop_before(*keep_from)).take(MAX_DELETED_PAGES);
@@ -171,7 +179,8 @@ impl<S: Store> Archive<S> {
         }
         new.contents.pages.insert(page.id);
         new.bytes += bytes_of(page);
-        if !self.has_room_for_diary(old.as_ref(), &new) {
+        let holder = (origin == Origin::Writer).then_some(Holder::Diary(*key));
+        if !self.take_diary_room((old.as_ref(), &new), reach, holder)? {
             return Ok(Filed::Full);
         }
         gone.into_iter().for_each(|id| self.staged.delete(keys::diary_page(key, id)));
@@ -189,20 +198,22 @@ impl<S: Store> Archive<S> {
     }
 
     /// A page that frees more than it takes always has room, so a full diary can shrink.
-    fn has_room_for_diary(&self, old: Option<&Diary>, new: &Diary) -> bool {
-        let (relay, had) = (new.ticket.relay, old.map_or(0, |old| old.bytes));
-        let relay_had = old.filter(|old| old.ticket.relay == relay).map_or(0, |old| old.bytes);
-        let of_relay = self.diary_bytes_of(relay);
-        let uses = [
-            (had, had, self.quotas.ticket_bytes),
-            (of_relay, relay_had, self.diary_quota_of_a_relay()),
-            (self.totals.all_diary_bytes(), had, self.diary_quota()),
-        ];
-        let fits = |(used, had, quota): (u64, u64, u64)| {
-            new.bytes <= had || used - had + new.bytes <= quota
-        };
-        self.disk == DiskState::Sound
-            && new.contents.pages.run_count() <= MAX_RUNS
-            && uses.into_iter().all(fits)
+    fn take_diary_room(
+        &mut self,
+        (old, new): (Option<&Diary>, &Diary),
+        reach: Reach,
+        holder: Option<Holder>,
+    ) -> Result<bool> {
+        if self.disk != DiskState::Sound || new.contents.pages.run_count() > MAX_RUNS {
+            return Ok(false);
+        }
+        let (account, had) = ((new.ticket.relay, Cargo::Pages), old.map_or(0, |old| old.bytes));
+        let old_bytes = old.filter(|old| old.ticket.relay == account.0).map_or(0, |old| old.bytes);
+        let resize = Resize { account, old_bytes, new_bytes: new.bytes };
+        let ([of_relay, all], [relays_quota, disks_quota]) =
+            (self.used_bytes(account), self.quotas_for(Cargo::Pages));
+        let fits_quotas = of_relay + resize.growth() <= relays_quota
+            && (new.bytes <= had || all - had + new.bytes <= disks_quota);
+        Ok(resize.growth() == 0 || self.take_room(resize, (fits_quotas, reach), holder)?)
     }
 }

@@ -14,10 +14,11 @@ use tallyfern_wire::stamp::Run;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId, codec};
 
-use super::{Archive, Filed, Room, ShelfName, Writer, keys};
+use super::{Archive, Filed, Reach, Room, ShelfName, Writer, keys};
 use crate::store::{Result, Store, StoreError};
 
 /// For one relay's tickets, of those that came through it and of the others. It bounds the memory.
+/// Past it, only a channel with a grant adds its one.
 const MAX_RECORDS: usize = 65_536;
 /// What the two rows take on disk besides the run.
 const OVERHEAD_BYTES: u64 = 80;
@@ -222,7 +223,12 @@ impl<S: Store> Archive<S> {
         new.bytes += row.bytes;
         new.bytes -= self.keyless.entries.get(name).map_or(0, |entry| entry.row.bytes);
         let has_place = self.keyless.counts.get(&sender).is_none_or(|&it| it < MAX_RECORDS);
-        if room == Room::Quotas && !(has_place && self.has_room(name, old.as_ref(), &new)) {
+        let room = match room {
+            Room::Quotas if !has_place => return Ok(Filed::Full),
+            Room::Upload(_) if !has_place => Room::Upload(Reach::Nothing),
+            room => room,
+        };
+        if !self.take_shelf_room(name, (old.as_ref(), &new), room)? {
             return Ok(Filed::Full);
         }
         self.staged.put(keys::keyless(name), codec::encode(&row));

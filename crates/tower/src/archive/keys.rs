@@ -9,6 +9,7 @@ use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId};
 
 use super::nameless::HalfName;
+use super::room::Cargo;
 use super::{ShelfName, Writer};
 use crate::store::{BULK_PREFIX, Result, StoreError};
 
@@ -44,6 +45,12 @@ const NAMELESS_DIARY: u8 = b'N';
 const DIARY_PAGES: [u8; 5] = [u8::MAX; 5];
 /// Relay → `Edition`.
 const EDITION: u8 = b'E';
+/// Relay, cargo → both again, and their `Allotment`.
+const ALLOTMENT: u8 = b'A';
+/// Tag, relay, cargo → for records a `Holding`, and for pages the diary's key.
+const GRANT: u8 = b'Y';
+/// A diary's key, relay → `Holding`.
+const DIARY_GRANT: u8 = b'Z';
 /// Tag → `Spent`, for ever.
 const SPENT: u8 = b'X';
 /// Height, tag → the commitment, if it is one, until the channel is buried.
@@ -204,6 +211,32 @@ pub(super) fn edition(relay: RelayId) -> Vec<u8> {
     [&[EDITION][..], &relay.0.to_be_bytes()].concat()
 }
 
+pub(super) fn allotment((relay, cargo): (RelayId, Cargo)) -> Vec<u8> {
+    [&[ALLOTMENT][..], &relay.0.to_be_bytes(), &[cargo as u8]].concat()
+}
+
+pub(super) fn all_allotments() -> Range<Vec<u8>> {
+    vec![ALLOTMENT]..end_of(&[ALLOTMENT])
+}
+
+pub(super) fn grant(tag: &Tag, (relay, cargo): (RelayId, Cargo)) -> Vec<u8> {
+    [&grants_of(tag).start[..], &relay.0.to_be_bytes(), &[cargo as u8]].concat()
+}
+
+pub(super) fn grants_of(tag: &Tag) -> Range<Vec<u8>> {
+    shelves_of(GRANT, tag)
+}
+
+pub(super) fn grants_account(key: &[u8]) -> Result<(RelayId, Cargo)> {
+    let is_for_pages = field(key, 19)? == [Cargo::Pages as u8];
+    let cargo = if is_for_pages { Cargo::Pages } else { Cargo::Records };
+    Ok((RelayId(u16::from_be_bytes(field(key, 17)?)), cargo))
+}
+
+pub(super) fn diary_grant(key: &DiaryName, relay: RelayId) -> Vec<u8> {
+    [&[DIARY_GRANT][..], &key.0, &relay.0.to_be_bytes()].concat()
+}
+
 pub(super) fn spent(tag: &Tag) -> Vec<u8> {
     [&[SPENT][..], &tag.0].concat()
 }
@@ -246,6 +279,9 @@ pub(crate) fn is_key(key: &[u8]) -> bool {
             nameless_diary((&name).into()),
             diary_page(&name, PageId::default()),
             edition(RelayId(0)),
+            allotment((RelayId(0), Cargo::Records)),
+            grant(&tag, (RelayId(0), Cargo::Records)),
+            diary_grant(&name, RelayId(0)),
             spent(&tag),
             closing(0, &tag),
             overflow(0),

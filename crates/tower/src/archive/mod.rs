@@ -5,12 +5,14 @@ mod copies;
 mod damaged;
 mod diaries;
 mod editions;
+mod grants;
 mod growth;
 mod keyless;
 pub(crate) mod keys;
 mod nameless;
 mod overflow;
 mod records;
+mod room;
 mod runs;
 mod shelf;
 mod unstamped;
@@ -23,14 +25,16 @@ pub use copies::Copies;
 pub use damaged::Salvaged;
 pub(crate) use damaged::{Damaged, Taker};
 pub use diaries::Contents;
-pub(crate) use diaries::Origin;
+pub(crate) use diaries::{Carrier, Origin};
 use growth::Growth;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
 use quick_cache::unsync::Cache;
 pub(crate) use records::Filed;
 pub use records::Page;
-pub(crate) use runs::{Bearer, Room, opened_claim};
+use room::Allotments;
+pub(crate) use room::{Reach, Room};
+pub(crate) use runs::{Bearer, opened_claim};
 use serde::{Deserialize, Serialize};
 pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
@@ -148,6 +152,9 @@ pub(crate) struct Archive<S> {
     pub totals: Totals,
     pub disk: DiskState,
     quotas: Quotas,
+    /// How many share the room beyond the quotas.
+    relays: u64,
+    allotments: Allotments,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
     pub keyless: Keyless,
@@ -166,8 +173,13 @@ impl<S: Store> Archive<S> {
         let totals = Totals::read(&store)?;
         let mut archive = Self::new(store, totals, quotas);
         archive.load_keyless()?;
+        archive.load_allotments()?;
         archive.clear_overflow()?;
         Ok(archive)
+    }
+
+    pub fn shared_by(self, relays: usize) -> Self {
+        Self { relays: relays.max(1) as u64, ..self }
     }
 
     fn new(store: S, totals: Totals, quotas: Quotas) -> Self {
@@ -176,6 +188,8 @@ impl<S: Store> Archive<S> {
             totals,
             disk: DiskState::Sound,
             quotas,
+            relays: 1,
+            allotments: Allotments::new(),
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
             keyless: Keyless::default(),

@@ -14,7 +14,7 @@ use tallyfern_wire::{StateNumber, Tag, codec};
 
 use super::keys::{self, CLAIMS, STATE_LIMIT};
 use super::records::{Filed, Page, decode_record, encode_record, record_bytes};
-use super::{Archive, Shelf, ShelfName};
+use super::{Archive, Reach, Room, Shelf, ShelfName};
 use crate::store::{Result, Store, StoreError};
 
 /// What a stamp takes on disk, with what it takes to check it.
@@ -23,7 +23,7 @@ const STAMP_BYTES: u64 = 140;
 /// Who hands a run in. The caller has checked that it is genuine.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Bearer {
-    Phone,
+    Phone(Reach),
     /// A copy never displaces or deletes a record.
     Copier,
     /// With the first claim record for a commitment that has confirmed, whatever the quotas say. A
@@ -31,12 +31,14 @@ pub(crate) enum Bearer {
     LateClaimant,
 }
 
-/// What a claim record has to fit into.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Room {
-    Quotas,
-    /// For one that takes another's place, or whose commitment has confirmed.
-    Any,
+impl Bearer {
+    fn room(self) -> Room {
+        match self {
+            Self::Phone(reach) => Room::Upload(reach),
+            Self::Copier => Room::Quotas,
+            Self::LateClaimant => Room::Any,
+        }
+    }
 }
 
 /// A run without its records.
@@ -156,7 +158,7 @@ impl<S: Store> Archive<S> {
                 if held.is_none() {
                     new.discount_claim(claim.state);
                 }
-                if bearer == Bearer::Phone {
+                if matches!(bearer, Bearer::Phone(_)) {
                     new.bytes -= Shelf::bytes_of(&claim) + STAMP_BYTES;
                     spent_claims.push(claim.state);
                 }
@@ -171,10 +173,7 @@ impl<S: Store> Archive<S> {
         }
         let span = missing.first().map(|&start| Span::new(&name.tag, run, start));
         let spans = span.map(|span| self.add_span(&mut new, span)).transpose()?;
-        if span.is_some()
-            && bearer != Bearer::LateClaimant
-            && !self.has_room(name, old.as_ref(), &new)
-        {
+        if span.is_some() && !self.take_shelf_room(name, (old.as_ref(), &new), bearer.room())? {
             return Ok(Filed::Full);
         }
         for (last, span) in spans.into_iter().flatten() {
@@ -263,7 +262,7 @@ impl<S: Store> Archive<S> {
         new.count_record(claim.kind, state, claim.bytes.len());
         new.bytes += STAMP_BYTES;
         let replaces_keyless = self.keyless.state(name) == Some(state);
-        if room == Room::Quotas && !replaces_keyless && !self.has_room(name, old.as_ref(), &new) {
+        if !replaces_keyless && !self.take_shelf_room(name, (old.as_ref(), &new), room)? {
             return Ok(Filed::Full);
         }
         let proof = (run.before.then_all(&name.tag, &run.penalties), run.stamp);

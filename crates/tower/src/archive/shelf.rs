@@ -9,7 +9,7 @@ use tallyfern_wire::gate::Slot;
 use tallyfern_wire::{RelayId, StateNumber, Tag, TowerId, codec};
 
 use super::runs::Span;
-use super::{Archive, DiskState, Filed, Totals, keys};
+use super::{Archive, Filed, Totals, keys};
 use crate::store::{Result, Store};
 
 /// What a record, a shelf and its ticket take on disk besides the records' own bytes.
@@ -216,27 +216,6 @@ impl<S: Store> Archive<S> {
         self.totals.records_added += added_records as u64;
         self.grown.extend((added_records > 0).then_some(*name));
         if added_records > 0 { Filed::Stored } else { Filed::Needless }
-    }
-
-    /// For records that cost their sender nothing. The last eighth of each quota is kept from them.
-    pub fn has_spare_room(&self, relay: RelayId) -> bool {
-        let of_relay = self.totals.relay_bytes.get(&relay).copied().unwrap_or(0);
-        [(of_relay, self.quotas.relay_bytes), (self.totals.bytes, self.quotas.disk_bytes)]
-            .into_iter()
-            .all(|(used, quota)| used < quota - quota / 8)
-    }
-
-    /// Whether the quotas and the disk allow `old` to become `new`.
-    pub(super) fn has_room(&self, name: &ShelfName, old: Option<&Shelf>, new: &Shelf) -> bool {
-        let growth = new.bytes.saturating_sub(old.map_or(0, |old| old.bytes));
-        let (used, quota) = match name.mate() {
-            Some(mate) => (self.totals.mate_bytes.get(&mate), self.quotas.mate_bytes()),
-            None => (self.totals.relay_bytes.get(&new.relay), self.quotas.relay_bytes),
-        };
-        self.disk == DiskState::Sound
-            && new.bytes <= self.quotas.ticket_bytes
-            && used.unwrap_or(&0) + growth <= quota
-            && self.totals.bytes + growth <= self.quotas.disk_bytes
     }
 }
 

@@ -8,7 +8,7 @@ use tallyfern_wire::{RelayId, Tag};
 
 use super::keys::{self, STATE_LIMIT};
 use super::records::{Filed, encode_record};
-use super::{Archive, Shelf, ShelfName, Summary, Writer};
+use super::{Archive, Room, Shelf, ShelfName, Summary, Writer};
 use crate::store::{Result, Store};
 
 /// A channel needs one. A breach tries them all, so a mate must not be able to make thousands.
@@ -59,7 +59,7 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Needless);
         }
         new.copied = completes.or(new.copied);
-        if !self.has_room(name, old.as_ref(), &new) {
+        if !self.take_shelf_room(name, (old.as_ref(), &new), Room::Quotas)? {
             return Ok(Filed::Full);
         }
         let added = rows.len();

@@ -16,7 +16,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Subject};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket};
 
-use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed, Origin};
+use crate::archive::{Archive, CACHED_CHANNELS, Carrier, DiskState, Filed, Origin};
 use crate::store::{Result, Store};
 
 pub(crate) struct DiaryDesk {
@@ -98,8 +98,8 @@ impl DiaryDesk {
         if self.is_retiring {
             return Ok(Filed::Full);
         }
-        let is_earned_at = |relay| is_earned && relay == ticket.relay;
-        archive.file_page_if_room(&self.directory, (diary, ticket), (page, origin), is_earned_at)
+        let carrier = if is_earned { Carrier::TicketsRelay } else { Carrier::Anybody };
+        archive.file_page_from(&self.directory, (diary, ticket), (page, origin), carrier)
     }
 
     fn pair_key(&mut self, diary: &DiaryName) -> Option<PairKey> {

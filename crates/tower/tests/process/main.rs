@@ -11,6 +11,7 @@ mod crashes;
 mod disks;
 mod faults;
 mod gates;
+mod grants;
 mod stalls;
 mod strangers;
 

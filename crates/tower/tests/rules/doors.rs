@@ -3,9 +3,10 @@
 use tallyfern_net::{ConnectionId, Event};
 use tallyfern_tower::{Input, Quotas};
 use tallyfern_wire::envelope::Finding::{self, Good};
+use tallyfern_wire::tower::{Grant, ToTower};
 use tallyfern_wire::{Tag, codec};
 
-use crate::rig::Rig;
+use crate::rig::{RELAY, Rig};
 use crate::support::network::seed;
 use crate::support::phone::{Question, Uploader, junk};
 
@@ -85,10 +86,12 @@ fn after_many_tickets() -> Rig {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(Full)")]
 fn many_tickets_cannot_shut_the_direct_route_to_a_funded_channel() {
     let mut rig = after_many_tickets();
     let channel = rig.open_channel();
+    let grant = Grant { tag: channel.terms.tag(), diary: None, is_renewal: false };
+    let bytes = codec::encode(&ToTower::Grant(grant));
+    rig.tell(0, Input::Link(Event::Frame { connection: RELAY, bytes }));
     assert_eq!(rig.upload(0, &channel, &[channel.penalty(0)]), Good);
     let upload = channel.uploader(0).upload(&[channel.penalty(1)]);
     send_directly(&mut rig, 100_000, std::slice::from_ref(&upload));

@@ -13,6 +13,7 @@ mod copying;
 mod diaries;
 mod doors;
 mod gates;
+mod grants;
 mod ladders;
 mod late_rungs;
 mod lookups;

@@ -23,11 +23,12 @@ fn fill(rig: &mut Rig, channel: u8, relay: u16) -> u64 {
 fn a_ticket_a_relay_and_the_disk_each_have_a_limit_that_outlasts_a_restart() {
     let quotas = Quotas { ticket_bytes: 2800, relay_bytes: 4300, disk_bytes: 6600 };
     let mut rig = Rig::with_quotas(1, quotas);
-    assert_eq!([fill(&mut rig, 1, 0), fill(&mut rig, 2, 0)], [10, 5]);
+    // Each relay's last record is in its reserve.
+    assert_eq!([fill(&mut rig, 1, 0), fill(&mut rig, 2, 0)], [10, 6]);
     rig.kill(0);
     rig.start(0);
     assert_eq!([fill(&mut rig, 3, 0), fill(&mut rig, 4, 1)], [0, 8]);
-    assert_eq!(rig.records(0), 23);
+    assert_eq!(rig.records(0), 24);
 }
 
 #[test]

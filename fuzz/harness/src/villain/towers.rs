@@ -22,7 +22,7 @@ impl Villain {
             ToTower::Upload { request, ticket, body, .. } => {
                 (request, ticket.tag, ticket.uploader, Subject::of_body(&body))
             }
-            ToTower::Keep(_) | ToTower::Diary(_) => return false,
+            ToTower::Keep(_) | ToTower::Diary(_) | ToTower::Grant(_) => return false,
         };
         let Some((height, finding)) = self.lie else { return false };
         let Some(key) = PairKey::new(&route.from.seed().link_key(), &uploader, &tag) else {

@@ -1,5 +1,6 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
+mod grants;
 mod pages;
 
 use tallyfern_channel::{Violation, require};
@@ -21,6 +22,7 @@ impl CarryingHandler<'_> {
     /// Tells whether a quorum may answer.
     pub fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
         let Question { request, group, challenge, reserve } = question;
+        self.grant_room(connection, None);
         let mut choices = [(request, group)].into_iter().chain(reserve);
         // A claim goes to the group that has given the height.
         let is_for_claim = choices.clone().any(|(_, group)| !self.is_down(group, true));
@@ -65,6 +67,7 @@ impl CarryingHandler<'_> {
 
     pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
         let Upload { request, group, envelope, reveal } = upload;
+        self.grant_room(connection, None);
         let is_for_claim =
             reveal.is_some() && self.sessions[&connection].presence().uses_witnesses();
         if self.turn_down(connection, (request, group), is_for_claim) {

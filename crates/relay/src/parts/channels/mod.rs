@@ -184,6 +184,12 @@ impl Channels {
         &mut self.edit(tag).channel
     }
 
+    pub fn note_grant(&mut self, tag: &Tag) {
+        if self.get(tag).is_some_and(|record| !record.has_had_grant) {
+            self.edit(tag).has_had_grant = true;
+        }
+    }
+
     pub fn on_funding_signed(&mut self, tag: &Tag, tx: Transaction) {
         self.edit_funding(tag).tx = Some(tx);
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::upgrade::Dropped;
+use tallyfern_wire::upgrade::{self, Dropped};
 use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
 
 use super::close::Close;
@@ -18,6 +18,9 @@ pub(crate) struct ChannelRecord {
     pub signed_at: Height,
     /// The host's balance in state 0.
     pub first_room: Amount,
+    /// Towers have kept room for it, or for the channel that it was spliced from.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub has_had_grant: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The links to towers, and the phones' requests that are under way on them.
 
 mod allowances;
+mod grants;
 mod outgoing;
 mod samples;
 
@@ -8,11 +9,12 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
-use tallyfern_wire::tower::{FromTower, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId};
+use tallyfern_wire::tower::{FromTower, Grant, Ticket, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId, diary};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
+use self::grants::Grants;
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
@@ -29,6 +31,7 @@ pub(crate) struct Towers {
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
+    grants: Grants,
     samples: Samples,
 }
 
@@ -64,6 +67,7 @@ impl Towers {
             links,
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
+            grants: Grants::default(),
             samples: Samples::default(),
         }
     }
@@ -80,7 +84,29 @@ impl Towers {
         &mut self.allowances
     }
 
+    pub fn forget_channel(&mut self, tag: &Tag) {
+        self.allowances.forget(tag);
+        self.grants.forget(tag);
+    }
+
+    /// To those that may lack it, in the two groups between which a full quota can send a phone (R14).
+    pub fn grant(&mut self, grant: Grant, directory: &Directory, now_ms: u64) {
+        let cargo = if grant.diary.is_some() { Cargo::Pages } else { Cargo::Records };
+        let Some(is_due) = self.grants.take_due((grant.tag, cargo), now_ms) else { return };
+        let order = directory.group_order(&grant.diary.as_ref().map_or(grant.tag, diary::tag));
+        let towers = order.into_iter().take(2).flat_map(|group| directory.group(group));
+        for tower in Vec::from_iter(towers.map(|it| it.id).filter(is_due)) {
+            self.tell(tower, &ToTower::Grant(grant), Haste::Soon);
+        }
+    }
+
+    /// Tells whether another tower has said so too.
+    pub fn on_grant_kept(&mut self, tag: Tag, tower: TowerId) -> bool {
+        self.grants.on_kept(tag, tower)
+    }
+
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
+        self.grants.on_linked(tower);
         let (outgoing, silence, lateness) = Default::default();
         *self.link_mut(tower) = TowerLink::Up { connection, outgoing, silence, lateness };
     }

@@ -24,7 +24,10 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub fn push(&mut self, message: &ToTower, haste: Haste) {
-        self.frames.push(message);
+        match message {
+            ToTower::Grant(_) => self.frames.push_wrapped(message),
+            _ => self.frames.push(message),
+        }
         self.haste = self.haste.max(Some(haste));
     }
 

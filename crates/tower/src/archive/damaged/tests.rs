@@ -7,7 +7,7 @@ use tallyfern_wire::stamp::{Parcel, RecordHash};
 
 use super::*;
 use crate::MemoryStore;
-use crate::archive::Bearer;
+use crate::archive::{Bearer, Reach};
 use crate::store::DiskStore;
 
 #[path = "../../../tests/support/network.rs"]
@@ -51,7 +51,10 @@ fn upload(
     let record = Record { state, kind: RecordKind::Penalty, bytes };
     let run = Parcel::stamp(&key, &ticket, RecordHash::START, vec![record.clone()], None).run;
     let name = ShelfName { tag: ticket.tag, writer: Writer::Stamp(key.public()) };
-    assert_eq!(archive.file_penalties(&name, &ticket, &run, Bearer::Phone).unwrap(), Filed::Stored);
+    assert_eq!(
+        archive.file_penalties(&name, &ticket, &run, Bearer::Phone(Reach::Quotas)).unwrap(),
+        Filed::Stored
+    );
     (name, record)
 }
 

@@ -1,0 +1,192 @@
+//! Whose room each record and page takes. There are three kinds, tried in this order.
+//!
+//! 1. The *quotas* are shared. Tickets are free and copies cannot be told from junk, so anybody may fill them.
+//! 2. Each relay has a *reserve* beyond them, for what it calls earned on its own link.
+//! 3. Each funded channel and its diary have a [grant](super::grants), which only their phone can use.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::{RelayId, codec};
+
+use super::grants::{GRANT_BYTES, Holder};
+use super::{Archive, DiskState, Shelf, ShelfName, Writer, keys};
+use crate::store::{Result, Store};
+
+/// Diaries may take this part of a relay's quota and of the disk's, on top of what records take.
+const DIARY_PART: u64 = 4;
+/// These are parts of a relay's even share: of its cargo's quota, and of the records' quota.
+const RESERVE_PART: u64 = 4;
+const GRANTS_PART: u64 = 8;
+const LEAST_GRANTS: u64 = 16;
+/// In the second half of a reserve, a shelf or a diary grows only while it is under this part of what
+/// is left. So a few large ones cannot use it up.
+const LARGEST_PART_OF_REST: u64 = 64;
+
+/// Each has room of its own, so that no page can cost a record its place.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    Records,
+    Pages,
+}
+
+/// How much shared room a phone's upload may take, before it draws on its grant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Nothing,
+    Quotas,
+    Reserve,
+}
+
+/// What a record has to fit into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// For a copy.
+    Quotas,
+    Upload(Reach),
+    /// For one that takes another's place, or whose commitment has confirmed.
+    Any,
+}
+
+/// What one relay has beyond the quotas, for one cargo.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Allotment {
+    pub grants: u64,
+    /// From all of them.
+    pub drawn_bytes: u64,
+    /// What the relay had outside its grants when it found a quota full. Its reserve starts there.
+    full_at_bytes: Option<u64>,
+}
+
+pub(super) type Allotments = BTreeMap<(RelayId, Cargo), Allotment>;
+
+/// A shelf or a diary that is to change its size, as its relay's quota counts it.
+#[derive(Clone, Copy)]
+pub(super) struct Resize {
+    pub account: (RelayId, Cargo),
+    pub old_bytes: u64,
+    pub new_bytes: u64,
+}
+
+impl Resize {
+    pub fn growth(&self) -> u64 {
+        self.new_bytes.saturating_sub(self.old_bytes)
+    }
+}
+
+impl<S: Store> Archive<S> {
+    pub(super) fn load_allotments(&mut self) -> Result<()> {
+        let rows = self.staged.range(keys::all_allotments());
+        self.allotments = rows.map(|entry| Ok(codec::decode(&entry?.1)?)).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    pub(super) fn allotment(&self, account: (RelayId, Cargo)) -> Allotment {
+        self.allotments.get(&account).copied().unwrap_or_default()
+    }
+
+    pub(super) fn edit_allotment(
+        &mut self,
+        account: (RelayId, Cargo),
+        edit: impl FnOnce(&mut Allotment),
+    ) {
+        let mut allotment = self.allotment(account);
+        edit(&mut allotment);
+        if self.allotments.insert(account, allotment).unwrap_or_default() != allotment {
+            self.staged.put(keys::allotment(account), codec::encode(&(account, allotment)));
+        }
+    }
+
+    /// A relay's and the disk's.
+    pub(super) fn quotas_for(&self, cargo: Cargo) -> [u64; 2] {
+        let part = if cargo == Cargo::Pages { DIARY_PART } else { 1 };
+        [self.quotas.relay_bytes / part, self.quotas.disk_bytes / part]
+    }
+
+    /// What those two quotas count.
+    pub(super) fn used_bytes(&self, (relay, cargo): (RelayId, Cargo)) -> [u64; 2] {
+        let (of_relays, all) = match cargo {
+            Cargo::Records => (&self.totals.relay_bytes, self.totals.bytes),
+            Cargo::Pages => (&self.totals.diary_bytes, self.totals.all_diary_bytes()),
+        };
+        [of_relays.get(&relay).copied().unwrap_or(0), all]
+    }
+
+    /// Relays' quotas add up to more than the disk's. These do not, so no relay can take another's.
+    fn even_share(&self, cargo: Cargo) -> u64 {
+        let [of_relay, of_disk] = self.quotas_for(cargo);
+        of_relay.min(of_disk / self.relays)
+    }
+
+    /// For each relay and cargo.
+    pub(super) fn most_grants(&self) -> u64 {
+        (self.even_share(Cargo::Records) / GRANTS_PART / GRANT_BYTES).max(LEAST_GRANTS)
+    }
+
+    /// For records that cost their sender nothing. The last eighth of each quota is kept from them.
+    pub fn has_spare_room(&self, relay: RelayId) -> bool {
+        let used = self.used_bytes((relay, Cargo::Records));
+        std::iter::zip(used, self.quotas_for(Cargo::Records))
+            .all(|(used, all)| used < all - all / 8)
+    }
+
+    /// Tells whether `old` may become `new`. If so, the caller must make it so.
+    pub(super) fn take_shelf_room(
+        &mut self,
+        name: &ShelfName,
+        (old, new): (Option<&Shelf>, &Shelf),
+        room: Room,
+    ) -> Result<bool> {
+        let (account, old_bytes) = ((new.relay, Cargo::Records), old.map_or(0, |old| old.bytes));
+        let resize = Resize { account, old_bytes, new_bytes: new.bytes };
+        let (used, quota) = match name.mate() {
+            Some(mate) => (self.totals.mate_bytes.get(&mate), self.quotas.mate_bytes()),
+            None => (self.totals.relay_bytes.get(&new.relay), self.quotas.relay_bytes),
+        };
+        let fits_quotas = used.unwrap_or(&0) + resize.growth() <= quota
+            && self.totals.bytes + resize.growth() <= self.quotas.disk_bytes;
+        match (room, name.writer) {
+            (Room::Any, _) => Ok(true),
+            (_, Writer::Mate(..)) => Ok(fits_quotas && self.can_hold(new.bytes)),
+            (Room::Upload(reach), Writer::Stamp(key)) => {
+                self.take_room(resize, (fits_quotas, reach), Some(Holder::Shelf(name.tag, key)))
+            }
+            _ => self.take_room(resize, (fits_quotas, Reach::Quotas), None),
+        }
+    }
+
+    fn can_hold(&self, bytes: u64) -> bool {
+        self.disk == DiskState::Sound && bytes <= self.quotas.ticket_bytes
+    }
+
+    /// `holder` is given only for what has come from its phone.
+    pub(super) fn take_room(
+        &mut self,
+        resize: Resize,
+        (fits_quotas, reach): (bool, Reach),
+        holder: Option<Holder>,
+    ) -> Result<bool> {
+        if !self.can_hold(resize.new_bytes) {
+            Ok(false)
+        } else if fits_quotas && reach >= Reach::Quotas {
+            self.edit_allotment(resize.account, |it| it.full_at_bytes = None);
+            Ok(true)
+        } else if reach == Reach::Reserve && self.take_from_reserve(resize) {
+            Ok(true)
+        } else {
+            holder.map_or(Ok(false), |holder| self.draw_on_grant(holder, resize))
+        }
+    }
+
+    fn take_from_reserve(&mut self, resize: Resize) -> bool {
+        let (allotment, [used, _]) =
+            (self.allotment(resize.account), self.used_bytes(resize.account));
+        let used = used.saturating_sub(allotment.drawn_bytes);
+        // Others may have taken what the relay has freed since.
+        let start = allotment.full_at_bytes.map_or(used, |it| it.min(used));
+        self.edit_allotment(resize.account, |it| it.full_at_bytes = Some(start));
+        let reserve = self.even_share(resize.account.1) / RESERVE_PART;
+        let left = reserve.checked_sub(used - start + resize.growth());
+        left.is_some_and(|it| it >= reserve / 2 || resize.new_bytes <= it / LARGEST_PART_OF_REST)
+    }
+}
