@@ -76,6 +76,11 @@ impl Term {
         self.has_over_sixths(1, published, tip)
     }
 
+    /// Whether a claim can still be mined before the relay may take the lock back.
+    pub fn admits_claim(self, published: Height, tip: Height) -> bool {
+        self.has_over_sixths(0, published, tip)
+    }
+
     fn has_over_sixths(self, sixths: u64, published: Height, tip: Height) -> bool {
         let window_end = published.saturating_add(Height::from(self.window).saturating_sub(1));
         let left = window_end.max(self.timeout).saturating_sub(tip);

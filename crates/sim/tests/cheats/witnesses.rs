@@ -224,15 +224,24 @@ fn two_holders_that_both_return_in_the_last_third_still_claim() {
     plot.assert_end(true);
 }
 
-#[test]
-#[should_panic(expected = "the colluder has the key")]
-fn a_tower_that_returns_late_as_another_stops_shows_the_colluder_nothing() {
-    let mut plot = lone_holder_is_down_for(11, false);
+fn return_as_another_stops(tenths: Height) {
+    let mut plot = lone_holder_is_down_for(tenths, false);
     plot.world.kill(HONEST[1], Death::Crash);
     plot.bring_back(false);
     plot.world.run_for(PATIENCE_MS);
     let tag = plot.forger.state().channel.terms().tag();
     assert!(!plot.colluder.has_opened(tag), "the colluder has the key");
+}
+
+#[test]
+fn a_tower_that_returns_after_the_window_as_another_stops_shows_the_colluder_nothing() {
+    return_as_another_stops(11);
+}
+
+#[test]
+#[should_panic(expected = "the colluder has the key")]
+fn a_tower_that_returns_late_as_another_stops_shows_the_colluder_nothing() {
+    return_as_another_stops(8);
 }
 
 #[test]

@@ -61,6 +61,8 @@ struct Entry {
     row: Row,
     /// `None` while something else has spent the funding.
     place: Option<(Line, u64)>,
+    /// The block that has its commitment.
+    published: Option<Height>,
     /// The archive's mark once it was staged.
     mark: u64,
     /// The mates that will never take it.
@@ -139,23 +141,28 @@ impl Keyless {
         self.entries.get(name)?.place
     }
 
+    pub fn published(&self, name: &ShelfName) -> Option<Height> {
+        self.entries.get(name)?.published
+    }
+
     fn names_of(&self, tag: Tag) -> Vec<ShelfName> {
         let name = |byte| ShelfName { tag, writer: Writer::Stamp(VerifyKey([byte; 32])) };
         self.entries.range(name(0)..=name(u8::MAX)).map(|(name, _)| *name).collect()
     }
 
     fn insert(&mut self, name: ShelfName, row: Row, mark: u64, funding: Funding) {
-        let is_published = name.slot(row.state).and_then(|it| funding.published(it)).is_some();
+        let published = name.slot(row.state).and_then(|it| funding.published(it));
         let line = match funding {
             Funding::Unspent => Some(Line::Unspent),
-            _ => is_published.then_some(Line::Published),
+            _ => published.map(|_| Line::Published),
         };
         let place = line.map(|line| (line, self.next_number));
         self.next_number += 1;
         self.lines.extend(place.map(|place| (place, name)));
         *self.counts.entry(row.sender).or_default() += 1;
         let (declined_by, held_by, missed_by) = Default::default();
-        self.entries.insert(name, Entry { row, place, mark, declined_by, held_by, missed_by });
+        self.entries
+            .insert(name, Entry { row, place, published, mark, declined_by, held_by, missed_by });
     }
 
     fn remove(&mut self, name: &ShelfName) -> Option<Entry> {

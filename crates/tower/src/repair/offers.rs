@@ -144,7 +144,8 @@ impl Offerer {
                 let Some((claim, mut shares)) = own_shares(link_keys, &name, &ticket, &run) else {
                     continue;
                 };
-                let is_bare = claim.is_marked() && !witnesses.allow(archive, &name, self.mate);
+                let is_bare = claim.is_marked()
+                    && !witnesses.allow(archive, (&name, claim.term()), self.mate);
                 if is_bare {
                     (run, shares) = (with_key(run, None), Vec::new());
                 }

@@ -103,7 +103,7 @@ pub(crate) fn take_offer<S: Store>(
         && can_be_witnessed
         && witnesses.can_be_one()
         && waiting <= Some(slot.state)
-        && !(waiting == Some(slot.state) && witnesses.allow(archive, &name, mate));
+        && !(waiting == Some(slot.state) && witnesses.allow(archive, (&name, term), mate));
     let shown = key.filter(|_| !needs_witness);
     let filed = bearer.map(|it| archive.file_penalties(&name, &ticket, &run, it)).transpose()?;
     let filed = match filed.filter(|&it| it > Filed::Stored) {

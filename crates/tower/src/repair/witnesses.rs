@@ -5,6 +5,7 @@
 
 use tallyfern_wire::TowerId;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::gate::Term;
 
 use super::offers::Ripeness;
 use crate::archive::{Archive, Line, ShelfName};
@@ -40,11 +41,19 @@ impl Witnesses {
     /// After a close every honest mate that runs takes the record, whatever its quotas. So if no
     /// witness comes then, the colluder is among the silent ones, and `mate` is honest.
     /// That does not follow if this tower came too late for them. One mate may lie about that, but not two.
-    pub fn allow<S: Store>(&self, archive: &Archive<S>, name: &ShelfName, mate: TowerId) -> bool {
+    /// Once the window is over, a share serves only a thief.
+    pub fn allow<S: Store>(
+        &self,
+        archive: &Archive<S>,
+        (name, term): (&ShelfName, Term),
+        mate: TowerId,
+    ) -> bool {
         let is_overdue = |(line, number)| line == Line::Published && number < self.overdue;
+        let is_in_time = |published| term.admits_claim(published, archive.totals.cursor.height);
         self.is_retiring
             || archive.keyless.has_holder_beside(name, mate)
             || (archive.keyless.place(name).is_some_and(is_overdue)
+                && archive.keyless.published(name).is_some_and(is_in_time)
                 && archive.keyless.missed_beside(name, mate) < 2)
     }
 }
