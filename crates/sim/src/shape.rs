@@ -9,9 +9,13 @@ use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, Tow
 use tallyfern_wire::features::{FeatureRules, Features};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
-pub(crate) const GROUP_TOWERS: u16 = 3;
 /// Whoever publishes revoked states for `World::steal`.
 pub(crate) const THIEF: Party = Party::Stranger(1000);
+
+/// Seeds in an odd billion have groups of four towers, as `deploy` makes them, and the others of three.
+pub(crate) fn group_towers_of(seed: u64) -> u16 {
+    3 + (seed / 1_000_000_000 % 2) as u16
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Party {
@@ -70,6 +74,8 @@ pub struct Shape {
     pub replicas: usize,
     /// In groups of three. The first has those that are left over too.
     pub towers: u16,
+    /// The size of a group. The first also has the towers that are left over.
+    pub group_towers: u16,
     pub tower_quotas: Quotas,
     /// In place of the relays' ninety days.
     pub renew_after_blocks: Option<u32>,
@@ -102,6 +108,7 @@ impl Default for Shape {
             added_relays: 0,
             replicas: 1,
             towers: 3,
+            group_towers: 3,
             tower_quotas: Quotas::UNLIMITED,
             renew_after_blocks: None,
             block_ms: 2000,
@@ -155,6 +162,10 @@ impl Shape {
         (0..self.replicas).map(move |index| Party::Replica(relay, index))
     }
 
+    pub(crate) fn group_of(&self, tower: u16) -> GroupId {
+        GroupId(tower.saturating_sub(self.towers % self.group_towers) / self.group_towers)
+    }
+
     /// Every replica and tower.
     pub fn servers(&self) -> Vec<Party> {
         let replicas = (0..self.relays).flat_map(|relay| self.replicas_of(relay));
@@ -175,7 +186,7 @@ impl Shape {
         };
         let tower = |tower| TowerEntry {
             id: TowerId(tower),
-            group: GroupId(u16::saturating_sub(tower, self.towers % GROUP_TOWERS) / GROUP_TOWERS),
+            group: self.group_of(tower),
             link_key: self.seed_of(Party::Tower(tower)).link_key().public(),
             address: format!("{:?}", Party::Tower(tower)),
         };

@@ -33,6 +33,15 @@ fn seeds_with_notes_keep_every_promise_under_faults_and_cheats() {
 }
 
 #[test]
+fn seeds_with_groups_of_four_pass() {
+    const FIRST: u64 = 1_000_000_000;
+    pass(FIRST..FIRST + 20);
+    for role in [Role::Relay, Role::Phone, Role::Peer] {
+        assert_eq!(rogue::run(role, FIRST, false).findings, [], "{role:?}");
+    }
+}
+
+#[test]
 fn seeds_with_long_margins_keep_every_promise() {
     for seed in 0..20 {
         assert_eq!(random::run_with(Margins::LONG, seed, false).findings, [], "seed {seed}");

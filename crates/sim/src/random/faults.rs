@@ -98,7 +98,6 @@ impl Fault {
 const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
 /// Time for a tower to copy what its group has.
 const REFILL_MS: u64 = 8000;
-const GROUP_SIZE: u16 = 3;
 const AMBUSH_MS: u64 = 10_000;
 const SHORT_FAULT_MS: (u64, u64) = (50, 6000);
 const LONG_FAULT_BLOCKS: (u64, u64) = (10, 79);
@@ -254,7 +253,11 @@ impl Run {
 
     /// Of the group of `tower`, which may be that liar itself.
     fn liar_beside(&self, tower: u16) -> Option<u16> {
-        self.limits.lies.iter().map(|it| it.0).find(|liar| liar / GROUP_SIZE == tower / GROUP_SIZE)
+        self.limits.lies.iter().map(|it| it.0).find(|&liar| self.are_mates(liar, tower))
+    }
+
+    fn are_mates(&self, one: u16, other: u16) -> bool {
+        self.mix.shape.group_of(one) == self.mix.shape.group_of(other)
     }
 
     /// A liar's acknowledgement may stand for nothing, and promise 4 needs one tower with the record.
@@ -263,8 +266,8 @@ impl Run {
         let Some(liar) = self.liar_beside(tower).filter(|&liar| liar != tower) else {
             return false;
         };
-        let first = tower - tower % GROUP_SIZE;
-        let mut honest = (first..first + GROUP_SIZE).filter(|it| ![tower, liar].contains(it));
+        let group = (0..self.mix.shape.towers).filter(|&it| self.are_mates(it, tower));
+        let mut honest = group.filter(|it| ![tower, liar].contains(it));
         !honest.any(|mate| self.world.has_records_of(Party::Tower(mate), server))
     }
 

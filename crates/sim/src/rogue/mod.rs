@@ -17,7 +17,7 @@ use self::judge::Judge;
 use self::users::Users;
 use crate::cheats::TowerLie;
 use crate::random::{self, Report};
-use crate::shape::GROUP_TOWERS;
+use crate::shape::group_towers_of;
 use crate::{Shape, World};
 
 /// Users and the cheat get a turn this often.
@@ -74,6 +74,8 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         seed,
         trace,
         phones: rng.random_range(2..=3),
+        towers: group_towers_of(seed),
+        group_towers: group_towers_of(seed),
         penalty_window: PENALTY_WINDOW,
         margins: MARGINS,
         phone_rtt_ms: [40, 100, 300][rng.random_range(0..3)],
@@ -87,7 +89,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     // A relay picks its own colluder.
     if role != Role::Relay && rng.random_ratio(1, 4) {
         let lie = TowerLie::ALL[rng.random_range(0..TowerLie::ALL.len())];
-        world.corrupt(crate::Party::Tower(rng.random_range(0..GROUP_TOWERS)), lie);
+        world.corrupt(crate::Party::Tower(rng.random_range(0..group_towers_of(seed))), lie);
     }
     let forgets = rng.random_ratio(1, 4);
     if forgets {

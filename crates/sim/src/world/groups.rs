@@ -9,13 +9,12 @@ use tallyfern_wire::GroupId;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 
 use super::{TOWER_COINS, World};
-use crate::shape::GROUP_TOWERS;
 use crate::{Death, Disk, Party};
 
 impl World {
     pub fn add_group(&mut self) -> GroupId {
         let (first, group) = (self.env.shape.towers, GroupId(self.env.directory.group_count()));
-        self.env.shape.towers += GROUP_TOWERS;
+        self.env.shape.towers += self.env.shape.group_towers;
         Arc::make_mut(&mut self.env.directory).towers = self.env.shape.directory().towers;
         self.change_group(group, GroupStatus::Joining);
         for tower in (first..self.env.shape.towers).map(Party::Tower) {

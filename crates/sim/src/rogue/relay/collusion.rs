@@ -1,17 +1,17 @@
 //! A tower on its side, and what the two try on claim records.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tallyfern_channel::records::claim_term;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, TowerId};
+use tallyfern_wire::{ConnectionId, GroupId, Height, PhoneId, Tag, TowerId};
 
 use super::line::Line;
 use super::moves::Move;
 use super::{CHAIN_FAULT_GAP_BLOCKS, Host};
 use crate::cheats::{Colluder, Job};
-use crate::shape::GROUP_TOWERS;
-use crate::{Env, Party, World};
+use crate::{Death, Disk, Env, Party, World};
 
 /// In usual fees: more than anybody bids.
 const STORM: f64 = 5000.0;
@@ -23,6 +23,8 @@ pub(super) struct Collusion {
     cuts: BTreeMap<PhoneId, Height>,
     /// When it offers each channel's record to a mate, once it has chosen.
     offers: BTreeMap<Tag, Moment>,
+    /// The honest tower that a group with witnesses must do without, and when it is down.
+    outage: Option<(Party, Range<Height>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,15 +37,15 @@ enum Moment {
 impl Host {
     pub(super) fn find_colluder(&mut self, world: &mut World) {
         if self.dice.keeps_playing(&world.env, Move::Collude) {
-            let tower = self.dice.between(0..=u32::from(GROUP_TOWERS) - 1) as u16;
+            let tower = self.dice.between(0..=u32::from(world.env.shape.towers) - 1) as u16;
             let colluder = world.collude(Party::Tower(tower));
-            let (cuts, offers) = Default::default();
-            self.collusion = Some(Collusion { colluder, tower, cuts, offers });
+            let (cuts, offers, outage) = Default::default();
+            self.collusion = Some(Collusion { colluder, tower, cuts, offers, outage });
         }
     }
 
     /// The only towers that get this reveal's upload, unless all do.
-    pub(super) fn favoured(&mut self, env: &Env, from: ConnectionId) -> Option<[TowerId; 2]> {
+    pub(super) fn favoured(&mut self, env: &Env, from: ConnectionId) -> Option<Vec<TowerId>> {
         let collusion = self.collusion.as_mut()?;
         self.dice.keeps_playing(env, Move::FavourColluder).then_some(())?;
         // Only a phone's payment is worth its preimage.
@@ -59,8 +61,17 @@ impl Host {
             line.is_frozen = true;
             line.close_by(env.height() + self.dice.between(1..=10));
         }
-        let other = (collusion.tower + self.dice.of([0, 0, 1, 2])) % GROUP_TOWERS;
-        Some([collusion.tower, other].map(TowerId))
+        let mut steps = vec![0, self.dice.of([0, 0, 1, 2])];
+        let mate = |step| (collusion.tower + step) % env.shape.towers;
+        if env.directory.has_witnesses(GroupId(0)) {
+            steps.push(self.dice.of([0, 3]));
+            let from = env.height() + self.dice.of([0, 1, 5, 12, 45]);
+            let until = from + env.shape.margins.cutoff_blocks();
+            collusion
+                .outage
+                .get_or_insert((Party::Tower(mate(self.dice.of([1, 2, 3]))), from..until));
+        }
+        Some(steps.into_iter().map(mate).map(TowerId).collect())
     }
 
     pub(super) fn collude(&mut self, world: &mut World) {
@@ -71,10 +82,18 @@ impl Host {
                 world.vanish(phone);
             }
         }
+        if let Some((tower, span)) = &collusion.outage {
+            match (span.contains(&world.height()), world.is_running(*tower)) {
+                (true, true) => world.kill(*tower, Death::Crash),
+                (false, false) => world.start(*tower, Disk::Kept),
+                _ => {}
+            }
+        }
         collusion.cuts.retain(|_, until| world.height() < *until);
         for tag in collusion.colluder.shut() {
             if self.lines.contains_key(&tag) && self.is_time_to_offer(world, &mut collusion, tag) {
-                let mate = Party::Tower((collusion.tower + self.dice.of([1, 2])) % GROUP_TOWERS);
+                let mate =
+                    Party::Tower((collusion.tower + self.dice.of([1, 2])) % world.env.shape.towers);
                 let is_bare = self.dice.plays(&world.env, Move::BareOffer);
                 collusion.colluder.offer(&mut world.env, tag, mate, is_bare);
             }

@@ -12,7 +12,6 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, StateNumber, Tag, TowerId, c
 
 use super::moves::Move;
 use super::{Host, ME};
-use crate::shape::GROUP_TOWERS;
 use crate::{Dial, Env};
 
 #[derive(Default)]
@@ -28,7 +27,7 @@ struct Request {
     /// The channel, and its state as the request came.
     of: (Tag, StateNumber),
     reveal: Option<GatedReveal>,
-    shares: [Option<Share>; GROUP_TOWERS as usize],
+    shares: Vec<Option<Share>>,
     is_hidden: bool,
 }
 
@@ -101,7 +100,7 @@ impl Host {
         for (place, tower) in env.directory.group(group).enumerate() {
             let message = message(RequestId { session: connection.0, number }, ticket, place);
             let at = if is_late { self.dice.of([0, late, late, late + 2, Height::MAX]) } else { 0 };
-            if favoured.is_none_or(|it| it.contains(&tower.id)) {
+            if favoured.as_ref().is_none_or(|it| it.contains(&tower.id)) {
                 self.towers.waiting.push((at, tower.id, message));
             }
         }
@@ -112,7 +111,7 @@ impl Host {
         let request = Request {
             of: (ticket.tag, state),
             reveal,
-            shares: Default::default(),
+            shares: vec![None; env.shape.towers.into()],
             is_hidden: self.dice.one_in(2) && self.dice.plays(env, Move::HideAnswers),
         };
         self.towers.requests.insert((connection, number), request);
@@ -125,7 +124,7 @@ impl Host {
             let Some(request) = self.towers.requests.get_mut(&(connection, number)) else {
                 continue;
             };
-            request.shares[usize::from(tower.0 % GROUP_TOWERS)] = share;
+            request.shares[usize::from(tower.0)] = share;
             let (tag, state) = request.of;
             let preimages = request.reveal.as_ref().and_then(|it| it.open(&request.shares));
             if let Some(session) = self.sessions.get_mut(&connection).filter(|_| !request.is_hidden)
