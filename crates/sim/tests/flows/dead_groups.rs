@@ -84,10 +84,9 @@ fn two_dead_towers_of_four_do_not_keep_a_payee_from_the_next_group() {
     }
 }
 
-/// At 8 kbit/s, a phone can send about four copies of a claim and still be paid in 30 s. This counts
-/// them, as the simulator does not make a phone's connections share one link.
+/// At 8 kbit/s, there is time for one copy of a claim to the relay and one to each tower, if the transport
+/// repeats none. This counts them, as the simulator does not make a phone's connections share one link.
 #[test]
-#[should_panic(expected = "copies of the claim")]
 fn a_claim_fits_a_narrow_link_though_the_relay_reaches_only_two_towers_of_four() {
     let shape = Shape { phones: 2, towers: 4, phone_rtt_ms: RTT_MS, ..Shape::default() };
     let mut world = World::new(Shape { penalty_window: 40, ..shape });
@@ -101,9 +100,14 @@ fn a_claim_fits_a_narrow_link_though_the_relay_reaches_only_two_towers_of_four()
         Action::Pass
     });
     world.env.shape.phone_kbit_s = Some(8);
-    collect(&mut world);
-    assert!(copies.get() > 0);
-    assert!(copies.get() <= 4, "{} copies of the claim", copies.get());
+    world.pay(PAYER, PAYEE, AMOUNT, DAY).unwrap();
+    world.wake(PAYER);
+    assert!(world.run_until(30_000, |world| shown!(world, PAYER, Saved) == 1));
+    world.restart_phone(PAYEE);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| world.wallet(PAYEE).outlook().is_shared));
+    assert!(world.run_until(30_000, |world| shown!(world, PAYEE, Received) == 1));
+    assert_eq!(copies.get(), 5, "copies of the claim");
 }
 
 #[test]

@@ -93,6 +93,8 @@ impl ConsultingHandler<'_> {
         if !is_upload {
             return self.ask();
         }
+        let order = self.heights().group_order();
+        self.towers.skip_turned_down(&order, errand);
         let route = self.towers.routing.route();
         self.upload(errand, route, |wallet, bytes| wallet.wait_for(route, errand, bytes));
     }

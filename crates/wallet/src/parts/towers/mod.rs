@@ -8,7 +8,7 @@ pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
 
-use tallyfern_wire::{Height, StateNumber};
+use tallyfern_wire::{GroupId, Height, StateNumber};
 
 use crate::context::Context;
 use crate::effects::Effects;
@@ -16,7 +16,7 @@ use crate::io::Output;
 use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
-use crate::parts::towers::requests::{Requests, Wait};
+use crate::parts::towers::requests::{Errand, Requests, Wait};
 use crate::parts::towers::route::Routing;
 
 /// For one channel and one spell of coverage.
@@ -29,6 +29,8 @@ pub(crate) struct Towers {
     pub direct: Direct,
     /// The last state whose claim record a group has called late.
     late_claim: Option<StateNumber>,
+    /// What the relay has just said that it cannot carry.
+    turned_down: Option<(GroupId, Errand)>,
 }
 
 impl Towers {
@@ -77,9 +79,17 @@ impl Towers {
     /// It saves the phone a wait that the relay could have made it sit through, and does no more.
     pub fn on_group_unreached(&mut self, number: u32, context: &Context) {
         let requests = &mut self.requests;
-        if requests.sent(number).is_some_and(|sent| !sent.route.is_direct()) {
+        if let Some(sent) = requests.sent(number).filter(|sent| !sent.route.is_direct()) {
+            self.turned_down = Some((sent.group, sent.errand));
             requests.call_reserve(number);
             self.give_up(number, context);
+        }
+    }
+
+    /// With one group, the next route through the relay would lead to the same towers.
+    pub fn skip_turned_down(&mut self, order: &[GroupId], errand: Errand) {
+        if self.turned_down.take() == Some((self.routing.route().group(order), errand)) {
+            self.routing.go_direct();
         }
     }
 
