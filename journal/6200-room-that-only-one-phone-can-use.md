@@ -31,7 +31,9 @@ A grant is finite. With the quotas and the reserve full, a channel made 74 more 
 about 900 KB in its 180 days, and the disks of `docs/towers.md` cannot set that aside for every wallet that strangers can open. An unbounded promise needs a
 splice that does not wait for the whole diary, and then the renewal above. `an_older_channel_pays_for_ever` is the open test.
 
-Junk that a tower has had its mates copy never goes. The relay then has what it had, and its reserve.
+Junk that a tower has had its mates copy never goes. More junk takes what the relay frees within its quota. The relay keeps the rest, and its reserve.
+
+Strangers with enough funded channels take all the grants for new phones. Those who fill the diaries' reserve stop openings, as a grant comes only with the funding.
 
 ## Cost
 

@@ -203,3 +203,45 @@ fn an_older_channel_pays_for_ever_after_all_have_filled_what_they_can() {
     assert!(paid > 60, "only {paid} payments");
     assert_eq!(paid, 400, "its grant is used up");
 }
+
+#[test]
+#[should_panic(expected = "no channel opens")]
+fn a_new_wallet_opens_a_channel_after_the_diaries_have_no_shared_room() {
+    for (relay_bytes, failure) in
+        [(QUOTAS.relay_bytes, "the control fails"), (0, "no channel opens")]
+    {
+        let tower_quotas = Quotas { relay_bytes, ..QUOTAS };
+        let mut world = World::without_channels(Shape { tower_quotas, ..shape(1) });
+        world.open(PAYER);
+        world.wake(PAYER);
+        let is_open = world.run_until(120_000, |it| it.wallet(PAYER).balance().spendable > 0);
+        assert!(is_open, "{failure}");
+    }
+}
+
+/// The phones have nothing but their grants.
+fn with_no_shared_room(towers: u16) -> World {
+    let mut world = World::new(Shape { towers, ..shape(1) });
+    assert!(is_paid(&mut world, [PAYER, PAYEE]));
+    world.env.shape.tower_quotas.relay_bytes = 0;
+    world.restart_towers();
+    world.run_for(5000);
+    world
+}
+
+#[test]
+fn a_channel_goes_on_in_its_second_group_once_its_first_grant_is_used_up() {
+    let mut world = with_no_shared_room(6);
+    assert_eq!((0..140).take_while(|_| is_paid(&mut world, [PAYER, PAYEE])).count(), 140);
+}
+
+#[test]
+fn a_grant_at_a_group_of_four_holds_the_claims_of_900_payments() {
+    let mut world = with_no_shared_room(4);
+    world.sleep(PAYEE);
+    (0..900).for_each(|_| _ = world.pay(PAYER, PAYEE, 1000, Expiry::After(FAR)).unwrap());
+    world.run_for(20_000);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    assert_eq!(received(&world, PAYEE), 1 + 900);
+}

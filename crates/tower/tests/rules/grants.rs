@@ -197,3 +197,11 @@ fn large_shelves_and_full_grants_leave_small_shelves_half_of_the_reserve() {
     }
     assert!((10..100).all(|it| upload(&mut rig, Through(RELAY), &phone(it, 0), junk(0)) == Good));
 }
+
+#[test]
+#[should_panic(expected = "left: Full")]
+fn a_new_channel_uploads_directly_after_strangers_have_taken_the_grants() {
+    let mut rig = rig(NO_ROOM);
+    (0..=12).for_each(|number| _ = is_granted(&mut rig, RELAY, Tag([number; 16]), false));
+    assert_eq!(upload(&mut rig, Direct, &phone(12, 0), junk(0)), Good);
+}
