@@ -44,6 +44,10 @@ impl Digests {
         self.splits.map(|digests| Sides::from_fn(|side| key.sign(digests[side])))
     }
 
+    pub fn commitment(&self, publisher: Side) -> [u8; 32] {
+        self.commitments[publisher]
+    }
+
     pub fn sign_commitment(&self, key: &SignKey, publisher: Side) -> CommitmentSignatures {
         CommitmentSignatures {
             commitment: key.sign(self.commitments[publisher]),

@@ -26,12 +26,14 @@ pub struct PhoneStore {
     pub transfers: BTreeMap<u64, Transfer>,
     /// The Unix time at which each began.
     pub began_ms: BTreeMap<u64, u64>,
+    /// Those that have no line.
+    pub past_ids: tallyfern_wallet::IdSet,
 }
 
 impl PhoneStore {
     pub fn new(directory: Arc<Directory>) -> Self {
-        let (account, payments, books, transfers, began_ms) = Default::default();
-        Self { directory, account, payments, books, transfers, began_ms }
+        let (account, payments, books, transfers, began_ms, past_ids) = Default::default();
+        Self { directory, account, payments, books, transfers, began_ms, past_ids }
     }
 
     /// A wallet's file keeps no note that has ended unspent. Payments have no dates here.

@@ -149,6 +149,12 @@ impl SignKey {
     pub fn sign(&self, digest: [u8; 32]) -> Signature {
         Signature(SECP.sign_schnorr_no_aux_rand(&Message::from_digest(digest), &self.0).serialize())
     }
+
+    /// With `note` as BIP 340's auxiliary data. Only this key can tell the note, by signing again.
+    pub fn sign_with_note(&self, digest: [u8; 32], note: &[u8; 32]) -> Signature {
+        let message = Message::from_digest(digest);
+        Signature(SECP.sign_schnorr_with_aux_rand(&message, &self.0, note).serialize())
+    }
 }
 
 impl VerifyKey {

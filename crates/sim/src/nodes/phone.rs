@@ -218,6 +218,7 @@ impl Phone {
             turn.account.into_iter().for_each(|account| store.account = account);
             turn.directory.into_iter().for_each(|directory| store.directory = directory);
             store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));
+            store.past_ids = tallyfern_wallet::IdSet::union([&store.past_ids, &turn.recalled_ids]);
             self.note_channel(env);
             if env.crashes_here(me) {
                 // A wallet's file keeps them in the same transaction, so its user still sees them.

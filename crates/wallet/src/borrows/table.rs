@@ -96,7 +96,7 @@ handler! {
 handler! {
     offering: OfferingHandler;
     changes last_height, link, offered_early, outgoing, waits;
-    reads backup_fetch, chain, channels, directory, funds, incoming, link_history, ownership,
+    reads backup_fetch, chain, channels, diary, directory, funds, incoming, link_history, ownership,
         purses, recovery, relays, silences, towers, unburied, visits, wake_token;
     calls conversation, heights, payments, reorgs, speed;
 }
@@ -123,7 +123,7 @@ handler! {
     paying: PayingHandler;
     changes link, outgoing, visits;
     lends diary_calls, incoming, last_height, offered_early, unopened, waits;
-    reads backup_fetch, chain, channels, directory, funds, link_history, ownership, purses,
+    reads backup_fetch, chain, channels, diary, directory, funds, link_history, ownership, purses,
         recovery, relays, silences, towers, unburied, wake_token;
     calls acknowledging, conversation, heights, offering, payments, receiving;
 }
@@ -133,8 +133,8 @@ handler! {
     changes link, outgoing, visits;
     lends chain, channels, diary_calls, funds, incoming, last_height, offered_early, unopened,
         waits;
-    reads backup_fetch, directory, link_history, ownership, purses, recovery, relays, silences,
-        towers, unburied, wake_token;
+    reads backup_fetch, diary, directory, link_history, ownership, purses, recovery, relays,
+        silences, towers, unburied, wake_token;
     calls closes, closing, conversation, heights, paying, receiving;
 }
 
@@ -345,8 +345,8 @@ handler! {
     judging: JudgingHandler;
     changes channels, incoming, outgoing;
     lends diary_calls, last_height, link, offered_early, unopened, visits, waits;
-    reads backup_fetch, chain, directory, funds, link_history, ownership, purses, recovery, relays,
-        silences, towers, unburied, wake_token;
+    reads backup_fetch, chain, diary, directory, funds, link_history, ownership, purses, recovery,
+        relays, silences, towers, unburied, wake_token;
     calls paying, receiving, reorgs;
 }
 
@@ -385,7 +385,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, search, silences, unopened, visits,
         waits;
-    reads accepted, link_history, ownership, purses, wake_token;
+    reads accepted, diary, link_history, ownership, purses, wake_token;
     calls choosing, closing, consulting, conversation, money, paying, redialling;
 }
 
@@ -401,7 +401,7 @@ handler! {
 
 handler! {
     vouching: VouchingHandler;
-    changes incoming, link, outgoing;
+    changes diary, incoming, link, outgoing;
     reads chain, channels, directory, funds, last_height, ownership, recovery, relays, silences,
         towers, unburied, visits, wake_token;
     calls conversation, payments;
@@ -410,7 +410,7 @@ handler! {
 handler! {
     greeting: GreetingHandler;
     changes link, towers;
-    lends backup_fetch, chain, channels, closed_claims, diary_calls, directory_lookup, funds,
+    lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         unburied, unopened, visits, waits;
     reads accepted, directory, link_history, purses, silences, wake_token;
@@ -478,9 +478,9 @@ handler! {
 handler! {
     updating: UpdatingHandler;
     changes channels, incoming, link, patience;
-    lends backup_fetch, closed_claims, diary_calls, directory_lookup, last_height, numbers,
+    lends backup_fetch, closed_claims, diary, diary_calls, directory_lookup, last_height, numbers,
         offered_early, outgoing, towers, unopened, visits, waits;
-    reads accepted, chain, diary, directory, funds, link_history, ownership, purses, recovery,
+    reads accepted, chain, directory, funds, link_history, ownership, purses, recovery,
         relays, silences, unburied, wake_token;
     calls claiming, claims, conversation, heights, offering, paying, receiving, redialling, speed,
         vouching;

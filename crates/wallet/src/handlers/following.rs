@@ -218,7 +218,10 @@ impl FollowingHandler<'_> {
                     .scanning()
                     .keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel }),
                 Some(spend) if self.channels.homes().any(|home| funds(spend, home)) => {}
-                Some(_) => self.learning().ask_every_relay(),
+                Some(_) => {
+                    self.suspect_later_channel(line);
+                    self.learning().ask_every_relay()
+                }
             }
         }
         // The next channel waits for this one's payout, as it does for any other (`set_home_aside`).
@@ -232,6 +235,9 @@ impl FollowingHandler<'_> {
         let is_unknown = |ending: Option<Ending>| ending.is_some_and(|it| it.is_unknown_of_guest());
         if is_restored && is_unknown(ending) && !is_unknown(known.ending) {
             self.diary.read_diary_for_close(self.context, self.effects);
+        }
+        if is_restored {
+            self.weigh_published_state(line, ending);
         }
         if let Some(height) = exit_height.filter(|_| known.exit_height.is_none()) {
             self.effects.emit(Event::Delayed(format!(

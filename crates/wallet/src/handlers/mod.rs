@@ -14,6 +14,7 @@ mod closing;
 mod consulting;
 mod declining;
 mod dialling;
+mod doubting;
 mod fetching;
 mod following;
 mod funding;

@@ -56,8 +56,8 @@ impl ReceivingHandler<'_> {
                 } else if debt == Debt::OwedAtClose
                     || (debt == Debt::Undecided && home.is_some_and(Home::is_restored))
                 {
-                    // The wallet asks again once it has read the close and the diary.
-                    return;
+                    // It waits until the wallet has read the close and the diary.
+                    return self.link.talk().inquiries.put_off_verdict(hash, verdict);
                 } else {
                     let is_open = self.channels.is_open(got.line);
                     self.incoming.show_lapsed(&hash, self.effects);

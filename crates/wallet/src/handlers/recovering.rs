@@ -8,7 +8,7 @@ use tallyfern_wire::backup::Generation;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, Height, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId, StateNumber};
 
 use crate::borrows::RecoveringHandler;
 use crate::io::Event;
@@ -79,7 +79,12 @@ impl RecoveringHandler<'_> {
     }
 
     /// For a channel in a relay's backup. A file that has signed that state has its ids too.
-    pub fn compare_with_diary(&mut self, home: &Home, sent: Option<Amount>) {
+    pub fn compare_with_diary(
+        &mut self,
+        home: &Home,
+        sent: Option<Amount>,
+        hidden_in: StateNumber,
+    ) {
         let next = self.channels.next.iter().map(|next| &next.home);
         let has_signed = self.channels.homes().chain(next).any(|own| {
             own.ticket.tag == home.ticket.tag
@@ -87,7 +92,7 @@ impl RecoveringHandler<'_> {
                 && own.channel.newest_state().number >= home.channel.state().number
         });
         if !has_signed && !self.unburied.has_own_spare(home.ticket.tag) {
-            self.diary.compare_with_backup(home, sent);
+            self.diary.compare_with_backup(home, sent, hidden_in);
         }
     }
 

@@ -3,12 +3,15 @@
 //! Most say that a payment's money is in the phone's balance from some state of a channel on.
 
 use tallyfern_wire::channel::Step;
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{PaymentHash, StateNumber, Tag};
 
 use crate::borrows::VouchingHandler;
+use crate::records::debts::is_repaying;
 use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::receipts::Kind;
+use crate::records::trail;
 
 /// With each update of a claim on a slow link. They take 0.4 s at 8 kbit/s.
 const MAX_SLOW_RENEWALS: usize = 10;
@@ -19,7 +22,7 @@ impl VouchingHandler<'_> {
     }
 
     /// Once the relay has the phone's signature, its backup no longer shows the returned holds.
-    pub fn say_step(&mut self, step: Step) {
+    pub fn say_step(&mut self, mut step: Step) {
         // The step may be the one that would save these.
         for hash in self.outgoing.select(|it| it.is_being_called_off() && it.outcome.is_none()) {
             self.link.talk().say_wrapped(&ToRelay::CallOff(hash));
@@ -34,8 +37,9 @@ impl VouchingHandler<'_> {
                 self.outgoing.prove_return(&hash, step.state);
             }
         }
-        if step.commitment.is_some() {
+        if let Some(signed) = &mut step.commitment {
             self.renew_claim_receipts(step.state);
+            signed.commitment = self.sign_with_note(step.state).unwrap_or(signed.commitment);
         }
         let signs_first = step.commitment.is_some() && step.revocation.is_none();
         if let Some((state, hash)) =
@@ -44,6 +48,23 @@ impl VouchingHandler<'_> {
             self.link.say(&ToRelay::HashAhead(state, hash));
         }
         self.link.say(&ToRelay::Step(Box::new(step)));
+    }
+
+    /// Leaves the trail's receipts for the update to `state`. `None` if its signature needs no note.
+    fn sign_with_note(&mut self, state: StateNumber) -> Option<Signature> {
+        let home = self.channels.home.as_ref()?;
+        let (tag, changes) = (home.ticket.tag, home.channel.pending_changes()?);
+        let settled = changes.settled.iter().map(|it| it.hash());
+        let settled = settled.filter_map(|hash| Some((self.outgoing.numbered(&hash)?.0, hash)));
+        let trail = self.diary.lay_trail(tag, state, settled.collect());
+        for (hash, receipt) in trail.receipts(&self.settings.seed, tag, state) {
+            self.link.say(&ToRelay::Receipt(hash, receipt));
+        }
+        let debts = self
+            .incoming
+            .select(|got| got.line == home.line && is_owed_back(got) && !is_repaying(home, got));
+        let note = trail::note(trail.last_update(), &debts.into_iter().collect())?;
+        Some(home.channel.sign_with_note(&note))
     }
 
     /// Any later state could hand a pending payment back, so each that does not says so.

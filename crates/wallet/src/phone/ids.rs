@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tallyfern_wire::Amount;
 
 use super::{Error, Phone, Store};
-use crate::{AskedId, Doubts, IdSet, IdUse, Order, OrderId, Wallet};
+use crate::{AskedId, Doubts, IdUse, Order, OrderId, Wallet};
 
 /// How many orders [`Phone::allow_orders`] is usually asked for.
 pub const USUAL_GRANTS: u32 = 10;
@@ -156,12 +156,11 @@ impl Phone {
 
     /// As [`Self::queue`]. A restored wallet then knows the batch, even with no office.
     pub fn queue_rows(&mut self, batch: BatchId, rows: Vec<Order>) -> Result<(), Error> {
-        let is_new = !rows.is_empty() && self.store.is_same_batch(batch)?.is_none();
+        let count = rows.len();
+        let is_new = count > 0 && self.store.is_same_batch(batch)?.is_none();
         self.queue_as(rows, |it| AskedId::Row(it.id))?;
         if is_new {
-            let ids = IdSet::from_iter([batch.key, batch.rows].map(OrderId::Batch));
-            self.wallet.parts.effects.recall_ids(&ids);
-            self.wallet.parts.diary.tell_ids(ids);
+            self.wallet.note_batch([batch.key, batch.rows], count);
         }
         Ok(())
     }

@@ -1,17 +1,18 @@
 //! Ordering money to move once, however often the order is repeated.
 
 use serde::Serialize;
-use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
+use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey, digest};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 
 use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
 use crate::records::home::Line;
+use crate::records::ids::OrderId;
 use crate::records::outgoing::{Outgoing, PayeeMark};
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
-const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
+pub(super) const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
 
 /// What makes two orders the same.
 pub struct Intent(Kind);
@@ -47,6 +48,11 @@ enum Kind {
         amount: Amount,
         memo: String,
     },
+    /// This refund was ordered with no amount, and took all that was left.
+    Rest {
+        id: u64,
+        amount: Amount,
+    },
 }
 
 /// The id of an order that came with none.
@@ -66,9 +72,28 @@ impl Intent {
         })
     }
 
+    /// `None` for a line that has failed, and for one after 0.6.2, which has a date of sale.
     pub(super) fn paid(sent: &Outgoing) -> Option<Self> {
         let (payee, amount, memo) = (sent.payee_mark()?, sent.price(), sent.memo.clone());
-        Some(Self(Kind::Paid { payee, amount, memo }))
+        (!sent.has_failed() && sent.purchase.slip.sold().is_none()).then_some(Self(Kind::Paid {
+            payee,
+            amount,
+            memo,
+        }))
+    }
+
+    pub(super) fn withdrawn(made: &Transfer) -> Option<Self> {
+        let terms = Self::withdraw(made.amount.unsigned_abs(), made.address()?);
+        (made.status != TransferStatus::Cancelled).then_some(terms)
+    }
+
+    pub(super) fn rest(id: u64, amount: Amount) -> Self {
+        Self(Kind::Rest { id, amount })
+    }
+
+    /// The diary keeps it beside a drawn id, so that an equal order is known with no line.
+    pub(super) fn stand_in(&self) -> u64 {
+        own_id(Secret(digest("drawn order", &[&self.encode()])))
     }
 
     /// What [`Self::paid`] gives for an equal payment.
@@ -118,6 +143,14 @@ impl Phone {
                 return Ok(OwnId { id, is_taken: true });
             }
         }
+        let stand_in = match intent.as_paid() {
+            Some(paid) => OrderId::Payment(paid.stand_in()),
+            None => OrderId::Withdrawal(intent.stand_in()),
+        };
+        let is_forgotten = noted.or(drawn).is_none() && self.is_live(intent, id_of(0))?.is_none();
+        if is_forgotten && self.store.past_ids()?.contains(stand_in) {
+            return Ok(OwnId { id: stand_in.number(), is_taken: true });
+        }
         for attempt in 0_u64.. {
             let id = id_of(attempt);
             match self.is_live(intent, id)? {
@@ -142,7 +175,10 @@ impl Phone {
                 (known.amount.unsigned_abs(), known.to) == (*amount, Some(*to))
                     && known.status != TransferStatus::Cancelled
             }),
-            Kind::Faucet { .. } | Kind::UnreportedClose { .. } | Kind::Paid { .. } => None,
+            Kind::Faucet { .. }
+            | Kind::UnreportedClose { .. }
+            | Kind::Paid { .. }
+            | Kind::Rest { .. } => None,
         })
     }
 

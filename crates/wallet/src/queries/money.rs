@@ -35,19 +35,20 @@ impl<'a> MoneyQuery<'a> {
         Some(largest(&coins.copied().collect::<Vec<_>>()))
     }
 
-    /// A wallet that is leaving does so only for a debt that its channel cannot pay.
-    fn takes_coins_in(&self) -> bool {
+    /// For a debt that its channel cannot pay, even a wallet that is leaving takes in all that covers its fee.
+    fn takes_in(&self, coins: &[OwnCoin]) -> bool {
         let is_short = |home: &Home| home.channel.state().balances.guest < self.held_back();
-        self.funds.stays || (self.has_debts() && self.channels.usable_home().is_some_and(is_short))
+        let owes = || self.has_debts() && self.channels.usable_home().is_some_and(is_short);
+        let sum = OwnCoin::sum(coins);
+        (self.funds.stays && sum > 2 * SPLICE_FEE) || (sum > SPLICE_FEE && owes())
     }
 
     pub fn has_coins_to_deposit(&self) -> bool {
-        self.takes_coins_in() && OwnCoin::sum(&largest(&self.funds.coins)) > 2 * SPLICE_FEE
+        self.takes_in(&largest(&self.funds.coins))
     }
 
     pub fn deposit_coins(&self) -> Option<Vec<OwnCoin>> {
-        self.unspent_coins()
-            .filter(|coins| self.takes_coins_in() && OwnCoin::sum(coins) > 2 * SPLICE_FEE)
+        self.unspent_coins().filter(|coins| self.takes_in(coins))
     }
 
     /// Whether a withdrawal is more than the channel has, and the wallet's coins would make it up.

@@ -28,4 +28,5 @@ pub(crate) mod repeats;
 pub(crate) mod revision;
 pub(crate) mod status;
 pub mod text;
+pub(crate) mod trail;
 pub(crate) mod transfer;

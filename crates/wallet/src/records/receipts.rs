@@ -18,6 +18,8 @@ pub(crate) enum Kind {
     Received(Amount),
     /// The update to that state hands back no claim at all, whichever payment carries this.
     NoRepayment,
+    /// The update to this state has settled it, and it had no page. See [`super::trail`].
+    Settled(StateNumber),
 }
 
 impl Kind {
@@ -32,6 +34,7 @@ impl Kind {
         let (purpose, text) = match self {
             Self::ReturnedHold => ("returned hold", codec::encode(&subject)),
             Self::NoRepayment => ("no repayment", codec::encode(&subject)),
+            Self::Settled(update) => ("settled hold", codec::encode(&(subject, update))),
             Self::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
             Self::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
             Self::Received(amount) => ("received amount", codec::encode(&(hash, amount))),

@@ -71,6 +71,8 @@ pub(crate) struct TransferFact {
     pub began_s: u64,
     /// The diary's volume, and its number there. `None` for what the chain has proved.
     pub place: Option<(u64, u64)>,
+    /// A coin that the withdrawal has spent. Two under one id have spent different ones.
+    pub spent: Option<bitcoin::OutPoint>,
 }
 
 impl Transfer {

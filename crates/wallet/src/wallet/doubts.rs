@@ -27,6 +27,14 @@ impl Wallet {
         Doubts::from_iter(self.parts.diary.doubts(self.parts.recovery.unasked.is_empty()))
     }
 
+    /// For a batch whose `count` rows have just been queued. A restored wallet then knows these
+    /// digests of its key and its rows, from the diary or else from a row's label.
+    pub fn note_batch(&mut self, digests: [u64; 2], count: usize) {
+        let first = self.parts.numbers.next_number.saturating_sub(count as u64);
+        self.parts.diary.label_with_batch(first, digests);
+        self.parts.diary.tell_batch(digests, &mut self.parts.effects);
+    }
+
     fn doubt_of_notes(&self, price: Option<Amount>) -> Option<Doubt> {
         let (mut notes, channels) =
             (self.parts.diary.suspect_notes().clone(), &self.parts.channels);

@@ -169,6 +169,11 @@ impl Wallet {
         Ok(())
     }
 
+    pub(super) fn retry_verdicts(&mut self) {
+        let put_off = self.parts.link.session_mut().map(|it| it.inquiries.take_put_off_verdicts());
+        put_off.into_iter().flatten().for_each(|(hash, verdict)| self.on_verdict(hash, verdict));
+    }
+
     fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         let has_all_pages = self.parts.diary.has_all_pages();
         self.parts.receiving().on_verdict(hash, verdict, has_all_pages)

@@ -139,6 +139,7 @@ impl Wallet {
         self.parts.claiming().decide_claims();
         self.parts.vouching().leave_claim_receipts();
         self.parts.vouching().vouch_for_ended_claims();
+        self.retry_verdicts();
         self.parts.repaying().repay_debts();
         self.parts.receiving().time_verdicts();
         self.parts.updating().answer_draft();

@@ -25,7 +25,6 @@ async fn a_restored_copy_invents_no_fee_for_a_withdrawal_from_plain_coins() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a withdrawal has no line")]
 async fn two_withdrawals_under_one_id_are_both_restored() {
     let shell = Rehearsal::start("--block-ms 300 --replicas 1");
     shell.alice_and_bob();

@@ -2,6 +2,7 @@
 //!
 //! `DOUBT_SEEDS=1000..2000 cargo test --workspace --test flows no_paid_id` runs other seeds.
 
+mod lies;
 mod lost_lines;
 mod lost_moves;
 mod outcomes;
@@ -14,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AskedId, Doubt, Expiry};
-use tallyfern_wire::backup::{Backup, BackupEnd};
+use tallyfern_wire::backup::{Backup, BackupEnd, ChannelBackup};
 use tallyfern_wire::diary::{DiaryRequest, PageId, PageSet, Wanted};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
@@ -227,6 +228,13 @@ fn a_restore_that_sleeps_through_a_groups_removal_asks_its_heir_again() {
 }
 
 fn restore_from_a_relay_that_hides_payments(world: &mut World) {
+    restore_from_a_lying_relay(world, |it| it.sent.clear());
+}
+
+fn restore_from_a_lying_relay(
+    world: &mut World,
+    mut lie: impl FnMut(&mut ChannelBackup) + 'static,
+) {
     world.remove_taps();
     world.distrust(RELAY);
     let mut whole = Vec::new();
@@ -235,7 +243,7 @@ fn restore_from_a_relay_that_hides_payments(world: &mut World) {
             let ToPhone::BackupPart(part) = message else { continue };
             whole.append(part);
             if let Ok((mut backup, end)) = codec::decode::<(Backup, BackupEnd)>(&whole) {
-                backup.channels.iter_mut().for_each(|it| it.sent.clear());
+                backup.channels.iter_mut().for_each(&mut lie);
                 (*part, whole) = (codec::encode(&(backup, end)), Vec::new());
             }
         }
@@ -244,7 +252,6 @@ fn restore_from_a_relay_that_hides_payments(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "its id is free")]
 fn a_relay_cannot_hide_a_payment_with_no_page_behind_a_receipt_with_none() {
     let mut world = world();
     pay(&mut world);

@@ -88,6 +88,34 @@ fn moved_with_pending_money() -> World {
     world
 }
 
+/// A second close leaves its channel short of the debt, and the payee has one more coin.
+fn coins_left_beside_a_debt(coin: Amount) -> Amount {
+    let mut world = moved_with_pending_money();
+    world.withdraw(PAYEE, world.wallet(PAYEE).balance().spendable - SPLICE_FEE).unwrap();
+    world.run_for(60_000);
+    world.close(PAYEE).unwrap();
+    world.run_for(240_000);
+    world.deposit(PAYEE, coin).expect_err("it is too small for a deposit");
+    world.run_for(10_000);
+    let coins =
+        world.ledger().coins(&world.env.shape.seed_of(Party::Phone(PAYEE)).coin_key().public());
+    world.with_wallet(PAYEE, |it| it.keep_found_coins(coins));
+    world.run_for(60_000);
+    let balance = world.wallet(PAYEE).balance();
+    assert!(
+        balance.channel < AMOUNT && balance.on_chain == coin,
+        "the case is not reached: {balance:?}"
+    );
+    mend(&mut world);
+    assert!(world.wallet(PAYEE).is_settled());
+    world.wallet(PAYEE).balance().on_chain
+}
+
+#[test]
+fn a_small_coin_goes_towards_a_debt() {
+    assert_eq!(coins_left_beside_a_debt(2 * SPLICE_FEE), 0, "it is both refunded and kept");
+}
+
 fn bring_relay_back(world: &mut World) {
     world.heal();
     world.start_relay(1);
@@ -264,7 +292,6 @@ fn a_leave_sends_no_claims_coin_that_a_scan_has_found_before_its_close_is_read()
 }
 
 #[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_is_restored_with_no_towers_as_its_next_channel_opens_hands_it_back() {
     let mut world = reveal_to_a_dead_relay(super::world());
     visit(&mut world, PAYEE);

@@ -3,6 +3,7 @@
 mod early;
 
 use tallyfern_channel::State;
+use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::payment::Notice;
@@ -142,7 +143,13 @@ impl OfferingHandler<'_> {
             codec::encode(&(sent.id, &sent.memo, sent.payee_mark().unwrap_or_default()));
         words.extend(sent.purchase.brief().iter().flat_map(codec::encode));
         let key = self.payments().label_key(MARKED, &sent.face, sent.fee, offered_in);
-        codec::encode(&(offered_in, key.seal([0; 12], &[], words)))
+        let sealed = key.seal([0; 12], &[], words);
+        // A batch stays outside the seal, as a key may seal only one text.
+        let batch =
+            self.outgoing.numbered(&sent.face.hash).and_then(|it| self.diary.untold_batch(it.0));
+        let label = |tail: &[u8]| codec::encode(&(offered_in, [&sealed, tail].concat()));
+        let longer = batch.map(|it| label(it.map(u64::to_le_bytes).as_flattened()));
+        longer.filter(|it| it.len() <= MAX_LABEL_BYTES).unwrap_or_else(|| label(&[]))
     }
 
     fn make_offer(

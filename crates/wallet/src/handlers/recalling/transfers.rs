@@ -13,7 +13,7 @@ use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 impl RecallingHandler<'_> {
     pub(super) fn recall_transfer(
         &mut self,
-        RecalledTransfer { mut transfer, closed, place, dating }: RecalledTransfer,
+        RecalledTransfer { mut transfer, closed, place, spent, dating }: RecalledTransfer,
     ) {
         let began_s = dating.shown_from_ms() / 1000;
         self.diary.recall_close(closed.filter(|_| !transfer.is_under_way()));
@@ -25,6 +25,7 @@ impl RecallingHandler<'_> {
             closed,
             began_s,
             place: Some(place),
+            spent,
         });
     }
 
@@ -50,7 +51,8 @@ impl RecallingHandler<'_> {
             };
             let transfer = Transfer { number: self.numbers.take(), status, fee, ..transfer };
             self.effects.recall_line(transfer.number, began_s.saturating_mul(1000), &[]);
-            let proof = TransferFact { transfer, closed: spliced, began_s, place: None };
+            let proof =
+                TransferFact { transfer, closed: spliced, began_s, place: None, spent: None };
             self.effects.learn_of_transfer(proof);
         }
     }

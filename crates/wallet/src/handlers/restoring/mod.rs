@@ -2,8 +2,7 @@
 
 mod claimed;
 mod sent;
-
-use std::collections::BTreeMap;
+mod trail;
 
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::RelayId;
@@ -51,13 +50,8 @@ impl RestoringHandler<'_> {
             self.recovery.find_at(relay);
         }
         self.take_history(relay, index, &backup);
+        self.look_for_hidden_payments(&homes, &backup, bookmark.is_some());
         for (home, backup) in homes.into_iter().zip(&backup.channels) {
-            let own = backup
-                .sent
-                .iter()
-                .filter(|it| self.open_label(&home, &it.face, it.fee, &it.label).is_some());
-            let totals = BTreeMap::from_iter(own.map(|it| (it.face.hash, it.face.amount + it.fee)));
-            self.recovering().compare_with_diary(&home, bookmark.map(|_| totals.values().sum()));
             self.restore_channel(home, backup);
         }
         if self.diary.is_behind() && !was_behind {

@@ -14,6 +14,15 @@ use crate::records::receipts::{Kind, Receipts};
 
 const UNMARKED: &str = "label key";
 
+pub(super) struct Label {
+    id: u64,
+    memo: String,
+    purchase: Purchase,
+    origin: Origin,
+    /// The digests of a batch that had no page yet.
+    batch: Option<[u64; 2]>,
+}
+
 impl RestoringHandler<'_> {
     /// A hold that the backup's states lack needs a receipt for its return. Otherwise the relay could
     /// have any old payment called refunded. With none, the label still proves that its id is used.
@@ -23,7 +32,9 @@ impl RestoringHandler<'_> {
         receipts: &Receipts,
         SentBackup { face, fee, label, is_saved }: &SentBackup,
     ) {
-        let Some((id, memo, purchase, origin)) = self.open_label(home, face, *fee, label) else {
+        let Some(Label { id, memo, purchase, origin, batch }) =
+            self.open_label(home, face, *fee, label)
+        else {
             return;
         };
         let back_from =
@@ -34,6 +45,9 @@ impl RestoringHandler<'_> {
             Origin::LabelInState(_, offered_in) if home.channel.state().number <= offered_in);
         if !((*is_saved && !is_later) || is_held || back_from.is_some()) {
             return;
+        }
+        if let Some(batch) = batch {
+            self.diary.tell_batch(batch, self.effects);
         }
         let (line, is_restored) =
             (home.line, |it| self.channels.line(it).is_some_and(Home::is_restored));
@@ -58,22 +72,34 @@ impl RestoringHandler<'_> {
         face: &Face,
         fee: Amount,
         label: &[u8],
-    ) -> Option<(u64, String, Purchase, Origin)> {
+    ) -> Option<Label> {
         let (offered_in, sealed) = codec::decode::<(_, Vec<u8>)>(label).ok()?;
-        let open = |kind| {
-            self.payments().label_key(kind, face, fee, offered_in).open([0; 12], &[], &sealed)
+        let open = |kind, sealed: &[u8]| {
+            self.payments().label_key(kind, face, fee, offered_in).open([0; 12], &[], sealed)
         };
-        if let Some(plain) = open(MARKED) {
+        let with_batch = || {
+            let (rest, rows) = sealed.split_last_chunk()?;
+            let (rest, key) = rest.split_last_chunk()?;
+            Some((open(MARKED, rest)?, Some([*key, *rows].map(u64::from_le_bytes))))
+        };
+        if let Some((plain, batch)) = open(MARKED, &sealed).map(|it| (it, None)).or_else(with_batch)
+        {
             let bare = |_| codec::decode_padded(&plain).map(|words| (words, Purchase::default()));
             let ((id, memo, mark), purchase) = codec::decode_padded(&plain).or_else(bare).ok()?;
             let origin = match offered_in {
                 (index, state) if index == home.index => Origin::LabelInState(mark, state),
                 _ => Origin::Label(mark),
             };
-            return Some((id, memo, purchase, origin));
+            return Some(Label { id, memo, purchase, origin, batch });
         }
-        let (id, memo) = codec::decode(&open(UNMARKED)?).ok()?;
-        Some((id, memo, Purchase::default(), Origin::UnmarkedLabel))
+        let (id, memo) = codec::decode(&open(UNMARKED, &sealed)?).ok()?;
+        Some(Label {
+            id,
+            memo,
+            purchase: Purchase::default(),
+            origin: Origin::UnmarkedLabel,
+            batch: None,
+        })
     }
 
     /// The first state of `tag` that the lost phone has vouched for.

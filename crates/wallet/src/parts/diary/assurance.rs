@@ -77,6 +77,8 @@ pub(crate) struct Sighting {
     pub volume: u64,
     pub tag: Tag,
     pub state: StateNumber,
+    /// The relay has left out a payment that this state has held, so the diary must reach it.
+    pub hidden_in: StateNumber,
     /// A channel from before diaries may never have been in one.
     pub was_told: bool,
     /// The phone's balance and the backup's payments together, if its relay vouches that it has
@@ -88,9 +90,11 @@ impl Sighting {
     /// `None` if the diary explains it. Otherwise the sum that is missing, as far as that is known.
     pub(super) fn shortfall(&self, told: &BTreeMap<Tag, Told>) -> Option<Amount> {
         let Some(told) = told.get(&self.tag) else { return self.was_told.then_some(0) };
+        let hidden = (told.state < self.hidden_in).then_some(0);
         if self.state.saturating_sub(told.state) < UPDATES_OF_A_PAYMENT {
-            return None;
+            return hidden;
         }
-        self.worth.map_or(Some(0), |it| told.balance.checked_sub(it).filter(|&sum| sum > 0))
+        let missing = |worth| told.balance.checked_sub(worth).filter(|&sum| sum > 0);
+        self.worth.map_or(Some(0), missing).or(hidden)
     }
 }

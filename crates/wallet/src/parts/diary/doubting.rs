@@ -1,11 +1,11 @@
 //! What a restored wallet does not know, and how its diary tells the next restore of that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::diary::PageId;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{Amount, PaymentHash, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag};
 
 use super::assurance::{Assurance, Sighting};
 use super::entry::{Entry, Subject};
@@ -14,11 +14,13 @@ use super::reading::Reading;
 use super::suspects::SuspectNotes;
 use super::writer::{Haste, Print};
 use super::{Diary, StoredDiary};
+use crate::effects::Effects;
 use crate::io::Event;
 use crate::records::doubt::{Doubt, Doubts};
 use crate::records::home::Home;
-use crate::records::ids::IdSet;
+use crate::records::ids::{IdSet, OrderId};
 use crate::records::outgoing::Outgoing;
+use crate::records::trail::Trail;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Doubting {
@@ -31,6 +33,10 @@ pub(crate) struct Doubting {
     has_unjudged_notes: bool,
     /// The debts that have moved into another channel, until towers have the page that says so.
     untold_debts: BTreeSet<PaymentHash>,
+    /// The digests of each batch that towers may lack, by the number of its first payment.
+    untold_batches: BTreeMap<u64, [u64; 2]>,
+    /// With its channel.
+    trail: Option<(Tag, Trail)>,
 }
 
 /// Writing all that the wallet knows again, as towers may have lost pages.
@@ -88,6 +94,11 @@ impl Diary {
         !self.doubting.untold_debts.contains(hash)
     }
 
+    /// That of this payment, or an earlier one.
+    pub fn untold_batch(&self, number: u64) -> Option<[u64; 2]> {
+        self.doubting.untold_batches.range(..=number).next_back().map(|it| *it.1)
+    }
+
     pub fn suspect_notes(&self) -> &SuspectNotes {
         &self.doubting.notes
     }
@@ -98,6 +109,8 @@ impl Diary {
 
     pub fn upgrade_from_0_7(&mut self, is_restored: bool, silent: impl Iterator<Item = RelayId>) {
         self.proof.upgrade(self.writer.volume());
+        // 0.7.0 told nothing by which to know an order that equals one of 0.6.2.
+        self.writer.retell_ids();
         silent.for_each(|relay| self.proof.await_relay(relay));
         self.doubting.has_unjudged_notes = is_restored;
     }
@@ -141,6 +154,7 @@ impl StoredDiary {
         let diary = self.edit();
         diary.proof.on_diary(reading, own_volume, suspects);
         reading.settled_notes().for_each(|hash| diary.doubting.notes.clear(&hash));
+        reading.renamed_sales().for_each(|price| diary.doubting.notes.add_sale(price));
     }
 
     pub fn follow_groups(&mut self, directory: &Directory) {
@@ -160,13 +174,39 @@ impl StoredDiary {
         self.edit().proof.on_use_before(volume);
     }
 
-    /// `sent` is the sum of the backup's payments, if those are all that no bookmark covers.
-    pub fn compare_with_backup(&mut self, home: &Home, sent: Option<Amount>) {
+    /// For a signature on the update to `state`, which settles these payments.
+    pub fn lay_trail(
+        &mut self,
+        tag: Tag,
+        state: StateNumber,
+        mut settled: Vec<(u64, PaymentHash)>,
+    ) -> Trail {
+        let is_stored = |number| self.writer.has_stored_payments(number);
+        let is_told = |number| self.writer.print(Subject::Progress(number)).is_some();
+        settled.retain(|&(number, _)| !(is_told(number) && is_stored(number)));
+        let old =
+            self.doubting.trail.clone().filter(|it| it.0 == tag).map(|it| it.1).unwrap_or_default();
+        let trail = old.after(state, settled, is_stored);
+        if trail != old {
+            self.edit().doubting.trail = (trail.last_update() > 0).then(|| (tag, trail.clone()));
+        }
+        trail
+    }
+
+    /// `sent` is the sum of the backup's payments, if those are all that no bookmark covers. It may
+    /// lack a payment that `hidden_in` has held.
+    pub fn compare_with_backup(
+        &mut self,
+        home: &Home,
+        sent: Option<Amount>,
+        hidden_in: StateNumber,
+    ) {
         let state = home.channel.state();
         let sighting = Sighting {
             volume: self.writer.volume(),
             tag: home.ticket.tag,
             state: state.number,
+            hidden_in,
             was_told: home.channel.exit().is_some(),
             worth: sent.map(|it| it.saturating_add(state.balances.guest)),
         };
@@ -224,8 +264,22 @@ impl StoredDiary {
         self.edit().writer.tell(Entry::Ids(ids), None, Haste::Now);
     }
 
+    pub fn tell_batch(&mut self, digests: [u64; 2], effects: &mut Effects) {
+        let ids = IdSet::from_iter(digests.map(OrderId::Batch));
+        effects.recall_ids(&ids);
+        self.tell_ids(ids);
+    }
+
+    /// Its payments have numbers from `first` on.
+    pub fn label_with_batch(&mut self, first: u64, digests: [u64; 2]) {
+        self.edit().doubting.untold_batches.insert(first, digests);
+    }
+
     /// Call it before any page is made. The history's lines have numbers below `next_number`.
     pub fn assure(&mut self, directory: &Directory, next_number: u64) {
+        if self.writer.is_written() && !self.doubting.untold_batches.is_empty() {
+            self.edit().doubting.untold_batches.clear();
+        }
         let from = self.proof.complete_from();
         if !self.awaits_groups() {
             self.rewrite_if_due(directory, next_number);

@@ -61,6 +61,7 @@ pub(crate) enum Subject {
     Intake(ChannelName) = 3,
     /// By its payment's number.
     Ticket(u64) = 20,
+    Ahead,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +87,8 @@ pub(crate) enum Entry {
     /// The splice into this channel takes so much in from the wallet's coins, and so has a fee.
     Intake(ChannelName, Amount),
     Ticket(u64, Box<PaymentTicket>),
+    /// Its page is sent before earlier ones, so it does not show that they were stored.
+    Ahead,
 }
 
 impl Entry {
@@ -98,6 +101,7 @@ impl Entry {
                 | Self::Coins(_)
                 | Self::Intake(..)
                 | Self::Ticket(..)
+                | Self::Ahead
         )
     }
 
@@ -115,6 +119,7 @@ impl Entry {
             Self::Coins(_) => Subject::Coins,
             Self::Intake(name, _) => Subject::Intake(name),
             Self::Ticket(number, _) => Subject::Ticket(number),
+            Self::Ahead => Subject::Ahead,
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

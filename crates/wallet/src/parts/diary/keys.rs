@@ -18,7 +18,8 @@ const PAGE_VERSION: u8 = 1;
 const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
 /// What the smallest page holds, beside the version and the lengths of its two lists.
 pub(crate) const FEW_ENTRY_BYTES: usize = MIN_PAGE_BYTES - SEALING_BYTES - 3;
-pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 4;
+/// It leaves a byte for [`Entry::Ahead`].
+pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 5;
 
 pub(crate) struct DiaryKeys {
     sealing: Secret,

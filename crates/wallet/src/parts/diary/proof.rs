@@ -63,7 +63,7 @@ impl Proof {
             own.note_use_before(volume);
         }
         for (tag, (state, was_told)) in std::mem::take(&mut self.old_backups) {
-            own.ahead.insert(Sighting { volume, tag, state, was_told, worth: None });
+            own.ahead.insert(Sighting { volume, tag, state, hidden_in: 0, was_told, worth: None });
         }
     }
 

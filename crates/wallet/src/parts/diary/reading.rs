@@ -50,6 +50,9 @@ pub(crate) struct Reading {
     /// How many groups had been removed when `towers` answered.
     #[serde(with = "upgrade::added_since_0_7")]
     removed_groups: usize,
+    /// Those that were not sent ahead of others. Only they show that each earlier one is due.
+    #[serde(with = "upgrade::added_since_0_7")]
+    in_turn: PageSet,
 }
 
 pub(crate) struct RecalledChannel<'a> {
@@ -91,7 +94,11 @@ impl Reading {
         self.keep_from = self.keep_from.max(page.keep_from);
         let last = self.groups.entry(group).or_default();
         *last = page.id.max(*last);
-        for entry in entries {
+        let is_ahead = |it: &Entry| matches!(it, Entry::Ahead);
+        if !entries.iter().any(is_ahead) {
+            self.in_turn.insert(page.id);
+        }
+        for entry in entries.into_iter().filter(|it| !is_ahead(it)) {
             let key = (volume, entry.subject());
             let replaces = |known: u32| match key.1 {
                 Subject::Revision(..) => number < known,

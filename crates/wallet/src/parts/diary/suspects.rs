@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::sha256;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::records::note::PurseId;
@@ -32,6 +33,11 @@ impl SuspectNotes {
             Some(entry) => self.0.insert(note.face.hash, entry),
             None => self.0.remove(&note.face.hash),
         };
+    }
+
+    /// Its price is known, but its order's id is not. It counts as a purse of one note.
+    pub fn add_sale(&mut self, price: Amount) {
+        self.0.insert(PaymentHash(sha256(&price.to_le_bytes())), (PurseId::MAX - price, price));
     }
 
     pub fn clear(&mut self, hash: &PaymentHash) {

@@ -71,6 +71,9 @@ pub(crate) struct Writer {
     /// The lines of finished payments until towers have them, each with the page that follows its cut.
     #[serde(with = "upgrade::added_since_0_7")]
     finished: Vec<(Option<PageId>, [Entry; 2])>,
+    /// For each cut that towers lack: the page that follows it, and its first payment.
+    #[serde(with = "upgrade::added_since_0_7")]
+    unstored_payments: Vec<(PageId, u64)>,
     /// Of the latest channel. Towers take no diary without one.
     ticket: Option<Ticket>,
     /// The last page that each group has been seen to store.
@@ -92,6 +95,7 @@ impl Writer {
     pub fn begin_volume(&mut self, volume: u64) {
         self.next = PageId { volume, number: 0 };
         self.unstored.clear();
+        self.unstored_payments.clear();
         self.begin_chapter(None);
         self.finished.iter_mut().for_each(|(end, _)| *end = None);
         let lines = Vec::from_iter(self.finished.iter().flat_map(|(_, line)| line.clone()));
@@ -146,6 +150,10 @@ impl Writer {
     pub fn retell(&mut self, entries: Vec<Entry>, rest: Option<Retelling>) {
         entries.into_iter().for_each(|entry| self.tell(entry, None, Haste::Soon));
         self.retelling = rest;
+    }
+
+    pub fn retell_ids(&mut self) {
+        self.retelling.get_or_insert(Retelling::IDS);
     }
 
     /// Whether an upgrade or a rewriting has yet to tell some ids.
@@ -252,6 +260,19 @@ impl Writer {
         self.groups.values().any(|last| last.volume == self.next.volume)
     }
 
+    fn first_unwritten_payment(&self) -> Option<u64> {
+        match self.unwritten.range(Subject::Payment(0)..).next()? {
+            (&Subject::Payment(number), _) => Some(number),
+            _ => None,
+        }
+    }
+
+    /// Whether towers have each payment up to this one that has been told.
+    pub fn has_stored_payments(&self, last: u64) -> bool {
+        let sealed = self.unstored_payments.iter().map(|it| it.1);
+        sealed.chain(self.first_unwritten_payment()).all(|first| first > last)
+    }
+
     pub fn has_stored_channel(&self, name: ChannelName) -> bool {
         let subject = Subject::Channel(name);
         self.told.contains_key(&subject)
@@ -312,12 +333,18 @@ impl Writer {
         let withdraws = |it: &&Entry| matches!(it, Entry::Standing(_, it) if it.stage == ChannelStage::Withdrawing);
         let withdrawing =
             Vec::from_iter(self.unwritten.values().filter(withdraws).filter_map(channel));
+        let first_payment = self.first_unwritten_payment();
         while !self.unwritten.is_empty() {
-            let entries = self.take_page(most_bytes);
+            let mut entries = self.take_page(most_bytes);
+            let channels = Vec::from_iter(entries.iter().filter_map(channel));
+            if !channels.is_empty() && !self.unstored.is_empty() {
+                entries.push(Entry::Ahead);
+            }
             let page = keys.seal([self.next, self.keep_from], &entries, nonce());
             self.next.number += 1;
-            self.unstored.push_back((page, entries.iter().filter_map(channel).collect()));
+            self.unstored.push_back((page, channels));
         }
+        self.unstored_payments.extend(first_payment.map(|number| (self.next, number)));
         self.finished.iter_mut().for_each(|(end, _)| *end = end.or(Some(self.next)));
         // The withdrawal's id may be on any earlier page.
         self.unstored.iter_mut().for_each(|(_, channels)| channels.extend(&withdrawing));
@@ -384,6 +411,7 @@ impl Writer {
             }
             self.note_group(group, id);
             let unstored = self.first_unstored();
+            self.unstored_payments.retain(|&(end, _)| end > unstored);
             self.finished.retain(|(end, _)| end.is_none_or(|end| end > unstored));
         }
         if let Some((page, groups)) = &mut self.notice

@@ -1,7 +1,8 @@
 //! What one session has asked about closes and notes, so that it asks nothing twice or too often.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use crate::parts::purse::asks::NoteAsks;
@@ -12,6 +13,8 @@ pub(crate) struct Inquiries {
     next_for_news_ms: u64,
     asked_letters: BTreeSet<PaymentHash>,
     waived_claims: BTreeSet<PaymentHash>,
+    /// A relay tells each once in a session, and a restore may not be able to judge it yet.
+    put_off_verdicts: BTreeMap<PaymentHash, Verdict>,
     awaits_waivers: bool,
     next_for_waivers_ms: u64,
     pub notes: NoteAsks,
@@ -36,6 +39,14 @@ impl Inquiries {
     /// Likewise.
     pub fn waive_claim(&mut self, hash: PaymentHash) -> bool {
         self.waived_claims.insert(hash)
+    }
+
+    pub fn put_off_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
+        self.put_off_verdicts.insert(hash, verdict);
+    }
+
+    pub fn take_put_off_verdicts(&mut self) -> BTreeMap<PaymentHash, Verdict> {
+        std::mem::take(&mut self.put_off_verdicts)
     }
 
     pub fn awaits_waivers(&self) -> bool {

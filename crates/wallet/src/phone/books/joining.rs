@@ -6,6 +6,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use bitcoin::OutPoint;
 use tallyfern_wire::{Amount, Tag};
 
 use crate::phone::store::EARLIEST_TRUE_MS;
@@ -48,7 +49,8 @@ impl Terms {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
     Channel(Terms, Tag),
-    Order(Terms),
+    /// With a coin that it has spent, as an id is paid twice if its user has allowed that.
+    Order(Terms, Option<OutPoint>),
     /// With its second, and its rank among its writer's equal lines of that second.
     Moment(Terms, u64, usize),
 }
@@ -93,11 +95,19 @@ fn weight(transfer: &Transfer, began_s: u64) -> impl Ord + use<> {
 fn groups(mut facts: Vec<TransferFact>) -> Vec<(Terms, Vec<TransferFact>)> {
     facts.sort_by_key(|it| (it.began_s, it.place));
     let (mut groups, mut equals) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut made = BTreeMap::<_, Vec<_>>::new();
+    for fact in facts.iter().filter(|it| it.spent.is_some()) {
+        made.entry(Terms::of(&fact.transfer)).or_default().push(*fact);
+    }
     for fact in facts {
         let Some(terms) = Terms::of(&fact.transfer) else { continue };
         let key = match fact.closed {
             Some(channel) => Key::Channel(terms, channel),
-            None if terms.has_id() => Key::Order(terms),
+            None if terms.has_id() => {
+                let made = made.get(&Some(terms)).into_iter().flatten();
+                let nearest = made.min_by_key(|it| it.began_s.abs_diff(fact.began_s));
+                Key::Order(terms, fact.spent.or(nearest.and_then(|it| it.spent)))
+            }
             None => {
                 let volume = fact.place.map(|it| it.0);
                 let places = equals.entry((terms, fact.began_s, volume)).or_default();

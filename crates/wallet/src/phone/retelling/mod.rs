@@ -7,7 +7,8 @@ use crate::parts::diary::entry::{Entry, finished_line, is_told};
 use crate::parts::diary::retelling::{Portion, Retelling};
 use crate::parts::diary::suspects::SuspectNotes;
 use crate::phone;
-use crate::phone::{Books, Error, HistoryLine, Store};
+use crate::phone::orders::OWN_IDS;
+use crate::phone::{Books, Error, HistoryLine, Intent, Store};
 use crate::records::ids::{IdSet, OrderId};
 use crate::wallet::Wallet;
 
@@ -23,10 +24,14 @@ impl Retelling {
         let entry_of = |ids: IdSet| Vec::from_iter((!ids.is_empty()).then_some(Entry::Ids(ids)));
         Ok(match self {
             Self::Ids { before, lines_before } => {
-                let (lines, next) = finished_lines(store, before, portion.ids)?;
+                let (mut lines, mut next) = finished_lines(store, before, portion.ids)?;
+                if lines.iter().any(|it| stand_in(it).is_some()) {
+                    (lines, next) = finished_lines(store, before, portion.ids / 2)?;
+                }
                 let whole = Self::Lines { before: lines_before, left: WHOLE_LINES };
                 let rest = next.map_or(whole, |before| Self::Ids { before, lines_before });
-                let mut entries = entry_of(lines.iter().filter_map(id_of).collect());
+                let ids = lines.iter().flat_map(|it| [id_of(it), stand_in(it)]);
+                let mut entries = entry_of(ids.flatten().collect());
                 entries.extend(lines.into_iter().filter(is_suspect_note).flat_map(entries_of));
                 (entries, Some(rest))
             }
@@ -95,6 +100,18 @@ fn id_of(line: &HistoryLine) -> Option<OrderId> {
         HistoryLine::Payment(entry) => entry.payment.order_id().map(OrderId::Payment),
         HistoryLine::Transfer { transfer, .. } => transfer.id.map(OrderId::Withdrawal),
     }
+}
+
+/// 0.6.2 drew the id of an order that had none, so that id does not tell an equal order.
+fn stand_in(line: &HistoryLine) -> Option<OrderId> {
+    id_of(line).filter(|it| OWN_IDS.contains(&it.number()))?;
+    let id = |terms: Intent| terms.stand_in();
+    Some(match line {
+        HistoryLine::Payment(it) => OrderId::Payment(id(Intent::paid(it.payment.outgoing()?)?)),
+        HistoryLine::Transfer { transfer, .. } => {
+            OrderId::Withdrawal(id(Intent::withdrawn(transfer)?))
+        }
+    })
 }
 
 fn entries_of(line: HistoryLine) -> Vec<Entry> {

@@ -14,7 +14,7 @@ use tallyfern_wire::{Amount, PaymentHash, Reference};
 use super::{SaleError, incoming};
 use crate::phone::orders::own_id;
 use crate::phone::store::Topic;
-use crate::phone::{Entry, Error, Phone, Store};
+use crate::phone::{Entry, Error, Intent, Phone, Store};
 use crate::records::doubt::AskedId;
 use crate::records::ids::OrderId;
 use crate::records::incoming::{Incoming, IncomingStage};
@@ -74,12 +74,10 @@ impl Made {
         self.standing().fold(self.paid, |left, (_, amount)| left.saturating_sub(amount))
     }
 
-    /// Whether the refund with this number can have taken all that was left when it was made.
-    /// The others may have failed since.
-    fn may_be_the_rest(&self, number: u8, amount: Amount) -> bool {
-        let before = self.paid.saturating_sub(amount);
-        let others = self.numbered().filter(|it| it.0 != number).filter_map(|it| it.1);
-        others.map(|it| it.face.amount).filter(|&it| it <= before).sum::<Amount>() >= before
+    /// Whether nothing is left beside the refund with this number.
+    fn is_the_rest(&self, number: u8, amount: Amount) -> bool {
+        let others = self.standing().filter(|it| it.0 != number);
+        others.fold(amount, |sum, it| sum.saturating_add(it.1)) == self.paid || amount == self.paid
     }
 
     fn free_numbers(&self) -> impl Iterator<Item = u8> {
@@ -128,12 +126,16 @@ impl Phone {
         order: RefundOrder,
         approve: impl FnOnce(u64, Amount) -> Result<(), E>,
     ) -> Result<Refund, E> {
-        let (sale, expiry) = (order.sale, order.expiry);
+        let (sale, expiry, is_rest) = (order.sale, order.expiry, order.amount.is_none());
         let (refund @ Refund { id, amount, .. }, invoice) = self.plan_refund(order)?;
         if !refund.is_repeat {
             let permit = self.check_ids([AskedId::Refund(id)])?;
             let payment = Order { id, invoice, amount, memo: String::new(), expiry };
             approve(id, amount.saturating_add(self.wallet.fee(amount)))?;
+            // Once another refund has failed, the amounts no longer show this.
+            if is_rest {
+                self.store.note(&Intent::rest(id, amount), id)?;
+            }
             self.wallet.parts.context.set_time(self.clock.unix_ms());
             self.wallet.refund(payment, sale).map_err(Error::from)?;
             self.spend(permit);
@@ -165,11 +167,16 @@ impl Phone {
             return Err(SaleError::NotWholeYet.into());
         }
         let amount = order.amount.or(earlier.map(|it| it.face.amount)).unwrap_or(made.left());
+        let id = self.store.refund_id(&sale.face.hash, number);
         let left = match earlier {
             Some(sent) if sent.face.amount != amount || sent.is_to(&payee) == Some(false) => {
                 return Err(SaleError::NumberTaken(number).into());
             }
-            Some(_) if order.amount.is_none() && !made.may_be_the_rest(number, amount) => {
+            Some(_)
+                if order.amount.is_none()
+                    && !made.is_the_rest(number, amount)
+                    && self.store.noted(&Intent::rest(id, amount))?.is_none() =>
+            {
                 return Err(SaleError::NumberTaken(number).into());
             }
             Some(_) => made.left(),
@@ -178,7 +185,6 @@ impl Phone {
             }
             None => made.left() - amount,
         };
-        let id = self.store.refund_id(&sale.face.hash, number);
         let next_number = made.free_numbers().find(|&it| it != number);
         let refund = Refund { id, number, amount, left, is_repeat: earlier.is_some(), next_number };
         Ok((refund, Invoice::unsigned(payee)))

@@ -1,13 +1,12 @@
 //! Orders that came with no id, and whose id does not follow from their terms: the faucet's,
 //! and the payments, withdrawals and unreported closes of 0.6.2 and earlier.
 
-use std::ops::Range;
-
 use rusqlite::{Connection, OptionalExtension};
 use tallyfern_wire::codec;
 
 use super::{Store, at};
-use crate::phone::{Error, Intent, Problem, TransferStatus};
+use crate::phone::orders::OWN_IDS;
+use crate::phone::{Error, Intent, Problem};
 
 /// Its name and `event` are as earlier releases have left them.
 pub const SCHEMA: &str = "
@@ -22,8 +21,6 @@ const READ_BEFORE: &str = "noted before";
 const READ_BEFORE_VERSION: u8 = 1;
 /// Reading so many lines again costs less than a write.
 const MOST_READ_AGAIN: usize = 32;
-/// Where 0.6.2 and earlier drew an id for an order that had none.
-const DRAWN_IDS: Range<u64> = 100_000_000_000..1_000_000_000_000;
 
 impl Store {
     /// Keyed, as the file does not show whom it pays.
@@ -76,22 +73,18 @@ impl Store {
             "SELECT number, order_id FROM {table} NOT INDEXED
             WHERE number >= ? AND order_id >= ? AND order_id < ? ORDER BY number DESC"
         ))?;
-        let rows =
-            newest.query_map((from, DRAWN_IDS.start, DRAWN_IDS.end), |row| row.try_into())?;
+        let rows = newest.query_map((from, OWN_IDS.start, OWN_IDS.end), |row| row.try_into())?;
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
-    /// `None` for a line that has failed or is damaged, and for a later release's, which has a date of sale.
     fn terms_paid(&self, number: u64) -> Option<Intent> {
         let entry = self.entries("WHERE number = ?", [number]).ok()?.pop()?;
-        let sent = entry.payment.outgoing().filter(|it| !it.has_failed())?;
-        Intent::paid(sent).filter(|_| sent.purchase.slip.sold().is_none())
+        Intent::paid(entry.payment.outgoing()?)
     }
 
     fn terms_withdrawn(&self, number: u64) -> Option<Intent> {
         let (_, made) = self.transfers("WHERE number = ?", [number]).ok()?.pop()?;
-        let terms = Intent::withdraw(made.amount.unsigned_abs(), made.address()?);
-        (made.status != TransferStatus::Cancelled).then_some(terms)
+        Intent::withdrawn(&made)
     }
 
     pub(in crate::phone) fn forget_note(&self, id: u64) -> Result<(), Error> {

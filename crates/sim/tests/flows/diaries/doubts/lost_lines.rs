@@ -71,7 +71,6 @@ fn a_restored_trader_knows_a_ticket_that_she_has_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "a lasting doubt")]
 fn a_restore_that_is_abandoned_after_a_second_leaves_no_lasting_doubt() {
     // The history's length decides which page overtakes which.
     let is_in_doubt = |&payments: &u32| {

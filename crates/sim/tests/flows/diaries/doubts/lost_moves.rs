@@ -24,7 +24,6 @@ fn paid_after_a_lost_move() -> (World, Paid) {
 
 /// A relay of 0.7.0 answers no lookup in a restore's hello.
 #[test]
-#[should_panic(expected = "its id is free")]
 fn an_id_from_after_a_lost_move_is_not_free_though_the_old_relay_answers_no_lookup() {
     let (mut world, paid) = paid_after_a_lost_move();
     world.kill_relay(world.wallet(OWNER).relay().0);

@@ -1,11 +1,12 @@
 //! Losses that leave a restore no sign of a payment.
 
+use tallyfern_wallet::OrderId;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
-use super::{hide, is_free, pay, restore_and_stay, stall_pages, stay};
+use super::{DAY, hide, is_free, pay, restore_and_stay, stall_pages, stay};
 use crate::diaries::{OTHER, OWNER, PHONE, RELAY, watch_pages, world};
 use crate::{run_until_dropped, shown};
 
@@ -46,4 +47,20 @@ fn a_funding_that_the_lost_phone_never_signed_holds_no_restore_up() {
     assert_eq!(world.wallet(OWNER).unanswered_relay(), None);
     world.remove_taps();
     world.finish();
+}
+
+#[test]
+fn a_batch_that_has_no_page_is_known_from_its_rows_labels() {
+    let (mut world, digests) = (world(), [7, u64::MAX]);
+    stall_pages(&mut world);
+    world.pay(OWNER, OTHER, 1000, DAY).unwrap();
+    world.with_wallet(OWNER, |it| it.note_batch(digests, 1));
+    [OWNER, OTHER, OWNER].into_iter().for_each(|phone| stay(&mut world, phone, 3000));
+    assert_eq!(shown!(world, OTHER, Received), 1);
+    world.remove_taps();
+    for _ in 0..2 {
+        restore_and_stay(&mut world);
+        let known = &world.env.phone_stores[OWNER].past_ids;
+        assert_eq!(*known, digests.map(OrderId::Batch).into_iter().collect(), "its key is free");
+    }
 }

@@ -31,9 +31,8 @@ fn keeps_it(after_ms: u64) -> bool {
     worth(&world) > BALANCE - AMOUNT
 }
 
-/// Nothing shows whether that state has handed the payment back.
+/// Only the note in its signature shows that the state has not handed the payment back.
 #[test]
-#[should_panic(expected = "it is both refunded and kept")]
 fn a_payee_that_is_lost_before_its_last_states_page_does_not_keep_a_refunded_payment() {
     let kept = (0..1000).step_by(50).find(|&after_ms| keeps_it(after_ms));
     assert_eq!(kept, None, "it is both refunded and kept");

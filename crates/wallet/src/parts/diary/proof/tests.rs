@@ -58,3 +58,17 @@ fn a_gap_that_the_last_release_found_stays_a_doubt_unless_it_was_accepted() {
         assert_eq!(proof.doubts() == [Doubt::LostPages], is_lost);
     }
 }
+
+#[test]
+fn a_diary_that_begins_with_a_restore_by_the_last_release_may_lack_older_ids() {
+    for (volumes, doubts) in [(vec![5, 7], vec![Doubt::NoDiary]), (vec![0, 5], vec![])] {
+        let (mut reading, mut proof) = (Reading::default(), Proof::default());
+        for volume in volumes {
+            let ids = [PageId { volume, number: 0 }, PageId::default()];
+            let page = DiaryKeys::new(&Secret([1; 32])).seal(ids, &[], [0; 12]);
+            reading.add(&page, Vec::new(), GroupId(0));
+        }
+        proof.on_diary(&reading, None, std::iter::empty());
+        assert_eq!(proof.doubts(), doubts);
+    }
+}

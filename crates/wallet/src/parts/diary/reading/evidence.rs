@@ -1,15 +1,16 @@
 //! What the pages that were read say about those that should be there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::backup::MAX_BACKUP_CHANNELS;
-use tallyfern_wire::diary::{PageId, PageSet};
-use tallyfern_wire::{PaymentHash, RelayId, StateNumber, Tag};
+use tallyfern_wire::diary::PageSet;
+use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag};
 
 use super::Reading;
 use crate::parts::diary::assurance::{Assurance, Told};
-use crate::parts::diary::entry::{ChannelStage, Entry, Standing, Subject};
+use crate::parts::diary::entry::{Begun, ChannelStage, Entry, Standing, Subject};
 use crate::parts::diary::states::BriefState;
+use crate::records::note::NotePlace;
 
 /// As many as the backups of two relays can have.
 const KNOWN_CHANNELS: usize = 2 * MAX_BACKUP_CHANNELS;
@@ -21,17 +22,6 @@ impl Reading {
 
     fn is_assured(&self, volume: u64) -> bool {
         self.get(volume, Subject::Assurance).is_some()
-    }
-
-    /// A new channel's page goes ahead of those that wait, so it does not show that they were stored.
-    /// If they were, a bookmark says so.
-    fn may_have_overtaken(&self, page @ PageId { volume, number }: PageId) -> bool {
-        let channels = (volume, Subject::Channel((0, 0)))..(volume, Subject::Payment(0));
-        self.is_assured(volume)
-            && number
-                .checked_sub(1)
-                .is_some_and(|number| !self.pages.contains(PageId { number, ..page }))
-            && self.entries.range(channels).any(|(_, (on, _))| *on == number)
     }
 
     /// Of the volumes before this one together.
@@ -48,8 +38,15 @@ impl Reading {
         }
         let is_lost = has_old_gap || has_unreadable;
         let mut seen = Assurance { from: self.keep_from, is_lost, ..Assurance::default() };
-        let ends = self.pages.last_of_runs().filter(|it| it.volume < before);
-        ends.filter(|&it| !self.may_have_overtaken(it)).for_each(|it| seen.need(it));
+        // If the pages that another has overtaken were stored, a bookmark says so.
+        let unassured = self.pages.last_of_runs().filter(|it| !self.is_assured(it.volume));
+        let ends = self.in_turn.last_of_runs().chain(unassured);
+        ends.filter(|it| it.volume < before).for_each(|it| seen.need(it));
+        // A restore by 0.7.0 that found no diary kept no note of whether the words had been used.
+        let first = self.pages.last_of_runs().next().map_or(0, |it| it.volume);
+        if (1..before).contains(&first) && !self.is_assured(first) && !self.has_let_go() {
+            seen.note_use_before(first);
+        }
         all.join(&seen);
         all
     }
@@ -78,6 +75,26 @@ impl Reading {
             let note = begun.sent(progress).filter(|it| it.is_note())?;
             (note.purse().is_none() || note.has_failed()).then_some(note.face.hash)
         })
+    }
+
+    /// The price of each sale that has only its note's id, which a sale never keeps. A restore
+    /// in place by 0.7.0 wrote those, and its file tells the order's id at its upgrade.
+    pub fn renamed_sales(&self) -> impl Iterator<Item = Amount> {
+        let (mut in_purses, mut sales) = (BTreeSet::new(), BTreeMap::new());
+        for (volume, entry) in self.kept() {
+            let Entry::Payment(.., Begun::Sent { id, face, purchase: Some(purchase), .. }) = entry
+            else {
+                continue;
+            };
+            match purchase.note.map(|it| it.place) {
+                Some(NotePlace::Purse(_)) => _ = in_purses.insert((face.hash, *id)),
+                Some(NotePlace::Sale(price)) if in_purses.contains(&(face.hash, *id)) => {
+                    sales.entry(*id).or_insert((volume, price));
+                }
+                _ => {}
+            }
+        }
+        sales.into_values().filter(|it| !self.is_assured(it.0)).map(|(_, price)| price)
     }
 
     /// Those with a channel that was not over for the volumes other than `own`, and its lowest index.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::OutPoint;
 use tallyfern_wire::Tag;
 
 use super::{Place, Reading};
@@ -10,7 +11,7 @@ use crate::records::home::Line;
 use crate::records::joining::Reach;
 use crate::records::payment::Payment;
 use crate::records::revision::Revision;
-use crate::records::transfer::Transfer;
+use crate::records::transfer::{Transfer, TransferStatus};
 
 pub(crate) struct Dating<'a> {
     pub began_s: u64,
@@ -43,6 +44,8 @@ pub(crate) struct RecalledTransfer<'a> {
     /// The channel whose close it is.
     pub closed: Option<Tag>,
     pub place: Place,
+    /// The first source of a withdrawal that is made.
+    pub spent: Option<OutPoint>,
     pub dating: Dating<'a>,
 }
 
@@ -125,7 +128,19 @@ impl Reading {
         self.kept().filter_map(|(volume, entry)| {
             let &Entry::Transfer(began_s, transfer, closed) = entry else { return None };
             let place = (volume, transfer.number);
-            Some(RecalledTransfer { transfer, closed, place, dating: self.dating(place, began_s) })
+            let spent = match (transfer.status, self.get(volume, Subject::Sources(place.1))) {
+                (TransferStatus::Withdrawn, Some(Entry::Sources(_, coins))) => {
+                    coins.first().map(|it| it.outpoint)
+                }
+                _ => None,
+            };
+            Some(RecalledTransfer {
+                transfer,
+                closed,
+                place,
+                spent,
+                dating: self.dating(place, began_s),
+            })
         })
     }
 }

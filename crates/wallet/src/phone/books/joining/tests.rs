@@ -27,7 +27,8 @@ fn story(dice: &mut ChaCha8Rng) -> (Vec<Vec<TransferFact>>, Vec<Transfer>) {
         for (&stage, volume) in stages.iter().chain(stages).zip(0..) {
             let began_s = EARLIEST_TRUE_MS / 1000 + number;
             let places = (0..copies).map(|it| Some((volume, number + it)));
-            let fact = |place| TransferFact { transfer: line(stage), closed, began_s, place };
+            let fact =
+                |place| TransferFact { transfer: line(stage), closed, began_s, place, spent: None };
             sources.push(places.map(fact).collect());
         }
         ends.extend((0..copies).map(|_| line(stages[stages.len() - 1])));

@@ -5,7 +5,6 @@ use crate::phone::Intent;
 use crate::records::outgoing::PayeeMark;
 
 #[test]
-#[should_panic(expected = "the oldest would be paid again")]
 fn an_equal_order_of_0_6_2_is_known_after_a_restore_from_words_however_old_it_is() {
     let (mut lost, mut turn, count) = (Rig::new(), Turn::default(), u64::from(WHOLE_LINES) + 1);
     let invoice = lost.phone.wallet().invoice();

@@ -36,3 +36,23 @@ fn a_sale_that_only_a_lost_phone_knew_is_in_doubt_after_a_second_restore_months_
     assert!(is_in_doubt_after(&[0, KEPT_BLOCKS]));
     assert!(is_in_doubt_after(&[0, KEPT_BLOCKS, 2 * KEPT_BLOCKS]), "its id is free");
 }
+
+#[test]
+fn a_sale_that_0_7_0_told_by_its_notes_id_leaves_its_price_in_doubt() {
+    let page = |volume, id, place| {
+        let note = Some(OwnNote { secret: NoteSecret([1; 16]), place });
+        let purchase = Purchase { note, ..Purchase::default() }.brief();
+        let face = Face { hash: PaymentHash([1; 32]), amount: 9, expiry: 9 };
+        let begun = Begun::Sent { purchase, id, face, fee: 1, memo: String::new(), payee: None };
+        let ids = [tallyfern_wire::diary::PageId { volume, number: 0 }, Default::default()];
+        DiaryKeys::new(&Secret([1; 32])).seal(ids, &[Entry::Payment(0, 0, begun)], [0; 12])
+    };
+    let is_in_doubt = |id, price| {
+        let found =
+            restored_from(&[page(0, 1, NotePlace::Purse(0)), page(1, id, NotePlace::Sale(9))]);
+        let wallet = found.phone.store().wallet().unwrap();
+        wallet.doubts_about(AskedId::Payment(7, Some(price))).has(Doubt::Notes(9))
+    };
+    assert!(is_in_doubt(1, 9), "its id is free");
+    assert!(!is_in_doubt(1, 8) && !is_in_doubt(2, 9));
+}

@@ -36,7 +36,6 @@ fn rest_under_a_used_number(failed: Amount) -> Result<Refund, Error> {
 }
 
 #[test]
-#[should_panic(expected = "the rest counts as a repeat")]
 fn a_refund_of_the_rest_is_no_repeat_of_a_part_though_another_has_failed() {
     let is_refused = |failed| {
         matches!(rest_under_a_used_number(failed), Err(Error::Sale(SaleError::NumberTaken(2))))
