@@ -25,6 +25,7 @@ impl Mix {
 
 /// Takes payments in order of expiry. A payee opens all of a state's locks or none, so all have the
 /// first payment's timeout.
+#[derive(Clone)]
 pub struct ClaimBatch {
     margins: Margins,
     locks: Vec<(ClaimLock, Mix)>,
@@ -47,6 +48,15 @@ impl ClaimBatch {
 
     pub fn has_place(&self, amount: Amount) -> bool {
         self.lock_for(amount) < MAX_CLAIM_LOCKS
+    }
+
+    pub fn has_places(&self, faces: &[Face]) -> bool {
+        if let [only] = faces {
+            return self.has_place(only.amount);
+        }
+        let mut trial = self.clone();
+        faces.iter().for_each(|&face| trial.add(face));
+        trial.locks.len() <= MAX_CLAIM_LOCKS
     }
 
     /// For a payment that has a place.

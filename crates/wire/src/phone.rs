@@ -201,7 +201,7 @@ pub enum ToRelay {
     /// Wrapped. As `Repay`, for this amount, whichever channel and relay had paid it.
     HandBack(PaymentHash, Amount),
     /// Wrapped, before their releases. These letters are one sale's notes, and go in one update.
-    Together(Vec<PaymentHash>),
+    Together(Vec<PaymentHash>, Extent),
     /// Wrapped. Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
 }
@@ -319,6 +319,18 @@ pub enum ToPhone {
     LaterDirectory,
     /// Answers `AskDirectory`.
     DirectoryDifference(Box<DirectoryDifference>),
+    /// Wrapped. Whether letters that are named as [`Extent::Lacking`] give their places to others.
+    MakesWay(bool),
+}
+
+/// How much of a sale the letters are that a payee names together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    Whole,
+    /// Any letter with their origin and expiry may belong to it.
+    Unknown,
+    /// None of them is to be locked until it is named again.
+    Lacking,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

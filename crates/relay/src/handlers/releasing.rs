@@ -8,6 +8,7 @@ use tallyfern_wire::{Height, PaymentHash, Preimage, RelayId};
 use crate::borrows::ReleasingHandler;
 use crate::effects::Timer;
 use crate::parts::payments::Payment;
+use crate::plan::Size;
 
 impl ReleasingHandler<'_> {
     pub fn on_claimed(&mut self, relay: RelayId, preimage: Preimage) {
@@ -135,6 +136,7 @@ impl ReleasingHandler<'_> {
             None => None,
         };
         let Some(trunk) = trunk else {
+            self.want_room_for_sale(relay, &hash);
             return self.peers.tell(relay, ToPeer::ReleaseRefused(hash));
         };
         self.payments.forward(&hash, trunk);
@@ -142,6 +144,16 @@ impl ReleasingHandler<'_> {
             Some(tag) => self.wishing().wish_for(relay, tag, hash),
             None if self.mailing().on_upstream_lock(relay, face, None) => {}
             None => self.paying().on_attempt_failed(hash),
+        }
+    }
+
+    /// The notes of one sale keep their locks only together, so they need a trunk that carries all.
+    fn want_room_for_sale(&mut self, relay: RelayId, hash: &PaymentHash) {
+        if let Some(spend) = self.notes.spend_of(hash) {
+            let notes = spend.notes.iter().filter_map(|(hash, _)| self.payments.to(relay, hash));
+            let amount = Size::as_one(notes.map(|it| it.face.amount));
+            let amount = amount.min(self.settings.most_on_trunk());
+            self.peers.trunks_mut(relay).on_no_room(amount, self.chain.height());
         }
     }
 

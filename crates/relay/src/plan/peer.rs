@@ -121,7 +121,8 @@ impl Peer {
     /// The refused payments that no trunk would take now, largest first.
     pub(super) fn blocked(&self) -> impl Iterator<Item = Wait> {
         let room = self.trunks.iter().map(|it| it.room).max().unwrap_or(0);
-        self.refused.iter().copied().filter(move |it| (room + 1..=self.need).contains(&it.amount))
+        let most = Size::as_sale(self.need);
+        self.refused.iter().copied().filter(move |it| (room + 1..=most).contains(&it.amount))
     }
 
     /// Those of them that waiting will not help.

@@ -7,6 +7,7 @@ use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, lock_cost, reserve};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::purse::MAX_PURSE_NOTES;
 
 const ANY_TRUNK: ChannelKind = ChannelKind::trunk(0, Margins::LONG);
 pub(crate) const TRUNK_RESERVE: Amount = reserve(ANY_TRUNK);
@@ -35,6 +36,16 @@ impl Size {
         let lock = if payment == 0 { 0 } else { payment + lock_cost(ANY_TRUNK) };
         // A host takes no guest that brings less than the host's reserve.
         Self { balance: (3 * lock + 1).max(TRUNK_RESERVE), cap: 2 * lock }
+    }
+
+    /// The one payment that takes as much of a trunk as these do together.
+    pub fn as_one(payments: impl Iterator<Item = Amount>) -> Amount {
+        payments.reduce(|sum, it| sum.saturating_add(it + lock_cost(ANY_TRUNK))).unwrap_or(0)
+    }
+
+    /// The most that this can be for the notes of one sale that add up to `amount`.
+    pub(super) fn as_sale(amount: Amount) -> Amount {
+        amount + amount.min(MAX_PURSE_NOTES as Amount) * lock_cost(ANY_TRUNK)
     }
 
     /// The largest payment that a trunk with this cap carries.

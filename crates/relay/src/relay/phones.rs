@@ -108,11 +108,8 @@ impl Relay {
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;
-                return self.parts.opening().on_phone_request(
-                    connection,
-                    *request,
-                    (uploader, index),
-                );
+                let keys = (uploader, index);
+                return self.parts.opening().on_phone_request(connection, *request, keys);
             }
             ToRelay::Open(message) => {
                 session.count_unpaid_effort()?;
@@ -142,7 +139,9 @@ impl Relay {
             }
             ToRelay::Repay(hash) => session.on_repay(hash, &self.parts.mail),
             ToRelay::HandBack(hash, amount) => session.agenda_mut().add_repayment(hash, amount),
-            ToRelay::Together(notes) => return session.on_sale_named(notes),
+            ToRelay::Together(notes, extent) => {
+                return session.on_sale_named(notes, extent, &self.parts.mail);
+            }
             ToRelay::Release(release) => session.on_phone_release(release, &self.parts.mail),
             ToRelay::Ask(question) => drop(self.parts.carrying().ask_towers(connection, question)),
             ToRelay::Upload(upload) => {
@@ -156,9 +155,7 @@ impl Relay {
                 tag.into_iter().for_each(|tag| self.parts.revealing().on_reveal(tag, &preimages))
             }
             ToRelay::AskVerdict(hash) => self.parts.answering().answer_verdict(connection, hash),
-            ToRelay::Closing => {
-                tag.into_iter().for_each(|tag| self.parts.closing().await_close(tag))
-            }
+            ToRelay::Closing => _ = tag.map(|tag| self.parts.closing().await_close(tag)),
             ToRelay::ClaimReceipts(state, macs) => tag.into_iter().for_each(|tag| {
                 self.parts.answering().on_claim_receipts(phone, (tag, state), &macs)
             }),

@@ -1,5 +1,7 @@
 //! Several payments for one order.
 
+mod whole_sales;
+
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, PurseWish, Span};
 use tallyfern_wire::Amount;
@@ -275,18 +277,20 @@ fn two_orders_with_one_name_are_each_paid() {
 #[test]
 fn a_sale_in_notes_is_paid_whole_or_not_at_all_though_its_trader_loses_a_narrow_link() {
     // Lost packets leave less, so that the relay has a batch before she has read all the letters.
-    [8, 4, 2].into_iter().for_each(|it| lose_a_link(it, 2, &[31_237, 24_411, 18_979, 25_373]));
+    for link in [8, 4, 2].into_iter().flat_map(|kbit_s| [(kbit_s, 3), (kbit_s, 4)]) {
+        lose_a_link(link, 2, &[31_237, 24_411, 18_979, 25_373]);
+    }
 }
 
 #[test]
-#[should_panic = "an order is paid in part"]
 fn a_sale_with_more_notes_than_a_narrow_batch_holds_is_paid_whole_or_not_at_all() {
-    lose_a_link(8, 4, &[100_000]);
+    [(8, 3), (8, 4)].into_iter().for_each(|link| lose_a_link(link, 4, &[100_000]));
 }
 
 /// Two buyers each pay these prices, from a purse that is filled for so many `sales`.
-fn lose_a_link(kbit_s: u64, sales: u8, prices: &[Amount]) {
-    let (mut world, orders) = (world(), (0..).zip(prices.repeat(2)));
+fn lose_a_link((kbit_s, towers): (u64, u16), sales: u8, prices: &[Amount]) {
+    let mut world = World::new(Shape { phones: 4, towers, ..Shape::default() });
+    let orders = (0..).zip(prices.repeat(2));
     // Together they are more notes than one batch holds.
     for (buyer, first) in [(FAR, 0), (2, prices.len())] {
         let wish = PurseWish { sales, blocks: 200, ..PurseWish::of(100_000) };
@@ -351,4 +355,9 @@ fn contested_orders_are_paid_in_one_wake_though_their_letters_take_long_to_read(
     let prices = [31_237, 24_411, 18_979, 25_373];
     let paid = [8, 32, 1000].map(|kbit_s| is_contest_collected(kbit_s, &prices, 120_000));
     assert_eq!(paid, [true; 3]);
+}
+
+#[test]
+fn an_order_that_two_whole_purses_contest_is_paid_on_a_narrow_link() {
+    assert!(is_contest_collected(8, &[100_000], 90_000));
 }

@@ -46,6 +46,11 @@ query! {
 }
 
 query! {
+    sales: SalesQuery;
+    reads accepted, incoming, link, till;
+}
+
+query! {
     takings: TakingsQuery;
     reads accepted, chain, channels, unopened;
 }
@@ -237,9 +242,9 @@ handler! {
     claiming: ClaimingHandler;
     changes channels, incoming, link, numbers, towers;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
-        visits, wake_token;
-    calls claims, conversation, heights, redialling;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
+        unburied, visits, wake_token;
+    calls claims, conversation, heights, redialling, sales;
 }
 
 handler! {
@@ -288,7 +293,7 @@ handler! {
     changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height,
         link, offered_early, ownership, towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls claiming, money, offering, payments, recovering, visiting;
 }
 
@@ -297,7 +302,7 @@ handler! {
     changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height, link,
         offered_early, ownership, towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls money, noting, recovering, restoring, visiting;
 }
 
@@ -307,7 +312,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, directory, funds, incoming, last_height, link,
         numbers, offered_early, outgoing, ownership, recovery, relays, towers, unburied, unopened,
         visits, waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls closes, learning, recalling, yielding;
 }
 
@@ -317,7 +322,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, funds, last_height, numbers, offered_early, ownership, recovery, relays,
         towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls acknowledging, claims, reading;
 }
 
@@ -337,7 +342,7 @@ handler! {
     lends chain, channels, closed_claims, diary, diary_calls, directory, directory_lookup, funds,
         incoming, last_height, link, numbers, offered_early, outgoing, ownership, relays, towers,
         unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls backups, conversation, learning, recovering, redialling, restoring, visiting;
 }
 
@@ -363,8 +368,8 @@ handler! {
     unlocking: UnlockingHandler;
     changes chain, channels, link, towers, unopened;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, incoming, numbers, waits;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
-        visits, wake_token;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
+        unburied, visits, wake_token;
     calls claiming, claims, conversation, guarding;
 }
 
@@ -374,7 +379,7 @@ handler! {
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, relays, unopened, visits,
         waits;
-    reads accepted, link_history, purses, silences, wake_token;
+    reads accepted, link_history, purses, silences, till, wake_token;
     calls claims, closes, closing, judging, learning, money, redialling, reorgs, scanning,
         suspecting, unlocking, visiting, yielding;
 }
@@ -394,8 +399,8 @@ handler! {
     changes chain, link;
     lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
         towers, unopened, waits;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, unburied,
-        visits, wake_token;
+    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
+        unburied, visits, wake_token;
     calls conversation, receiving, unlocking;
 }
 
@@ -413,7 +418,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         unburied, unopened, visits, waits;
-    reads accepted, directory, link_history, purses, silences, wake_token;
+    reads accepted, directory, link_history, purses, silences, till, wake_token;
     calls closing, conversation, inquiring, offering, paying, suspecting, vouching, yielding;
 }
 
@@ -423,7 +428,7 @@ handler! {
     lends backup_fetch, chain, closed_claims, diary, diary_calls, directory, directory_lookup,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         search, silences, towers, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls asking, choosing, conversation, following, funding, money, payments, redialling, scanning,
         vouching, yielding;
 }
@@ -434,7 +439,7 @@ handler! {
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, relays, search,
         silences, towers, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls closing, following, funding, reorgs, scanning;
 }
 
@@ -444,7 +449,7 @@ handler! {
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, recovery, relays, search,
         silences, towers, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls backups, choosing, closing, money, rechecking, redialling, scanning;
 }
 
@@ -454,7 +459,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, incoming, last_height, link, offered_early, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls money, payments, scanning, spending;
 }
 
@@ -480,8 +485,8 @@ handler! {
     changes channels, incoming, link, patience;
     lends backup_fetch, closed_claims, diary, diary_calls, directory_lookup, last_height, numbers,
         offered_early, outgoing, towers, unopened, visits, waits;
-    reads accepted, chain, directory, funds, link_history, ownership, purses, recovery,
-        relays, silences, unburied, wake_token;
+    reads accepted, chain, directory, funds, link_history, ownership, purses, recovery, relays,
+        silences, till, unburied, wake_token;
     calls claiming, claims, conversation, heights, offering, paying, receiving, redialling, speed,
         vouching;
 }
@@ -537,7 +542,7 @@ handler! {
     lends backup_fetch, channels, closed_claims, diary, diary_calls, directory, directory_lookup,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, recovery, relays,
         search, silences, towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls anchoring, asking, choosing, closes, following, money, offering, opening, recalling,
         rechecking, recovering, scanning, spending, suspecting;
 }
@@ -548,7 +553,7 @@ handler! {
     lends backup_fetch, chain, channels, closed_claims, directory, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
-    reads accepted, link_history, purses, wake_token;
+    reads accepted, link_history, purses, till, wake_token;
     calls backups, conversation, heights, learning, noting, opening, paying, reading, speed;
 }
 

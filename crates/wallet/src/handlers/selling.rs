@@ -6,7 +6,7 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::sale::{Bill, OrderName};
 
 use crate::borrows::SellingHandler;
-use crate::parts::payee::contests::{Bid, Headway, Ruling};
+use crate::parts::payee::contests::{Bid, Headway, Ruling, Unshown};
 use crate::records::incoming::Incoming;
 
 /// Beyond its round trips, how long a released payment may keep others for its order waiting.
@@ -20,12 +20,12 @@ impl SellingHandler<'_> {
         let (mut leaders, mut regrets_release) = (Vec::new(), false);
         let bids = self.bids();
         let mut unstored = self.payments_in_memory(&bids);
-        let has_more = self.link.session().is_some_and(|it| it.inbox.has_more());
+        let unshown = self.link.session().map_or(Unshown::None, |it| it.inbox.unshown());
         for (bill, bids) in bids {
             let unstored = unstored.remove(&bill).into_iter().flatten();
             let takings =
                 self.takings().of(&bill, stored(bill.order())?.into_iter().chain(unstored));
-            let ruled = self.contests.rule(&takings, bids, has_more);
+            let ruled = self.contests.rule(&takings, bids, unshown);
             let is_contested = ruled.iter().any(|(_, ruling)| *ruling == Ruling::Wait);
             for (Bid { face, sale, headway }, ruling) in ruled {
                 // Its payer may have sealed another slip into the letter than into the proof.

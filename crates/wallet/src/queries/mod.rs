@@ -11,6 +11,7 @@ mod money;
 mod payments;
 mod purse;
 mod reorgs;
+mod sales;
 mod speed;
 mod standing;
 mod takings;

@@ -85,8 +85,10 @@ impl<'a> PurseQuery<'a> {
     /// Those that the relay must hear of: as their buyer once, and as their payee until the letters come.
     pub fn assignments(&self) -> impl Iterator<Item = &'a Assignment> {
         let status = |it: &Assignment| self.directory.status(it.relay);
+        // Those that the relay has yet to show may be the letters, and a repeat would fill a narrow link.
+        let has_more = self.link.session().is_some_and(|it| it.inbox.has_more());
         let is_due = move |it: &&Taking| {
-            it.assignment.hashes().any(|hash| self.is_awaited(hash))
+            !has_more && it.assignment.hashes().any(|hash| self.is_awaited(hash))
                 || !(it.is_answered || status(&it.assignment).has_ended())
         };
         let taken = self.till.takings.iter().filter(is_due).map(|it| &it.assignment);

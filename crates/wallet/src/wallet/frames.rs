@@ -118,9 +118,7 @@ impl Wallet {
                 self.parts.link.talk().promises.on_features(features);
             }
             ToPhone::WakeTokenStored => self.parts.waking().on_wake_token_stored(),
-            ToPhone::Promise(hash, promise) => {
-                _ = self.parts.ticketing().on_promise(hash, *promise)
-            }
+            ToPhone::Promise(hash, it) => _ = self.parts.ticketing().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),
             ToPhone::Assigned(answer) => self.parts.purse().on_assigned(*answer),
             ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
@@ -135,9 +133,7 @@ impl Wallet {
             ToPhone::LastSecret(_) if self.parts.channels.next.is_none() => {
                 self.parts.suspecting().suspect_close()
             }
-            ToPhone::LastSecret(secret) => {
-                self.parts.link.talk().application.keep_last_secret(secret)
-            }
+            ToPhone::LastSecret(it) => self.parts.link.talk().application.keep_last_secret(it),
             ToPhone::Farewell(payout, signature) => {
                 return self.parts.funding().on_farewell(payout, signature);
             }
@@ -157,6 +153,7 @@ impl Wallet {
             ToPhone::MoveStored => self.parts.announcing().on_move_stored(),
             ToPhone::Letter(letter) => return self.parts.claiming().on_letter(&letter),
             ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),
+            ToPhone::MakesWay(it) => self.parts.link.talk().inbox.expect_way(it),
             ToPhone::MoreOutcomes(more) => self.parts.link.talk().offers.expect_more_outcomes(more),
             ToPhone::LetterWithdrawn(hash) => drop(self.parts.link.talk().inbox.withdraw(&hash)),
             ToPhone::Unreached(request) => {

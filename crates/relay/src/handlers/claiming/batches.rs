@@ -1,14 +1,12 @@
 //! Putting locked payments into claim locks, if their payee has time to reveal.
 
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, Tag};
 
 use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
@@ -25,9 +23,7 @@ impl ClaimingHandler<'_> {
         let mut batch = ClaimBatch::new(self.settings.margins());
         let (places, mut taken) = (self.sessions[&connection].shown().most_in_a_batch(), 0);
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
-        let unread = OnceCell::new();
-        'fill: while let Some((expiry, hash)) =
-            self.sessions[&connection].letters().next_ready(start)
+        while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
             && taken < places
         {
             start = Bound::Excluded((expiry, hash));
@@ -39,20 +35,27 @@ impl ClaimingHandler<'_> {
                 self.effects.is_due(at_ms, Timer::Session(connection));
                 continue;
             }
-            let sale = self.whole_sale(connection, (expiry, hash), &unread);
-            if taken > 0 && taken + sale.len() > places {
+            let amount = self.mail.get(&hash).map_or(0, |it| it.letter.face.amount);
+            let letters = self.sessions[&connection].letters();
+            let Some(sale) = letters.ready_with(Face { hash, amount, expiry }) else { continue };
+            // A sale that has more notes than a batch has places goes alone.
+            if (taken > 0 && taken + sale.len() > places) || !batch.has_places(&sale) {
                 break;
             }
-            for hash in sale {
-                if self.mail.get(&hash).is_some_and(|it| !batch.has_place(it.letter.face.amount)) {
-                    break 'fill;
-                }
-                self.sessions[&connection].shown_mut().begin_batch();
-                self.sessions[&connection].letters_mut().unready(expiry, hash);
-                if let Some(face) = self.keep_or_give_back(connection, hash, in_time, room) {
+            let amount = sale.iter().map(|it| it.amount).fold(0, Amount::saturating_add);
+            let goes = (in_time && amount <= room && self.chain.is_fresh(self.context.now_ms))
+                && sale.iter().all(|&it| self.can_be_claimed(connection, it));
+            self.sessions[&connection].shown_mut().begin_batch();
+            for face in sale {
+                self.sessions[&connection].letters_mut().unready(expiry, face.hash);
+                if goes {
                     batch.add(face);
                     (room, taken) = (room - face.amount, taken + 1);
-                    self.mail.begin_claim(&hash, tag);
+                    self.mail.begin_claim(&face.hash, tag);
+                } else if self.mail.get(&face.hash).is_some_and(|it| it.claim.is_none()) {
+                    self.mailing().give_back(face.hash);
+                    let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
+                    self.sessions[&connection].letters_mut().try_again(face.hash, at_ms);
                 }
             }
         }
@@ -61,50 +64,13 @@ impl ClaimingHandler<'_> {
         batch.into_locks().into_iter().map(|lock| ClaimLock { is_waivable, ..lock }).collect()
     }
 
-    /// A ready letter, with the other notes of its sale. None while any of those is on its way.
-    fn whole_sale(
-        &mut self,
-        connection: ConnectionId,
-        (expiry, hash): (Height, PaymentHash),
-        unread: &OnceCell<BTreeSet<(RelayId, Height)>>,
-    ) -> Vec<PaymentHash> {
-        let session = &self.sessions[&connection];
-        let Some(sale) = session.letters().sale_of(&hash) else { return vec![hash] };
-        let others = sale.notes.iter().filter(|it| **it != hash).filter_map(|it| self.mail.get(it));
-        let others = others.filter(|it| it.claim.is_none()).map(|it| it.letter.face);
-        let others = Vec::from_iter(others.filter(|it| it.expiry == expiry));
-        let unread = unread.get_or_init(|| session.letters().unread(self.mail));
-        let may_grow = self.mail.get(&hash).is_some_and(|it| unread.contains(&(it.origin, expiry)));
-        if (may_grow || others.iter().any(|&it| session.letters().is_on_its_way(it)))
-            && !self.effects.is_due(sale.waits_until_ms(may_grow), Timer::Session(connection))
-        {
-            return Vec::new();
-        }
-        let ready = others.iter().filter(|&&it| session.letters().is_ready(it)).map(|it| it.hash);
-        std::iter::once(hash).chain(ready).take(session.shown().most_in_any_batch()).collect()
-    }
-
-    /// Gives the face of a letter that can go in a claim lock now. Any other loses its lock upstream.
-    fn keep_or_give_back(
-        &mut self,
-        connection: ConnectionId,
-        hash: PaymentHash,
-        in_time: bool,
-        room: Amount,
-    ) -> Option<Face> {
-        let mail = self.mail.get(&hash).filter(|mail| mail.claim.is_none())?;
+    fn can_be_claimed(&self, connection: ConnectionId, face: Face) -> bool {
         // A lock that was kept from an earlier session must not spoil a second update.
         let session = &self.sessions[&connection];
-        let is_wanted = session.shown().token(&hash).is_some()
+        let is_wanted = session.shown().token(&face.hash).is_some()
             || !session.presence().is_wary(self.context.now_ms);
-        let is_backed = mail.letter.face.amount <= room && mail.upstream.is_some();
-        if in_time && is_wanted && is_backed && self.chain.is_fresh(self.context.now_ms) {
-            return Some(mail.letter.face);
-        }
-        self.mailing().give_back(hash);
-        let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
-        self.sessions[&connection].letters_mut().try_again(hash, at_ms);
-        None
+        let mail = self.mail.get(&face.hash).filter(|it| it.letter.face == face);
+        is_wanted && mail.is_some_and(|it| it.claim.is_none() && it.upstream.is_some())
     }
 
     /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.

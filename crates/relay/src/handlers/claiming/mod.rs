@@ -1,6 +1,7 @@
 //! An awake payee's letters: released, locked upstream, and batched into claim locks.
 
 mod batches;
+mod sales;
 
 use std::collections::BTreeSet;
 
@@ -38,16 +39,18 @@ impl ClaimingHandler<'_> {
 
     /// For a letter that has left a draft or a session, and may still have its lock upstream. Near
     /// the cutoff it needs its release, or a new lock (R21): the payee may have slept since before it came.
+    /// A note always does, as its sale is named with that.
     pub fn keep_for_next_claim(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let is_released = self.sessions[&connection].shown().token(&hash).is_some();
         let is_kept = |it: &&Mail| {
             (it.is_waiting() && it.upstream.is_some() && it.claim.is_none())
                 && (is_released
-                    || self.chain.is_far_from_cutoff(
-                        it.letter.face,
-                        self.settings,
-                        self.context.now_ms,
-                    ))
+                    || !it.is_note
+                        && self.chain.is_far_from_cutoff(
+                            it.letter.face,
+                            self.settings,
+                            self.context.now_ms,
+                        ))
         };
         let Some(mail) = self.mail.get(&hash).filter(is_kept) else {
             self.mailing().give_back(hash);
@@ -80,6 +83,7 @@ impl ClaimingHandler<'_> {
 
     /// Sends each release whose payer's relay is up, while the payee has room for the payment.
     pub fn pass_releases_on(&mut self, connection: ConnectionId) {
+        self.tend_sales(connection);
         let (now_ms, session) = (self.context.now_ms, &self.sessions[&connection]);
         if !session.letters().has_attempts() {
             // The phone has yet to answer a top-up that its greeting has offered.
@@ -100,17 +104,21 @@ impl ClaimingHandler<'_> {
             let session = &self.sessions[&connection];
             let record = session.tag().and_then(|tag| self.channels.get(&tag));
             let is_unused = record.is_some_and(|record| room >= record.first_room);
-            let (mut due, promised) = self.sessions[&connection].letters().due_releases(
+            let (all, promised) = self.sessions[&connection].letters().due_releases(
                 self.mail,
                 self.peers,
                 self.context.now_ms,
             );
             let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
-            due.retain(|(Face { amount, .. }, ..)| {
-                let left = room.checked_sub(*amount);
-                blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
+            let sales = all.chunk_by(|(.., one), (.., other)| one == other);
+            let fitting = sales.filter(|sale| {
+                let amount =
+                    sale.iter().map(|(face, ..)| face.amount).fold(0, Amount::saturating_add);
+                let left = room.checked_sub(amount);
+                blocked = blocked.into_iter().chain(left.is_none().then_some(amount)).min();
                 left.map(|left| room = left).is_some()
             });
+            let mut due = Vec::from_iter(fitting.flatten().copied());
             if !session.is_ready() && blocked.is_some() {
                 // Whether the top-up goes first is known once the phone has answered.
                 due.clear();
@@ -132,7 +140,7 @@ impl ClaimingHandler<'_> {
                 return;
             }
             let usual_ms = self.usual_lock_ms();
-            for (Face { hash, .. }, token, origin) in due {
+            for (Face { hash, .. }, token, origin, _) in due {
                 let link = self.peers.link_to(origin).expect("only releases that can go are due");
                 self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms);
                 self.peers.tell(origin, ToPeer::Release(Release { hash, token }));

@@ -185,12 +185,16 @@ impl MailingHandler<'_> {
         if let Some(sent_ms) = letters.as_ref().and_then(|it| it.sent_at_ms(&face.hash)) {
             self.peers.lock_times_mut().note(origin, self.context.now_ms.saturating_sub(sent_ms));
         }
+        let is_note = letters.as_ref().is_some_and(|it| it.is_in_a_sale(&face.hash));
         let is_wanted = letters.is_some_and(|letters| letters.on_locked(face));
         // A lock on chain cannot be given back, so it waits for the payee there.
         let keeps = is_wanted || trunk.is_some_and(|tag| self.channels.open(&tag).is_none());
         if keeps {
-            let mail =
-                self.mail.keep_upstream(&face.hash, trunk.map_or(Upstream::Hold, Upstream::Trunk));
+            let mail = self.mail.keep_upstream(
+                &face.hash,
+                trunk.map_or(Upstream::Hold, Upstream::Trunk),
+                is_note,
+            );
             self.effects.watch(mail.past_cutoff(self.settings.directory.margins));
         }
         keeps
@@ -309,9 +313,9 @@ impl MailingHandler<'_> {
     }
 
     fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
-        if let Some(session) = self.sessions.touch_phone(&payee)
-            && session.letters_mut().forget(face)
-        {
+        let Some(session) = self.sessions.touch_phone(&payee) else { return };
+        session.letters_mut().miss_note(&face.hash);
+        if session.letters_mut().forget(face) {
             session.tell(&ToPhone::LetterWithdrawn(face.hash));
         }
     }

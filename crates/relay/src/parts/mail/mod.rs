@@ -139,9 +139,14 @@ impl Mailboxes {
         true
     }
 
-    pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
+    pub fn keep_upstream(
+        &mut self,
+        hash: &PaymentHash,
+        upstream: Upstream,
+        is_note: bool,
+    ) -> &Mail {
         let mail = self.edit(hash);
-        mail.upstream = Some(upstream);
+        (mail.upstream, mail.is_note) = (Some(upstream), is_note);
         mail
     }
 

@@ -42,6 +42,9 @@ pub(crate) struct Mail {
     /// What the relay keeps for its cap and its room, if it is a large one from a peer.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) stake: Amount,
+    /// It was locked as one of a sale's notes. Only the session that named it knows the others.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub is_note: bool,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -71,6 +74,7 @@ impl Mail {
             owes_decline: false,
             is_pinned: false,
             stake: 0,
+            is_note: false,
         }
     }
 

@@ -11,6 +11,10 @@ impl Mailboxes {
         self.index.stakes()
     }
 
+    pub fn intake(&self) -> Amount {
+        self.intake
+    }
+
     pub fn set_intake(&mut self, intake: Amount) {
         self.intake = intake;
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::{Violation, require};
-use tallyfern_wire::phone::{Release, ToPhone};
+use tallyfern_wire::phone::{Extent, Release, ToPhone};
 use tallyfern_wire::purse::MAX_PURSE_NOTES;
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -78,17 +78,20 @@ impl Session {
         if self.letters.shown.take_token(hash, token) {
             self.presence.on_release();
             self.letters.gathering.on_release(&hash, self.presence.heard_ms());
-            if mail.get(&hash).is_some_and(|it| it.upstream.is_none()) {
-                self.letters.sales.begin_wait(hash, self.presence.heard_ms());
-            }
             self.letters.want_letter(hash, mail);
         }
     }
 
-    pub fn on_sale_named(&mut self, mut notes: Vec<PaymentHash>) -> Result<(), Violation> {
+    pub fn on_sale_named(
+        &mut self,
+        notes: Vec<PaymentHash>,
+        extent: Extent,
+        mail: &Mailboxes,
+    ) -> Result<(), Violation> {
         require(notes.len() <= MAX_PURSE_NOTES, "a sale has too many notes")?;
-        notes.retain(|hash| self.letters.shown.has(hash));
-        self.letters.sales.name(notes.into(), self.presence.heard_ms());
+        let shown = notes.iter().filter(|it| self.letters.shown.has(it));
+        let faces = shown.filter_map(|it| Some(mail.get(it)?.letter.face)).collect();
+        self.letters.sales.name(faces, extent);
         Ok(())
     }
 
@@ -144,6 +147,12 @@ impl Session {
     }
 
     pub(super) fn tell_whether_more(&mut self, more: bool) {
+        let makes_way = self.letters.shown.can_free_places();
+        if more
+            && std::mem::replace(&mut self.letters.has_told_it_makes_way, makes_way) != makes_way
+        {
+            self.tell_wrapped(&ToPhone::MakesWay(makes_way));
+        }
         if std::mem::replace(&mut self.letters.has_told_of_more, more) != more {
             self.tell(&ToPhone::MoreLetters(more));
         }

@@ -8,8 +8,8 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId, Release
 
 use super::gathering::Gathering;
 use super::obstacles::Obstacles;
-use super::sales::{Sale, Sales};
-use super::showing::{Appetite, FIRST_PLACES, Showing, WHOLE_BACKLOG};
+use super::sales::Sales;
+use super::showing::{Appetite, Showing, WHOLE_BACKLOG};
 use crate::config::Settings;
 use crate::parts::chain::Chain;
 use crate::parts::mail::{LetterRank, Mail, Mailboxes};
@@ -19,12 +19,12 @@ use crate::timing::{
     SLOW_GATHER_MS,
 };
 
-/// A released letter, its token, and its payer's relay.
-type DueRelease = (Face, ReleaseToken, RelayId);
+/// A released letter, its token, its payer's relay, and the first note of its sale.
+type DueRelease = (Face, ReleaseToken, RelayId, PaymentHash);
 
 /// Letters that have a lock upstream, and are in no claim lock.
 #[derive(Default)]
-pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>, Sales);
+pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>);
 
 impl Locked {
     pub fn into_hashes(self) -> impl Iterator<Item = PaymentHash> {
@@ -36,6 +36,7 @@ impl Locked {
 pub(crate) struct Letters {
     pub(super) shown: Showing,
     pub(super) has_told_of_more: bool,
+    pub(super) has_told_it_makes_way: bool,
     /// The smallest released payment that the channel has no room for.
     pub(super) blocked: Option<Amount>,
     /// Shown in the greeting, which has yet to place them.
@@ -43,7 +44,7 @@ pub(crate) struct Letters {
     /// Released, and with no lock upstream yet.
     pub(super) attempts: BTreeMap<PaymentHash, Attempt>,
     /// Announced, and failed at least once.
-    failed: BTreeSet<PaymentHash>,
+    pub(super) failed: BTreeSet<PaymentHash>,
     /// Payers' relays that have refused a release, or sat on one. They can keep no room from others.
     pub(super) doubted: BTreeSet<RelayId>,
     pub(super) obstacles: Obstacles,
@@ -73,36 +74,12 @@ impl Attempt {
 }
 
 impl Letters {
-    pub fn inheriting(Locked(ready, sales): Locked) -> Self {
-        Self { ready, sales, ..Self::default() }
+    pub fn inheriting(Locked(ready): Locked) -> Self {
+        Self { ready, ..Self::default() }
     }
 
     pub fn take_locked(&mut self) -> Locked {
-        let ready = std::mem::take(&mut self.ready);
-        let hashes = BTreeSet::from_iter(ready.iter().map(|&(_, hash)| hash));
-        Locked(ready, self.sales.take(|hash| hashes.contains(hash)))
-    }
-
-    pub fn sale_of(&self, hash: &PaymentHash) -> Option<&Sale> {
-        self.sales.of(hash)
-    }
-
-    /// A phone releases the first of a long backlog before it has read the rest. Gives the payer's
-    /// relay and the expiry of each letter that it has neither released nor named.
-    pub fn unread(&self, mail: &Mailboxes) -> BTreeSet<(RelayId, Height)> {
-        let shown = self.shown.in_places().take_while(|_| self.shown.backlog() > FIRST_PLACES);
-        let is_unanswered = |it: &&_| self.shown.token(it).is_none() && self.sale_of(it).is_none();
-        let unanswered = shown.filter(is_unanswered).filter_map(|it| mail.get(it));
-        let unread = unanswered.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
-        unread.map(|it| (it.origin, it.letter.face.expiry)).collect()
-    }
-
-    /// Whether a letter that is shown needs only time to get its lock upstream.
-    pub fn is_on_its_way(&self, face: Face) -> bool {
-        self.shown.has(&face.hash)
-            && !self.is_ready(face)
-            && !self.failed.contains(&face.hash)
-            && self.blocked.is_none()
+        Locked(std::mem::take(&mut self.ready))
     }
 
     pub(super) fn want(&mut self, face: Face) {
@@ -203,6 +180,7 @@ impl Letters {
         (self.shown.hides_untried() || self.shown.may_rotate(now_ms)).then_some(())?;
         let is_idle = |hash: &_| {
             matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)))
+                && self.sales.of(hash).is_none()
                 && self.shown.is_in_the_way(hash)
         };
         let hash = self.failed.extract_if(.., is_idle).next()?;
@@ -228,10 +206,11 @@ impl Letters {
         appetite: Appetite,
         in_claims: usize,
     ) -> Locked {
-        let Self { shown, ready, sales, has_told_of_more, .. } = std::mem::take(self);
+        let Self { shown, ready, has_told_of_more, has_told_it_makes_way, .. } =
+            std::mem::take(self);
         let shown = shown.afresh(waiting, appetite, in_claims);
-        *self = Self { shown, sales, has_told_of_more, ..Self::default() };
-        Locked(ready, Sales::default())
+        *self = Self { shown, has_told_of_more, has_told_it_makes_way, ..Self::default() };
+        Locked(ready)
     }
 
     /// The letter has kept its lock upstream from an earlier draft or session.
@@ -316,16 +295,21 @@ impl Letters {
     }
 
     /// The releases to send now, nearest expiry first and doubted relays' last, and the room that
-    /// earlier ones will take.
+    /// earlier ones will take. A sale's follow each other.
     pub fn due_releases(
         &self,
         mail: &Mailboxes,
         peers: &Peers,
         now_ms: u64,
     ) -> (Vec<DueRelease>, Amount) {
-        let amount = |hash| mail.get(hash).map_or(0, |mail| mail.letter.face.amount);
-        let (mut due, mut promised) =
-            (Vec::new(), self.ready.iter().map(|(_, hash)| amount(hash)).sum());
+        // A relay that locks only a part of a sale keeps no room from others.
+        let keeps_room = |it: &&Mail| {
+            !self.doubted.contains(&it.origin)
+                || self.sales.of(&it.letter.face.hash).is_none_or(|sale| self.is_all_ready(sale))
+        };
+        let locked = self.ready.iter().filter_map(|(_, hash)| mail.get(hash)).filter(keeps_room);
+        let (mut due, mut promised) = (Vec::new(), locked.map(|it| it.letter.face.amount).sum());
+        let waiting = self.waiting_notes(mail, now_ms);
         for (&hash, &attempt) in &self.attempts {
             let Some((mail, token)) = mail.get(&hash).zip(self.shown.token(&hash)) else {
                 continue;
@@ -336,11 +320,16 @@ impl Letters {
                     let counts = !self.doubted.contains(&mail.origin);
                     promised += if counts { mail.letter.face.amount } else { 0 }
                 }
-                _ if peers.link_to(mail.origin).is_none() => {}
-                _ => due.push((mail.letter.face, token, mail.origin)),
+                _ if peers.link_to(mail.origin).is_none() || waiting.contains(&hash) => {}
+                _ => {
+                    let first = self.sales.of(&hash).map_or(hash, |it| it.notes()[0].hash);
+                    due.push((mail.letter.face, token, mail.origin, first))
+                }
             }
         }
-        due.sort_by_key(|(face, _, origin)| (self.doubted.contains(origin), face.expiry));
+        due.sort_by_key(|&(face, _, origin, first)| {
+            (self.doubted.contains(&origin), face.expiry, first)
+        });
         (due, promised)
     }
 }

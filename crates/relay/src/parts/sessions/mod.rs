@@ -30,6 +30,7 @@ use self::outcomes::Untold;
 use self::overdrafts::Overdrafts;
 use self::pages::Pages;
 use self::presence::Presence;
+pub(crate) use self::sales::Sale;
 use self::session::Stage;
 use self::showing::Appetite;
 pub(crate) use self::splice::Splice;

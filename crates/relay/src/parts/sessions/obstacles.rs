@@ -70,6 +70,7 @@ impl Letters {
             // the smallest that lack room, which keep asking for a top-up.
             let rank = match attempt {
                 _ if !obstacles.hold_up(mail) => continue,
+                _ if self.sales.of(&mail.letter.face.hash).is_some() => continue,
                 _ if peers.link_to(mail.origin).is_none() => (2, 0),
                 Attempt::NotBefore(_) => (1, mail.letter.face.amount),
                 Attempt::Sent { at_ms, .. } if attempt.is_overdue(now_ms) => (0, at_ms),
@@ -83,5 +84,6 @@ impl Letters {
         }
         let surplus = stuck.into_iter().skip(self.shown.places_for_stuck());
         (self.obstacles, self.stuck) = (obstacles, surplus.map(|(_, turn)| turn).collect());
+        self.make_way(final_room, mail);
     }
 }

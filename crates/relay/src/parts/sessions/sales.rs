@@ -1,54 +1,152 @@
-//! The letters that a payee has named as the notes of one sale. One batch takes them all, or a
-//! payee that lost coverage between two batches would be paid in part.
+//! The letters that a payee has named as the notes of one sale. They move as one payment does: they
+//! are released together, keep their locks only together, and go into one batch.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::PaymentHash;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::Extent;
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
-/// How long a locked note waits for its sale's others. The narrowest link releases a purse in half.
-const WHOLE_SALE_MS: u64 = 10_000;
-/// How long it waits for letters that the phone may be still reading. A greeting can take that long.
-const READING_MS: u64 = 40_000;
+use super::letters::{Attempt, Letters};
+use crate::parts::mail::Mailboxes;
 
-#[derive(Clone)]
 pub(crate) struct Sale {
-    pub notes: Arc<[PaymentHash]>,
-    since_ms: u64,
+    /// Never empty. They have one expiry, unless the sale is lacking.
+    notes: Vec<Face>,
+    extent: Extent,
 }
 
 impl Sale {
-    pub fn waits_until_ms(&self, may_grow: bool) -> u64 {
-        self.since_ms + if may_grow { READING_MS } else { WHOLE_SALE_MS }
+    pub fn notes(&self) -> &[Face] {
+        &self.notes
+    }
+
+    pub fn amount(&self) -> Amount {
+        self.notes.iter().map(|it| it.amount).fold(0, Amount::saturating_add)
+    }
+
+    pub fn is_lacking(&self) -> bool {
+        self.extent == Extent::Lacking
     }
 }
 
+/// A letter is in one sale at most.
 #[derive(Default)]
-pub(super) struct Sales(BTreeMap<PaymentHash, Sale>);
+pub(super) struct Sales {
+    by_number: BTreeMap<u64, Sale>,
+    numbers: BTreeMap<PaymentHash, u64>,
+}
 
 impl Sales {
-    /// Naming a note again makes it wait no longer, so a phone cannot keep a trunk's lock idle.
-    pub fn name(&mut self, notes: Arc<[PaymentHash]>, now_ms: u64) {
-        for &hash in notes.iter() {
-            let since_ms = self.of(&hash).map_or(now_ms, |it| it.since_ms);
-            self.0.insert(hash, Sale { notes: notes.clone(), since_ms });
-        }
-    }
-
-    /// For a note that is released with no lock yet. It may have been named long before.
-    pub fn begin_wait(&mut self, hash: PaymentHash, now_ms: u64) {
-        self.0.entry(hash).and_modify(|it| it.since_ms = now_ms);
+    pub fn name(&mut self, mut notes: Vec<Face>, extent: Extent) {
+        notes.iter().for_each(|it| self.forget(&it.hash));
+        let Some(&first) = notes.first() else { return };
+        let number = self.by_number.last_key_value().map_or(0, |(last, _)| last + 1);
+        notes.retain(|it| {
+            (extent == Extent::Lacking || it.expiry == first.expiry)
+                && self.numbers.insert(it.hash, number).is_none()
+        });
+        self.by_number.insert(number, Sale { notes, extent });
     }
 
     pub fn of(&self, hash: &PaymentHash) -> Option<&Sale> {
-        self.0.get(hash)
+        self.by_number.get(self.numbers.get(hash)?)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Sale> {
+        self.by_number.values()
     }
 
     pub fn forget(&mut self, hash: &PaymentHash) {
-        self.0.remove(hash);
+        let Some(number) = self.numbers.remove(hash) else { return };
+        let notes = &mut self.by_number.get_mut(&number).expect("a number names a sale").notes;
+        notes.retain(|it| it.hash != *hash);
+        if notes.is_empty() {
+            self.by_number.remove(&number);
+        }
+    }
+}
+
+impl Letters {
+    pub fn sales(&self) -> impl Iterator<Item = &Sale> {
+        self.sales.iter()
     }
 
-    pub fn take(&mut self, is_kept: impl Fn(&PaymentHash) -> bool) -> Self {
-        Self(self.0.extract_if(.., |hash, _| is_kept(hash)).collect())
+    pub fn is_in_a_sale(&self, hash: &PaymentHash) -> bool {
+        self.sales.of(hash).is_some()
+    }
+
+    /// From here on it is a payment of its own.
+    pub fn take_out_of_sale(&mut self, hash: &PaymentHash) {
+        self.sales.forget(hash);
+    }
+
+    /// For a letter that is withdrawn. The rest of its sale waits until the phone names it again.
+    pub fn miss_note(&mut self, hash: &PaymentHash) {
+        if let Some(&number) = self.sales.numbers.get(hash) {
+            self.sales.by_number.entry(number).and_modify(|it| it.extent = Extent::Lacking);
+        }
+    }
+
+    /// The letters that go into a batch with this one, which is ready. `None` if some are not.
+    pub fn ready_with(&self, face: Face) -> Option<Vec<Face>> {
+        let Some(sale) = self.sales.of(&face.hash) else { return Some(vec![face]) };
+        (self.is_all_ready(sale) && sale.notes.contains(&face)).then(|| sale.notes.clone())
+    }
+
+    pub(super) fn is_all_ready(&self, sale: &Sale) -> bool {
+        !sale.is_lacking() && sale.notes.iter().all(|&it| self.is_ready(it))
+    }
+
+    /// Whether each note has its lock, awaits it, or can ask for it now.
+    pub fn is_moving(&self, sale: &Sale, now_ms: u64) -> bool {
+        let moves = |&face: &Face| match self.attempts.get(&face.hash) {
+            Some(&Attempt::NotBefore(at_ms)) => at_ms <= now_ms,
+            Some(Attempt::Sent { .. }) => true,
+            None => self.is_ready(face),
+        };
+        !sale.is_lacking() && sale.notes.iter().all(moves)
+    }
+
+    pub fn has_failed(&self, sale: &Sale) -> bool {
+        sale.notes.iter().any(|it| self.failed.contains(&it.hash))
+    }
+
+    /// The notes whose releases must not go yet. They wait with no lock, and so tie nothing up.
+    pub(super) fn waiting_notes(&self, mail: &Mailboxes, now_ms: u64) -> BTreeSet<PaymentHash> {
+        let unread = std::cell::LazyCell::new(|| self.unread(mail));
+        let may_grow = |sale: &Sale| {
+            let like = mail.get(&sale.notes[0].hash).map(|it| (it.origin, it.letter.face.expiry));
+            sale.extent == Extent::Unknown && like.is_some_and(|it| unread.contains(&it))
+        };
+        let waits =
+            |it: &&Sale| !self.is_moving(it, now_ms) || may_grow(it) || self.has_unshown(it, mail);
+        self.sales().filter(waits).flat_map(|it| &it.notes).map(|it| it.hash).collect()
+    }
+
+    /// The origin and expiry of each letter that the phone has neither released nor named.
+    fn unread(&self, mail: &Mailboxes) -> BTreeSet<(RelayId, Height)> {
+        let is_unanswered = |it: &&_| self.shown.token(it).is_none() && self.sales.of(it).is_none();
+        let unanswered = self.shown.in_places().filter(is_unanswered).filter_map(|it| mail.get(it));
+        let unread = unanswered.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
+        unread.map(|it| (it.origin, it.letter.face.expiry)).collect()
+    }
+
+    fn has_unshown(&self, sale: &Sale, mail: &Mailboxes) -> bool {
+        let mut letters = sale.notes.iter().filter_map(|it| mail.get(&it.hash));
+        sale.extent == Extent::Unknown && letters.any(|it| self.shown.has_in_line_beside(it.rank()))
+    }
+
+    /// A sale that cannot go on hides no other letter, and least of all its own. Its notes stay shown.
+    pub(super) fn make_way(&mut self, final_room: Option<Amount>, mail: &Mailboxes) {
+        let is_stuck = |sale: &&Sale| {
+            let mut letters = sale.notes.iter().filter_map(|it| mail.get(&it.hash));
+            let is_unclaimed = letters.clone().all(|it| it.claim.is_none());
+            (sale.is_lacking() || self.has_unshown(sale, mail) || self.has_failed(sale))
+                || (is_unclaimed && final_room.is_some_and(|room| sale.amount() > room))
+                || letters.any(|it| self.obstacles.hold_up(it))
+        };
+        let stuck = Vec::from_iter(self.sales().filter(is_stuck).flat_map(|it| it.notes.clone()));
+        stuck.into_iter().for_each(|it| self.shown.free_place_of(it.hash));
     }
 }

@@ -43,6 +43,8 @@ const SHARED_LETTERS: usize = 2000;
 /// Crowded letters are sure of these, and so are those that were set aside, or a payee that is
 /// never idle would not get to them.
 const SURE_PLACES: usize = 50;
+/// So many notes can stay shown with no place: eight full purses.
+const MAX_PLACELESS: usize = 512;
 /// In place of an expiry, for a letter that has given its place to another.
 const SET_ASIDE: Height = Height::MAX;
 const FIRST_HASH: PaymentHash = PaymentHash([0; 32]);
@@ -83,6 +85,8 @@ pub(crate) struct Showing {
     passed_over: BTreeSet<LetterRank>,
     /// With its release token, once the phone has sent that.
     shown: BTreeMap<PaymentHash, Option<ReleaseToken>>,
+    /// Those of them that have given their places to others.
+    placeless: BTreeSet<PaymentHash>,
     crowded: BTreeSet<PaymentHash>,
     /// Shown again after being set aside.
     retried: BTreeSet<PaymentHash>,
@@ -132,7 +136,7 @@ impl Showing {
     }
 
     /// The link must carry a batch's claim record before the phone gives its relay up.
-    pub fn most_in_any_batch(&self) -> usize {
+    fn most_in_any_batch(&self) -> usize {
         self.most.unwrap_or(usize::MAX).min(MAX_CLAIMED_PAYMENTS)
     }
 
@@ -207,8 +211,29 @@ impl Showing {
         }
     }
 
+    fn placed(&self) -> usize {
+        self.shown.len() - self.placeless.len()
+    }
+
     fn is_full(&self) -> bool {
-        self.shown.len() >= self.places()
+        self.placed() >= self.places()
+    }
+
+    pub fn can_free_places(&self) -> bool {
+        self.placeless.len() < MAX_PLACELESS
+    }
+
+    pub fn free_place_of(&mut self, hash: PaymentHash) {
+        if self.can_free_places() && self.has(&hash) && self.placeless.insert(hash) {
+            self.crowded.remove(&hash);
+            self.retried.remove(&hash);
+        }
+    }
+
+    /// Whether a letter waits that differs from this one only in its hash.
+    pub fn has_in_line_beside(&self, (is_crowded, expiry, _): LetterRank) -> bool {
+        let next = self.line.range((is_crowded, expiry, FIRST_HASH)..).next();
+        next.is_some_and(|it| (it.0, it.1) == (is_crowded, expiry))
     }
 
     fn first_from(&self, expiry: Height) -> Option<&LetterRank> {
@@ -275,7 +300,7 @@ impl Showing {
             front,
             crowded.filter(|_| self.crowded.len() < self.crowded_places()),
             aside.filter(|_| self.retried.len() < CROWDED_PLACES),
-            self.passed_over.first().filter(|_| self.shown.len() < self.places_for_stuck()),
+            self.passed_over.first().filter(|_| self.placed() < self.places_for_stuck()),
         ];
         let turn @ (is_crowded, expiry, hash) =
             *by_right.into_iter().flatten().next().filter(|_| !self.is_full())?;
@@ -325,6 +350,7 @@ impl Showing {
     pub fn withdraw(&mut self, hash: &PaymentHash) -> bool {
         self.crowded.remove(hash);
         self.retried.remove(hash);
+        self.placeless.remove(hash);
         self.shown.remove(hash).is_some()
     }
 

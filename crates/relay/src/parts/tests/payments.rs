@@ -76,7 +76,7 @@ fn a_letter_lapses_at_its_cutoff_unless_a_lock_rests_on_it() {
     let cutoff = margins.cutoff(face(1).expiry);
     mail.post(letter(phone(1), 1));
     assert!(mail.remove_if_over(&hash, cutoff, margins).is_none());
-    mail.keep_upstream(&hash, Upstream::Trunk(CHANNEL));
+    mail.keep_upstream(&hash, Upstream::Trunk(CHANNEL), false);
     assert!(mail.remove_if_over(&hash, cutoff + 1, margins).is_none());
     assert!(
         !mail.drop_upstream(&hash, Upstream::Hold)

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::ToRelay;
 
 use crate::borrows::ClaimingHandler;
 use crate::records::home::Claims;
@@ -36,10 +35,18 @@ impl ClaimingHandler<'_> {
 
     pub fn release_letters(&mut self) {
         self.sort_letters();
+        self.name_sales();
         self.release_due_letters();
-        if let Some(session) = self.link.session_mut() {
-            session.inbox.name_waiting().iter().for_each(|it| session.say_wrapped(it));
-        }
+    }
+
+    fn name_sales(&mut self) {
+        let home = self.conversation().trading_session().and(self.channels.usable_home());
+        let Some(home) = home else { return };
+        let is_cancelled = home.claims == Claims::Refused;
+        let locked = if is_cancelled { &[][..] } else { &home.channel.newest_state().claims };
+        let accepted = self.sales().accepted_sales();
+        let session = self.link.talk();
+        session.inbox.name_sales(accepted, locked).iter().for_each(|it| session.say_wrapped(it));
     }
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
@@ -55,11 +62,8 @@ impl ClaimingHandler<'_> {
         let claimed = home.channel.newest_state().claimed_hashes();
         let claimed: BTreeSet<_> =
             claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
-        for message in self.link.talk().inbox.release_all_but(&claimed) {
-            match message {
-                ToRelay::Together(_) => self.link.talk().say_wrapped(&message),
-                _ => self.link.say(&message),
-            }
+        for release in self.link.talk().inbox.release_all_but(&claimed) {
+            self.link.say(&release);
         }
     }
 }

@@ -128,6 +128,16 @@ pub(crate) enum Ruling {
     Decline,
 }
 
+/// The letters that the relay has yet to show.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unshown {
+    None,
+    /// They come whether or not those before them are claimed.
+    Coming,
+    /// They may come only once those before them are claimed, as at a relay of 0.7.0.
+    Hidden,
+}
+
 /// The letters that others wait behind. It outlasts a session, as only a new one ends a release.
 #[derive(Default)]
 pub(crate) struct Contests {
@@ -141,13 +151,12 @@ pub(crate) struct Contests {
 const MAX_PASSED_OVER: usize = 4096;
 
 impl Contests {
-    /// `bids` are all the letters for one order, and `has_more` tells whether the relay has
-    /// others to show. The notes of one sale get one ruling.
+    /// `bids` are all the letters for one order. The notes of one sale get one ruling.
     pub fn rule(
         &self,
         takings: &Takings,
         mut bids: Vec<Bid>,
-        has_more: bool,
+        unshown: Unshown,
     ) -> Vec<(Bid, Ruling)> {
         bids.sort_by_key(|it| it.sale);
         let mut sales = Vec::from_iter(bids.chunk_by(|one, other| one.sale == other.sale));
@@ -162,20 +171,19 @@ impl Contests {
         });
         let is_bid = |hash| bids.iter().any(|it| it.face.hash == hash);
         let mut under_way = takings.pending.saturating_add(takings.locked_beside(is_bid));
-        let awaits_notes = takings.awaits_notes || takings.has_part_of_notes && has_more;
+        let awaits_notes =
+            takings.awaits_notes || takings.has_part_of_notes && unshown != Unshown::None;
         let mut rule = |sale: &[Bid]| {
             let (amount, is_in_notes) = (amount(sale), sale[0].sale != sale[0].face.hash);
             let is_untouched = is_new(sale) && headway(sale) == Some(Headway::Shown);
+            let lacks_notes = is_in_notes && is_untouched && amount < takings.asked;
             let ruling = match () {
                 () if takings.is_unconfirmed => Ruling::Wait,
                 () if !takings.accepted.is_empty() || takings.received >= takings.asked => {
                     Ruling::Decline
                 }
                 () if !is_new(sale) => Ruling::Take,
-                // A relay may show no further letter until these are claimed.
-                () if is_in_notes && is_untouched && amount < takings.asked && !has_more => {
-                    Ruling::Incomplete
-                }
+                () if lacks_notes && unshown != Unshown::Hidden => Ruling::Incomplete,
                 () if awaits_notes => Ruling::Wait,
                 () if under_way == 0 => Ruling::Take,
                 () if is_in_notes => Ruling::Wait,
@@ -232,7 +240,9 @@ mod tests {
             let face = Face { hash: PaymentHash([at; 32]), amount, expiry: at.into() };
             Bid { face, sale: PaymentHash([sale; 32]), headway }
         };
-        let mut ruled = Contests::default().rule(takings, (0..).zip(bids).map(bid).collect(), more);
+        let unshown = if more { Unshown::Hidden } else { Unshown::None };
+        let mut ruled =
+            Contests::default().rule(takings, (0..).zip(bids).map(bid).collect(), unshown);
         ruled.sort_by_key(|(bid, _)| bid.face.hash);
         ruled.into_iter().map(|(_, ruling)| ruling).collect()
     }

@@ -1,5 +1,7 @@
 //! The letters that one session has been shown, until each is claimed, declined or withdrawn.
 
+mod sales;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Violation, require};
@@ -7,13 +9,12 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
-use tallyfern_wire::phone::{Release, ToRelay};
-use tallyfern_wire::purse::MAX_PURSE_NOTES;
+use tallyfern_wire::phone::{Extent, Release, ToRelay};
 use tallyfern_wire::sale::Bill;
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
-use crate::parts::payee::contests::{Bid, Headway, Ruling};
+use crate::parts::payee::contests::{Bid, Headway, Ruling, Unshown};
 use crate::records::accepted::Accepted;
 use crate::records::incoming::{counted_bill, sale_hash};
 
@@ -66,11 +67,12 @@ pub(crate) struct Inbox {
     /// Those of this turn, for `Wallet::decline_repeats`.
     new: Vec<PaymentHash>,
     has_declined: bool,
-    /// Neither released nor named, so the relay cannot tell that they have been read.
-    unanswered: BTreeSet<PaymentHash>,
-    has_released_notes: bool,
+    /// As what the relay has last been told of each.
+    named: BTreeMap<PaymentHash, Extent>,
     /// The relay has letters that it has yet to show.
     has_more: bool,
+    /// It shows those in the places of notes that the phone keeps waiting.
+    makes_way: bool,
 }
 
 impl Inbox {
@@ -143,6 +145,18 @@ impl Inbox {
         self.has_more = has_more;
     }
 
+    pub fn expect_way(&mut self, makes_way: bool) {
+        self.makes_way = makes_way;
+    }
+
+    pub fn unshown(&self) -> Unshown {
+        match (self.has_more, self.makes_way) {
+            (false, _) => Unshown::None,
+            (true, true) => Unshown::Coming,
+            (true, false) => Unshown::Hidden,
+        }
+    }
+
     pub fn open(&mut self, letter: &Letter, seed: &Secret) -> Option<OpenLetter> {
         OpenLetter::new(letter, self.payment_key.get_or_insert_with(|| seed.payment_key()))
     }
@@ -162,7 +176,6 @@ impl Inbox {
     pub fn take_early(&mut self, letter: &Letter) {
         self.new.push(letter.face.hash);
         self.early.insert(letter.face.hash, letter.clone());
-        self.unanswered.insert(letter.face.hash);
     }
 
     fn keep(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
@@ -171,7 +184,6 @@ impl Inbox {
         let is_for_order = opened.bill().is_some();
         if self.letters.insert(hash, opened).is_none() {
             self.unreleased.push(hash);
-            self.unanswered.insert(hash);
             // Until it has a ruling.
             self.waiting.extend(is_for_order.then_some(hash));
         }
@@ -213,46 +225,16 @@ impl Inbox {
         let mut due = Vec::from_iter(due.filter_map(|hash| self.letters.get(&hash)));
         let places = BTreeMap::from_iter(due.iter().map(|it| it.sale()).zip(0..));
         due.sort_by_cached_key(|it| places[&it.sale()]);
-        let mut sales = BTreeMap::<_, Vec<_>>::new();
-        if due.iter().any(|it| it.is_note()) {
-            self.has_released_notes = true;
-            for note in self.letters.values().filter(|it| it.is_note()) {
-                sales.entry(note.sale()).or_default().push(note.face.hash);
-            }
-        }
-        let mut messages = Vec::new();
-        for letter in due {
-            // Anybody can call any number of payments one sale.
-            let is_sale = |notes: &Vec<_>| notes.len() <= MAX_PURSE_NOTES;
-            messages.extend(sales.remove(&letter.sale()).filter(is_sale).map(ToRelay::Together));
-            let (hash, token) = (letter.face.hash, letter.secret.release_token());
-            messages.push(ToRelay::Release(Release { hash, token }));
-            self.unanswered.remove(&hash);
-        }
-        messages
-    }
-
-    /// The relay holds released notes back until it knows that no other letter is of their sale.
-    #[must_use]
-    pub fn name_waiting(&mut self) -> Vec<ToRelay> {
-        if !self.has_released_notes {
-            return Vec::new();
-        }
-        let waits = |hash: &_| self.waiting.contains(hash) || self.early.contains_key(hash);
-        let mut sales = BTreeMap::<_, Vec<_>>::new();
-        for hash in self.unanswered.extract_if(.., waits) {
-            let sale = self.letters.get(&hash).map_or(hash, OpenLetter::sale);
-            sales.entry(sale).or_default().push(hash);
-        }
-        let lists = sales.values().flat_map(|notes| notes.chunks(MAX_PURSE_NOTES));
-        lists.map(|notes| ToRelay::Together(notes.into())).collect()
+        let release =
+            |it: &OpenLetter| Release { hash: it.face.hash, token: it.secret.release_token() };
+        due.into_iter().map(release).map(ToRelay::Release).collect()
     }
 
     /// No other lock can be paid by it after this.
     pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
         self.unreleased.retain(|it| it != hash);
         self.waiting.remove(hash);
-        self.unanswered.remove(hash);
+        self.named.remove(hash);
         self.incomplete.remove(hash);
         self.letters.remove(hash)
     }

@@ -1,0 +1,194 @@
+//! At no moment has a trader claimed a part of a sale, so she may lose coverage at any.
+
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry, PurseWish};
+use tallyfern_wire::Amount;
+use tallyfern_wire::phone::ToPhone;
+
+use super::{FAR, NEAR, TRADER};
+use crate::{LONG, run_until_dropped, visit};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Order,
+    /// The trader has taken the code, and submits it herself.
+    Accepted,
+    /// She learns of it only from its letters, which do not say how many they are.
+    Unasked,
+}
+
+const KINDS: [Kind; 3] = [Kind::Order, Kind::Accepted, Kind::Unasked];
+const PURSE: Amount = 100_000;
+
+struct Market {
+    world: World,
+    /// Each sale's memo and price.
+    sales: Vec<(String, Amount)>,
+}
+
+impl Market {
+    /// Each buyer pays these prices, from purses with one expiry.
+    fn new(shape: Shape, kind: Kind, buyers: &[usize], prices: &[Amount]) -> Self {
+        let (mut world, mut sales) = (World::new(Shape { phones: 8, ..shape }), Vec::new());
+        world.with_wallet(TRADER, |wallet| wallet.set_note_cap(Amount::MAX)).unwrap();
+        for &buyer in buyers {
+            let wish = PurseWish { blocks: 400, ..PurseWish::of(PURSE) };
+            world.with_wallet(buyer, |wallet| wallet.keep_purse(wish)).unwrap();
+            world.wake(buyer);
+        }
+        let key = world.env.shape.seed_of(Party::Phone(TRADER)).payment_key();
+        for &buyer in buyers {
+            visit(&mut world, buyer);
+            for &price in prices {
+                let code = match kind {
+                    Kind::Unasked => world.pay_from_purse(buyer, TRADER, price),
+                    _ => world.pay_order_from_purse((buyer, TRADER), (sales.len() as u64, price)),
+                };
+                let code = code.unwrap();
+                (kind == Kind::Accepted).then(|| world.accept_notes(TRADER, &code).unwrap());
+                sales.push((code.open(&key).unwrap().words.memo, price));
+            }
+            (kind != Kind::Accepted).then(|| visit(&mut world, buyer));
+        }
+        Self { world, sales }
+    }
+
+    /// With so many letters, a narrow link is shown twenty at first, and claims five.
+    fn add_backlog(&mut self) {
+        (0..110).for_each(|_| _ = self.world.pay(NEAR, TRADER, 9, Expiry::After(900)).unwrap());
+        // The buyers submit what the trader has accepted, as that would fill her link.
+        [0, 2, NEAR].into_iter().for_each(|it| visit(&mut self.world, it));
+    }
+
+    /// Tells whether all is received in that time.
+    fn collects_within(&mut self, ms: u64, case: &str) -> bool {
+        let sales = &self.sales;
+        self.world.wake(TRADER);
+        self.world.run_until(ms, |world| {
+            let is_unpaid = |(sale, price): &&(String, Amount)| {
+                let (mut claimed, mut received) = (0, 0);
+                for event in world.events(TRADER) {
+                    match event {
+                        Event::Pending { amount, memo, .. } if memo == sale => claimed += amount,
+                        Event::Received { amount, memo, .. } if memo == sale => received += amount,
+                        _ => {}
+                    }
+                }
+                assert!([0, *price].contains(&claimed), "{case}: {claimed} of {price} is claimed");
+                received < *price
+            };
+            sales.iter().filter(is_unpaid).count() == 0
+        })
+    }
+
+    fn collect(mut self, within_ms: u64, case: impl std::fmt::Debug) {
+        assert!(self.collects_within(within_ms, &format!("{case:?}")), "{case:?} is unpaid");
+        self.world.env.shape.phone_kbit_s = None;
+        self.world.finish();
+    }
+}
+
+#[test]
+fn sales_are_claimed_whole_though_a_narrow_link_is_shown_only_some_of_their_notes_at_once() {
+    for kind in KINDS {
+        let mut market = Market::new(Shape::default(), kind, &[0, 2], &[61_237, 24_411]);
+        market.add_backlog();
+        market.world.env.shape.phone_kbit_s = Some(8);
+        assert!(market.collects_within(120_000, &format!("{kind:?}")));
+    }
+}
+
+#[test]
+fn a_sale_waits_whole_for_room_in_its_traders_channel() {
+    for (kind, buyer) in KINDS.into_iter().zip([FAR, NEAR, FAR]) {
+        let shape = Shape { phone_room: PURSE / 2, ..Shape::default() };
+        Market::new(shape, kind, &[buyer], &[PURSE]).collect(30_000, kind);
+    }
+}
+
+#[test]
+fn sales_wait_whole_for_room_on_a_trunk() {
+    for kind in KINDS {
+        let shape = Shape { trunk_balance: 15 * PURSE, ..Shape::default() };
+        Market::new(shape, kind, &[0, 2, 4], &[PURSE]).collect(30_000, kind);
+    }
+}
+
+#[test]
+fn a_sale_is_claimed_whole_wherever_a_wake_is_cut() {
+    for (frames, kind) in (1..30).step_by(2).zip(KINDS.into_iter().cycle()) {
+        let mut market = Market::new(Shape::default(), kind, &[FAR], &[61_237, 24_411]);
+        market.world.cut_after(TRADER, frames);
+        market.collects_within(3000, "the first wake");
+        market.world.restart_phone(TRADER);
+        market.collect(30_000, (frames, kind));
+    }
+}
+
+#[test]
+fn the_locks_of_an_unsigned_draft_are_not_parted_on_a_narrower_link() {
+    for kind in KINDS {
+        let mut market = Market::new(Shape::default(), kind, &[0, 2], &[61_237, 24_411]);
+        market.world.wake(TRADER);
+        run_until_dropped(&mut market.world, |frame| {
+            (frame.from, frame.to) == (Party::Replica(1, 0), Party::Phone(TRADER))
+                && frame.messages().iter().any(|it| matches!(it, ToPhone::Draft(_)))
+        });
+        market.world.vanish(TRADER);
+        market.world.remove_taps();
+        market.add_backlog();
+        market.world.env.shape.phone_kbit_s = Some(8);
+        assert!(market.collects_within(120_000, &format!("{kind:?}")));
+    }
+}
+
+#[test]
+fn a_sale_with_a_note_that_is_slow_to_lock_waits_whole_and_holds_nothing_up() {
+    use tallyfern_sim::Action;
+    use tallyfern_wire::peer::ToPeer;
+
+    let mut market = Market::new(Shape::default(), Kind::Order, &[FAR], &[61_237]);
+    let mut slow = None;
+    market.world.tap(move |frame, _| {
+        if (frame.from, frame.to) == (Party::Replica(1, 0), Party::Replica(0, 0)) {
+            let mut said: Vec<ToPeer> = frame.messages();
+            let is_slow = |it: &mut _| matches!(it, ToPeer::Release(it) if *slow.get_or_insert(it.hash) == it.hash);
+            if said.extract_if(.., is_slow).count() > 0 {
+                frame.set_messages(&said);
+            }
+        }
+        Action::Pass
+    });
+    assert!(!market.collects_within(60_000, "a slow note"));
+    market.world.pay(NEAR, TRADER, 7, LONG).unwrap();
+    market.world.wake(NEAR);
+    assert!(market.world.run_until(5000, |it| crate::shown!(it, TRADER, Received) == 1));
+    market.world.remove_taps();
+    market.world.sleep(TRADER);
+    market.collect(30_000, "the next wake");
+}
+
+#[test]
+fn a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry() {
+    let small_trunks = [8, 11].map(|it| Shape { trunk_balance: it * PURSE, ..Shape::default() });
+    let poor = [225_000, 625_000, 1_500_000].map(Some).into_iter().flat_map(|relay_funds| {
+        [0, PURSE].map(|phone_room| Shape { relay_funds, phone_room, ..Shape::default() })
+    });
+    for (case, shape) in small_trunks.into_iter().chain(poor).enumerate() {
+        for price in [PURSE, 61_237] {
+            let Market { mut world, .. } =
+                Market::new(shape.clone(), Kind::Accepted, &[FAR], &[price]);
+            world.wake(TRADER);
+            let is_paid =
+                |it: &World| it.wallet(TRADER).balance().spendable == crate::BALANCE + price;
+            assert!(world.run_until(30_000, is_paid), "{price} in case {case}");
+        }
+    }
+}
+
+#[test]
+#[should_panic = "of 100000 is claimed"]
+fn a_sale_that_no_trunk_could_carry_is_claimed_whole() {
+    let shape = Shape { trunk_balance: 8 * PURSE, ..Shape::default() };
+    Market::new(shape, Kind::Accepted, &[FAR], &[PURSE]).collect(30_000, "too large");
+}
