@@ -4,6 +4,7 @@
 
 mod block;
 mod client;
+mod directory;
 pub mod faucet;
 pub mod lean;
 pub mod package;
@@ -12,6 +13,7 @@ mod rejection;
 
 pub use block::{Anchor, Block, ChainEvent, Cursor, median_time};
 pub use client::{ChainClient, ChainControl, ChainError, Look};
+pub use directory::KnownDirectory;
 pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};
 pub use lean::without_padding;
 pub use package::{MAX_CHECK_COST, MAX_PACKAGE_TXS, MAX_WEIGHT};

@@ -13,7 +13,7 @@ use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
 
-use crate::{Anchor, Cursor, FaucetId, MAX_CHECK_COST};
+use crate::{Anchor, Cursor, FaucetId, KnownDirectory, MAX_CHECK_COST};
 
 const VERSION: u8 = 1;
 
@@ -58,6 +58,8 @@ pub enum Request {
     Lead,
     /// As `Tip`, but refused by a chain that has lost the anchor.
     TipAfter(Anchor),
+    /// Answered with the network's directory, if the caller lacks that.
+    Directory(KnownDirectory),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

@@ -225,6 +225,7 @@ pub(crate) fn config(
             }),
             admin,
             faucet_key: Some(shape.faucet_key().public()),
+            directory: Some(directory),
             block_ms: shape.block_ms,
             block_txs: shape.block_txs,
             ..tallyfern_simchain::Config::new(listen, data_dir)

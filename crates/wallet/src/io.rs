@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
-use tallyfern_chain::{Anchor, Cursor};
+use tallyfern_chain::{Anchor, Cursor, KnownDirectory};
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
@@ -70,6 +70,8 @@ pub struct ChainQuery {
     pub outputs: Vec<OutPoint>,
     /// Whose unspent coins are wanted.
     pub keys: Vec<VerifyKey>,
+    /// Asks for the network's directory.
+    pub directory: Option<KnownDirectory>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +81,7 @@ pub struct ChainAnswer {
     /// In the order asked.
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
+    pub directory: Option<Box<SignedDirectory>>,
 }
 
 /// See [`crate::Wallet::join_history`].

@@ -4,11 +4,12 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::directory::SignedDirectory;
 
 use super::{ChainClient, ChainError, Greeting, check_height};
 use crate::package::check_package_size;
 use crate::protocol::{MAX_REQUEST_ITEMS, Request};
-use crate::{Anchor, Cursor, Rejection};
+use crate::{Anchor, Cursor, KnownDirectory, Rejection};
 
 /// What is sent before any answer is read must fit the sockets' buffers, or both ends would wait.
 const MAX_KEYS_AT_ONCE: usize = 256;
@@ -21,6 +22,7 @@ pub struct Look {
     pub fee_rate: Amount,
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
+    pub directory: Option<Box<SignedDirectory>>,
 }
 
 impl ChainClient {
@@ -33,13 +35,15 @@ impl ChainClient {
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
     ) -> Result<Look, ChainError> {
-        self.look_after(None, packages, outpoints, keys).await
+        self.look_after(None, None, packages, outpoints, keys).await
     }
 
-    /// As [`Self::look`], but a chain that has lost the `anchor` refuses.
+    /// As [`Self::look`], but a chain that has lost the `anchor` refuses. With `known`, it
+    /// also asks for the network's directory.
     pub async fn look_after(
         &self,
         anchor: Option<Anchor>,
+        known: Option<KnownDirectory>,
         mut packages: Vec<Vec<Transaction>>,
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
@@ -57,6 +61,7 @@ impl ChainClient {
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
             .chain([anchor.map_or(Request::Tip, Request::TipAfter), Request::FeeRate])
+            .chain(known.map(Request::Directory))
             .chain(first_outpoints.map(|first| Request::LeanOutputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();
@@ -67,6 +72,7 @@ impl ChainClient {
             results = self.read(&next())?;
         }
         let (tip, fee_rate) = (self.read::<Cursor>(&next())?, self.read(&next())?);
+        let directory = known.map_or(Ok(None), |_| self.read(&next()))?;
         let first = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
         check_height(tip.height)?;
         let outputs = self.complete_outputs(outpoints, first).await?;
@@ -75,6 +81,6 @@ impl ChainClient {
             coins.push(self.coins(key).await?);
         }
         let rejections = results.into_iter().filter_map(Result::err).collect();
-        Ok(Look { rejections, tip, fee_rate, outputs, coins })
+        Ok(Look { rejections, tip, fee_rate, outputs, coins, directory })
     }
 }

@@ -75,6 +75,13 @@ async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_th
     shell.ok("deploy rotate relay-0 relay-1 group-0 --key next.key");
     assert!(link_keys(&shell.directory()).iter().all(|it| !link_keys(&old).contains(it)));
 
+    for (known, news) in [(&old, Some(shell.directory())), (&shell.directory(), None)] {
+        let known = Some(tallyfern_chain::KnownDirectory::signer_of(known));
+        let look = shell.chain().look_after(None, known, Vec::new(), &[], &[]).await.unwrap();
+        let signer = look.directory.map(|it| it.verified(None).unwrap().signer());
+        assert_eq!(signer, news.map(|it| it.signer()));
+    }
+
     wake_up(&shell);
     assert_eq!(shell.invoice("payee"), printed);
     assert_eq!(shell.force_closes().await, 0);

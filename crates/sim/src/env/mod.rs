@@ -17,7 +17,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_chain::ChainEvent;
 use tallyfern_wire::Height;
+use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::{Directory, SignedDirectory};
+use tallyfern_wire::rotation::Successor;
 
 pub use chain::Chain;
 pub use dials::Dial;
@@ -147,8 +149,22 @@ impl Env {
 
     /// `None` while no phone can have an older one.
     pub(crate) fn signed_directory(&self) -> Option<Arc<SignedDirectory>> {
-        let authority = || self.shape.seed_of(Party::Chain).identity_key();
-        (self.directory.serial > 0).then(|| Arc::new(self.directory.signed(&authority())))
+        let signer = || self.authority(self.directory.rotations.successors.len());
+        (self.directory.serial > 0).then(|| Arc::new(self.directory.signed(&signer())))
+    }
+
+    fn authority(&self, replacements: usize) -> SignKey {
+        let first = self.shape.seed_of(Party::Chain);
+        (0..replacements).fold(first, |seed, _| seed.derive("successor", &[])).identity_key()
+    }
+
+    /// Relays and towers learn of it at their next start.
+    pub fn replace_authority(&mut self) {
+        let count = self.directory.rotations.successors.len();
+        let (old, new) = (self.authority(count), self.authority(count + 1).public());
+        let directory = Arc::make_mut(&mut self.directory);
+        directory.rotations.successors.push(Successor::new(&directory.authority, &old, new));
+        directory.serial += 1;
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -309,7 +309,11 @@ impl Phone {
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
                 let (tip, fee_rate) = (ledger.tip(), ledger.fee_rate());
                 let is_same_chain = query.anchor.is_none_or(|it| ledger.holds(it));
-                is_same_chain.then_some(ChainAnswer { tip, fee_rate, outputs, coins })
+                let latest = tallyfern_chain::KnownDirectory::of(&env.directory);
+                let news = query.directory.filter(|known| known.lacks(latest));
+                let directory =
+                    news.and_then(|_| Some(Box::new((*env.signed_directory()?).clone())));
+                is_same_chain.then_some(ChainAnswer { tip, fee_rate, outputs, coins, directory })
             }),
         }
     }

@@ -427,8 +427,5 @@ fn a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced() {
     spread(&mut world);
     replace_both_relays(&mut world, RelayStatus::Retired);
     world.remove_group(old, true).unwrap();
-    // No server that it knows is left to tell it, so its app does.
-    let directory = world.env.directory.clone();
-    world.with_wallet(1, |it| it.take_directory(&directory)).unwrap();
-    assert_is_paid(&mut world, 60_000, 2);
+    assert_is_paid(&mut world, 30_000, 1);
 }

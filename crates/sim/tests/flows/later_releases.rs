@@ -108,3 +108,22 @@ fn a_replaced_authority_signs_nothing_that_a_phone_with_its_successor_takes() {
     assert!(world.with_wallet(0, |it| it.take_directory(&fork)).is_err(), "it is handed over");
     assert!(is_taken(&mut world, &after(3, &honest), &third));
 }
+
+#[test]
+fn the_thief_of_a_replaced_authority_does_not_mislead_a_phone_that_has_slept_since() {
+    for names_own_successors in [false, true] {
+        let mut world = World::new(Shape::default());
+        let (old, first) = (authority(&world), (*world.env.directory).clone());
+        world.env.replace_authority();
+        let (thief, mut forged) =
+            (Secret([4; 32]).identity_key(), Directory { serial: u32::MAX, ..first.clone() });
+        forged.relays[0].fee.base = 100_000;
+        if names_own_successors {
+            let steps = [(&old, &thief), (&thief, &old)];
+            let steps = steps.map(|(by, to)| Successor::new(&first.authority, by, to.public()));
+            forged.rotations.successors.extend(steps);
+        }
+        assert!(!is_taken(&mut world, &forged, &old), "the phone is misled");
+        assert_eq!(world.wallet(0).directory(), &*world.env.directory);
+    }
+}

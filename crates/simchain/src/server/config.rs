@@ -29,6 +29,9 @@ pub struct Config {
     /// The faucet keeps some of its money for requests that this key signs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub faucet_key: Option<VerifyKey>,
+    /// The network's signed directory, which the chain passes on to phones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<PathBuf>,
     pub data_dir: PathBuf,
     #[serde(default = "default_block_ms")]
     pub block_ms: u64,
@@ -75,6 +78,7 @@ impl Config {
             listen: listen.into(),
             control: None,
             faucet_key: None,
+            directory: None,
             data_dir: data_dir.into(),
             block_ms: default_block_ms(),
             block_txs: default_block_txs(),
@@ -84,12 +88,13 @@ impl Config {
         }
     }
 
-    /// A relative `data_dir` counts from the file's folder.
+    /// A relative path counts from the file's folder.
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         let mut config: Self = read_toml(path)?;
         config.check().map_err(|cause| FileError::new(path, cause))?;
         anchor_paths(path, [&mut config.data_dir]);
+        config.directory.iter_mut().for_each(|directory| anchor_paths(path, [directory]));
         Ok(config)
     }
 

@@ -4,6 +4,7 @@
 mod admin;
 mod checks;
 mod config;
+mod directory;
 mod disk;
 mod log;
 mod node;

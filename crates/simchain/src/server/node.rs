@@ -24,6 +24,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::checks::{Checks, Visit};
 use super::config::Config;
+use super::directory::DirectoryFile;
 use super::log::Log;
 use super::pages::{PageCache, page};
 use super::records::{Records, View};
@@ -60,6 +61,7 @@ pub(super) struct Node {
     log: Log,
     pages: PageCache,
     faucet_key: Option<VerifyKey>,
+    directory: DirectoryFile,
     /// The last field, so that its channel closes only once the disk is free.
     pub failures: mpsc::Sender<anyhow::Error>,
 }
@@ -85,6 +87,7 @@ impl Node {
             log,
             pages: PageCache::default(),
             faucet_key: config.faucet_key,
+            directory: DirectoryFile::new(config.directory.clone()),
             failures,
         })
     }
@@ -132,6 +135,7 @@ impl Node {
         let published = self.published.borrow().clone();
         Ok(match request {
             Request::Lead => self.lead(),
+            Request::Directory(known) => self.directory.answer(known).await,
             Request::Tip => ok(published.tip),
             Request::TipAfter(anchor) => {
                 let tip = move |view: &View| History(view).holds(anchor).then_some(published.tip);

@@ -54,7 +54,9 @@ impl AskingHandler<'_> {
             to_anchor,
         });
         let anchor = self.anchoring().anchor();
-        self.effects.output(Output::AskChain(ChainQuery { anchor, broadcast, outputs, keys }));
+        let directory = self.chain.directory_check_mut().ask(self.directory);
+        let query = ChainQuery { anchor, broadcast, outputs, keys, directory };
+        self.effects.output(Output::AskChain(query));
     }
 
     /// The channels at whose keys a relay may pay what the phone had gained in them. Any that has

@@ -1,6 +1,6 @@
 //! Fetching what a later directory has changed, once the link is free of payments.
 
-use tallyfern_channel::Violation;
+use tallyfern_channel::{Violation, require};
 use tallyfern_wire::directory::{DirectoryDifference, DirectoryDigests};
 use tallyfern_wire::phone::ToRelay;
 
@@ -22,14 +22,16 @@ impl RefreshingHandler<'_> {
         let is_busy = !session.inbox.is_empty()
             || self.channels.has_channel_work()
             || self.payments().has_paying_work();
-        if !is_busy || self.effects.is_due(self.context, until_ms) {
+        let knows_signer = self.chain.directory_check().is_fresh(self.context.now_ms());
+        if knows_signer && (!is_busy || self.effects.is_due(self.context, until_ms)) {
             self.link.say(&ToRelay::AskDirectory(DirectoryDigests::of(&self.directory)));
             self.link.talk().refresh = Refresh::Asked;
         }
     }
 
     pub fn on_difference(&mut self, difference: DirectoryDifference) -> Result<(), Violation> {
-        self.link.talk().refresh = Refresh::None;
+        let refresh = std::mem::replace(&mut self.link.talk().refresh, Refresh::None);
+        require(matches!(refresh, Refresh::Asked), "a directory's changes came unasked")?;
         let signed = difference.applied_to(&self.directory);
         self.learning().on_directory(&signed)
     }

@@ -84,6 +84,7 @@ impl WatchingHandler<'_> {
     fn ask_again(&mut self) {
         let at_ms = self.chain.recheck_at_ms().unwrap_or(0);
         if self.anchoring().is_due()
+            || self.chain.directory_check().is_wanted()
             || (!self.unburied.is_empty() && self.effects.is_due(self.context, at_ms))
         {
             self.asking().ask_chain(BTreeSet::new(), Vec::new(), true);

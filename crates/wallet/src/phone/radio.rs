@@ -186,12 +186,13 @@ impl Radio {
 
 /// The answer to [`Output::AskChain`].
 pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
-    let Look { rejections, tip, fee_rate, outputs, coins } =
-        chain.look_after(query.anchor, query.broadcast, &query.outputs, &query.keys).await?;
+    let Look { rejections, tip, fee_rate, outputs, coins, directory } = chain
+        .look_after(query.anchor, query.directory, query.broadcast, &query.outputs, &query.keys)
+        .await?;
     for refusal in rejections {
         tracing::debug!(%refusal, "the chain did not take a transaction");
     }
-    Ok(ChainAnswer { tip, fee_rate, outputs, coins })
+    Ok(ChainAnswer { tip, fee_rate, outputs, coins, directory })
 }
 
 #[cfg(test)]

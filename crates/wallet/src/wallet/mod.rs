@@ -1,6 +1,7 @@
 //! The root. It routes each input, and fixes the order of a turn.
 
 mod checks;
+mod directories;
 mod doubts;
 mod frames;
 mod orders;
@@ -25,6 +26,7 @@ impl Wallet {
     /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
     pub fn handle(&mut self, now_ms: u64, input: Input) {
         self.parts.context.set_time(now_ms);
+        let Some(input) = self.hold_for_signer(input) else { return };
         match input {
             Input::Online if self.parts.context.is_online() => {}
             Input::Online => self.start_coverage(),
@@ -126,6 +128,7 @@ impl Wallet {
         self.parts.recovering().advance_recovery();
 
         // 2. Choose the relay, and keep a link to it.
+        self.advance_directory_check();
         self.parts.choosing().choose_relay();
         self.parts.dialling().keep_link();
         self.parts.locating().look_up_directory();

@@ -1,5 +1,6 @@
 //! The question that the chain is being asked, and what its last answer left to do.
 
+pub(crate) mod directory;
 pub(crate) mod facts;
 pub(crate) mod recent;
 pub(crate) mod summons;
@@ -17,6 +18,7 @@ use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::io::ChainAnswer;
+use crate::parts::chain::directory::DirectoryCheck;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::waivers::Waivers;
 use crate::timing::{CHAIN_BACKOFF, EAGER_MS};
@@ -78,9 +80,18 @@ pub(crate) struct ChainWatch {
     tip: Option<(Height, u64)>,
     /// The last funding whose anchor this coverage has got, or has asked for in vain.
     tried_anchor: Option<OutPoint>,
+    directory_check: DirectoryCheck,
 }
 
 impl ChainWatch {
+    pub fn directory_check(&self) -> &DirectoryCheck {
+        &self.directory_check
+    }
+
+    pub fn directory_check_mut(&mut self) -> &mut DirectoryCheck {
+        &mut self.directory_check
+    }
+
     pub fn timed_tip(&self) -> Option<(Height, u64)> {
         self.tip
     }
@@ -148,7 +159,7 @@ impl ChainWatch {
         let pause_ms = CHAIN_BACKOFF.next_ms(self.silence.map_or(0, |(_, pause_ms)| pause_ms));
         self.silence =
             (answer.is_none() && now_ms >= at_ms + EAGER_MS).then_some((now_ms, pause_ms));
-        let ChainAnswer { tip: block, fee_rate, outputs, coins } = answer?;
+        let ChainAnswer { tip: block, fee_rate, outputs, coins, .. } = answer?;
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
             OutputStatus::Spent(spend) => Some((*outpoint, spend.clone())),

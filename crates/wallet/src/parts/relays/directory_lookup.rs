@@ -14,6 +14,8 @@ use crate::timing::{LOOKUP_BACKOFF, TOWERS_WORD_MS};
 const QUICK_CALLS: u32 = 8;
 /// So many of those are left open, in case the link is slow. Each other one ends when the next begins.
 const PATIENT_CALLS: usize = 2;
+/// From this call on the chain is asked too, unless a source has answered.
+const CHAINS_TURN: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
@@ -51,6 +53,8 @@ struct Round {
     /// The calls that have been neither answered nor refused.
     unanswered: u32,
     has_towers_word: bool,
+    tried: u32,
+    is_answered: bool,
     /// The towers are silent, so the relay's answer does not end it.
     is_for_towers: bool,
 }
@@ -121,7 +125,7 @@ impl DirectoryLookup {
         let round = &mut self.round;
         round.untried.pop_front();
         round.calls.insert(link, source);
-        round.unanswered += 1;
+        (round.unanswered, round.tried) = (round.unanswered + 1, round.tried + 1);
         let doublings = round.unanswered.checked_sub(QUICK_CALLS);
         let pause_ms = doublings.map_or(0, |it| LOOKUP_BACKOFF.doubled_ms(it));
         round.next_call_ms = next_call_ms + pause_ms;
@@ -132,10 +136,16 @@ impl DirectoryLookup {
         let round = &mut self.round;
         round.untried.retain(|it| it.is_tower() != is_tower);
         (round.has_towers_word, round.next_call_ms) = (round.has_towers_word || is_tower, 0);
-        round.unanswered = 0;
+        (round.unanswered, round.is_answered) = (0, true);
         self.next_round_ms += if is_tower { TOWERS_WORD_MS } else { 0 };
         let needless = round.calls.extract_if(.., |_, it| it.is_tower() == is_tower);
         needless.map(|it| it.0).collect()
+    }
+
+    /// All the servers that the phone knows may have been replaced.
+    pub fn finds_nobody(&self) -> bool {
+        let Round { tried, is_answered, ref untried, .. } = self.round;
+        !is_answered && (tried >= CHAINS_TURN || (tried > 0 && untried.is_empty()))
     }
 
     pub fn has_heard_tower(&self) -> bool {

@@ -1,0 +1,27 @@
+//! Asking the chain's node for the network's directory.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::directory::Directory;
+
+/// The directory that a caller has. The chain sends its own only if that is news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownDirectory {
+    signer: VerifyKey,
+    serial: u32,
+}
+
+impl KnownDirectory {
+    pub fn of(directory: &Directory) -> Self {
+        Self { signer: directory.signer(), serial: directory.serial }
+    }
+
+    /// For a caller to whom only another signer is news.
+    pub fn signer_of(directory: &Directory) -> Self {
+        Self { serial: u32::MAX, ..Self::of(directory) }
+    }
+
+    pub fn lacks(self, latest: Self) -> bool {
+        latest.signer != self.signer || latest.serial > self.serial
+    }
+}
