@@ -81,6 +81,8 @@ enum PaymentStatus {
     Elsewhere,
     /// By `cancel_payment`. No money moved.
     Cancelled,
+    /// It is past its expiry, and its money is not back yet, or its relay has not told its end.
+    Overdue,
 }
 
 /// Counted from the moment when the relay saves the payment.

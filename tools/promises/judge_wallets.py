@@ -14,7 +14,7 @@ from verdict import Verdict
 
 Line = dict[str, Any]
 OUTCOMES = {"delivered", "refunded", "rejected"}
-OPEN = ("queued", "saved", "pending", "withdrawing")
+OPEN = ("queued", "saved", "overdue", "pending", "withdrawing")
 LIMIT_S, RECOVERY_S = 30, 10
 NOTICE_S = 3  # A sync is held to the payments that were saved this long before it began.
 CHAIN_FEE, CLOSE_COST = 700, 15_000
@@ -375,7 +375,7 @@ class WalletsJudge:
                 "shown as queued after a sync that succeeded",
                 f"{where}: {queued}",
             )
-        for line in (line for line in snapshot["open"] if line["status"] == "saved"):
+        for line in (line for line in snapshot["open"] if line["status"] in ("saved", "overdue")):
             expiry = next(
                 (told["expiry"] for told in self.sent[name, line["id"]] if "expiry" in told),
                 sync["height"],

@@ -90,7 +90,8 @@ impl Terms {
 /// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded`, `cancelled` or
 /// `rejected`. A payee's goes from `pending` to `received` or `lapsed`. With `elsewhere` the wallet
 /// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`, or `unknown`
-/// if a restored wallet cannot tell whether it was sent.
+/// if a restored wallet cannot tell whether it was sent. A payment that has not ended by its expiry is
+/// `overdue` until its money is back, or its relay says that it was delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -106,6 +107,7 @@ pub enum Status {
     Elsewhere,
     Cancelled,
     Unknown,
+    Overdue,
 }
 
 impl Status {
@@ -124,6 +126,7 @@ impl From<PaymentStatus> for Status {
         match status {
             PaymentStatus::Queued => Self::Queued,
             PaymentStatus::Saved => Self::Saved,
+            PaymentStatus::Overdue => Self::Overdue,
             PaymentStatus::Delivered => Self::Delivered,
             PaymentStatus::Refunded => Self::Refunded,
             PaymentStatus::Rejected => Self::Rejected,

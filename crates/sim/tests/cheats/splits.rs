@@ -94,9 +94,8 @@ fn a_relay_admits_every_small_payment_that_a_wallet_takes() {
     wait(&mut world, |world| world.events(PAYER).filter(is_delivered).count() == PAYMENTS);
 }
 
-#[test]
-#[should_panic(expected = "the refund waits for a penalty window")]
-fn a_refund_in_a_closed_channel_of_an_older_kind_comes_by_the_expiry() {
+/// `PAYEE` is the one that pays here. Gives the expiry.
+fn close_an_older_channel_with_a_hold() -> (tallyfern_sim::World, tallyfern_wire::Height) {
     let (payer, payee) = (PAYEE, PAYER);
     let shape = tallyfern_sim::Shape { penalty_window: 1800, ..shape(1) };
     let mut world = crate::upgrades::solo_claims::aged(tallyfern_sim::World::new(shape));
@@ -108,6 +107,32 @@ fn a_refund_in_a_closed_channel_of_an_older_kind_comes_by_the_expiry() {
     assert!(!own_channel(&world, payer).terms().kind.waives_holds());
     world.close(payer).unwrap();
     world.wake(payer);
+    (world, expiry)
+}
+
+#[test]
+fn a_payment_in_a_closed_channel_of_an_older_kind_is_not_shown_as_saved_past_its_expiry() {
+    use tallyfern_wallet::phone::PaymentStatus::{Overdue, Saved};
+
+    let (mut world, expiry) = close_an_older_channel_with_a_hold();
+    let statuses = [expiry - 5, expiry + 1, expiry + 2 * 1800].map(|height| {
+        world.run_for(20_000);
+        world.sleep(PAYEE);
+        world.mine(height.saturating_sub(world.height()));
+        world.wake(PAYEE);
+        wait(&mut world, |world| world.wallet(PAYEE).is_synced());
+        let mut payments = world.env.phone_stores[PAYEE].payments.values();
+        payments.find_map(|it| Some(it.outgoing()?.status())).unwrap()
+    });
+    assert_eq!(statuses, [Saved, Overdue, Overdue]);
+    world.run_to_height(world.height() + 1820);
+    assert!(world.events(PAYEE).any(|it| matches!(it, Event::Refunded { .. })));
+}
+
+#[test]
+#[should_panic(expected = "the refund waits for a penalty window")]
+fn a_refund_in_a_closed_channel_of_an_older_kind_comes_by_the_expiry() {
+    let (payer, (mut world, expiry)) = (PAYEE, close_an_older_channel_with_a_hold());
     let is_refund = |it: &Event| matches!(it, Event::Refunded { .. });
     world.run_to_height(expiry + 10);
     let is_in_time = world.events(payer).any(is_refund);

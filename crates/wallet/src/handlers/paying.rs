@@ -9,6 +9,9 @@ use crate::borrows::PayingHandler;
 use crate::records::home::Home;
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
+/// In an open channel, a payer has heard its outcomes by then, unless its relay or its towers are out.
+const OUTCOME_MS: u64 = 30_000;
+
 impl PayingHandler<'_> {
     pub fn on_outcome(&mut self, outcome: Outcome) {
         let hash = outcome.ending.hash();
@@ -164,6 +167,21 @@ impl PayingHandler<'_> {
             it.safe && it.is_undecided() && it.back_from.is_none() && is_restored(it.line)
         });
         unproved.iter().for_each(|hash| self.show_refunded(hash));
+        self.mark_overdue_payments();
+    }
+
+    /// No relay holds a payment past its expiry, though its money may still be on its way back.
+    fn mark_overdue_payments(&mut self) {
+        let Some(tip) = self.chain.covered_tip() else { return };
+        let has_waited = self.context.now_ms() >= self.context.online_since_ms() + OUTCOME_MS;
+        let overdue = self.outgoing.select(|sent| {
+            sent.stage == OutgoingStage::Saved
+                && sent.face.expiry < tip
+                && !sent.handling.has_outlived_expiry()
+                && sent.delivery().is_none()
+                && (has_waited || !self.channels.line(sent.line).is_some_and(Home::is_usable))
+        });
+        overdue.iter().for_each(|hash| self.outgoing.mark_overdue(hash));
     }
 
     /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).

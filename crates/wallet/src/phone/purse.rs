@@ -33,7 +33,7 @@ impl Store {
 
     /// How the payment that was ordered under `id` stands. A sale in notes is one payment here.
     pub fn payment_as_ordered(&self, id: u64) -> Result<Option<PaymentSummary>, Error> {
-        use PaymentStatus::{Delivered, Elsewhere, Queued, Saved};
+        use PaymentStatus::{Delivered, Elsewhere, Overdue, Queued, Saved};
 
         let Some(entry) = self.sure_order(id)? else { return Ok(None) };
         let own = PaymentSummary::from(entry.clone());
@@ -53,6 +53,7 @@ impl Store {
             Some(wallet) if wallet.is_unsubmitted(id) => (Queued, Some(UNSUBMITTED.into())),
             Some(wallet) if wallet.paid_in_notes(id).is_none() => (Saved, Some(RESTORED.into())),
             Some(_) => (Saved, None),
+            None if sum(Overdue) > 0 => (Overdue, None),
             None if sum(own.status) >= amount => (own.status, own.reason.clone()),
             None => {
                 (Elsewhere, Some(format!("only {} of it is known to be delivered", sum(Delivered))))

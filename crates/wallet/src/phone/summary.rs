@@ -25,6 +25,8 @@ pub enum PaymentStatus {
     Lapsed,
     Elsewhere,
     Cancelled,
+    /// It is past its expiry, and its money is not back yet, or its relay has not told its end.
+    Overdue,
 }
 
 impl PaymentStatus {
@@ -59,6 +61,13 @@ impl From<IncomingStage> for PaymentStatus {
 }
 
 impl Outgoing {
+    pub fn status(&self) -> PaymentStatus {
+        match self.stage {
+            OutgoingStage::Saved if self.handling.has_outlived_expiry() => PaymentStatus::Overdue,
+            stage => stage.into(),
+        }
+    }
+
     pub(super) fn change(&self) -> i64 {
         let is_spent = (self.is_undecided() && !self.is_stranded)
             || matches!(self.stage, OutgoingStage::Delivered { .. });
@@ -85,7 +94,7 @@ impl Payment {
 
     pub(super) fn status(&self) -> PaymentStatus {
         match &self.direction {
-            Direction::Outgoing(sent) => sent.stage.into(),
+            Direction::Outgoing(sent) => sent.status(),
             Direction::Incoming(got) => got.stage.into(),
         }
     }
@@ -129,7 +138,7 @@ impl From<Entry> for PaymentSummary {
                     _ if sent.is_being_called_off() => (sent.fee, Some(CALLED_OFF.into())),
                     _ => (sent.fee, None),
                 };
-                (sent.stage.into(), sent.face, fee, sent.memo, reason)
+                (sent.status(), sent.face, fee, sent.memo, reason)
             }
             Direction::Incoming(got) => (got.stage.into(), got.face, 0, got.memo, None),
         };

@@ -29,9 +29,20 @@ pub(crate) struct Handling {
     /// The link key that its last offer was sealed to. The directory can change before the ticket is made.
     #[serde(with = "upgrade::added_since_0_7")]
     relay_key: Option<DhPublic>,
+    /// The phone has seen a block past its expiry while it was still saved.
+    #[serde(with = "upgrade::added_since_0_7")]
+    has_outlived_expiry: bool,
 }
 
 impl Handling {
+    pub fn has_outlived_expiry(&self) -> bool {
+        self.has_outlived_expiry
+    }
+
+    pub fn outlive_expiry(&mut self) {
+        self.has_outlived_expiry = true;
+    }
+
     pub fn wish(&mut self, Wishes { ticket, send_within }: Wishes) {
         self.wants_ticket |= ticket;
         self.send_within = send_within.or(self.send_within);

@@ -190,6 +190,10 @@ impl OutgoingPayments {
         }
     }
 
+    pub fn mark_overdue(&mut self, hash: &PaymentHash) {
+        self.0.edit(hash).into_iter().for_each(|sent| sent.handling.outlive_expiry());
+    }
+
     #[must_use]
     pub fn save(&mut self, hash: &PaymentHash, margins: Margins) -> Option<Event> {
         let sent = self.0.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued)?;

@@ -66,7 +66,7 @@ impl OrderReport {
         accepted: Option<&Accepted>,
         now_ms: u64,
     ) -> Self {
-        use PaymentStatus::{Delivered, Pending, Queued, Received, Saved};
+        use PaymentStatus::{Delivered, Overdue, Pending, Queued, Received, Saved};
 
         let is_declined =
             lines.iter().any(|it| it.payment.outgoing().is_some_and(Outgoing::is_declined));
@@ -74,7 +74,9 @@ impl OrderReport {
         let (mut paid, mut pending, mut refunded, mut is_late) = (0, 0, 0, false);
         for line in &payments {
             let sum: &mut Amount = match line.status {
-                Queued | Saved | Delivered | Pending | Received if line.sale.order.is_none() => {
+                Queued | Saved | Overdue | Delivered | Pending | Received
+                    if line.sale.order.is_none() =>
+                {
                     &mut refunded
                 }
                 Delivered | Received => {
@@ -82,14 +84,14 @@ impl OrderReport {
                     is_late |= completes && bill.has_expired(Moment::of_ms(line.created_ms));
                     &mut paid
                 }
-                Queued | Saved | Pending => &mut pending,
+                Queued | Saved | Overdue | Pending => &mut pending,
                 _ => continue,
             };
             *sum = sum.saturating_add(line.amount);
         }
         let is_sent = payments
             .iter()
-            .any(|it| it.sale.order.is_some() && matches!(it.status, Queued | Saved));
+            .any(|it| it.sale.order.is_some() && matches!(it.status, Queued | Saved | Overdue));
         let state = match paid.checked_sub(bill.amount()) {
             Some(_) if refunded >= paid => OrderState::Refunded,
             Some(_) if is_late => OrderState::Late,
