@@ -172,7 +172,8 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     online.finish().await;
     online.name_ended_relays();
     over.map_err(unfinished("leaving"))?;
-    if let Some(relay) = online.phone.wallet().unanswered_relay() {
+    let wallet = online.phone.wallet();
+    if let Some(relay) = wallet.unanswered_relay().or(wallet.ended_relay_that_may_have_more()) {
         return Err(unfinished("leaving")(Obstacle::Unanswered(relay).to_string()));
     }
     if let Some(cause) = uncollected(&online) {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
-use tallyfern_wallet::{Expiry, Opening};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
@@ -365,10 +365,7 @@ fn restored_after_its_relay_is_gone(has_diary: bool) -> World {
 
 #[test]
 fn held_payments_follow_a_restore_from_a_removed_relay_to_its_next_channel() {
-    let mut world = restored_after_its_relay_is_gone(false);
-    let opening = Opening { coins: Vec::new(), balance: 0, room: world.env.shape.phone_room };
-    world.with_wallet(1, |wallet| wallet.open(opening)).unwrap();
-    assert_is_paid(&mut world, 30_000, 1);
+    assert_is_paid(&mut restored_after_its_relay_is_gone(false), 30_000, 1);
 }
 
 #[test]

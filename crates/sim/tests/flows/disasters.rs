@@ -94,7 +94,6 @@ fn a_channels_money_comes_back_though_its_phone_and_two_of_its_relays_disks_are_
 }
 
 #[test]
-#[should_panic(expected = "the payment waits")]
 fn a_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_paid() {
     let mut world = after_a_payment();
     world.set_status(1, RelayStatus::Retired);

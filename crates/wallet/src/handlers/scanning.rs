@@ -61,6 +61,11 @@ impl ScanningHandler<'_> {
                 }
             }
             if self.channels.next_channel <= index {
+                // Nobody has told the restore of a channel, but payers may be waiting for its next.
+                let is_first_trace = self.channels.next_channel == 0 && self.funds.wish.is_none();
+                if is_first_trace && self.recovery.generation > 0 {
+                    self.funds.want_channel(true);
+                }
                 self.channels.use_indexes_below(index + 1);
             }
         }

@@ -284,8 +284,8 @@ fn a_leave_that_is_refused_after_a_failed_write_is_not_stored() {
     assert!(!Phone::open(&dir.path().join("w"), &KEY, keystore(dir.path())).unwrap().is_leaving());
 }
 
-/// What a restored wallet finds of a payout at that channel's key, while its relay is silent.
-async fn found_of_a_payout(channel: u32) -> Amount {
+/// What a restored wallet finds of a payout at that channel's key, if its relay is silent or denies it.
+async fn found_of_a_payout(channel: u32, is_denied: bool) -> Amount {
     let rig = Rig::new();
     let config = tallyfern_simchain::Config::new("127.0.0.1:0", rig.dir.path().join("chain"));
     let config = tallyfern_simchain::Config { block_ms: 50, ..config };
@@ -304,6 +304,9 @@ async fn found_of_a_payout(channel: u32) -> Amount {
     let has_begun = |it: &Phone| it.wallet.parts.recovery.generation > 0;
     assert!(phone.run_until(Duration::from_secs(60), drop, has_begun).await.unwrap());
     // As once another relay has answered, and it has outwaited this one.
+    if is_denied {
+        phone.wallet.parts.recovery.ask_nobody();
+    }
     phone.wallet.parts.recovery.start_scan();
     phone.find_coins().await.unwrap();
     server.stop().await;
@@ -311,14 +314,19 @@ async fn found_of_a_payout(channel: u32) -> Amount {
 }
 
 #[tokio::test]
+async fn a_wallet_with_no_diary_finds_a_payout_whose_index_its_relay_has_understated() {
+    assert_eq!(found_of_a_payout(200, true).await, 50_000);
+}
+
+#[tokio::test]
 async fn control_a_restore_finds_a_payout_that_is_1000_channels_away() {
-    assert_eq!(found_of_a_payout(1000).await, 50_000);
+    assert_eq!(found_of_a_payout(1000, false).await, 50_000);
 }
 
 #[tokio::test]
 #[should_panic(expected = "the payout is missed")]
 async fn a_restore_finds_a_payout_that_is_1200_channels_away() {
-    assert_eq!(found_of_a_payout(1200).await, 50_000, "the payout is missed");
+    assert_eq!(found_of_a_payout(1200, false).await, 50_000, "the payout is missed");
 }
 
 #[test]
