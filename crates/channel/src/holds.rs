@@ -13,7 +13,13 @@ pub const SMALL_HOLD: Amount = OUTPUT_VBYTES * USUAL_FEE_RATE;
 pub fn split_is_paid(holds: impl IntoIterator<Item = Amount>) -> bool {
     let add = |(count, total): (usize, Amount), hold| (count + 1, total.saturating_add(hold));
     let (count, total) = holds.into_iter().fold((0, 0), add);
-    SplitFees::new(ChannelKind::Phone, count).from_holds <= total
+    SplitFees::new(ChannelKind::Phone, count, 0).from_holds <= total
+}
+
+/// Whether a channel of the newest kind would pay more for the spends of so many holds.
+pub fn need_prepaid_kind(kind: ChannelKind, holds: usize) -> bool {
+    let [has, would] = [kind, ChannelKind::PrepaidPhone].map(|it| SplitFees::new(it, holds, 0));
+    has.lock_spend_fee < would.lock_spend_fee
 }
 
 /// Whether it does so whichever of them remain, as the host chooses that.

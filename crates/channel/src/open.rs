@@ -66,6 +66,7 @@ impl Stake {
 /// What both sides know before they say what they bring.
 #[derive(Clone, Copy)]
 pub struct Basis<'a> {
+    /// Of the new channel.
     pub kind: ChannelKind,
     pub penalty_window: u16,
     /// The channel to splice, and what the guest pays the host for that.
@@ -84,6 +85,7 @@ pub struct Draft {
     digests: Digests,
     their_splits: Option<SplitSignatures>,
     their_exit: Option<ExitSignatures>,
+    is_free_deposit: bool,
 }
 
 /// A channel whose funding may now confirm. Store it before anything more is sent (R7).
@@ -91,6 +93,8 @@ pub struct Funded {
     pub channel: Channel,
     /// The funding's inputs. If another transaction spends one, the channel can never open.
     pub inputs: Vec<OutPoint>,
+    /// It is a splice that takes coins of the guest's in, for no fee.
+    pub is_free_deposit: bool,
 }
 
 impl Draft {
@@ -188,6 +192,7 @@ impl Draft {
         let funding = match basis.splice {
             None => Funding::new(basis.kind, basis.penalty_window, &sides)?,
             Some((old, guest_fee)) => Funding::splice(
+                basis.kind,
                 Spliced { terms: old.terms(), state: old.state(), guest_fee },
                 &sides,
             )?,
@@ -214,6 +219,7 @@ impl Draft {
             digests,
             their_splits,
             their_exit,
+            is_free_deposit: matches!(basis.splice, Some((_, 0))) && !sides.guest.coins.is_empty(),
         })
     }
 
@@ -244,7 +250,8 @@ impl Draft {
         let (keys, next_hash) = (self.stake.keys.clone(), self.theirs.revocation_hashes[1]);
         let mut channel = Channel::new(self.funding.terms(), self.side, keys, current, next_hash);
         channel.their_exit = self.their_exit.map(Box::new);
-        Ok((Funded { channel, inputs: self.funding.inputs() }, signatures.collect()))
+        let (inputs, is_free_deposit) = (self.funding.inputs(), self.is_free_deposit);
+        Ok((Funded { channel, inputs, is_free_deposit }, signatures.collect()))
     }
 }
 

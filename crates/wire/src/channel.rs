@@ -253,6 +253,8 @@ pub enum ChannelKind {
         timeout_blocks: Height,
     },
     Phone,
+    /// The same, but its reserve pays for the spends of hundreds of holds. It needs the feature `returns`.
+    PrepaidPhone,
 }
 
 impl ChannelKind {
@@ -280,28 +282,32 @@ impl ChannelKind {
             | Self::LateTimeoutTrunk { in_flight_cap }
             | Self::HostPaidTrunk { in_flight_cap }
             | Self::UnwaivableTrunk { in_flight_cap } => Some(in_flight_cap),
-            Self::Phone | Self::NoBellPhone | Self::SoloClaimPhone | Self::UnsealedPhone => None,
+            Self::Phone
+            | Self::PrepaidPhone
+            | Self::NoBellPhone
+            | Self::SoloClaimPhone
+            | Self::UnsealedPhone => None,
         }
     }
 
     /// Whether a split fits one state only.
     pub fn seals_holds(self) -> bool {
-        matches!(self, Self::Phone | Self::NoBellPhone | Self::SoloClaimPhone)
+        matches!(self, Self::Phone | Self::PrepaidPhone | Self::NoBellPhone | Self::SoloClaimPhone)
     }
 
     /// Whether the host signs every spend that a phone can make of a claim lock.
     pub fn has_joint_successes(self) -> bool {
-        matches!(self, Self::Phone | Self::NoBellPhone)
+        matches!(self, Self::Phone | Self::PrepaidPhone | Self::NoBellPhone)
     }
 
     /// Whether the phone can summon its relay, and its commitment shows how to sweep a plain vault.
     pub const fn has_bell(self) -> bool {
-        matches!(self, Self::Phone)
+        matches!(self, Self::Phone | Self::PrepaidPhone)
     }
 
     /// Whether a relay can give a hold back at once when it is on chain.
     pub fn waives_holds(self) -> bool {
-        self == Self::Phone
+        self.has_bell()
     }
 
     /// Whether a trunk lock's receiver can give it back once it is on chain.
@@ -386,3 +392,6 @@ pub enum Open {
 
 /// What a phone pays for a splice that deposits or withdraws: about what the chain costs its relay.
 pub const SPLICE_FEE: Amount = 700;
+/// A splice of a `PrepaidPhone` channel takes in so many payouts of a close with holds for no fee:
+/// one for each purse.
+pub const MAX_RETURNED_COINS: usize = 8;

@@ -13,7 +13,7 @@ use crate::Height;
 pub struct Features(u32);
 
 /// In order of bit. A bit keeps its meaning for good.
-const NAMES: [&str; 5] = ["wake", "tickets", "notes", "waivers", "witnesses"];
+const NAMES: [&str; 6] = ["wake", "tickets", "notes", "waivers", "witnesses", "returns"];
 
 impl Features {
     pub const NONE: Self = Self(0);
@@ -27,6 +27,8 @@ impl Features {
     pub const WAIVERS: Self = Self::bit(3);
     /// In a group of four or five towers, a claim takes three.
     pub const WITNESSES: Self = Self::bit(4);
+    /// After a close, the relay pays for the return of the phone's holds, as far as its next channel.
+    pub const RETURNS: Self = Self::bit(5);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

@@ -130,7 +130,7 @@ impl Resolver<'_> {
     fn follow_split(&mut self, Current { outline, height, live }: Current, split: &Joint) {
         let (publisher, holds, vault) =
             (outline.publisher, &live.state.locks, outline.outpoint(VAULT));
-        let fees = SplitFees::new(self.closing.terms.kind, holds.len());
+        let fees = SplitFees::new(self.closing.terms.kind, holds.len(), live.state.claims.len());
         let (first, allowance) = (FIRST_HOLD, fees.lock_spend_fee);
         let Some(spend) = self.spend(vault) else {
             self.wait();

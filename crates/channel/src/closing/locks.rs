@@ -1,17 +1,18 @@
 //! Holds in a split, and trunk locks in a commitment.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::chain::Spend;
+use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 
 use super::resolver::{Resolver, worth_taking};
 use super::{Fate, HoldChoice, Waiver};
 use crate::tx::bidding::{Urgency, Window};
+use crate::tx::fees::HOLD_INPUT_FEE;
 use crate::tx::path::Path;
 use crate::tx::published::secrets_shown;
 use crate::tx::scripts::Wait;
-use crate::tx::sweep::Take;
+use crate::tx::sweep::{Take, vbytes};
 
 /// Neighbours share a transaction, and so a block slot. The groups are fixed, so that a new
 /// preimage replaces only one transaction; and small, as checking one is quadratic in its inputs.
@@ -167,7 +168,9 @@ impl Resolver<'_> {
             let group = if late { &mut groups.late_successes } else { &mut groups.successes };
             (take(vec![preimage.0], Wait::default()), wait.window(outputs.height), group)
         };
-        if worth_taking(&take) {
+        // Holds that each pay for their input share the rest of one transaction.
+        let goes_along = !self.is_trunk() && outputs.allowance >= HOLD_INPUT_FEE;
+        if goes_along || worth_taking(&take) {
             group.push((take, window));
         } else {
             self.wins(side, lock.amount);
@@ -184,6 +187,11 @@ impl Resolver<'_> {
             (false, true) => Urgency::None { from: window.from },
         };
         let takes: Vec<_> = group.iter().map(|(take, _)| take).collect();
-        self.offer_sweep(&takes, urgency, allowance * takes.len() as u64);
+        let value: Amount = takes.iter().map(|take| take.value).sum();
+        let prepaid = allowance * takes.len() as u64;
+        match value > vbytes(takes.iter().copied(), 1) * USUAL_FEE_RATE {
+            true => self.offer_sweep(&takes, urgency, prepaid),
+            false => self.wins(self.closing.side, value.saturating_sub(prepaid)),
+        }
     }
 }

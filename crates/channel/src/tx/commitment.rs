@@ -106,10 +106,11 @@ impl Shared {
     fn new(terms: &Terms, state: &State) -> Self {
         let scripts = terms.scripts();
         let locked = state.locks.iter().map(|lock| lock.amount).sum();
-        let split_fees = SplitFees::new(terms.kind, state.locks.len());
+        let split_fees = SplitFees::new(terms.kind, state.locks.len(), state.claims.len());
         let locks = state.locks.iter().map(|lock| {
             let value = match terms.kind {
                 ChannelKind::Phone
+                | ChannelKind::PrepaidPhone
                 | ChannelKind::NoBellPhone
                 | ChannelKind::SoloClaimPhone
                 | ChannelKind::UnsealedPhone => split_fees.hold_value(lock.amount, locked),
@@ -196,6 +197,7 @@ impl Commitment {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
             ChannelKind::Phone
+            | ChannelKind::PrepaidPhone
             | ChannelKind::NoBellPhone
             | ChannelKind::SoloClaimPhone
             | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
@@ -204,8 +206,8 @@ impl Commitment {
             | ChannelKind::HostPaidTrunk { .. }
             | ChannelKind::UnwaivableTrunk { .. } => (Vec::new(), shared.locks),
         };
-        let for_split =
-            if holds.is_empty() { 0 } else { SplitFees::new(terms.kind, holds.len()).from_reserve };
+        let split_fees = SplitFees::new(terms.kind, holds.len(), state.claims.len());
+        let for_split = if holds.is_empty() { 0 } else { split_fees.from_reserve };
         let for_claims = state.claims.len() as u64 * BUDGET;
         let trunk_lock_count = trunk_locks.len() as u64;
         // With this hash, the phone's words alone can sweep its vault. It takes the place of a seal.

@@ -26,6 +26,11 @@ const EXIT_VBYTES: u64 = 260;
 pub const BUDGET: Amount = 12_000 * USUAL_FEE_RATE;
 /// Added to a lock's output, so that a lock of any amount is worth taking at the usual rate.
 pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
+/// What a hold adds to a transaction that spends several.
+pub(crate) const HOLD_INPUT_FEE: Amount = 104 * USUAL_FEE_RATE;
+/// What the holds of one split get beyond that, for waivers and the rest of those transactions. A
+/// phone can keep it, so it does not grow with their number.
+const HOLDS_MARGIN: Amount = 3_200 * USUAL_FEE_RATE;
 /// What a waiver adds to a hold's spend.
 pub(crate) const HOLD_WAIVER_FEE: Amount = 19 * USUAL_FEE_RATE;
 /// What a waived lock leaves for the fee of its return: four times the usual.
@@ -46,13 +51,14 @@ pub(crate) const fn bell_cost(kind: ChannelKind) -> Amount {
 pub const fn reserve(kind: ChannelKind) -> Amount {
     match kind {
         ChannelKind::Phone
+        | ChannelKind::PrepaidPhone
         | ChannelKind::NoBellPhone
         | ChannelKind::SoloClaimPhone
         | ChannelKind::UnsealedPhone => {
             // One budget for the vault, which a split uses instead, and one for each claim lock.
             let claims = MAX_CLAIM_LOCKS as u64;
             // An older kind's seal comes out of the vault's budget.
-            let seals = matches!(kind, ChannelKind::Phone | ChannelKind::NoBellPhone) as u64;
+            let seals = (kind.has_bell() || matches!(kind, ChannelKind::NoBellPhone)) as u64;
             commitment_fee(2 * claims + seals) + (1 + claims) * BUDGET
         }
         ChannelKind::Trunk { .. } | ChannelKind::LateTimeoutTrunk { .. } => {
@@ -97,21 +103,29 @@ pub(crate) const HOST_SECOND_STAGE_FEE: Amount = SECOND_STAGE_VBYTES * PREPAID_F
 pub(crate) struct SplitFees {
     /// All that the reserve puts in.
     pub from_reserve: Amount,
-    /// What the reserve adds to each hold's output, while it can afford to for all of them.
+    /// What the reserve adds to each hold's output.
     pub lock_spend_fee: Amount,
     /// What is left for the holds to pay between them, when there are hundreds.
     pub from_holds: Amount,
 }
 
 impl SplitFees {
-    pub fn new(kind: ChannelKind, holds: usize) -> Self {
+    pub fn new(kind: ChannelKind, holds: usize, claims: usize) -> Self {
         let holds = holds as u64;
         // The holds' seal in the commitment is paid from the same budget.
         let seal = if kind.seals_holds() { OUTPUT_VBYTES * PREPAID_FEE_RATE } else { 0 };
         let budget = BUDGET - seal;
         let fee = (SPLIT_VBYTES + holds * OUTPUT_VBYTES) * USUAL_FEE_RATE;
         let affordable = fee + holds * LOCK_SPEND_FEE <= budget;
-        let lock_spend_fee = if affordable { LOCK_SPEND_FEE } else { 0 };
+        let (budget, lock_spend_fee) = match kind {
+            _ if affordable => (budget, LOCK_SPEND_FEE),
+            ChannelKind::PrepaidPhone => {
+                let budget = budget + MAX_CLAIM_LOCKS.saturating_sub(claims) as u64 * BUDGET;
+                let share = budget.saturating_sub(fee) / holds;
+                (budget, share.min(HOLD_INPUT_FEE + HOLDS_MARGIN / holds))
+            }
+            _ => (budget, 0),
+        };
         Self {
             from_reserve: fee.min(budget) + holds * lock_spend_fee,
             lock_spend_fee,

@@ -116,8 +116,17 @@ impl Funding {
         Self::build(kind, penalty_window, sides, None)
     }
 
-    pub fn splice(old: Spliced, sides: &Sides<Contribution>) -> Result<Self, FundingError> {
-        let kind = if old.terms.kind.is_trunk() { old.terms.kind } else { ChannelKind::Phone };
+    pub fn splice(
+        kind: ChannelKind,
+        old: Spliced,
+        sides: &Sides<Contribution>,
+    ) -> Result<Self, FundingError> {
+        let kind = match kind {
+            _ if old.terms.kind.is_trunk() => old.terms.kind,
+            ChannelKind::PrepaidPhone => kind,
+            // No splice goes back to an older kind.
+            _ => ChannelKind::Phone,
+        };
         Self::build(kind, old.terms.penalty_window, sides, Some(old))
     }
 

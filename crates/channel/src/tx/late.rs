@@ -16,7 +16,7 @@ const FEE_RATE: Amount = 360 * USUAL_FEE_RATE;
 const WINDOW_PARTS: u16 = 32;
 
 pub(crate) fn has_late_rungs(kind: ChannelKind) -> bool {
-    kind == ChannelKind::Phone
+    kind.has_bell()
 }
 
 /// A smaller lock could not double its budget, and is not worth the signatures.

@@ -108,6 +108,7 @@ impl<'a> Scripts<'a> {
             (&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock));
         match kind {
             ChannelKind::Phone
+            | ChannelKind::PrepaidPhone
             | ChannelKind::Trunk { .. }
             | ChannelKind::LateTimeoutTrunk { .. } => self.secret_waiver_or_wait(hash, taker, wait),
             ChannelKind::HostPaidTrunk { .. } => {

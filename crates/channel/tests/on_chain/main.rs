@@ -7,6 +7,7 @@ mod exits;
 mod extremes;
 mod funding;
 mod guesses;
+mod prepaid_holds;
 mod scripts;
 mod splices;
 mod successes;

@@ -44,7 +44,7 @@ impl Splice {
 
     fn funding(&self) -> Result<Funding, FundingError> {
         let old = Spliced { terms: &self.old.terms, state: &self.state, guest_fee: self.guest_fee };
-        Funding::splice(old, &self.sides)
+        Funding::splice(Phone, old, &self.sides)
     }
 
     fn signatures(&self) -> Sides<Vec<Signature>> {

@@ -63,7 +63,7 @@ pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
     let status = eventually(|| shell.feed("status", ""));
     let words = Vec::from_iter(status.split_whitespace()).join(" ");
     assert!(
-        words.contains("FEATURES PHONES tickets+notes+waivers+witnesses 4 wake+tickets+notes+waivers+witnesses 3"),
+        words.contains("FEATURES PHONES tickets+notes+waivers+witnesses+returns 4 wake+tickets+notes+waivers+witnesses+returns 3"),
         "{status}"
     );
 

@@ -39,7 +39,7 @@ impl BookingHandler<'_> {
             );
         };
         let old = self.channels.seen(&old_tag);
-        let is_free = old.capacity() - old.share() == new.capacity() - share;
+        let is_free = new.is_free_deposit || old.capacity() - old.share() == new.capacity() - share;
         let guest_fee = if is_free { 0 } else { SPLICE_FEE };
         let kinds = (old.channel.terms().kind, new.channel.terms().kind);
         let chain_fees = splice_chain_fee(kinds, guest_fee, movement.tx.input.len()).into();

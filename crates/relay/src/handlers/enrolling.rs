@@ -15,14 +15,22 @@ const MAX_FUNDING_VBYTES: usize = 5000;
 
 impl EnrollingHandler<'_> {
     pub fn add_channel(&mut self, party: Party, funded: Funded, replaces: Option<Tag>) -> Tag {
-        let Funded { channel, inputs } = funded;
+        let Funded { channel, inputs, is_free_deposit } = funded;
         let first_room = channel.state().balances.host;
         let funding = Unconfirmed::new(inputs, replaces);
         let (channel, phase) = (Box::new(channel), Phase::Funding(Box::new(funding)));
         let signed_at = self.chain.height();
         let old = replaces.and_then(|old| self.channels.get(&old));
         let has_had_grant = old.is_some_and(|old| old.has_had_grant);
-        let record = ChannelRecord { party, channel, phase, signed_at, first_room, has_had_grant };
+        let record = ChannelRecord {
+            party,
+            channel,
+            phase,
+            signed_at,
+            first_room,
+            has_had_grant,
+            is_free_deposit,
+        };
         let tag = self.channels.add(record);
         if let Some(old) = replaces {
             self.channels.set_phase(old, Phase::Splicing);

@@ -46,7 +46,8 @@ impl LendingHandler<'_> {
             return;
         };
         let balance = |channel: &Channel| channel.state().balances.guest;
-        let is_free = balance(&old.channel) == balance(&self.channels.seen(&tag).channel);
+        let new = self.channels.seen(&tag);
+        let is_free = new.is_free_deposit || balance(&old.channel) == balance(&new.channel);
         // The old bell is no coin.
         let (coins, fee) = (coins.saturating_sub(1), if is_free { 0 } else { SPLICE_FEE });
         let loss = splice_cost(ChannelKind::Phone, 0, fee, 0, coins);

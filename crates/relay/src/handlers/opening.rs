@@ -3,9 +3,10 @@
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
 use tallyfern_channel::{Basis, Draft, Stake, Violation, require};
 use tallyfern_wire::chain::DUST_LIMIT;
-use tallyfern_wire::channel::{ChannelKind, Contribution, Open, SPLICE_FEE};
+use tallyfern_wire::channel::{ChannelKind, Contribution, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::Dropped;
@@ -18,6 +19,7 @@ use crate::timing::OFFER_LIFETIME_MS;
 
 /// Each attempt that the relay has signed must be kept, as the phone could still complete it.
 const MAX_ATTEMPTS: usize = 32;
+const NO_PHONES_CHANNEL: &str = "a request that is not for a phone's channel";
 const NO_FUNDS: &str = "the relay has no funds free just now";
 
 impl OpeningHandler<'_> {
@@ -33,10 +35,14 @@ impl OpeningHandler<'_> {
         let replaces = session.tag().filter(|_| invited);
         drop_offered(earlier, self.utxos);
         self.funding().abandon_unsigned(id);
-        let Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee } = request
-        else {
-            return Err(Violation("a request that is not for a phone's channel"));
+        let Open::Request { kind, guest, host_balance, splice_fee } = request else {
+            return Err(Violation(NO_PHONES_CHANNEL));
         };
+        // Until the feature is on, another replica may be unable to read such a channel.
+        let has_returns = self.settings.features_in_use().contains(Features::RETURNS);
+        let is_offered =
+            kind == ChannelKind::Phone || (kind == ChannelKind::PrepaidPhone && has_returns);
+        require(is_offered, NO_PHONES_CHANNEL)?;
         require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
         require(!self.utxos.has_any(&guest.coins), "a request names the relay's coins")?;
         let tip = self.chain.height();
@@ -50,8 +56,8 @@ impl OpeningHandler<'_> {
                 }
                 Err("too many attempts are unfinished".into())
             }
-            Some((old, fee)) => self.draft_splice(connection, old, guest, fee),
-            None => self.draft_channel(connection, guest, host_balance),
+            Some((old, fee)) => self.draft_splice(connection, kind, old, guest, fee),
+            None => self.draft_channel(connection, kind, guest, host_balance),
         };
         match drafted {
             Ok((draft, answer)) => {
@@ -79,6 +85,7 @@ impl OpeningHandler<'_> {
     fn draft_channel(
         &mut self,
         connection: ConnectionId,
+        kind: ChannelKind,
         guest: Contribution,
         room: Amount,
     ) -> Result<(Draft, Open), String> {
@@ -97,7 +104,7 @@ impl OpeningHandler<'_> {
             return Err("the relay is being retired".into());
         }
         self.budget().check_opening(phone)?;
-        let (kind, guest_coins) = (ChannelKind::Phone, guest.coins.len().min(MAX_FUNDING_COINS));
+        let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let cost = host_cost(kind, 0, guest_coins + 1);
         let room =
             self.staking().opening_room(phone, (room, guest.balance), cost).ok_or(NO_FUNDS)?;
@@ -113,6 +120,7 @@ impl OpeningHandler<'_> {
     fn draft_splice(
         &mut self,
         connection: ConnectionId,
+        kind: ChannelKind,
         old: Tag,
         guest: Contribution,
         fee: Amount,
@@ -122,7 +130,13 @@ impl OpeningHandler<'_> {
             channel.map(|record| record.channel.clone()).ok_or("the channel is closing")?;
         let (balances, terms) = (channel.state().balances, channel.terms());
         let is_free = guest.coins.is_empty() && guest.balance == balances.guest;
-        if fee != if is_free { 0 } else { SPLICE_FEE } {
+        // The relay cannot tell the payout of refunded holds from another coin. It pays for this as
+        // for any splice that a phone asks for.
+        let is_return = [terms.kind, kind] == [ChannelKind::PrepaidPhone; 2]
+            && guest.coins.len() <= MAX_RETURNED_COINS
+            && guest.balance
+                == guest.coins.iter().fold(balances.guest, |sum, it| sum.saturating_add(it.amount));
+        if fee != if is_free || (is_return && fee == 0) { 0 } else { SPLICE_FEE } {
             return Err(format!(
                 "a deposit or a withdrawal costs {SPLICE_FEE}, and nothing else does"
             ));
@@ -157,8 +171,7 @@ impl OpeningHandler<'_> {
                 Some(Stake::new(keys, least, coins, self.utxos.change_key()))
             })
         });
-        let (kind, penalty_window, stake) =
-            (terms.kind, terms.penalty_window, stake.ok_or(NO_FUNDS)?);
+        let (penalty_window, stake) = (terms.penalty_window, stake.ok_or(NO_FUNDS)?);
         let drafted = Draft::accept(
             Basis { kind, penalty_window, splice: Some((&channel, fee)) },
             stake.clone(),

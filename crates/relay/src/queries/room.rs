@@ -2,7 +2,6 @@
 //! need.
 
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
 use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
@@ -12,6 +11,7 @@ use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
 use crate::plan::Size;
 use crate::timing::IDLE_ROOM_BLOCKS;
+use crate::upgrade::is_outdated;
 
 /// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
 const TILL_BLOCKS: Height = 300;
@@ -53,7 +53,7 @@ impl RoomQuery<'_> {
 
     /// Whether the phone's channel is of an earlier kind, and can be spliced with no payment waiting.
     pub fn may_renew(&self, connection: ConnectionId) -> bool {
-        let is_earlier = |it: &ChannelRecord| it.channel.terms().kind != ChannelKind::Phone;
+        let is_earlier = |it: &ChannelRecord| is_outdated(&it.channel);
         self.record_of(connection).is_some_and(is_earlier) && self.has_time_to_renew(connection)
     }
 

@@ -17,7 +17,7 @@ pub(crate) const SUNSET_CAUSE: &str = "it is from before 0.6.0, and its time is 
 
 /// Its splice to today's kind is the relay's own wish.
 pub(crate) fn is_outdated(channel: &Channel) -> bool {
-    channel.terms().kind != ChannelKind::Phone
+    !channel.terms().kind.has_bell()
 }
 
 pub(crate) struct Sunset {

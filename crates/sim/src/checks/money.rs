@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, TxOut};
 use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution};
-use tallyfern_channel::tx::ChainView;
+use tallyfern_channel::tx::{ChainView, splice_chain_fee};
 use tallyfern_channel::{Channel, State, records};
 use tallyfern_wallet::{IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{
     OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment, is_exit,
 };
-use tallyfern_wire::channel::{SPLICE_FEE, Side};
+use tallyfern_wire::channel::{ChannelKind, SPLICE_FEE, Side};
 
 use super::Findings;
 use super::payments::{Trail, Trails};
@@ -179,14 +179,15 @@ impl World {
                 }
                 // A splice that moves the phone's money in or out has a fee, and a friendly close none.
                 Some(Spend { tx, .. }) => {
-                    let is_splice =
-                        hosted.iter().any(|it| it.terms().funding.txid == tx.compute_txid());
+                    let new = hosted.iter().find(|it| it.terms().funding.txid == tx.compute_txid());
                     let spent = tx.input.iter().map(|input| input.previous_output);
                     let mut spent = spent.filter_map(|it| {
                         Some(self.transaction(it.txid)?.output[it.vout as usize].clone())
                     });
+                    let brought = spent.clone().map(|it| it.value.to_sat()).sum();
+                    let is_paid = new.is_some_and(|new| !is_return([channel, new], &tx, brought));
                     let moves_money = tx.output.iter().any(is_own) || spent.any(|it| is_own(&it));
-                    holdings.fees += if is_splice && moves_money { SPLICE_FEE } else { 0 };
+                    holdings.fees += if is_paid && moves_money { SPLICE_FEE } else { 0 };
                 }
             }
         }
@@ -345,4 +346,12 @@ impl World {
             format!("{guest:?} gained {gained} from {host:?}, for {crossed} delivered and {in_doubt} in doubt")
         });
     }
+}
+
+/// Whether the chain shows that the phone has paid nothing for this splice. Its fee then differs.
+fn is_return(channels: [&Channel; 2], splice: &bitcoin::Transaction, brought: Amount) -> bool {
+    let kinds = channels.map(|it| it.terms().kind);
+    let paid_out: Amount = splice.output.iter().map(|it| it.value.to_sat()).sum();
+    kinds == [ChannelKind::PrepaidPhone; 2]
+        && brought == paid_out + splice_chain_fee(kinds.into(), 0, splice.input.len())
 }

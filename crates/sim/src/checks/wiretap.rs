@@ -339,6 +339,7 @@ impl Env {
         }
         match channel.terms().kind {
             ChannelKind::Phone
+            | ChannelKind::PrepaidPhone
             | ChannelKind::NoBellPhone
             | ChannelKind::SoloClaimPhone
             | ChannelKind::UnsealedPhone => {

@@ -2,8 +2,9 @@
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::purse::SealedTender;
 use tallyfern_wire::{Amount, Height};
 
@@ -317,7 +318,6 @@ fn a_purse_of_open_notes_makes_a_close_no_dearer() {
 }
 
 #[test]
-#[should_panic = "the purse costs"]
 fn a_lost_phones_purse_comes_back_nearly_whole() {
     let cost = |world| cost_of(|it| it.restore_from_seed(BUYER), world);
     let more = cost(market(None)) - cost(World::new(Shape::default()));
@@ -381,7 +381,6 @@ fn assert_three_purses_come_back(sales: u8) {
 }
 
 #[test]
-#[should_panic = "small notes are still counted"]
 fn after_a_close_the_balance_counts_no_notes_past_their_cutoff() {
     let world = close_with_three_purses(PurseWish::USUAL_SALES);
     assert_eq!(world.wallet(BUYER).holdings().purse, 0, "small notes are still counted");
@@ -412,18 +411,54 @@ fn close_with_three_purses(sales: u8) -> World {
     world
 }
 
-#[test]
-#[should_panic = "three purses cost"]
-fn three_purses_of_a_lost_phone_each_cost_about_as_much_as_one() {
-    let cost = |world| cost_of(|it| it.restore_from_seed(BUYER), world);
-    let mut world = market(None);
+fn add_bound_purses(mut world: World) -> World {
     for trader in [TRADER, NEIGHBOUR] {
-        world.keep_purse(BUYER, PURSE, BLOCKS, Some(trader)).unwrap();
+        let payee = Some(world.wallet(trader).invoice().payee);
+        let wish =
+            PurseWish { blocks: BLOCKS + 30 * trader as Height, payee, ..PurseWish::of(PURSE) };
+        world.with_wallet(BUYER, |wallet| wallet.keep_purse(wish)).unwrap();
         sync(&mut world, BUYER);
     }
+    world
+}
+
+/// The new phone stays online, and so takes each purse in by itself.
+fn cost_of_restore(world: World) -> Amount {
+    let restore = |world: &mut World| {
+        world.restore_from_seed(BUYER);
+        world.wake(BUYER);
+        world.run_to_height(world.height() + 2 * BLOCKS);
+        assert_eq!(world.wallet(BUYER).holdings().total(), world.wallet(BUYER).balance().spendable);
+    };
+    cost_of(restore, world)
+}
+
+#[test]
+fn three_purses_of_a_lost_phone_each_cost_about_as_much_as_one() {
+    let cost = |world| cost_of(|it| it.restore_from_seed(BUYER), world);
     let base = cost(World::new(Shape::default()));
-    let [one, three] = [market(None), world].map(|it| cost(it) - base);
+    let [one, three] = [market(None), add_bound_purses(market(None))].map(|it| cost(it) - base);
     assert!(three <= 4 * one, "three purses cost {three}, and one {one}");
+}
+
+#[test]
+fn purses_that_come_back_one_by_one_cost_a_restored_phone_next_to_nothing() {
+    assert!(cost_of_restore(add_bound_purses(market(None))) < PURSE / 100);
+}
+
+#[test]
+fn an_older_channel_is_spliced_for_its_purses_once_the_feature_is_on() {
+    let shape = Shape { features_off: Features::RETURNS, ..Shape::default() };
+    let mut world = add_bound_purses(World::new(shape));
+    let kind = |world: &World, phone| world.wallet(phone).channel().unwrap().terms().kind;
+    assert_eq!(kind(&world, BUYER), ChannelKind::Phone);
+
+    std::sync::Arc::make_mut(&mut world.env.directory).features.on = Features::of_program(false);
+    world.set_status(0, RelayStatus::Serving);
+    [BUYER, TRADER].into_iter().for_each(|phone| sync(&mut world, phone));
+    let kinds = [BUYER, TRADER].map(|phone| kind(&world, phone));
+    assert_eq!(kinds, [ChannelKind::PrepaidPhone, ChannelKind::Phone]);
+    assert!(cost_of_restore(world) < PURSE / 100);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Moving money between the channel and the chain: deposit, withdraw, leave, and a splice's end.
 
+use tallyfern_channel::holds::need_prepaid_kind;
 use tallyfern_channel::tx::Farewell;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::StateNumber;
-use tallyfern_wire::channel::Sides;
+use tallyfern_wire::channel::{ChannelKind, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToRelay;
@@ -26,11 +27,17 @@ impl FundingHandler<'_> {
         let needs_new_seed =
             home.custody == Custody::Shared || self.ownership.named_heir().is_some();
         let has_lost_splice = self.unburied.has_lost_splice(home);
-        let may_wait = home.cover.has_gap() || self.money().deposit_coins().is_some();
+        let offered = self.link.session().map(|session| session.application.kind());
+        let has_unpaid_notes = offered == Some(ChannelKind::PrepaidPhone)
+            && need_prepaid_kind(home.channel.terms().kind, home.channel.state().locks.len())
+            && self.outgoing.iter().any(|sent| sent.is_unspent_note());
+        let may_wait =
+            home.cover.has_gap() || has_unpaid_notes || self.money().deposit_coins().is_some();
         let is_due = may_wait && !self.letters_go_first();
         let is_wanted = needs_new_seed || has_lost_splice || withdraws || is_due;
         if is_wanted && self.link.talk().application.ask_for_splice() {
             self.link.say(&ToRelay::WantSplice);
+            has_unpaid_notes.then(|| self.link.talk().application.await_invitation());
         }
     }
 
@@ -107,7 +114,7 @@ impl FundingHandler<'_> {
         self.unburied.keep_spliced(old);
         self.funds.on_spliced(fee, withdrawn);
         self.effects.emit(Event::Spliced { fee, withdrawn });
-        self.effects.emit_all((fee > 0 && withdrawn == 0).then_some(deposit));
+        self.effects.emit_all((after > before || (fee > 0 && withdrawn == 0)).then_some(deposit));
         if !is_plain || !self.may_switch() {
             self.towers.forget_towers(self.context, self.effects);
             return self.redialling().redial();

@@ -102,7 +102,10 @@ impl News<'_> {
     /// A withdrawal's line has its splice's fee.
     fn add_intake(&mut self, new: &Home, stage: ChannelStage) {
         let has = |home: &Home| home.channel.state().balances.guest;
+        let signed = self.wallet.channels.next.as_ref().map(|next| next.fee);
+        let fee = signed.or_else(|| self.wallet.link.session()?.application.fee());
         if let Some(old) = &self.wallet.channels.home
+            && fee != Some(0)
             && stage == ChannelStage::Possible
             && old.line == new.line
             && old.index < new.index

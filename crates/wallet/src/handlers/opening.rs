@@ -4,7 +4,7 @@ use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, require};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, is_commitment};
-use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE};
+use tallyfern_wire::channel::{ChannelKind, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
@@ -115,7 +115,7 @@ impl OpeningHandler<'_> {
         // The splice of an older kind of channel waits for a wake with nothing else to do.
         let is_due = |channel: &Channel| {
             goes_first(channel.state().balances.host)
-                || (is_quiet && is_fast && channel.terms().kind != ChannelKind::Phone)
+                || (is_quiet && is_fast && !channel.terms().kind.has_bell())
         };
         if !(is_free && home.is_some_and(|home| is_due(&home.channel))) {
             self.link.talk().application.end_invitation();
@@ -132,12 +132,32 @@ impl OpeningHandler<'_> {
         alone.map_or(coins, |own| vec![own])
     }
 
+    /// What closes with holds have paid out. A refund comes back whole, so these go in for no fee,
+    /// unless the relay refuses that or the splice has a fee anyway.
+    fn returned_coins(&self, home: &Home) -> Option<Vec<OwnCoin>> {
+        let (application, mut coins) =
+            (&self.link.session()?.application, self.money().deposit_coins()?);
+        let had_holds = |own: &OwnCoin| {
+            let ended = self.channels.ended.iter().filter(|it| Some(it.index) == own.channel);
+            ended.flat_map(Home::states).any(|state| !state.locks.is_empty())
+        };
+        let are_free = [home.channel.terms().kind, application.kind()]
+            == [ChannelKind::PrepaidPhone; 2]
+            && !application.was_refused()
+            && !matches!(self.funds.wish, Some(Wish::Withdraw { .. }))
+            && coins.iter().all(had_holds);
+        coins.truncate(MAX_RETURNED_COINS);
+        are_free.then_some(coins)
+    }
+
     fn request_splice(&mut self) {
         let Some(home) = self.channels.usable_home().filter(|home| home.channel.is_at_rest())
         else {
             return;
         };
-        let (had, coins) = (home.channel.state().balances.guest, self.coins_to_splice());
+        let (had, returned) = (home.channel.state().balances.guest, self.returned_coins(home));
+        let is_return = returned.is_some();
+        let coins = returned.unwrap_or_else(|| self.coins_to_splice());
         let free =
             (had + OwnCoin::sum(&coins)).saturating_sub(self.money().held_back() + SPLICE_FEE);
         let (withdrawn, change_key) = match self.funds.wish {
@@ -154,7 +174,7 @@ impl OpeningHandler<'_> {
                 "nothing was withdrawn, as the channel has too little".into(),
             ));
         }
-        let fee = if coins.is_empty() && withdrawn == 0 { 0 } else { SPLICE_FEE };
+        let fee = if is_return || (coins.is_empty() && withdrawn == 0) { 0 } else { SPLICE_FEE };
         self.link.talk().application.end_invitation();
         self.request(
             (&coins, had + OwnCoin::sum(&coins) - withdrawn - fee),
@@ -184,11 +204,12 @@ impl OpeningHandler<'_> {
             (stake, custody) = (stake.for_heir(heir.hashes()), Custody::Heir);
         }
         let (guest, host_balance) = (stake.contribution.clone(), self.funds.room);
-        let request =
-            Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee: fee };
+        let kind = self.link.talk().application.kind();
+        let request = Open::Request { kind, guest, host_balance, splice_fee: fee };
         self.link.say(&ToRelay::Request { request: Box::new(request), uploader, index });
         let applying = Applying {
             stage: Stage::Requested(Box::new(stake)),
+            kind,
             uploader,
             fee,
             withdrawn,
@@ -209,7 +230,7 @@ impl OpeningHandler<'_> {
         }
         match applying.stage {
             Stage::Requested(stake) => {
-                let (kind, penalty_window) = (ChannelKind::Phone, self.directory.penalty_window);
+                let (kind, penalty_window) = (applying.kind, self.directory.penalty_window);
                 let drafted = Draft::commit(
                     Basis { kind, penalty_window, splice: old.zip(applying.fee) },
                     *stake,

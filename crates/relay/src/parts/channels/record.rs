@@ -21,6 +21,9 @@ pub(crate) struct ChannelRecord {
     /// Towers have kept room for it, or for the channel that it was spliced from.
     #[serde(with = "upgrade::added_since_0_7")]
     pub has_had_grant: bool,
+    /// Its splice took coins of the phone's in, for no fee.
+    #[serde(with = "upgrade::added_since_0_7")]
+    pub is_free_deposit: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

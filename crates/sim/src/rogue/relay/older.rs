@@ -53,7 +53,7 @@ impl Host {
         let is_new = line.kept.len() == 1
             && line.splice.is_none()
             && line.backed_up.is_none()
-            && theirs.terms().kind == ChannelKind::Phone
+            && theirs.terms().kind.has_bell()
             && !world.phone(phone).is_online()
             // Its commitment may be on its way to the chain.
             && world.wallet(phone).closes().all(|(it, _)| it.terms() != theirs.terms())

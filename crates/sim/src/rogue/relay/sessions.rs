@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
-use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Lock};
+use tallyfern_wire::channel::{ClaimEnd, Lock};
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::phone::{ChannelStatus, Hello, Offer, ToPhone, ToRelay};
@@ -129,9 +129,7 @@ impl Host {
             self.update(env, connection, true);
         }
         let line = self.sessions[&connection].tag.map(|tag| &self.lines[&tag]);
-        if line.is_some_and(|it| it.channel.terms().kind != ChannelKind::Phone)
-            && self.dice.one_in(4)
-        {
+        if line.is_some_and(|it| !it.channel.terms().kind.has_bell()) && self.dice.one_in(4) {
             self.session(connection).wants_splice = true;
             self.splice(env, connection);
         }

@@ -1,8 +1,9 @@
 //! One session's dealings over a new channel or a splice, from asking for it to switching to it.
 
 use tallyfern_channel::{Draft, Stake};
-use tallyfern_wire::channel::Open;
+use tallyfern_wire::channel::{ChannelKind, Open};
 use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, RevocationSecret};
 
@@ -12,6 +13,7 @@ use crate::timing::REFUSAL_PAUSE_MS;
 /// A request that the phone has not signed for yet. Dropping it costs nothing.
 pub(crate) struct Applying {
     pub stage: Stage,
+    pub kind: ChannelKind,
     pub uploader: DhPublic,
     /// `Some` for a splice.
     pub fee: Option<Amount>,
@@ -32,8 +34,11 @@ pub(crate) enum Stage {
 #[derive(Default)]
 pub(crate) struct Application {
     applying: Option<Box<Applying>>,
+    has_returns: bool,
     not_before_ms: u64,
     has_asked_for_splice: bool,
+    /// For a splice that only this session knows to be due.
+    awaits_invitation: bool,
     is_invited: bool,
     /// A splice of this channel.
     was_refused: bool,
@@ -44,8 +49,22 @@ pub(crate) struct Application {
 }
 
 impl Application {
+    pub fn on_features(&mut self, features: Features) {
+        self.has_returns = features.contains(Features::RETURNS);
+    }
+
+    /// The newest that the relay opens.
+    pub fn kind(&self) -> ChannelKind {
+        if self.has_returns { ChannelKind::PrepaidPhone } else { ChannelKind::Phone }
+    }
+
+    /// Of the splice that is under way.
+    pub fn fee(&self) -> Option<Amount> {
+        self.applying.as_ref()?.fee
+    }
+
     pub fn is_idle(&self) -> bool {
-        !self.is_invited && !self.is_under_way()
+        !self.awaits_invitation && !self.is_invited && !self.is_under_way()
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -86,8 +105,12 @@ impl Application {
         !std::mem::replace(&mut self.has_asked_for_splice, true)
     }
 
+    pub fn await_invitation(&mut self) {
+        self.awaits_invitation = true;
+    }
+
     pub fn invite(&mut self) {
-        self.is_invited = true;
+        (self.awaits_invitation, self.is_invited) = (false, true);
     }
 
     pub fn is_invited(&self) -> bool {

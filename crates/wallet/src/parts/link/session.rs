@@ -1,5 +1,6 @@
 //! What lasts as long as one conversation. Each concern owns its part.
 
+use tallyfern_wire::features::Features;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, ToRelay};
 
@@ -51,6 +52,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub fn on_features(&mut self, features: Features) {
+        self.waking.on_features(features);
+        self.promises.on_features(features);
+        self.application.on_features(features);
+    }
+
     pub fn is_welcomed(&self) -> bool {
         self.stage >= Stage::Welcomed
     }
