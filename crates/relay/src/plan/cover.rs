@@ -14,9 +14,9 @@ use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
 const SLACK_PART: Amount = 5;
 /// One letter leaves this part of what is not owed to other payments.
 const LEFT_PART: Amount = 5;
-const LEAST_LOAN_PART: Amount = 8;
-/// Beside the room that is lacking, this part of it stays for small letters, which have no stake.
-const FLOAT_PART: Amount = 32;
+/// Beside the room that is lacking, a part of it stays for small letters, which have no stake.
+/// It is twice what has come, for room and a cap, and between these two parts.
+const FLOAT_PARTS: [Amount; 2] = [32, 8];
 /// Of a funding, and of the closes and joins that gather its coins.
 const FEES: Amount = 3 * TOP_UP_FEE;
 
@@ -33,6 +33,8 @@ pub(crate) struct Cover {
     pub room: Amount,
     /// The most that one peer's letter takes at once.
     pub largest_stake: Amount,
+    /// The sum of all peers' letters.
+    pub letters: Amount,
 }
 
 impl Cover {
@@ -43,7 +45,8 @@ impl Cover {
     /// The least with which the relay can deliver all that it has saved.
     pub fn needed(&self) -> Amount {
         let cap = Size::bare(self.largest_held).cap.max(self.held / SLACK_PART);
-        let for_letters = self.largest_stake.max(self.room / FLOAT_PART);
+        let [least, most] = FLOAT_PARTS.map(|part| self.room / part);
+        let for_letters = self.largest_stake.max(self.letters.saturating_mul(2).clamp(least, most));
         self.owed() + for_letters.max(if cap == 0 { 0 } else { trunk_cost(cap) })
     }
 
@@ -63,11 +66,13 @@ impl Cover {
     }
 
     /// The room that one top-up may add for peers' letters, of which this is the `largest`, beside
-    /// `own` for other payments. A full relay lends some of what it owes to sleepers, as that comes
-    /// back on the trunk. Small letters would take the same money, at one splice each.
+    /// `own` for other payments. The payee may sleep on it, so none of it is owed. A full relay lends
+    /// beyond its intake, or small letters would take the same money, at one splice each.
     pub fn loan_beside(&self, largest: Amount, own: Amount) -> Amount {
-        let least = self.means.saturating_sub(own + stake(largest, 0)) / LEAST_LOAN_PART;
-        self.intake().saturating_sub(stake(largest, 0)).max(least)
+        let least = self.means.saturating_sub(own + stake(largest, 0)) / FLOAT_PARTS[1];
+        let [usual, most] =
+            [self.intake(), self.unowed()].map(|it| it.saturating_sub(stake(largest, 0)));
+        usual.max(least).min(most)
     }
 
     /// What the relay could have in coins, beyond the room that is lacking.

@@ -32,6 +32,7 @@ impl PositionQuery<'_> {
             room: self.payments.room_lacking_at(own),
             // No money is kept for a letter that all of it could not deliver.
             largest_stake: self.mail.stakes().find(|&it| it <= means).unwrap_or(0),
+            letters: peers().map(|it| self.mail.sum_from(it)).fold(0, Amount::saturating_add),
         }
     }
 
