@@ -189,7 +189,7 @@ pub struct LeaderStatus {
     /// In blocks, by its directory.
     #[serde(default)]
     pub penalty_window: u16,
-    /// The height from which it closes its channels from before 0.6.0, while it has any.
+    /// The height from which it closes its channels from before 0.7.0, while it has any.
     #[serde(default)]
     pub old_channels_close_at: Option<Height>,
     /// Its own phones' undecided payments, one entry for each of [`EXPIRY_BANDS`].

@@ -49,7 +49,7 @@ fn early_releases() -> impl Iterator<Item = Network> {
 }
 
 fn releases_with_older_trunks() -> impl Iterator<Item = Network> {
-    ["27862d2", "0.2.0", "0.3.0", "0.5.0"].into_iter().map(release)
+    ["27862d2", "0.2.0", "0.3.0", "0.5.0", "0.6.2"].into_iter().map(release)
 }
 
 fn release(name: &str) -> Network {
@@ -388,7 +388,8 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
 
 #[test]
 fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() {
-    for network in ["27862d2", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().map(release) {
+    for network in ["27862d2", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.2"].into_iter().map(release)
+    {
         let shell = &network.shell;
         let (before, balance) = (shell.channel("cheat"), shell.balance("cheat"));
         assert_ne!(before.terms().kind, ChannelKind::Phone);
@@ -399,8 +400,11 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
 }
 
 #[test]
-fn a_relay_names_the_height_at_which_it_closes_its_channels_from_before_0_6_0() {
-    let network = release("0.5.0");
+fn a_relay_names_the_height_at_which_it_closes_its_channels_from_before_0_7_0() {
+    ["0.5.0", "0.6.2"].into_iter().map(release).for_each(assert_old_channels_have_a_last_day);
+}
+
+fn assert_old_channels_have_a_last_day(network: Network) {
     let _up = network.shell.up(WITH_HELD_PAYMENTS);
     let height = eventually(|| {
         let said = network.shell.command("status --json").output().unwrap().stdout;

@@ -21,12 +21,14 @@ const CLOSES_PER_BLOCK: usize = 16;
 impl TendingHandler<'_> {
     /// A flood would only make these closes dear.
     pub fn close_obsolete_channels(&mut self) {
+        self.liquidity.note_sunset(self.sunset.is_near(self.chain.height()));
         if self.chain.fee_rate() <= USUAL_FEE_RATE {
             let is_live = |it: &ChannelRecord| {
                 !matches!(it.phase, Phase::Closing(_) | Phase::Replaced { .. })
             };
             let stands = |tag: &Tag| self.channels.peek(tag, is_live) == Some(true);
-            for tag in self.sunset.take_due(self.chain.height(), stands) {
+            let relays = self.settings.directory.relays.len();
+            for tag in self.sunset.take_due(self.chain.height(), relays, stands) {
                 self.closing().force_close(tag, SUNSET_CAUSE);
             }
         }

@@ -72,7 +72,10 @@ impl RoomQuery<'_> {
             .shown()
             .round_trip_ms()
             .or_else(|| session.is_ready().then(|| session.presence().round_trip_ms()));
-        round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
+        // A splice that is cut short costs seconds, and a close a penalty window.
+        let faces_close = self.liquidity.is_sunset_near()
+            && self.record_of(connection).is_some_and(|it| !it.channel.terms().kind.has_bell());
+        round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS || faces_close)
             && self.mail.of(session.phone()).all(|mail| mail.preimage.is_some())
             && self.chain.is_steady(self.settings, self.context.now_ms)
             && !self.liquidity.is_short(self.chain.height())

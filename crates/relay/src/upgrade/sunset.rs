@@ -1,4 +1,4 @@
-//! The end of the channels from before 0.6.0. Their old signatures cannot be recalled, so only a
+//! The end of the channels from before 0.7.0. Their old signatures cannot be recalled, so only a
 //! splice or a close ends what either side can do with them.
 
 use tallyfern_channel::Channel;
@@ -11,9 +11,9 @@ use crate::store::{LoadError, Prefix, Table, stored};
 
 /// Thirty days, in which a phone that wakes has its channel spliced and a trunk is replaced.
 const NOTICE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
-/// A tenth of a block.
+/// For all relays together: a tenth of a block.
 const CLOSES_PER_BLOCK: usize = 200;
-pub(crate) const SUNSET_CAUSE: &str = "it is from before 0.6.0, and its time is up";
+pub(crate) const SUNSET_CAUSE: &str = "it is from before 0.7.0, and its time is up";
 
 /// Its splice to today's kind is the relay's own wish.
 pub(crate) fn is_outdated(channel: &Channel) -> bool {
@@ -37,19 +37,30 @@ impl Sunset {
         self.height.get(&()).copied().filter(|_| !self.channels.is_empty())
     }
 
+    /// Whether half of the notice is over.
+    pub fn is_near(&self, tip: Height) -> bool {
+        self.height().is_some_and(|height| height <= tip + NOTICE_BLOCKS / 2)
+    }
+
     /// Call it once at each tip. Gives the channels to close now.
-    pub fn take_due(&mut self, tip: Height, stands: impl Fn(&Tag) -> bool) -> Vec<Tag> {
+    pub fn take_due(
+        &mut self,
+        tip: Height,
+        relays: usize,
+        stands: impl Fn(&Tag) -> bool,
+    ) -> Vec<Tag> {
         let ended = self.channels.iter().rev().take(CLOSES_PER_BLOCK).take_while(|it| !stands(it));
         self.channels.truncate(self.channels.len() - ended.count());
         if !self.channels.is_empty() && self.height().is_none() {
             let height = tip + NOTICE_BLOCKS;
-            tracing::warn!(height, "channels from before 0.6.0 will be closed at this height");
+            tracing::warn!(height, "channels from before 0.7.0 will be closed at this height");
             self.height.insert((), height);
         }
         if self.height().is_none_or(|height| tip < height) {
             return Vec::new();
         }
-        let due = self.channels.split_off(self.channels.len().saturating_sub(CLOSES_PER_BLOCK));
+        let most = CLOSES_PER_BLOCK.div_ceil(relays);
+        let due = self.channels.split_off(self.channels.len().saturating_sub(most));
         due.into_iter().filter(stands).collect()
     }
 }
@@ -57,11 +68,5 @@ impl Sunset {
 stored!(Sunset: height);
 
 pub(crate) fn is_obsolete(kind: ChannelKind) -> bool {
-    matches!(
-        kind,
-        ChannelKind::UnsealedPhone
-            | ChannelKind::SoloClaimPhone
-            | ChannelKind::UnwaivableTrunk { .. }
-            | ChannelKind::HostPaidTrunk { .. }
-    )
+    if kind.is_trunk() { kind.is_outdated_trunk() } else { !kind.has_bell() }
 }

@@ -219,6 +219,19 @@ pub mod solo_claims {
         assert_eq!(spendable(&world), START + AMOUNT);
     }
 
+    #[test]
+    fn a_payee_on_a_slow_link_is_spliced_before_its_relay_would_close_it() {
+        let mut world = older_world();
+        world.mine(MAX_EXPIRY_BLOCKS / 2);
+        world.run_for(90_000);
+        hold(&mut world, FAR);
+        world.env.shape.phone_rtt_ms = 3000;
+        world.wake(PAYEE);
+        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
+        assert!(world.run_until(60_000, |world| world.wallet(PAYEE).is_synced()));
+        assert_eq!((kind(&world).has_bell(), spendable(&world)), (true, START + AMOUNT));
+    }
+
     /// Wherever the splice's wake ends.
     #[test]
     fn a_payee_whose_splice_was_cut_short_is_paid_within_30_seconds() {

@@ -34,6 +34,11 @@ impl ChannelIndex {
             obsolete: Roster::load(state, Prefix::ObsoleteChannels)?,
             all: Sums::load(state, Prefix::ChannelSums)?,
         };
+        // 0.7.0 listed fewer kinds as obsolete. Its sum has no amount.
+        if index.all.iter().any(|((), sum)| sum.amount == 0) {
+            index.all.clear();
+            indexer.start_over(Prefix::Channels);
+        }
         table.index_next(indexer, index.all.is_empty(), |tag, it| index.set(tag, it, true))?;
         Ok(index)
     }
@@ -43,7 +48,7 @@ impl ChannelIndex {
         let terms = record.channel.terms();
         self.by_funding.set(terms.funding, tag, is_in);
         self.obsolete.set(tag, is_in && is_obsolete(terms.kind));
-        self.all.set((), 0, is_in);
+        self.all.set((), 1, is_in);
         self.set_current(tag, record, is_in && is_current(record));
     }
 

@@ -44,6 +44,8 @@ pub(crate) struct Liquidity {
     stated_slack: Amount,
     usual_payment: UsualPayment,
     renewals: RenewalPace,
+    /// Channels of older kinds will soon be closed.
+    is_sunset_near: bool,
 }
 
 impl Default for Liquidity {
@@ -59,6 +61,7 @@ impl Default for Liquidity {
             stated_slack: 0,
             usual_payment,
             renewals,
+            is_sunset_near: false,
         }
     }
 }
@@ -103,6 +106,14 @@ impl Liquidity {
     pub fn take_from_stated(&mut self, amount: Amount) -> bool {
         self.stated_slack = self.stated_slack.saturating_sub(amount);
         self.stated_slack == 0
+    }
+
+    pub fn note_sunset(&mut self, is_near: bool) {
+        self.is_sunset_near = is_near;
+    }
+
+    pub fn is_sunset_near(&self) -> bool {
+        self.is_sunset_near
     }
 
     pub fn may_renew(&self, height: Height) -> bool {
