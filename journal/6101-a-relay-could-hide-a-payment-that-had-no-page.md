@@ -11,6 +11,6 @@ It names the last update that settled a payment with no page, and receipts lead 
 A doubt for any backup that is two updates ahead would stop honest restores for good. A phone that waited for its page before it signed would hold up collecting.
 
 **Cost.** None while pages keep up. Otherwise one receipt for each such payment, and a second signing in each update. A restore tries up to 2,048 states. If it cannot read a note, it doubts.
-A phone of 0.7.0 leaves no note, and a splice begins a new trail.
+A phone of 0.7.0 leaves no note. A splice begins a new trail, so its page excuses no gap while the old trail has payments with no page.
 
 **Tests.** `a_relay_cannot_hide_a_payment_with_no_page`, `doubts::lies`.

@@ -1,6 +1,7 @@
 //! Lost phones, old copies, and one wallet in two places.
 
 pub mod doubts;
+mod faucet;
 mod rivals;
 mod transfers;
 

@@ -236,9 +236,6 @@ impl FollowingHandler<'_> {
         if is_restored && is_unknown(ending) && !is_unknown(known.ending) {
             self.diary.read_diary_for_close(self.context, self.effects);
         }
-        if is_restored {
-            self.weigh_published_state(line, ending);
-        }
         if let Some(height) = exit_height.filter(|_| known.exit_height.is_none()) {
             self.effects.emit(Event::Delayed(format!(
                 "{relay} has not closed the old channel, so the wallet has summoned it on chain. If \

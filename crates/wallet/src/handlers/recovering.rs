@@ -101,6 +101,7 @@ impl RecoveringHandler<'_> {
         if !self.backups().keeps_diary() {
             return;
         }
+        self.weigh_published_states();
         if self.recovery.restore.is_none() && !self.backups().is_fetching_backups() {
             self.effects.emit_all(self.diary.warn_of_doubts());
         }

@@ -235,6 +235,10 @@ fn restore_from_a_lying_relay(
     world: &mut World,
     mut lie: impl FnMut(&mut ChannelBackup) + 'static,
 ) {
+    restore_from_an_edited_backup(world, move |it| it.channels.iter_mut().for_each(&mut lie));
+}
+
+fn restore_from_an_edited_backup(world: &mut World, mut edit: impl FnMut(&mut Backup) + 'static) {
     world.remove_taps();
     world.distrust(RELAY);
     let mut whole = Vec::new();
@@ -243,7 +247,7 @@ fn restore_from_a_lying_relay(
             let ToPhone::BackupPart(part) = message else { continue };
             whole.append(part);
             if let Ok((mut backup, end)) = codec::decode::<(Backup, BackupEnd)>(&whole) {
-                backup.channels.iter_mut().for_each(&mut lie);
+                edit(&mut backup);
                 (*part, whole) = (codec::encode(&(backup, end)), Vec::new());
             }
         }

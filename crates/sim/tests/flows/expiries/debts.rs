@@ -116,6 +116,12 @@ fn a_small_coin_goes_towards_a_debt() {
     assert_eq!(coins_left_beside_a_debt(2 * SPLICE_FEE), 0, "it is both refunded and kept");
 }
 
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_coin_that_only_covers_a_deposits_fee_goes_towards_a_debt() {
+    assert_eq!(coins_left_beside_a_debt(SPLICE_FEE), 0, "it is both refunded and kept");
+}
+
 fn bring_relay_back(world: &mut World) {
     world.heal();
     world.start_relay(1);

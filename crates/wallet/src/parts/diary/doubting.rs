@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::diary::PageId;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag};
 
 use super::assurance::{Assurance, Sighting};
@@ -188,6 +189,9 @@ impl StoredDiary {
             self.doubting.trail.clone().filter(|it| it.0 == tag).map(|it| it.1).unwrap_or_default();
         let trail = old.after(state, settled, is_stored);
         if trail != old {
+            if trail.last_update() == state {
+                self.edit().writer.note_trail();
+            }
             self.edit().doubting.trail = (trail.last_update() > 0).then(|| (tag, trail.clone()));
         }
         trail
@@ -211,6 +215,16 @@ impl StoredDiary {
             worth: sent.map(|it| it.saturating_add(state.balances.guest)),
         };
         self.edit().proof.on_sighting(sighting);
+    }
+
+    /// The chain has this state of the channel, and neither the diary nor a backup has.
+    pub fn weigh_hidden_state(&mut self, &Ticket { relay, tag, .. }: &Ticket, state: StateNumber) {
+        let volume = self.writer.volume();
+        let sighting =
+            Sighting { volume, tag, state, hidden_in: state, was_told: false, worth: None };
+        if self.proof.is_withheld_news(relay, &sighting) {
+            self.edit().proof.on_sighting(sighting);
+        }
     }
 
     pub fn judge_notes<'a>(&mut self, ended: impl Iterator<Item = &'a Outgoing>) {

@@ -116,6 +116,11 @@ impl Proof {
         self.evidence.own.silent.insert(relay);
     }
 
+    /// Whether `relay` has answered without it, and it has yet to be weighed.
+    pub fn is_withheld_news(&self, relay: RelayId, channel: &Sighting) -> bool {
+        self.evidence.answered.contains(&relay) && !self.evidence.own.ahead.contains(channel)
+    }
+
     pub fn on_sighting(&mut self, channel: Sighting) {
         self.on_use_before(channel.volume);
         self.evidence.own.ahead.insert(channel);

@@ -74,6 +74,9 @@ pub(crate) struct Writer {
     /// For each cut that towers lack: the page that follows it, and its first payment.
     #[serde(with = "upgrade::added_since_0_7")]
     unstored_payments: Vec<(PageId, u64)>,
+    /// A payment has ended with no stored page. A later channel has no trail to it, so a gap must show.
+    #[serde(with = "upgrade::added_since_0_7")]
+    has_trail: bool,
     /// Of the latest channel. Towers take no diary without one.
     ticket: Option<Ticket>,
     /// The last page that each group has been seen to store.
@@ -96,6 +99,7 @@ impl Writer {
         self.next = PageId { volume, number: 0 };
         self.unstored.clear();
         self.unstored_payments.clear();
+        self.has_trail = false;
         self.begin_chapter(None);
         self.finished.iter_mut().for_each(|(end, _)| *end = None);
         let lines = Vec::from_iter(self.finished.iter().flat_map(|(_, line)| line.clone()));
@@ -273,6 +277,10 @@ impl Writer {
         sealed.chain(self.first_unwritten_payment()).all(|first| first > last)
     }
 
+    pub fn note_trail(&mut self) {
+        self.has_trail = true;
+    }
+
     pub fn has_stored_channel(&self, name: ChannelName) -> bool {
         let subject = Subject::Channel(name);
         self.told.contains_key(&subject)
@@ -337,7 +345,7 @@ impl Writer {
         while !self.unwritten.is_empty() {
             let mut entries = self.take_page(most_bytes);
             let channels = Vec::from_iter(entries.iter().filter_map(channel));
-            if !channels.is_empty() && !self.unstored.is_empty() {
+            if !channels.is_empty() && !self.unstored.is_empty() && !self.has_trail {
                 entries.push(Entry::Ahead);
             }
             let page = keys.seal([self.next, self.keep_from], &entries, nonce());
@@ -412,6 +420,7 @@ impl Writer {
             self.note_group(group, id);
             let unstored = self.first_unstored();
             self.unstored_payments.retain(|&(end, _)| end > unstored);
+            self.has_trail &= !self.has_stored_payments(u64::MAX);
             self.finished.retain(|(end, _)| end.is_none_or(|end| end > unstored));
         }
         if let Some((page, groups)) = &mut self.notice
@@ -457,6 +466,23 @@ mod tests {
         let page = writer.unstored().last().unwrap().clone();
         writer.on_stored(page.id, group, HOME);
         page
+    }
+
+    #[test]
+    fn a_channels_page_excuses_no_gap_that_has_a_payment_which_has_ended() {
+        for has_ended in [false, true] {
+            let (mut writer, keys) = (Writer::default(), DiaryKeys::new(&Secret([1; 32])));
+            let payment = Entry::Payment(0, 0, codec::decode_padded(&[0; 999]).unwrap());
+            let first_state = Entry::Standing((0, 0), codec::decode_padded(&[0; 9]).unwrap());
+            for (subject, entry) in [(Subject::Payment(0), payment), (CHANNELS.start, first_state)]
+            {
+                writer.unwritten.insert(subject, entry);
+                writer.seal_cut(&keys, || [0; 12], usize::MAX);
+                has_ended.then(|| writer.note_trail());
+            }
+            let entries = keys.open(writer.unstored().last().unwrap()).unwrap();
+            assert_eq!(matches!(entries.last(), Some(Entry::Ahead)), !has_ended);
+        }
     }
 
     fn pass(writer: &mut Writer, height: Height) -> bool {

@@ -42,8 +42,7 @@ fn a_relay_cannot_show_an_old_payment_in_place_of_one_with_no_page() {
     assert!(!is_free(&world, paid), "its id is free");
 }
 
-#[test]
-fn a_relay_cannot_hide_whose_hold_stands() {
+fn second_hold_with_no_page() -> (World, Paid) {
     let mut world = world();
     pay(&mut world);
     world.pay(OWNER, OTHER, 1000, DAY).unwrap();
@@ -52,6 +51,12 @@ fn a_relay_cannot_hide_whose_hold_stands() {
     world.pay(OWNER, OTHER, 1000, DAY).unwrap();
     let paid = newest_order(&world, 1000);
     stay(&mut world, OWNER, 3000);
+    (world, paid)
+}
+
+#[test]
+fn a_relay_cannot_hide_whose_hold_stands() {
+    let (mut world, paid) = second_hold_with_no_page();
     restore_from_a_relay_that_hides_payments(&mut world);
     assert!(!is_free(&world, paid), "its id is free");
 }
@@ -71,4 +76,23 @@ fn a_relay_cannot_give_the_diarys_state_and_publish_a_later_one() {
         *it = old.clone();
     });
     assert!(!is_free(&world, paid.unwrap()), "its id is free");
+}
+
+#[test]
+fn a_relay_cannot_hide_a_payment_with_its_whole_channel() {
+    for has_paid_again in [false, true] {
+        let mut world = world();
+        pay(&mut world);
+        stall_pages(&mut world);
+        has_paid_again.then(|| pay(&mut world));
+        restore_from_an_edited_backup(&mut world, |it| it.channels.clear());
+        assert_eq!(takes_new_orders(&world), !has_paid_again);
+    }
+}
+
+#[test]
+fn a_relay_cannot_hide_a_channel_whose_last_update_has_added_a_second_hold() {
+    let (mut world, paid) = second_hold_with_no_page();
+    restore_from_an_edited_backup(&mut world, |it| it.channels.clear());
+    assert!(!is_free(&world, paid), "its id is free");
 }
