@@ -5,11 +5,12 @@ use tallyfern_wire::StateNumber;
 use tallyfern_wire::channel::Coin;
 
 use crate::borrows::{FollowingHandler, RecoveringHandler};
-use crate::records::home::{Home, Line};
+use crate::records::home::{Home, Line, funding_txid};
 
 impl FollowingHandler<'_> {
     /// The lost phone has spent this line's payout. If no later channel is known, any relay may have one.
     pub(super) fn suspect_later_channel(&mut self, line: Line) {
+        self.channels.line(line).inspect(|it| self.diary.on_payout_spent(it.ticket.relay));
         let restored = self.channels.homes().filter(|it| it.is_restored());
         if restored.max_by_key(|it| it.index).is_some_and(|it| it.line == line) {
             let relays = self.directory.relays.iter().filter(|it| !it.status.has_ended());
@@ -27,6 +28,32 @@ impl RecoveringHandler<'_> {
             }
         }
     }
+
+    /// A relay that is out of service may never answer. It has no payment to add if it has closed
+    /// each channel in the state that the wallet knows.
+    pub(super) fn excuse_ended_relays(&mut self) {
+        let homes = || self.channels.homes();
+        let is_explained = |home: &Home| match home.report().and_then(|it| it.ending) {
+            Some(Ending { commitment: Some(published), .. }) => {
+                // Only its payout shows that an unknown state has added no hold.
+                let is_read = published.standing == Standing::Unknown && home.is_closed();
+                (published.standing == Standing::Live || is_read)
+                    && published.state >= home.channel.state().number
+                    && hidden_state(home).is_none()
+            }
+            Some(splice) => homes()
+                .any(|it| it.ticket.relay == home.ticket.relay && funding_txid(it) == splice.txid),
+            None => false,
+        };
+        for relay in homes().filter(|it| it.is_restored()).map(|it| it.ticket.relay) {
+            if self.directory.status(relay).has_ended()
+                && self.diary.may_excuse(relay)
+                && homes().filter(|it| it.ticket.relay == relay).all(is_explained)
+            {
+                self.diary.weigh_backup(relay, None, None);
+            }
+        }
+    }
 }
 
 fn hidden_state(home: &Home) -> Option<StateNumber> {
@@ -35,7 +62,8 @@ fn hidden_state(home: &Home) -> Option<StateNumber> {
     // An update that only ends delivered holds gets no page, and a relay forgets a closed channel.
     let known = home.channel.state();
     let pays_less = |it: &Coin| it.outpoint.txid == txid && it.amount < known.balances.guest;
-    let has_spent = home.report()?.coins.iter().max_by_key(|it| it.amount).is_some_and(pays_less);
+    let payout = home.report()?.coins.iter().max_by_key(|it| it.amount);
+    let has_spent = payout.map_or(home.is_closed() && known.balances.guest > 0, pays_less);
     let unwritten = u64::from(!home.has_had_backup && !known.locks.is_empty() && !has_spent);
     let is_hidden = published > known.number + unwritten
         && home.unheard_published_as(txid).is_none()

@@ -102,6 +102,7 @@ impl RecoveringHandler<'_> {
             return;
         }
         self.weigh_published_states();
+        self.excuse_ended_relays();
         if self.recovery.restore.is_none() && !self.backups().is_fetching_backups() {
             self.effects.emit_all(self.diary.warn_of_doubts());
         }

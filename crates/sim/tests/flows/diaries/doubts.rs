@@ -6,6 +6,7 @@ mod lies;
 mod lost_lines;
 mod lost_moves;
 mod outcomes;
+mod removed;
 mod traceless;
 
 use std::cell::Cell;

@@ -100,6 +100,11 @@ impl Diary {
         self.doubting.untold_batches.range(..=number).next_back().map(|it| *it.1)
     }
 
+    /// Whether the chain may stand in for this relay's answer.
+    pub fn may_excuse(&self, relay: RelayId) -> bool {
+        !self.awaits_groups() && self.proof.may_excuse(relay)
+    }
+
     pub fn suspect_notes(&self) -> &SuspectNotes {
         &self.doubting.notes
     }
@@ -242,6 +247,10 @@ impl StoredDiary {
     /// The lost phone had a channel there of which no page tells.
     pub fn await_relay(&mut self, relay: RelayId) {
         self.edit().proof.await_relay(relay);
+    }
+
+    pub fn on_payout_spent(&mut self, relay: RelayId) {
+        self.edit().proof.on_payout_spent(relay);
     }
 
     pub fn note_debt(&mut self, hash: PaymentHash) {

@@ -43,6 +43,8 @@ struct Evidence {
     /// The file has all that the pages before this one say.
     known_before: PageId,
     answered: BTreeSet<RelayId>,
+    /// The lost phone has spent what a channel there paid out, perhaps on another.
+    outlived: BTreeSet<RelayId>,
     /// The lowest index of a channel that the diary has open at each relay.
     open: BTreeMap<RelayId, u32>,
     /// The highest index of a channel whose payments each relay has not all given.
@@ -119,6 +121,14 @@ impl Proof {
     /// Whether `relay` has answered without it, and it has yet to be weighed.
     pub fn is_withheld_news(&self, relay: RelayId, channel: &Sighting) -> bool {
         self.evidence.answered.contains(&relay) && !self.evidence.own.ahead.contains(channel)
+    }
+
+    pub fn on_payout_spent(&mut self, relay: RelayId) {
+        self.evidence.outlived.insert(relay);
+    }
+
+    pub fn may_excuse(&self, relay: RelayId) -> bool {
+        !self.evidence.answered.contains(&relay) && !self.evidence.outlived.contains(&relay)
     }
 
     pub fn on_sighting(&mut self, channel: Sighting) {
