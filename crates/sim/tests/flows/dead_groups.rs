@@ -111,6 +111,20 @@ fn a_claim_fits_a_narrow_link_though_the_relay_reaches_only_two_towers_of_four()
 }
 
 #[test]
+fn a_narrow_link_counts_as_shared_though_the_relay_has_gone_in_mid_claim() {
+    let mut world = world();
+    world.pay(PAYER, PAYEE, AMOUNT, DAY).unwrap();
+    world.wake(PAYER);
+    assert!(world.run_until(30_000, |world| shown!(world, PAYER, Saved) == 1));
+    world.restart_phone(PAYEE);
+    world.env.shape.phone_kbit_s = Some(8);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| shown!(world, PAYEE, Pending) == 1));
+    world.kill_relay(1);
+    assert!(world.run_until(30_000, |world| world.wallet(PAYEE).outlook().is_shared));
+}
+
+#[test]
 fn two_dead_groups_are_dialled_at_one_wake_and_then_cost_nothing_until_they_are_back() {
     for dead in [2, 3] {
         let mut world = world();

@@ -27,11 +27,10 @@ impl SpeedQuery<'_> {
         if self.is_link_unmeasured() {
             return 2 * transfer_ms(bytes, true);
         }
-        transfer_ms(bytes, self.may_be_narrow())
-    }
-
-    /// A wake with one payment has too few bytes to measure the link.
-    pub fn may_be_narrow(&self) -> bool {
-        self.link.is_narrow() || self.link.connection().is_some_and(Connection::may_be_narrow)
+        let was_narrow = self.link.is_narrow();
+        transfer_ms(
+            bytes,
+            was_narrow || self.link.connection().is_some_and(Connection::may_be_narrow),
+        )
     }
 }

@@ -54,8 +54,10 @@ impl Wallet {
     /// What the transport should expect of a dial.
     pub fn outlook(&self) -> Outlook {
         let round_trip = Duration::from_millis(self.parts.link_history.round_trip_ms());
+        let calls_towers =
+            self.parts.towers.has_tower_links() || self.parts.diary_calls.courier.has_links();
         let is_shared = self.parts.speed().is_link_unmeasured()
-            || (self.parts.speed().may_be_narrow() && self.parts.towers.has_tower_links());
+            || (self.parts.link.seemed_narrow() && calls_towers);
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
         Outlook { round_trip, is_shared, is_sparing, urgency: self.parts.link.effort().urgency() }
     }

@@ -219,6 +219,10 @@ impl Courier {
         std::mem::take(&mut self.links).into_keys().collect()
     }
 
+    pub fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     pub fn into_links(self) -> impl Iterator<Item = LinkId> {
         self.links.into_keys()
     }

@@ -43,6 +43,8 @@ pub(crate) struct RelayLink {
     began_ms: Option<u64>,
     /// By the last connection that could tell.
     is_narrow: bool,
+    /// By the last connection, which may have ended.
+    seemed_narrow: bool,
     /// The relay's last word was that the phone must wait for its greeting.
     is_in_line: bool,
     effort: Effort,
@@ -103,6 +105,10 @@ impl RelayLink {
 
     pub fn is_narrow(&self) -> bool {
         self.is_narrow
+    }
+
+    pub fn seemed_narrow(&self) -> bool {
+        self.is_narrow || self.seemed_narrow
     }
 
     pub fn began_ms(&self) -> Option<u64> {
@@ -218,7 +224,9 @@ impl RelayLink {
         connection.on_frame(bytes, now_ms);
         let is_steady = now_ms >= connection.dialled_ms() + STEADY_MS;
         let has_lasted = now_ms >= connection.dialled_ms() + connection.dial_took_ms() + EAGER_MS;
+        let may_be_narrow = connection.may_be_narrow();
         self.is_narrow = connection.found_narrow().unwrap_or(self.is_narrow);
+        self.seemed_narrow = may_be_narrow;
         self.effort.on_answer(now_ms, has_lasted);
         if is_steady {
             self.silences = 0;
