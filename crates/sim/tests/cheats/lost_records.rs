@@ -1,7 +1,7 @@
 //! Promise 4, after all the towers of a group have lost records.
 
 use tallyfern_sim::cheats::TowerLie;
-use tallyfern_sim::{Death, Disk, World};
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Doubt, Event};
 
 use crate::scene::*;
@@ -61,6 +61,21 @@ fn restarts_a_refill_and_a_lying_tower_cost_no_splice() {
     world.corrupt(TOWERS[0], TowerLie::KeepNothing);
     pay(&mut world);
     assert_eq!(warnings_and_receipts(&world), (0, 3));
+}
+
+/// Two towers of four have every record and are down, and two are empty.
+#[test]
+fn two_short_towers_of_four_prove_no_loss_but_the_channel_is_renewed() {
+    let mut world = World::new(Shape { towers: 4, ..shape(1) });
+    pay(&mut world);
+    let channel = own_channel(&world, PAYEE);
+    (0..4).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    (0..2).for_each(|tower| world.start(Party::Tower(tower), Disk::Empty));
+    world.run_for(5000);
+    stay(&mut world);
+    let is_doubt =
+        |it: &Event| matches!(it, Event::Delayed(text) if text.contains("may have lost"));
+    assert!(is_spent(&world, &channel) && world.events(PAYEE).any(is_doubt));
 }
 
 /// Tells whether the restored payer refuses orders that it does not know.

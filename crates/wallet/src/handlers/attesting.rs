@@ -73,7 +73,7 @@ impl AttestingHandler<'_> {
         match progress {
             Progress::Quorum { towers, heights, is_short } => {
                 if is_short {
-                    self.on_records_lost(sent.group);
+                    self.on_records_lost(sent.group, towers.len());
                 }
                 self.on_quorum(sent, &towers, heights);
             }
@@ -103,12 +103,15 @@ impl AttestingHandler<'_> {
             && self.consulting().pair_key(tower).is_some_and(|key| key.verifies(subject, answer))
     }
 
-    fn on_records_lost(&mut self, group: GroupId) {
+    fn on_records_lost(&mut self, group: GroupId, answers: usize) {
         if !(self.channels.home().replaced || self.channels.home().cover.has_gap()) {
             self.channels.note_lost_records();
             self.diary.doubt_diary();
             let news = "have lost records that guard this channel, so the wallet has it renewed";
-            self.effects.emit(Event::Delayed(format!("the towers of {group} {news}")));
+            // In a group of four, the two that have acknowledged a record may both be unheard.
+            let unheard = self.directory.group(group).count().saturating_sub(answers);
+            let doubt = if unheard < self.directory.quorum(group) { "" } else { "may " };
+            self.effects.emit(Event::Delayed(format!("the towers of {group} {doubt}{news}")));
         }
     }
 
