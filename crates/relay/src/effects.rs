@@ -10,6 +10,7 @@ use tallyfern_replica::Batch;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
 use crate::io::{Output, Receipt, Turn};
+use crate::store::LetterKey;
 
 /// A deadline only says when to look again, so one that is no longer needed does no harm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +20,7 @@ pub(crate) enum Due {
     Close(Tag),
     Replaced(Tag),
     Payment(PaymentHash),
-    Mail(PaymentHash),
+    Mail(LetterKey),
 }
 
 /// A timer only says when to look again, so one that is no longer needed does no harm.

@@ -11,7 +11,7 @@ use crate::relay::Relay;
 use crate::store::{LoadError, Prefix, Table};
 
 /// A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
-const TABLES: [Prefix; 13] = [
+const TABLES: [Prefix; 14] = [
     Prefix::BooksByDay,
     Prefix::Coins,
     Prefix::Cursor,
@@ -21,6 +21,7 @@ const TABLES: [Prefix; 13] = [
     Prefix::ChannelsByFunding,
     Prefix::ChannelSums,
     Prefix::Mail,
+    Prefix::Namesakes,
     Prefix::ActiveMail,
     Prefix::MailSums,
     Prefix::MailStakes,

@@ -71,9 +71,9 @@ impl AbandoningHandler<'_> {
                 && self.channels.current(&mail.payee).is_some()
                 && states.iter().all(|live| live.state.lock(&mail.letter.face.hash).is_none())
         };
-        let report = |mail: &Mail| {
+        let report = |(key, mail): (_, &Mail)| {
             let is_known = mail.origin == origin && (mail.preimage.is_some() || is_unclaimed(mail));
-            (mail.letter.face.hash, is_known.then_some((mail.letter.face, mail.preimage)))
+            (key, is_known.then_some((mail.letter.face, mail.preimage)))
         };
         let refunded = self.mail.refunded().from(origin, from).take(PAGE_LETTERS + 1);
         let mut all = BTreeMap::from_iter(refunded.map(|face| (face.hash, Some((face, None)))));

@@ -116,7 +116,7 @@ impl AdmittingHandler<'_> {
             // A bound note names its invoice's relay, and follows its payee once it is spent.
             (is_note || !directory.status(payee_relay).has_ended(), Rejection::RetiredRelay),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
-            (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
+            (self.mail.with_hash(face.hash).next().is_none(), Rejection::Duplicate),
             (!self.notes.has(&face.hash), Rejection::Duplicate),
             (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
             (open_payments < self.most_records_of(payer), Rejection::TooManyHolds),

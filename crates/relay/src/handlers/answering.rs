@@ -45,13 +45,14 @@ impl AnsweringHandler<'_> {
 
     pub fn on_receipt(&mut self, phone: PhoneId, hash: PaymentHash, receipt: Receipt) {
         let is_returned = |it: &Payment| it.payer == phone && it.outcome().is_some();
-        let is_claimed = |it: &Mail| it.payee == phone && (it.claim.is_some() || it.is_pending());
+        let is_claimed = |it: &Mail| it.claim.is_some() || it.is_pending();
         if self.payments.get(&hash).is_some_and(is_returned)
-            || self.mail.get(&hash).is_some_and(is_claimed)
+            || self.mail.get((phone, hash)).is_some_and(is_claimed)
         {
             let payer = self.payments.get(&hash).map(|it| it.payer);
-            let parties =
-                Vec::from_iter(payer.into_iter().chain(self.mail.get(&hash).map(|it| it.payee)));
+            let parties = Vec::from_iter(
+                payer.into_iter().chain(self.mail.with_hash(hash).map(|it| it.payee)),
+            );
             self.receipts.keep(phone, hash, receipt, &parties);
         }
     }
@@ -59,7 +60,7 @@ impl AnsweringHandler<'_> {
     /// With it the payee can claim on chain. Nothing else can pay it while the lock stands (R2).
     pub fn answer_letter(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let phone = self.sessions[&connection].phone();
-        let locked = self.mail.get(&hash).filter(|it| it.payee == phone && it.claim.is_some());
+        let locked = self.mail.get((phone, hash)).filter(|it| it.claim.is_some());
         let letter = locked.map(|mail| Box::new(mail.letter.clone()));
         self.sessions[&connection].tell(&ToPhone::LockedLetter(hash, letter));
     }
@@ -75,7 +76,7 @@ impl AnsweringHandler<'_> {
 
     pub fn answer_verdict(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let phone = self.sessions[&connection].phone();
-        let mail = self.mail.get(&hash).filter(|mail| mail.payee == phone);
+        let mail = self.mail.get((phone, hash));
         if mail.is_none_or(|mail| mail.preimage.is_none() && mail.claim.is_none()) {
             self.sessions[&connection].tell(&ToPhone::Unclaimed(hash));
         }

@@ -1,7 +1,7 @@
 //! The feature *notes*: signing for a phone's unspent notes, and reserving the hashes of bound ones.
 //!
-//! A relay has one record for each hash, and a buyer knows his notes' hashes. So he could keep a
-//! bound note from its payee by using its hash at her relay first, unless that has reserved it.
+//! A buyer knows his notes' hashes. If he used one at its payee's relay, the note could need a second
+//! trunk, and a wallet of 0.7.0 could take a smaller payment for it.
 
 use std::collections::BTreeSet;
 
@@ -45,9 +45,7 @@ impl BackingHandler<'_> {
 
     pub fn on_reserve(&mut self, origin: RelayId, hashes: Vec<PaymentHash>, until: Height) {
         let is_unused = |hash: &PaymentHash| {
-            self.payments.get(hash).is_none()
-                && self.mail.get(hash).is_none()
-                && self.mail.rivals().face((origin, *hash)).is_none()
+            self.payments.get(hash).is_none() && self.mail.with_hash(*hash).next().is_none()
         };
         if hashes.len() <= MAX_PURSE_NOTES
             && until <= self.chain.height() + 2 * MAX_EXPIRY_BLOCKS

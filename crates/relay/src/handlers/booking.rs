@@ -115,7 +115,8 @@ impl BookingHandler<'_> {
         let has_succeeded = |fate: Option<&Fate>| matches!(fate, Some(&Fate::Succeeded { height, .. }) if is_final(height, self.chain.height()));
         // A lock that is too small to take is won all the same, and is among the close's fees.
         let is_left = |lock: &Lock| {
-            let is_paid = self.payments.get(&lock.hash).is_some_and(|it| it.preimage().is_some())
+            let own = self.payments.get(&lock.hash).filter(|_| channels.phone_of(&tag).is_some());
+            let is_paid = own.is_some_and(|it| it.preimage().is_some())
                 || self.mail.behind(tag, &lock.hash).is_some_and(|it| it.preimage.is_some());
             resolution.done
                 && is_paid
@@ -128,7 +129,8 @@ impl BookingHandler<'_> {
         );
         // Nor does a close wait for a payee to take a claim lock that it has opened.
         let is_payees = |(hash, claim): &(_, &ClaimLock)| {
-            let is_revealed = |hash| self.mail.get(hash).is_some_and(|it| it.preimage.is_some());
+            let letter = |&hash| self.mail.get((channels.phone_of(&tag)?, hash));
+            let is_revealed = |hash| letter(hash).is_some_and(|it| it.preimage.is_some());
             let fate = resolution.claims.get(hash);
             has_succeeded(fate)
                 || (fate == Some(&Fate::Open) && claim.hashes.iter().all(is_revealed))
@@ -142,7 +144,7 @@ impl BookingHandler<'_> {
         }
         for (hash, claim) in claims {
             if self.books.note_cleared(tag, (hash, Side::Host)) {
-                gain += self.clearing().clear_claim(claim);
+                gain += self.clearing().clear_claim(tag, claim);
             }
         }
         self.books.take_out(tag, -gain);
@@ -180,8 +182,8 @@ impl BookingHandler<'_> {
         for (hash, amount) in leftovers {
             if self.payments.get(&hash).is_some() {
                 self.payments.clear(hash, amount);
-            } else if self.mail.get(&hash).is_some() {
-                self.mail.clear(hash, amount);
+            } else if self.mail.get((self.settings.id, hash)).is_some() {
+                self.mail.clear((self.settings.id, hash), amount);
             } else {
                 flows.recovered_on_payments += Money::from(amount.max(0));
                 flows.lost_on_payments -= Money::from(amount.min(0));

@@ -129,7 +129,7 @@ impl ClosingHandler<'_> {
     }
 
     pub fn on_claim_waived(&mut self, phone: PhoneId, hash: PaymentHash, signature: Signature) {
-        let tag = self.mail.get(&hash).filter(|it| it.payee == phone).and_then(|it| it.claim);
+        let tag = self.mail.get((phone, hash)).and_then(|it| it.claim);
         if let Some(tag) = tag.filter(|tag| self.channels.close(tag).is_some())
             && self.closes.waivers_mut().keep(tag, hash, Waiver::Got(signature))
         {

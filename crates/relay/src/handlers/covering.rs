@@ -140,7 +140,10 @@ impl CoveringHandler<'_> {
         let tag = confirmed.map(|(tag, _)| tag).or_else(|| self.channels.current(&phone));
         let Some(record) = tag.and_then(|it| self.channels.get(&it)) else { return 0 };
         let state = record.channel.newest_state();
-        let claims = state.claims.iter().filter(|_| !self.mail.is_revealed(state));
+        let claims = state
+            .claims
+            .iter()
+            .filter(|_| !self.mail.is_revealed(record.channel.terms().tag(), state));
         state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
     }
 
@@ -155,8 +158,8 @@ impl CoveringHandler<'_> {
             room = room.saturating_sub(amount);
         }
         // Whichever of these takes that room brings as much back on its trunk.
-        for (_, Face { hash, amount, .. }) in peers {
-            self.mail.restake(&hash, amount.saturating_sub(room));
+        for (origin, Face { hash, amount, .. }) in peers {
+            self.mail.restake((origin, hash), amount.saturating_sub(room));
         }
     }
 }

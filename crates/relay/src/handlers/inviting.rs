@@ -51,7 +51,7 @@ impl InvitingHandler<'_> {
         if record.is_some_and(|it| is_due(&it.channel))
             && !self.sessions[&connection].letters().gathers_urgent_letter(
                 self.chain,
-                self.mail,
+                self.mail.mailbox(session.phone()),
                 self.settings,
                 self.context.now_ms,
             )

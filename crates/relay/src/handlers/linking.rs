@@ -37,12 +37,11 @@ impl LinkingHandler<'_> {
                     payment().filter(|it| it.has_stale_letter).map(|_| ToPeer::Refunded(hash))
                 }
                 Errand::Decline => {
-                    let untold =
-                        self.mail.get(&hash).filter(|it| it.owes_decline && it.origin == relay);
+                    let untold = self.mail.get((relay, hash)).filter(|it| it.owes_decline);
                     untold.map(|_| ToPeer::Declined(hash))
                 }
                 Errand::Claimed => {
-                    let unanswered = self.mail.get(&hash).filter(|it| it.verdict.is_none());
+                    let unanswered = self.mail.get((relay, hash)).filter(|it| it.verdict.is_none());
                     unanswered.and_then(|it| it.preimage).map(ToPeer::Claimed)
                 }
             };

@@ -16,7 +16,9 @@ impl PartingHandler<'_> {
                 !self.peers.reaches(relay, now_ms)
                     || now_ms < self.peers.linked_ms(relay) + Waiting::AFTER_MS
             };
-            let lacks_link = |hash: &_| self.mail.get(hash).is_some_and(|it| was_out(it.origin));
+            let lacks_link = |hash: &_| {
+                self.mail.get((session.phone(), *hash)).is_some_and(|it| was_out(it.origin))
+            };
             self.gauges.on_leaving(caller, session.letters().without_locks(), lacks_link, now_ms);
         }
         self.gauges.on_gone(connection);
@@ -25,7 +27,7 @@ impl PartingHandler<'_> {
         self.effects.note_ended_session(session.taken().token());
         drop_offered(session.take_offer(), self.utxos);
         for hash in session.letters_mut().take_locked().into_hashes() {
-            self.mailing().give_back(hash);
+            self.mailing().give_back((session.phone(), hash));
         }
     }
 

@@ -28,12 +28,12 @@ impl RefusingHandler<'_> {
         } else {
             return false;
         };
-        self.rollback.add_caller(connection);
+        self.rollback.add_caller(connection, phone);
         self.tell_caller(connection, greeting);
         true
     }
 
-    pub fn answer_caller(&mut self, connection: ConnectionId, bytes: &[u8]) {
+    pub fn answer_caller(&mut self, connection: ConnectionId, phone: PhoneId, bytes: &[u8]) {
         let messages: Vec<ToRelay> = frame::messages(bytes).unwrap_or_default();
         if let Some(ToRelay::Revoked(secret)) = messages.first()
             && self.halting().is_later_secret(secret)
@@ -44,9 +44,12 @@ impl RefusingHandler<'_> {
         let asked = if self.settings.is_abandoned() { messages } else { Vec::new() };
         let answers = asked.into_iter().flat_map(|message| match message {
             ToRelay::AskOutcome(hash) => self.rollback.tell_news(hash, self.chain, &self.payments),
-            ToRelay::AskVerdict(hash) => {
-                Vec::from_iter(self.mail.true_verdict(&hash).map(|it| ToPhone::Verdict(hash, it)))
-            }
+            ToRelay::AskVerdict(hash) => Vec::from_iter(
+                self.mail
+                    .get((phone, hash))
+                    .and_then(|it| it.verdict)
+                    .map(|it| ToPhone::Verdict(hash, it)),
+            ),
             ToRelay::Ping => vec![ToPhone::Pong],
             _ => Vec::new(),
         });

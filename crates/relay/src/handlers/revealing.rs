@@ -20,7 +20,7 @@ impl RevealingHandler<'_> {
                     .eq(channel.state().claimed_hashes().copied())
         });
         if opens_all {
-            preimages.iter().for_each(|&preimage| self.on_preimage(preimage));
+            preimages.iter().for_each(|&preimage| self.on_preimage(tag, preimage));
             self.count_claimed(tag, preimages.len());
         }
     }
@@ -36,9 +36,10 @@ impl RevealingHandler<'_> {
         }
     }
 
-    fn on_preimage(&mut self, preimage: Preimage) {
+    fn on_preimage(&mut self, tag: Tag, preimage: Preimage) {
         let hash = preimage.hash();
-        let Some(mail) = self.mail.reveal(preimage) else { return };
+        let payee = self.channels.phone_of(&tag);
+        let Some(mail) = payee.and_then(|it| self.mail.reveal(it, preimage)) else { return };
         let Mail { payee, origin, upstream, verdict, .. } = *mail;
         let face = mail.letter.face;
         self.liquidity.note_claimed(face.amount);
@@ -57,16 +58,14 @@ impl RevealingHandler<'_> {
     }
 
     pub fn on_claim_fate(&mut self, tag: Tag, hash: PaymentHash, fate: Settled) {
-        if self.mail.get(&hash).is_none_or(|mail| mail.claim != Some(tag)) {
-            return;
-        }
+        let Some(payee) = self.mail.get((tag, hash)).map(|it| it.payee) else { return };
         match fate {
             Settled::Open => return,
-            Settled::Succeeded(preimage) => self.on_preimage(preimage),
+            Settled::Succeeded(preimage) => self.on_preimage(tag, preimage),
             Settled::TimedOut | Settled::Returned | Settled::Absent | Settled::Breached => {}
         }
-        self.mailing().on_claim_gone(hash);
-        let freed = self.mail.get(&hash).filter(|mail| mail.is_waiting());
+        self.mailing().on_claim_gone((tag, hash));
+        let freed = self.mail.get((payee, hash)).filter(|mail| mail.is_waiting());
         if let Some((payee, turn)) = freed.map(|mail| (mail.payee, mail.rank()))
             && let Some(session) =
                 self.sessions.touch_phone(&payee).filter(|it| !it.shown().has(&hash))

@@ -12,8 +12,7 @@ impl WatchingHandler<'_> {
         let claims =
             self.channels.get(tag)?.channel.live_states().flat_map(|live| &live.state.claims);
         let is_open = |claim: &&ClaimLock| {
-            let mail = self.mail.get(&claim.hashes[0]);
-            mail.is_some_and(|mail| mail.preimage.is_none() && mail.claim == Some(*tag))
+            self.mail.get((*tag, claim.hashes[0])).is_some_and(|mail| mail.preimage.is_none())
         };
         claims.filter(is_open).min_by_key(|claim| self.settings.margins().draft_deadline(claim))
     }

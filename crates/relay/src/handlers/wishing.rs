@@ -90,6 +90,14 @@ impl WishingHandler<'_> {
             (trunk.is_retiring(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
         };
         let Some((tag, ..)) = roomy.min_by_key(order) else {
+            let open = self.peers.open_trunks(relay, self.channels);
+            let clashing = open.filter(|(.., it)| {
+                it.state().lock(&face.hash).is_some_and(|lock| lock.offered_by != it.side())
+            });
+            // An honest peer has a hash on one trunk at a time, and no other gets more trunks for it.
+            if let [tag] = Vec::from_iter(clashing.map(|(tag, ..)| tag))[..] {
+                self.peers.trunks_mut(relay)[&tag].on_clash(self.chain.height());
+            }
             self.peers.trunks_mut(relay).on_no_room(face.amount, self.chain.height());
             return None;
         };

@@ -54,7 +54,7 @@ use crate::parts::forwardings::Forwardings;
 use crate::parts::gauges::Gauges;
 use crate::parts::liquidity::Liquidity;
 use crate::parts::loans::Loans;
-use crate::parts::mail::Mailboxes;
+use crate::parts::mail::{LetterKey, Mailboxes};
 use crate::parts::members::Members;
 use crate::parts::notes::Notes;
 use crate::parts::pace::Pace;
@@ -138,7 +138,7 @@ stored! {
 pub(crate) struct Unfinished {
     pub channels: Vec<Tag>,
     pub payments: Vec<PaymentHash>,
-    pub mail: Vec<PaymentHash>,
+    pub mail: Vec<LetterKey>,
 }
 
 /// The parts that have stored indexes. They load first.
@@ -150,7 +150,7 @@ pub(crate) struct Indexed {
     forwardings: Forwardings,
     loans: Loans,
     indexer: Indexer,
-    surveys: (Survey<Tag>, Survey<PaymentHash>, Survey<PaymentHash>),
+    surveys: (Survey<Tag>, Survey<PaymentHash>, Survey<LetterKey>),
 }
 
 stored!(Indexed: channels, payments, mail, members, forwardings, loans, indexer);
@@ -195,6 +195,7 @@ impl Parts {
     ) -> Result<(Self, Unfinished), LoadError> {
         let Indexed { channels, mut payments, mut mail, surveys: (hosted, sent, received), .. } =
             indexed;
+        mail.post_set_aside(&settings.seed);
         let last = hosted.last_relay.max(sent.last_relay).max(received.last_relay);
         if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
             return Err(LoadError::MissingRelay(missing));

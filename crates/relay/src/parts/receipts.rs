@@ -40,7 +40,7 @@ impl PhoneReceipts {
 
     /// For a payment or a letter whose record has just gone. One relay may have both.
     pub fn tidy_receipts(&mut self, hash: &PaymentHash, mail: &Mailboxes, payments: &Payments) {
-        if payments.get(hash).is_none() && mail.get(hash).is_none() {
+        if payments.get(hash).is_none() && mail.with_hash(*hash).next().is_none() {
             self.owned.delete(*hash);
             self.shared.remove(hash);
         }

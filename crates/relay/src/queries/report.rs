@@ -52,7 +52,10 @@ impl ReportQuery<'_> {
             let is_mended =
                 |it: &Mail| left.lacked_link && self.peers.reaches(it.origin, self.context.now_ms);
             !woke_ms.is_some_and(is_long)
-                && self.mail.get(&left.hash).is_some_and(|it| it.is_waiting() && !is_mended(it))
+                && self
+                    .mail
+                    .get((**phone, left.hash))
+                    .is_some_and(|it| it.is_waiting() && !is_mended(it))
         });
         let owed = owed.chain(left.map(|(_, left)| left.payments));
         owed.chain(greeted.map(|(_, owed)| owed)).fold(Waiting::default(), |sum, owed| Waiting {
@@ -127,7 +130,7 @@ impl ReportQuery<'_> {
             other_relay: payment.payee_relay,
             is_online: self.sessions.connection_of(&payment.payer).is_some(),
         });
-        let incoming = self.mail.range(reference.hashes()).next().map(|mail| Sighting {
+        let incoming = self.mail.range(reference.hashes()).next().map(|(_, mail)| Sighting {
             stage: incoming_stage(mail),
             amount: mail.letter.face.amount,
             cutoff: self.settings.margins().cutoff(mail.letter.face.expiry),

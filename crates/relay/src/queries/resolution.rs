@@ -10,6 +10,7 @@ use tallyfern_wire::channel::{HoldWaivers, Lock};
 use tallyfern_wire::{PaymentHash, PhoneId, Preimage, Tag};
 
 use crate::borrows::ResolutionQuery;
+use crate::parts::channels::Party;
 
 impl ResolutionQuery<'_> {
     /// R25: for those of `hashes` that `phone` has paid and the records have refunded.
@@ -73,15 +74,19 @@ impl ResolutionQuery<'_> {
 
     /// One that a reorg has taken off the chain still keeps the relay's hands off the claim.
     fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<Preimage> {
-        if self.rollback.is_old()
-            && self.channels.phone_of(&tag).is_some()
-            && self.mail.get(hash).is_none()
-        {
+        let (origin, payee) = match self.channels.get(&tag)?.party {
+            Party::Phone { id, .. } => (self.settings.id, Some(id)),
+            Party::Relay(peer) => (peer, None),
+        };
+        let claimed = payee.and_then(|it| self.mail.get((it, *hash)));
+        let mail = claimed.or_else(|| self.mail.get((origin, *hash)));
+        let mail = mail.filter(|_| payee.is_some() || !self.channels.has_own_lock(&tag, hash));
+        if self.rollback.is_old() && payee.is_some() && mail.is_none() {
             return self.rollback.true_preimage(hash, self.chain, self.payments);
         }
         let own_hold = self.payments.get(hash).filter(|payment| payment.channel == tag);
         (own_hold.and_then(|payment| payment.preimage()))
-            .or_else(|| self.mail.get(hash)?.preimage)
+            .or_else(|| mail?.preimage)
             .or_else(|| self.undone_preimage(tag, hash))
     }
 

@@ -125,7 +125,7 @@ impl Relay {
                 }
                 Due::Replaced(tag) => self.parts.deleting().on_replaced_due(tag),
                 Due::Payment(hash) => self.parts.paying().on_payment_due(hash),
-                Due::Mail(hash) => self.parts.mailing().on_mail_due(hash),
+                Due::Mail(key) => self.parts.mailing().on_mail_due(key),
             }
         }
         for _ in 0..CLOSES_PER_TURN {

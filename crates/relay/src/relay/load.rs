@@ -57,7 +57,7 @@ impl Relay {
     fn take_up(&mut self, unfinished: Unfinished) {
         unfinished.channels.into_iter().for_each(|tag| self.parts.phasing().take_up_channel(tag));
         unfinished.payments.into_iter().for_each(|hash| self.parts.paying().take_up_payment(hash));
-        unfinished.mail.into_iter().for_each(|hash| self.parts.mailing().take_up_mail(hash));
+        unfinished.mail.into_iter().for_each(|key| self.parts.mailing().take_up_mail(key));
         for peer in self.parts.settings.other_relays() {
             self.parts.paying().recall_unproposed_locks(peer);
         }

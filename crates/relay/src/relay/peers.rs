@@ -99,7 +99,7 @@ impl Relay {
             ToPeer::Release(release) => self.parts.releasing().on_release(relay, release),
             ToPeer::ReleaseRefused(hash) => {
                 self.parts.peers.trunks_mut(relay).on_refusal(self.parts.chain.height());
-                self.parts.mailing().retry_release(hash)
+                self.parts.mailing().retry_release((relay, hash))
             }
             ToPeer::Claimed(preimage) => self.parts.releasing().on_claimed(relay, preimage),
             ToPeer::Verdict(hash, verdict) => self.parts.mailing().on_verdict(relay, hash, verdict),

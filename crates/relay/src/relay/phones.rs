@@ -174,7 +174,7 @@ impl Relay {
             ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)
                 if !session.is_newest_copy(&self.parts.channels, &self.parts.recent) => {}
             ToRelay::Decline(hash) | ToRelay::VerdictStored(hash) => {
-                self.parts.mailing().on_payee_done(phone, hash)
+                self.parts.mailing().on_payee_done((phone, hash))
             }
             ToRelay::DeclinePaid(hash) => self.parts.mailing().on_decline_paid(phone, hash),
             ToRelay::OutcomeStored(hash) => self.parts.paying().on_outcome_stored(phone, hash),

@@ -22,8 +22,8 @@ impl Relay {
                 self.parts.rollback.expect_greeting(*connection);
             }
             Input::Frame { connection, bytes } => {
-                if self.parts.rollback.take_caller(*connection) {
-                    self.parts.refusing().answer_caller(*connection, bytes);
+                if let Some(phone) = self.parts.rollback.take_caller(*connection) {
+                    self.parts.refusing().answer_caller(*connection, phone, bytes);
                     return None;
                 } else if self.parts.rollback.take_greeting(*connection) {
                     for link in self.parts.witnessing().on_towers_greeting(*connection, bytes) {

@@ -26,10 +26,6 @@ impl<K: Ord, T: Ord> Groups<K, T> {
         self.0.get(key).into_iter().flatten()
     }
 
-    pub fn count(&self, key: &K) -> usize {
-        self.0.get(key).map_or(0, BTreeSet::len)
-    }
-
     pub fn set(&mut self, key: K, item: T, is_member: bool) {
         if is_member {
             self.0.entry(key).or_default().insert(item);

@@ -8,6 +8,7 @@ pub enum Prefix {
     PayeesToSummon = b'#',
     NotesByExpiry = b'&',
     NoteCounts = b'(',
+    Namesakes = b')',
     Statements = b'{',
     FirstOwnBreach = b'+',
     RefundedLetters = b'B',
@@ -22,6 +23,7 @@ pub enum Prefix {
     LossesByClose = b'M',
     Accounts = b'N',
     ReportedOutcomes = b'O',
+    /// Up to 0.7.0.
     Rivals = b'Q',
     UnclaimedLetters = b'R',
     Standing = b'S',

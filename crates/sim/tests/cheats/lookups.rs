@@ -148,9 +148,18 @@ fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
     assert!(is_paid);
 }
 
+#[test]
+fn an_old_relay_cannot_stop_a_payment_from_following_by_reserving_its_hash() {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let expiry = hold(&mut world, life(970));
+    let reserve = ToPeer::Reserve(vec![payment_secret(&world, PAYER, 0).preimage().hash()], expiry);
+    assert!(say(&mut world.env, OLD, Party::Replica(2, 0), &reserve));
+    world.run_for(100);
+    assert!(is_paid_after_a_move(&mut world));
+}
+
 /// The old relay's phone at the third has a hold of 1 with the payment's hash.
 #[test]
-#[should_panic(expected = "the payee is not paid")]
 fn a_phone_cannot_stop_a_payment_from_following_by_a_hold_on_its_hash() {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     hold(&mut world, life(970));

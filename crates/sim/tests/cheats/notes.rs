@@ -1,5 +1,7 @@
 //! A buyer with a modified app, who knows every secret of his notes (R30).
 
+mod namesakes;
+
 use tallyfern_channel::Channel;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event};
@@ -191,9 +193,9 @@ fn a_bound_notes_hash_cannot_be_used_at_its_payees_relay() {
 }
 
 #[test]
-fn a_trader_is_told_of_an_open_note_whose_hash_is_used_at_her_relay() {
+fn a_trader_is_told_of_an_open_note_whose_notice_is_refused() {
     let mut buyer = Buyer::buy(false);
-    assert!(buyer.reuse_hash(1, RIVAL));
+    crate::tickets::spoil_notices(&mut buyer.world);
     assert_eq!(buyer.trader_collects(), 0);
     assert!(shows(
         &buyer.world,

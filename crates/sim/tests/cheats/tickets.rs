@@ -1,9 +1,11 @@
 //! A buyer who knows its payment's hash, and uses it again from other wallets (R29).
 
 use tallyfern_channel::Channel;
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, Span};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::payment::{Face, Note, Notice};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, ToRelay};
 use tallyfern_wire::{PhoneId, RefundToken};
 
@@ -40,11 +42,36 @@ fn reuse_hash(world: &mut World, relay: u16, to: PhoneId) {
     phone.hang_up(world);
 }
 
+/// No relay can open a notice from here on.
+pub fn spoil_notices(world: &mut World) {
+    world.tap(|frame, _| {
+        if frame.from == RELAY && matches!(frame.to, Party::Replica(..)) {
+            let mut said: Vec<ToPeer> = frame.messages();
+            let spoil = |it: &mut _| {
+                let ToPeer::Notice { key, .. } = it else { return None };
+                Some(key.replace(Secret([9; 32])))
+            };
+            if said.iter_mut().filter_map(spoil).count() > 0 {
+                frame.set_messages(&said);
+            }
+        }
+        Action::Pass
+    });
+}
+
+#[test]
+fn a_payment_gets_no_ticket_while_its_payee_has_an_earlier_letter_with_its_hash() {
+    let (mut world, id) = order_with_ticket();
+    let trader = world.wallet(PAYEE).invoice().payee.phone;
+    reuse_hash(&mut world, 2, trader);
+    visit(&mut world, PAYER);
+    assert_eq!(world.ticket(PAYER, id), None);
+}
+
 #[test]
 fn a_payment_that_the_payees_relay_is_made_to_refuse_gets_no_ticket() {
     let (mut world, id) = order_with_ticket();
-    let nobody = world.wallet(PAYER).invoice().payee.phone;
-    reuse_hash(&mut world, 1, nobody);
+    spoil_notices(&mut world);
     visit(&mut world, PAYER);
     assert!(shows(&world, PAYER, |it| matches!(it, Event::Refunded { .. })));
     assert_eq!(world.ticket(PAYER, id), None);

@@ -14,6 +14,7 @@ impl DecliningHandler<'_> {
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<(), E> {
         self.incoming.doubt_second_lapses(&mut is_stored, self.effects)?;
+        self.decline_false_letters();
         let mut hashes = self.unopened.new_locked_letters();
         hashes.extend(self.link.session_mut().into_iter().flat_map(|it| it.inbox.take_new()));
         // One that came while its payment was open is judged again by how that ends.
@@ -26,16 +27,22 @@ impl DecliningHandler<'_> {
             // No channel lists these, so any reorg may have taken one back.
             let has_kept = !self.channels.homes().any(Home::was_undone)
                 && (is_just_kept || is_stored(&kept_key(&hash))?);
-            let face = self.link.session().and_then(|it| it.inbox.face(&hash));
-            let displaces = face.is_some_and(|it| self.accepted.is_displaced_by(it));
-            if displaces
-                || has_kept
-                || self.incoming.finished().any(is_received)
-                || is_stored(&hash)?
-            {
+            if has_kept || self.incoming.finished().any(is_received) || is_stored(&hash)? {
                 self.acknowledging().decline_repeat(hash);
             }
         }
         Ok(())
+    }
+
+    /// A payer can write other letters with an accepted payment's hash, even before it is accepted.
+    fn decline_false_letters(&mut self) {
+        let shown = self.accepted.iter().flat_map(|it| {
+            let in_inbox =
+                self.link.session().and_then(|session| session.inbox.face(&it.face.hash));
+            in_inbox.into_iter().chain(self.unopened.locked_face(&it.face.hash))
+        });
+        for face in Vec::from_iter(shown.filter(|&it| self.accepted.is_displaced_by(it))) {
+            self.acknowledging().decline_repeat(face.hash);
+        }
     }
 }

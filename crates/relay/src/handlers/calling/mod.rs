@@ -60,7 +60,7 @@ impl CallingHandler<'_> {
         older.into_iter().for_each(|old| self.parting().hang_up(old));
         self.admit_generation(phone, hello.generation);
         if hello.restore && self.channels.is_opening(&phone, self.chain, self.recent) {
-            locked.into_hashes().for_each(|hash| self.mailing().give_back(hash));
+            locked.into_hashes().for_each(|hash| self.mailing().give_back((phone, hash)));
             return self.effects.close_at_once(connection);
         }
         let is_theirs = |tag: &Tag| {

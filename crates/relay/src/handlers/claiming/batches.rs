@@ -23,6 +23,7 @@ impl ClaimingHandler<'_> {
         let mut batch = ClaimBatch::new(self.settings.margins());
         let (places, mut taken) = (self.sessions[&connection].shown().most_in_a_batch(), 0);
         let (mut start, blocks) = (Bound::Unbounded, self.reveal_blocks(connection));
+        let phone = self.sessions[&connection].phone();
         while let Some((expiry, hash)) = self.sessions[&connection].letters().next_ready(start)
             && taken < places
         {
@@ -35,7 +36,7 @@ impl ClaimingHandler<'_> {
                 self.effects.is_due(at_ms, Timer::Session(connection));
                 continue;
             }
-            let amount = self.mail.get(&hash).map_or(0, |it| it.letter.face.amount);
+            let amount = self.mail.get((phone, hash)).map_or(0, |it| it.letter.face.amount);
             let letters = self.sessions[&connection].letters();
             let Some(sale) = letters.ready_with(Face { hash, amount, expiry }) else { continue };
             // A sale that has more notes than a batch has places goes alone.
@@ -51,9 +52,9 @@ impl ClaimingHandler<'_> {
                 if goes {
                     batch.add(face);
                     (room, taken) = (room - face.amount, taken + 1);
-                    self.mail.begin_claim(&face.hash, tag);
-                } else if self.mail.get(&face.hash).is_some_and(|it| it.claim.is_none()) {
-                    self.mailing().give_back(face.hash);
+                    self.mail.begin_claim((phone, face.hash), tag);
+                } else if self.mail.get((phone, face.hash)).is_some_and(|it| it.claim.is_none()) {
+                    self.mailing().give_back((phone, face.hash));
                     let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
                     self.sessions[&connection].letters_mut().try_again(face.hash, at_ms);
                 }
@@ -69,7 +70,7 @@ impl ClaimingHandler<'_> {
         let session = &self.sessions[&connection];
         let is_wanted = session.shown().token(&face.hash).is_some()
             || !session.presence().is_wary(self.context.now_ms);
-        let mail = self.mail.get(&face.hash).filter(|it| it.letter.face == face);
+        let mail = self.mail.get((session.phone(), face.hash)).filter(|it| it.letter.face == face);
         is_wanted && mail.is_some_and(|it| it.claim.is_none() && it.upstream.is_some())
     }
 

@@ -8,18 +8,17 @@ use std::collections::BTreeSet;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash};
+use tallyfern_wire::{Amount, ConnectionId};
 
 use crate::borrows::ClaimingHandler;
 use crate::effects::Timer;
-use crate::parts::mail::Mail;
+use crate::parts::mail::{LetterName, Mail};
 use crate::parts::sessions::Splice;
 use crate::timing::{COMMITS_IN_A_LOCK, SAME_URGENCY_BLOCKS};
 
 impl ClaimingHandler<'_> {
     pub fn show_mailbox(&mut self, connection: ConnectionId) {
         let phone = self.sessions[&connection].phone();
-        self.mailing().tend_rivals_for(phone);
         let mail = self.mail.of(phone).filter(|mail| mail.is_waiting());
         let in_claims = mail.clone().filter(|mail| mail.claim.is_some()).count();
         let waiting: BTreeSet<_> = mail.map(Mail::rank).collect();
@@ -31,8 +30,8 @@ impl ClaimingHandler<'_> {
         self.announce_letters(connection);
         for hash in locked.into_hashes() {
             match self.sessions[&connection].shown().has(&hash) {
-                true => self.keep_for_next_claim(connection, hash),
-                false => self.mailing().give_back(hash),
+                true => self.keep_for_next_claim(connection, (phone, hash)),
+                false => self.mailing().give_back((phone, hash)),
             }
         }
     }
@@ -40,11 +39,11 @@ impl ClaimingHandler<'_> {
     /// For a letter that has left a draft or a session, and may still have its lock upstream. Near
     /// the cutoff it needs its release, or a new lock (R21): the payee may have slept since before it came.
     /// A note always does, as its sale is named with that.
-    pub fn keep_for_next_claim(&mut self, connection: ConnectionId, hash: PaymentHash) {
-        let is_released = self.sessions[&connection].shown().token(&hash).is_some();
+    pub fn keep_for_next_claim(&mut self, connection: ConnectionId, name: impl LetterName) {
+        let shown = self.sessions[&connection].shown();
         let is_kept = |it: &&Mail| {
             (it.is_waiting() && it.upstream.is_some() && it.claim.is_none())
-                && (is_released
+                && (shown.token(&it.letter.face.hash).is_some()
                     || !it.is_note
                         && self.chain.is_far_from_cutoff(
                             it.letter.face,
@@ -52,9 +51,9 @@ impl ClaimingHandler<'_> {
                             self.context.now_ms,
                         ))
         };
-        let Some(mail) = self.mail.get(&hash).filter(is_kept) else {
-            self.mailing().give_back(hash);
-            return self.mailing().retry_release(hash);
+        let Some(mail) = self.mail.get(name).filter(is_kept) else {
+            self.mailing().give_back(name);
+            return self.mailing().retry_release(name);
         };
         self.effects.watch(mail.past_cutoff(self.settings.margins()));
         self.sessions[&connection].letters_mut().keep_ready(mail.letter.face);
@@ -63,10 +62,11 @@ impl ClaimingHandler<'_> {
     /// Shows the phone the letters that have a place now.
     pub fn announce_letters(&mut self, connection: ConnectionId) {
         if self.sessions[&connection].shown().in_line().next().is_some() {
+            let mailbox = self.mail.mailbox(self.sessions[&connection].phone());
             let final_room = self.final_room(connection);
             self.sessions[&connection].letters_mut().note_obstacles(
                 final_room,
-                self.mail,
+                mailbox,
                 self.peers,
                 self.context.now_ms,
             );
@@ -98,14 +98,14 @@ impl ClaimingHandler<'_> {
             return;
         };
         if session.letters().next_look_ms() <= now_ms {
-            self.sessions[&connection]
-                .letters_mut()
-                .doubt_slow_peers(self.mail, self.context.now_ms);
+            self.release_twins(connection);
+            let mailbox = self.mail.mailbox(self.sessions[&connection].phone());
+            self.sessions[&connection].letters_mut().doubt_slow_peers(mailbox, self.context.now_ms);
             let session = &self.sessions[&connection];
             let record = session.tag().and_then(|tag| self.channels.get(&tag));
             let is_unused = record.is_some_and(|record| room >= record.first_room);
             let (all, promised) = self.sessions[&connection].letters().due_releases(
-                self.mail,
+                mailbox,
                 self.peers,
                 self.context.now_ms,
             );
@@ -153,6 +153,21 @@ impl ClaimingHandler<'_> {
         }
         let next_look_ms = self.sessions[&connection].letters().next_look_ms();
         self.effects.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    /// The letter that the payee has released may be a payer's copy, which nobody will lock.
+    fn release_twins(&mut self, connection: ConnectionId) {
+        if !self.sessions[&connection].letters_mut().take_turn_for_twins(self.context.now_ms) {
+            return;
+        }
+        let session = &self.sessions[&connection];
+        for hash in session.letters().without_locks() {
+            let first = self.mail.get((session.phone(), hash));
+            let Some((first, token)) = first.zip(session.shown().token(&hash)) else { continue };
+            for twin in self.mail.twins_of(first) {
+                self.peers.tell(twin.origin, ToPeer::Release(Release { hash, token }));
+            }
+        }
     }
 
     fn note_lack_of_room(&mut self, connection: ConnectionId, amount: Amount) {

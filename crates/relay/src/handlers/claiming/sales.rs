@@ -34,7 +34,8 @@ impl ClaimingHandler<'_> {
         let (session, amount) = (&self.sessions[&connection], sale.amount());
         let room = session.room_to_claim(self.channels, self.recent);
         let Some(room) = room.filter(|_| !sale.is_lacking()) else { return false };
-        let first = self.mail.get(&sale.notes()[0].hash).filter(|it| it.claim.is_none());
+        let first =
+            self.mail.get((session.phone(), sale.notes()[0].hash)).filter(|it| it.claim.is_none());
         let Some(origin) = first.map(|it| it.origin) else { return false };
         let on_trunk = Size::as_one(sale.notes().iter().map(|it| it.amount));
         let exceeds = |funds: Amount| {
@@ -49,8 +50,14 @@ impl ClaimingHandler<'_> {
     }
 
     fn unlock_note(&mut self, connection: ConnectionId, Face { hash, expiry, .. }: Face) {
+        let name = (self.sessions[&connection].phone(), hash);
+        // A false twin would take its place again.
+        let Some(mail) = self.mail.get(name).filter(|it| self.mail.twins_of(it).next().is_none())
+        else {
+            return;
+        };
         // A trunk's lock is asked for again once it has gone.
-        let wait_ms = match self.mail.get(&hash).and_then(|it| it.upstream) {
+        let wait_ms = match mail.upstream {
             Some(Upstream::Trunk(tag)) if self.channels.open(&tag).is_none() => return,
             Some(Upstream::Trunk(_)) => RELEASE_OVERDUE_MS,
             _ => RELEASE_RETRY_MS,
@@ -58,6 +65,6 @@ impl ClaimingHandler<'_> {
         let letters = self.sessions[&connection].letters_mut();
         letters.unready(expiry, hash);
         letters.try_again(hash, self.context.now_ms + wait_ms);
-        self.mailing().give_back(hash);
+        self.mailing().give_back(name);
     }
 }

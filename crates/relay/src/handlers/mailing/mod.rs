@@ -1,11 +1,11 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
 mod declines;
-mod rivals;
 
 use std::collections::BTreeSet;
 
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
@@ -14,15 +14,18 @@ use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag, deadlines};
 
 use crate::borrows::MailingHandler;
 use crate::effects::Due;
-use crate::parts::mail::{Mail, Upstream, last_chance};
+use crate::parts::mail::{LetterKey, LetterName, Mail, Upstream, last_chance};
 use crate::parts::peers::Errand;
 use crate::timing::RELEASE_RETRY_MS;
 
 impl MailingHandler<'_> {
     /// For a release that was refused, or whose lock has gone back.
-    pub fn retry_release(&mut self, hash: PaymentHash) {
+    pub fn retry_release(&mut self, name: impl LetterName) {
         let at_ms = self.context.now_ms + RELEASE_RETRY_MS;
-        let idle = self.mail.get(&hash).filter(|mail| mail.is_waiting() && mail.claim.is_none());
+        let idle = self
+            .mail
+            .get(name)
+            .filter(|it| it.is_waiting() && it.claim.is_none() && !self.mail.is_rival(it));
         let Some((payee, origin, face, locked)) =
             idle.map(|it| (it.payee, it.origin, it.letter.face, it.upstream.is_some()))
         else {
@@ -32,7 +35,7 @@ impl MailingHandler<'_> {
             self.sessions.touch_phone(&payee).filter(|session| !session.letters().is_ready(face))
         {
             session.letters_mut().doubt(origin);
-            session.letters_mut().try_again(hash, at_ms);
+            session.letters_mut().try_again(face.hash, at_ms);
             if locked {
                 session.letters_mut().on_locked(face);
             }
@@ -41,16 +44,18 @@ impl MailingHandler<'_> {
 
     /// The locks of these letters are settled, so the next that their payees have released may fit.
     pub fn on_trunk_freed(&mut self, origin: RelayId, settled: impl Iterator<Item = PaymentHash>) {
-        for payee in BTreeSet::from_iter(settled.filter_map(|it| Some(self.mail.get(&it)?.payee))) {
+        for payee in
+            BTreeSet::from_iter(settled.filter_map(|it| Some(self.mail.get((origin, it))?.payee)))
+        {
             let session = self.sessions.touch_phone(&payee);
-            session
-                .into_iter()
-                .for_each(|it| it.letters_mut().end_pauses(origin, self.mail, self.context.now_ms));
+            session.into_iter().for_each(|it| {
+                it.letters_mut().end_pauses(origin, self.mail.mailbox(payee), self.context.now_ms)
+            });
         }
     }
 
     pub fn on_refunded(&mut self, origin: RelayId, hash: PaymentHash) {
-        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
+        if let Some(mail) = self.mail.get((origin, hash)).filter(|it| it.is_idle()) {
             let (face, height) = (mail.letter.face, self.chain.height());
             self.mail.refunded_mut().keep(origin, face, height);
         }
@@ -60,17 +65,26 @@ impl MailingHandler<'_> {
 
     /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.
     pub fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
-        self.mail.rivals_mut().remove((origin, hash));
-        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
-            let (payee, face) = (mail.payee, mail.letter.face);
-            self.withdraw_letter(payee, face);
-            self.on_payee_done(payee, hash);
+        if let Some(key) = self.mail.get((origin, hash)).filter(|it| it.is_idle()).map(Mail::key) {
+            self.withdraw_letter(key);
+            self.on_payee_done(key);
+        }
+    }
+
+    /// Its payer's relay signs no promise until the letter is its payee's first. Only a twin can pass it (R29).
+    pub fn on_pin(&mut self, origin: RelayId, hash: PaymentHash) {
+        if self
+            .mail
+            .get((origin, hash))
+            .is_some_and(|it| (it.is_waiting() || it.is_pending()) && !self.mail.is_rival(it))
+        {
+            self.peers.tell_wrapped(origin, ToPeer::Pinned(hash));
         }
     }
 
     /// For a new leader.
-    pub fn take_up_mail(&mut self, hash: PaymentHash) {
-        let mail = self.mail.get(&hash).expect("it is in the table");
+    pub fn take_up_mail(&mut self, key: LetterKey) {
+        let mail = self.mail.get(key).expect("it is in the table");
         let (origin, face) = (mail.origin, mail.letter.face);
         let is_unanswered = mail.preimage.is_some() && mail.verdict.is_none();
         if mail.owes_decline {
@@ -78,7 +92,7 @@ impl MailingHandler<'_> {
         }
         if mail.upstream.is_some() && mail.claim.is_none() {
             // Its payee lost its session with the last leader.
-            self.effects.watch((0, Due::Mail(hash)));
+            self.effects.watch((0, Due::Mail(key)));
         }
 
         if is_unanswered {
@@ -93,11 +107,7 @@ impl MailingHandler<'_> {
         notice: (&Notice, Option<Secret>),
         crowded: bool,
     ) {
-        let posted = self.mail.get(&face.hash).filter(|mail| mail.origin == origin);
-        let taken = match posted
-            .map(|it| it.letter.face)
-            .or(self.mail.rivals().face((origin, face.hash)))
-        {
+        let taken = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
             Some(known) => known == face,
             // Its payer's relay will refund it at its next block.
             None if self.chain.height() > self.settings.margins().cutoff(face.expiry) => true,
@@ -116,40 +126,39 @@ impl MailingHandler<'_> {
     ) -> Option<()> {
         let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
-        self.may_have_mail(origin, &face.hash).then_some(())?;
         let (payee, letter) = match key {
             Some(key) => notice.open_with(key, face)?,
             None => notice.open_for(&self.settings.link_keys, face)?,
         };
         self.members.has(&payee).then_some(())?;
+        self.may_have_mail(payee, origin, &face.hash).then_some(())?;
         self.could_fit(&payee, origin, face).then_some(())?;
         let mail = Mail::new(payee, origin, letter, crowded);
         self.mail.has_room_for(&mail).then_some(())?;
-        if self.mail.get(&face.hash).is_none() {
-            self.put_in_mailbox(mail);
-        } else {
-            self.mail.rivals().has_room_for(origin).then(|| self.mail.rivals_mut().add(mail))?;
-            self.tend_rival((origin, face.hash));
+        self.mail.post(mail, &self.settings.seed);
+        if origin != self.settings.id {
+            self.mail.restake((origin, face.hash), face.amount);
         }
+        self.line_up(payee, face.hash);
         Some(())
     }
 
-    /// A trunk has one lock for each hash, so no hash may be paid in both directions.
-    fn may_have_mail(&self, origin: RelayId, hash: &PaymentHash) -> bool {
-        (origin == self.settings.id || self.payments.get(hash).is_none())
-            && !self.notes.is_reserved_against(origin, hash)
+    fn may_have_mail(&self, payee: PhoneId, origin: RelayId, hash: &PaymentHash) -> bool {
+        // One channel must not have two payments with one preimage. Only its phone can cause that.
+        let is_payer = origin != self.settings.id
+            && self.payments.get(hash).is_some_and(|it| it.payer == payee);
+        // A wallet of 0.7.0 can claim a false letter that came just before it accepted the note.
+        let is_exposed = || !self.members.features(&payee).contains(Features::WAIVERS);
+        !(is_payer || self.notes.is_reserved_against(origin, hash) && is_exposed())
     }
 
-    fn put_in_mailbox(&mut self, mail: Mail) {
-        let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
-        let is_peers = mail.origin != self.settings.id;
-        self.mail.post(mail);
-        if is_peers {
-            self.mail.restake(&face.hash, face.amount);
-        }
+    /// A letter with this hash has come or gone, so the payee may have a new one to deal with.
+    fn line_up(&mut self, payee: PhoneId, hash: PaymentHash) {
+        let Some(mail) = self.mail.get((payee, hash)).filter(|it| it.is_idle()) else { return };
         self.effects.note_payee(payee);
         match self.sessions.touch_phone(&payee) {
-            Some(session) => session.shown_mut().queue((crowded, face.expiry, face.hash)),
+            Some(session) if session.shown().knows(mail.letter.face) => {}
+            Some(session) => session.shown_mut().queue(mail.rank()),
             None => self.summon(&payee),
         }
     }
@@ -172,15 +181,21 @@ impl MailingHandler<'_> {
     /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.
     pub fn on_upstream_lock(&mut self, origin: RelayId, face: Face, trunk: Option<Tag>) -> bool {
         let fits = |mail: &&Mail| {
-            (mail.origin, mail.letter.face) == (origin, face)
+            mail.letter.face == face
                 && mail.is_waiting()
                 && mail.verdict.is_none()
                 && mail.upstream.is_none()
                 && mail.claim.is_none()
         };
-        let Some(payee) = self.mail.get(&face.hash).filter(fits).map(|mail| mail.payee) else {
+        let Some(payee) = self.mail.get((origin, face.hash)).filter(fits).map(|it| it.payee) else {
             return false;
         };
+        // A lock puts a rival in its twin's place, and the payee need not know.
+        let first = self.mail.get((payee, face.hash));
+        let Some(first) = first.filter(|it| it.is_idle() && it.letter.face == face) else {
+            return false;
+        };
+        let is_rival = first.origin != origin;
         let letters = self.sessions.touch_phone(&payee).map(|session| session.letters_mut());
         if let Some(sent_ms) = letters.as_ref().and_then(|it| it.sent_at_ms(&face.hash)) {
             self.peers.lock_times_mut().note(origin, self.context.now_ms.saturating_sub(sent_ms));
@@ -189,9 +204,12 @@ impl MailingHandler<'_> {
         let is_wanted = letters.is_some_and(|letters| letters.on_locked(face));
         // A lock on chain cannot be given back, so it waits for the payee there.
         let keeps = is_wanted || trunk.is_some_and(|tag| self.channels.open(&tag).is_none());
+        if keeps && is_rival {
+            self.mail.put_first(origin, face.hash);
+        }
         if keeps {
             let mail = self.mail.keep_upstream(
-                &face.hash,
+                (origin, face.hash),
                 trunk.map_or(Upstream::Hold, Upstream::Trunk),
                 is_note,
             );
@@ -201,19 +219,17 @@ impl MailingHandler<'_> {
     }
 
     /// Gives the lock upstream up, if nothing downstream rests on it (R2).
-    pub fn give_back(&mut self, hash: PaymentHash) {
-        let idle =
-            self.mail.get(&hash).filter(|mail| mail.claim.is_none() && mail.preimage.is_none());
-        let Some(mail @ &Mail { origin, payee, upstream: Some(upstream), .. }) = idle else {
-            return self.tidy_mail(hash);
-        };
-        let (face, is_past_cutoff) =
-            (mail.letter.face, self.chain.height() >= mail.past_cutoff(self.settings.margins()).0);
+    pub fn give_back(&mut self, name: impl LetterName) {
+        let Some(mail) = self.mail.get(name) else { return };
+        let (key, origin, hash) = (mail.key(), mail.origin, mail.letter.face.hash);
+        let idle = mail.upstream.filter(|_| mail.claim.is_none() && mail.preimage.is_none());
+        let Some(upstream) = idle else { return self.tidy_mail(key) };
+        let is_past_cutoff = self.chain.height() >= mail.past_cutoff(self.settings.margins()).0;
         match upstream {
             Upstream::Hold => self.paying().on_attempt_failed(hash),
             Upstream::Trunk(tag) if self.channels.open(&tag).is_none() => {
                 if is_past_cutoff {
-                    self.withdraw_letter(payee, face);
+                    self.withdraw_letter(key);
                 }
                 return;
             }
@@ -223,15 +239,15 @@ impl MailingHandler<'_> {
     }
 
     pub fn on_upstream_gone(&mut self, hash: PaymentHash, upstream: Upstream) {
-        if self.mail.drop_upstream(&hash, upstream) {
-            self.tidy_mail(hash);
+        if let Some(key) = self.mail.drop_upstream(hash, upstream) {
+            self.tidy_mail(key);
         }
     }
 
     /// The claim lock is irrevocably gone: settled, cancelled or timed out.
-    pub fn on_claim_gone(&mut self, hash: PaymentHash) {
-        self.mail.end_claim(&hash);
-        self.give_back(hash);
+    pub fn on_claim_gone(&mut self, name: impl LetterName) {
+        let key = self.mail.end_claim(name);
+        self.give_back(key);
     }
 
     pub fn on_verdict(&mut self, origin: RelayId, hash: PaymentHash, verdict: Verdict) {
@@ -239,7 +255,7 @@ impl MailingHandler<'_> {
         if let Verdict::Refunded(_) = verdict {
             self.peers.tell(origin, ToPeer::VerdictTaken(hash));
         }
-        if let Some(mail) = self.mail.decide(origin, &hash, verdict) {
+        if let Some(mail) = self.mail.decide(origin, hash, verdict) {
             let (payee, untold) = (mail.payee, mail.untold_verdict());
             self.gauges.on_decided(payee, hash);
             if let Some(connection) = self.sessions.connection_of(&payee) {
@@ -252,29 +268,30 @@ impl MailingHandler<'_> {
     }
 
     /// The payee has stored the verdict, handed back a refunded payment, or declined the letter.
-    pub fn on_payee_done(&mut self, phone: PhoneId, hash: PaymentHash) {
-        if let Some(mail) = self.mail.dismiss(phone, &hash) {
-            let face = mail.letter.face;
-            if let Some(session) = self.sessions.touch_phone(&phone) {
-                session.letters_mut().forget(face);
-            }
-            self.give_back(hash);
-            self.closes.on_news_shown(phone, self.channels);
+    pub fn on_payee_done(&mut self, name: impl LetterName) {
+        let was_rival = self.mail.get(name).is_some_and(|it| self.mail.is_rival(it));
+        let Some(mail) = self.mail.dismiss(name) else { return };
+        let (key, payee, face) = (mail.key(), mail.payee, mail.letter.face);
+        if let Some(session) = self.sessions.touch_phone(&payee).filter(|_| !was_rival) {
+            session.letters_mut().forget(face);
         }
+        self.give_back(key);
+        self.line_up(payee, face.hash);
+        self.closes.on_news_shown(payee, self.channels);
     }
 
-    pub fn on_mail_due(&mut self, hash: PaymentHash) {
-        let Some((payee, face)) = self.mail.get(&hash).map(|mail| (mail.payee, mail.letter.face))
-        else {
-            return;
+    pub fn on_mail_due(&mut self, key: LetterKey) {
+        let Some(mail) = self.mail.get(key).filter(|it| !self.mail.is_rival(it)) else {
+            return self.give_back(key);
         };
+        let (payee, face @ Face { hash, .. }) = (mail.payee, mail.letter.face);
         let (height, margins) = (self.chain.height(), self.settings.margins());
         let release = self.sessions.of(&payee).and_then(|it| it.letters().sent_at_ms(&hash));
         if release.is_some()
             && (margins.cutoff(face.expiry)..=last_chance(face, margins)).contains(&height)
         {
             // The payer's relay may have taken the release in time, and its lock be on the way.
-            return self.effects.watch((height + 1, Due::Mail(hash)));
+            return self.effects.watch((height + 1, Due::Mail(key)));
         }
         if let Some(session) =
             self.sessions.touch_phone(&payee).filter(|it| it.letters().is_ready(face))
@@ -286,33 +303,42 @@ impl MailingHandler<'_> {
                 None => margins.cutoff(face.expiry),
             };
             if height <= last {
-                self.effects.watch((last + 1, Due::Mail(hash)));
+                self.effects.watch((last + 1, Due::Mail(key)));
                 return;
             }
             session.letters_mut().unready(face.expiry, hash);
         }
-        self.give_back(hash);
+        self.give_back(key);
     }
 
-    fn tidy_mail(&mut self, hash: PaymentHash) {
-        let Some(mail) = self.mail.get(&hash) else { return };
+    fn tidy_mail(&mut self, key: LetterKey) {
+        let Some(mail) = self.mail.get(key) else { return };
+        let was_rival = self.mail.is_rival(mail);
         if self.chain.height() < mail.past_cutoff(self.settings.margins()).0 {
             // In the middle of a reorg, the cutoff may have been passed once already.
             self.effects.watch(mail.past_cutoff(self.settings.margins()));
         }
         let Some(mail) =
-            self.mail.remove_if_over(&hash, self.chain.height(), self.settings.margins())
+            self.mail.remove_if_over(key, self.chain.height(), self.settings.margins())
         else {
             return;
         };
         let face = mail.letter.face;
-        self.receipts.tidy_receipts(&hash, self.mail, &self.payments);
+        self.receipts.tidy_receipts(&face.hash, self.mail, &self.payments);
         self.effects.unwatch(mail.past_cutoff(self.settings.margins()));
-        self.withdraw_letter(mail.payee, face);
-        self.settings.other_relays().for_each(|origin| self.tend_rival((origin, hash)));
+        if !was_rival {
+            self.unshow(mail.payee, face);
+        }
+        self.line_up(mail.payee, face.hash);
     }
 
-    fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
+    fn withdraw_letter(&mut self, key: LetterKey) {
+        if let Some(mail) = self.mail.get(key).filter(|it| !self.mail.is_rival(it)) {
+            self.unshow(mail.payee, mail.letter.face);
+        }
+    }
+
+    fn unshow(&mut self, payee: PhoneId, face: Face) {
         let Some(session) = self.sessions.touch_phone(&payee) else { return };
         session.letters_mut().miss_note(&face.hash);
         if session.letters_mut().forget(face) {

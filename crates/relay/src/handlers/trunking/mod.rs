@@ -1,5 +1,6 @@
 //! Trunks: both relays' wishes, the host's proposals, and what each lock's end means.
 
+mod clashes;
 mod recalls;
 
 use tallyfern_channel::{Completed, Violation, require};
@@ -78,8 +79,8 @@ impl TrunkingHandler<'_> {
                 continue;
             }
             let is_awaited = |&Lock { hash, amount, expiry, .. }: &Lock| {
-                self.mail.get(&hash).is_some_and(|mail| {
-                    (mail.origin, mail.letter.face) == (relay, Face { hash, amount, expiry })
+                self.mail.get((relay, hash)).is_some_and(|mail| {
+                    mail.letter.face == Face { hash, amount, expiry }
                         && self.sessions.connection_of(&mail.payee).is_some()
                 })
             };
@@ -113,13 +114,13 @@ impl TrunkingHandler<'_> {
         if self.peers.trunks(relay).is_crowded(self.chain.height()) {
             self.mailing().on_trunk_freed(relay, settled.clone());
         }
-        for hash in settled.chain(changes.returned) {
+        for hash in settled.chain(changes.returned.iter().copied()) {
             if revoked.lock(&hash).is_some_and(|lock| lock.offered_by == side) {
                 self.paying().on_attempt_failed(hash);
                 self.paying().on_own_lock_gone(relay, hash);
             } else {
                 self.mailing().on_upstream_gone(hash, Upstream::Trunk(tag));
-                self.mailing().retry_release(hash);
+                self.mailing().retry_release((relay, hash));
             }
         }
         for &Lock { hash, amount, expiry, .. } in
@@ -133,6 +134,7 @@ impl TrunkingHandler<'_> {
             self.payments.on_repaid(&repayment.hash);
             self.paying().on_own_lock_gone(relay, repayment.hash);
         }
+        self.yield_to_namesakes(relay, tag, &changes);
         Ok(())
     }
 
@@ -183,7 +185,7 @@ impl TrunkingHandler<'_> {
             }
             _ => {
                 self.mailing().on_upstream_gone(hash, Upstream::Trunk(tag));
-                self.mailing().retry_release(hash);
+                self.mailing().retry_release((relay, hash));
             }
         }
     }
@@ -205,7 +207,6 @@ impl TrunkingHandler<'_> {
             self.closing().force_close(tag, "a trunk lock is about to expire");
         }
         self.recall_locks(relay);
-        self.mailing().tend_rivals_from(relay);
         self.repay_debts(relay);
         self.planning().plan_trunks(relay);
     }

@@ -33,7 +33,7 @@ impl TrunkingHandler<'_> {
 
     /// R2: the lock is given up only if nothing downstream rests on it.
     pub fn on_recall(&mut self, origin: RelayId, hash: PaymentHash) {
-        let mail = self.mail.get(&hash).filter(|mail| mail.origin == origin);
+        let mail = self.mail.get((origin, hash));
         if mail.is_some_and(|mail| mail.claim.is_some() || mail.preimage.is_some()) {
             return;
         }

@@ -73,12 +73,13 @@ impl UpdatingHandler<'_> {
             }
         }
         self.watching().unwatch_claim_deadlines(tag, &changes.claims);
+        let phone = self.sessions[&connection].phone();
         for hash in changes.claims.iter().flat_map(|claim| &claim.hashes) {
             if is_void {
-                self.mailing().retry_release(*hash);
+                self.mailing().retry_release((phone, *hash));
             } else {
-                self.mail.end_claim(hash);
-                self.claiming().keep_for_next_claim(connection, *hash);
+                let key = self.mail.end_claim((phone, *hash));
+                self.claiming().keep_for_next_claim(connection, key);
             }
         }
     }
@@ -104,7 +105,7 @@ impl UpdatingHandler<'_> {
     fn awaits_reveal(&self, channel: &Channel) -> bool {
         let settles = |it: &Changes| it.claim_end == Some(ClaimEnd::Settled);
         channel.draft_changes().is_some_and(settles)
-            && !self.mail.is_revealed(&channel.publishable().state)
+            && !self.mail.is_revealed(channel.terms().tag(), &channel.publishable().state)
     }
 
     /// Gives the step back unless it signs a draft that the relay cannot sign now.
@@ -139,7 +140,7 @@ impl UpdatingHandler<'_> {
     fn has_void_draft(&self, tag: &Tag) -> bool {
         let drafted = self.channels.open(tag).and_then(Channel::drafted_state);
         let first = drafted.and_then(|state| state.claimed_hashes().next());
-        first.is_some_and(|hash| self.mail.get(hash).is_none_or(|it| it.claim != Some(*tag)))
+        first.is_some_and(|&hash| self.mail.get((*tag, hash)).is_none())
     }
 
     /// The phone can claim nothing without the relay's signature, so the channel need not close
@@ -153,7 +154,7 @@ impl UpdatingHandler<'_> {
             drafted.filter(|it| !self.context.is_sentry && it.claims.iter().any(is_overdue));
         let Some(state) = overdue.filter(|_| !self.has_void_draft(&tag)) else { return };
         for hash in state.claimed_hashes().copied().collect::<Vec<_>>() {
-            self.mailing().on_claim_gone(hash);
+            self.mailing().on_claim_gone((tag, hash));
         }
     }
 }

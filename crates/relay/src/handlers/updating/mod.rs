@@ -41,7 +41,7 @@ impl UpdatingHandler<'_> {
         let Some(state) = channel.draft_base() else { return };
         let (claim_end, is_decided) = match session.agenda().has_cancelled(state.number) {
             _ if state.claims.is_empty() => (None, true),
-            _ if self.mail.is_revealed(state) => (Some(ClaimEnd::Settled), true),
+            _ if self.mail.is_revealed(tag, state) => (Some(ClaimEnd::Settled), true),
             true => (Some(ClaimEnd::Cancelled), true),
             false => (Some(ClaimEnd::Settled), false),
         };
@@ -76,11 +76,12 @@ impl UpdatingHandler<'_> {
         let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
         if splice != Splice::Wanted {
             if !is_alone {
+                let mailbox = self.mail.mailbox(self.sessions[&connection].phone());
                 changes.repaid = self.sessions[&connection].agenda_mut().take_repayments(
                     tag,
                     &mut funds,
                     self.channels,
-                    self.mail,
+                    mailbox,
                 );
                 if is_funded {
                     self.admit_offers(connection, tag, funds, &mut changes);
@@ -207,15 +208,15 @@ impl UpdatingHandler<'_> {
         if !changes.added.is_empty() {
             self.sessions[&connection].tell(&ToPhone::Saved(state));
         }
+        let phone = self.sessions[&connection].phone();
         for &hash in revoked.claimed_hashes() {
-            self.mailing().on_claim_gone(hash);
-            self.mailing().retry_release(hash);
+            self.mailing().on_claim_gone((phone, hash));
+            self.mailing().retry_release((phone, hash));
         }
         self.watching().unwatch_claim_deadlines(tag, &revoked.claims);
-        let phone = self.sessions[&connection].phone();
         for repayment in &changes.repaid {
             self.sessions[&connection].agenda_mut().on_repaid(&repayment.hash);
-            self.mailing().on_payee_done(phone, repayment.hash);
+            self.mailing().on_payee_done((phone, repayment.hash));
         }
         Ok(())
     }

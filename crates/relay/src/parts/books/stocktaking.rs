@@ -196,16 +196,19 @@ fn expect_settlements(
     mail: &mut Mailboxes,
 ) -> Money {
     let (state, side, mut due) = (record.channel.state(), record.channel.side(), 0);
-    let revealed = |mail: &Mailboxes, hash| {
-        let mail = mail.get(hash).filter(|it| it.preimage.is_some());
-        mail.map_or(0, |it| it.letter.face.amount.cast_signed())
+    // A release with no books had one letter for each hash.
+    let mut expect = |hash, sign: i64| {
+        let revealed = mail.with_hash(hash).find(|it| it.preimage.is_some());
+        let Some((origin, amount)) = revealed.map(|it| (it.origin, it.letter.face.amount)) else {
+            return 0;
+        };
+        mail.clear((origin, hash), sign * amount.cast_signed());
+        Money::from(amount)
     };
     for lock in &state.locks {
         let is_hold = record.phone().is_some() && lock.offered_by == Side::Guest;
         if !is_hold && lock.offered_by != side {
-            let coming = revealed(mail, &lock.hash);
-            mail.clear(lock.hash, coming.saturating_neg());
-            due += Money::from(coming);
+            due += expect(lock.hash, -1);
         } else if delivered
             .get(&lock.hash)
             .is_some_and(|&tag| !is_hold || tag == record.channel.terms().tag())
@@ -216,9 +219,7 @@ fn expect_settlements(
         }
     }
     for hash in state.claimed_hashes() {
-        let going = revealed(mail, hash);
-        mail.clear(*hash, going);
-        due -= Money::from(going);
+        due -= expect(*hash, 1);
     }
     due
 }

@@ -7,15 +7,15 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
 
-use super::record::Mail;
+use super::{LetterKey, Mail};
 use crate::invariants::{Broken, holds};
 use crate::plan::{class_of, largest_in};
 use crate::store::{Calendar, Indexer, Lists, LoadError, PagedTable, Prefix, Sums, stored};
 
-/// A letter's expiry, hash and origin.
-type Place = (Height, PaymentHash, RelayId);
+/// A letter's expiry, key and origin.
+type Place = (Height, LetterKey, RelayId);
 
 pub(super) struct MailIndex {
     by_payee: Lists<PhoneId, Place>,
@@ -29,7 +29,7 @@ stored!(MailIndex: by_payee, by_expiry, by_origin, by_stake);
 impl MailIndex {
     pub fn open(
         state: &StateView,
-        table: &mut PagedTable<PaymentHash, Mail>,
+        table: &mut PagedTable<LetterKey, Mail>,
         indexer: &Indexer,
     ) -> Result<Self, LoadError> {
         let mut index = Self {
@@ -48,7 +48,7 @@ impl MailIndex {
     }
 
     pub fn set(&mut self, mail: &Mail, is_in: bool) {
-        let face = mail.letter.face;
+        let face = filed_face(mail);
         self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
         self.by_expiry.set(face, is_in);
         self.by_origin.set(mail.origin, summand(face), is_in);
@@ -93,8 +93,8 @@ impl MailIndex {
         tip: Height,
         margins: Margins,
         most: usize,
-    ) -> impl Iterator<Item = (Height, PaymentHash)> {
-        self.by_expiry.take_due(tip, margins, most)
+    ) -> impl Iterator<Item = (Height, LetterKey)> {
+        self.by_expiry.take_due(tip, margins, most).map(|(height, key)| (height, LetterKey(key)))
     }
 
     /// `letters` are all that the table has, each with its payee and origin.
@@ -136,5 +136,10 @@ fn stake_entry(stake: Amount) -> Option<(Reverse<Amount>, Amount)> {
 }
 
 fn place_of(origin: RelayId, face: Face) -> Place {
-    (face.expiry, face.hash, origin)
+    (face.expiry, LetterKey(face.hash), origin)
+}
+
+/// With its key in place of its hash.
+pub(super) fn filed_face(mail: &Mail) -> Face {
+    Face { hash: mail.key().0, ..mail.letter.face }
 }

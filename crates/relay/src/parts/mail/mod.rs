@@ -2,9 +2,9 @@
 
 mod forecasts;
 mod index;
+mod names;
 mod record;
 mod refunded;
-mod rivals;
 mod stakes;
 
 use std::ops::RangeBounds;
@@ -12,30 +12,34 @@ use std::ops::RangeBounds;
 use tallyfern_admin::Tally;
 use tallyfern_channel::State;
 use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
 use self::forecasts::Forecasts;
-use self::index::MailIndex;
 pub(crate) use self::index::summand;
+use self::index::{MailIndex, filed_face};
+pub(crate) use self::names::{LetterName, Mailbox};
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
-pub(crate) use self::rivals::RivalName;
-use self::rivals::Rivals;
 use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::leftovers::Leftovers;
-use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, stored};
+pub(crate) use crate::store::LetterKey;
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, Table, stored};
 
 /// A relay can have this many letters in a full mailbox, so that no other can shut it out.
 const ASSURED_LETTERS: usize = 1000;
 
 pub(crate) struct Mailboxes {
-    table: PagedTable<PaymentHash, Mail>,
+    table: PagedTable<LetterKey, Mail>,
     index: MailIndex,
-    rivals: Rivals,
+    /// The keys of all the letters with a hash, unless that is the only one's key.
+    namesakes: PagedTable<PaymentHash, Vec<LetterKey>>,
+    /// Empty once the relay has loaded.
+    set_aside: Table<(RelayId, PaymentHash), Mail>,
     refunded: RefundedLetters,
     leftovers: Leftovers,
     forecasts: Forecasts,
@@ -43,22 +47,26 @@ pub(crate) struct Mailboxes {
     intake: Amount,
 }
 
-stored!(Mailboxes: table, index, rivals, refunded);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded);
 
 impl Mailboxes {
     pub fn load(
         state: &StateView,
         indexer: &Indexer,
-    ) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+    ) -> Result<(Self, Survey<LetterKey>), LoadError> {
         let table = PagedTable::open(state, Prefix::Mail)?;
         let mut table = table.with_roster(Prefix::ActiveMail, Mail::is_resting)?;
         let index = MailIndex::open(state, &mut table, indexer)?;
-        let active = table.read_active()?.into_iter().map(|(hash, _)| hash).collect();
+        let active = table.read_active()?.into_iter().map(|(key, _)| key).collect();
         let survey = Survey { active, last_relay: index.last_origin() };
-        let (rivals, refunded) = (Rivals::load(state)?, RefundedLetters::load(state)?);
+        let namesakes = PagedTable::open(state, Prefix::Namesakes)?.often_unused()?;
+        let (set_aside, refunded) = (Self::load_set_aside(state)?, RefundedLetters::load(state)?);
         let (leftovers, forecasts, intake) =
             (Leftovers::default(), Forecasts::default(), MAX_AMOUNT);
-        Ok((Self { table, index, rivals, refunded, leftovers, forecasts, intake }, survey))
+        Ok((
+            Self { table, index, namesakes, set_aside, refunded, leftovers, forecasts, intake },
+            survey,
+        ))
     }
 
     /// The deadlines of the next `most` letters that have passed their cutoffs.
@@ -68,11 +76,7 @@ impl Mailboxes {
         margins: Margins,
         most: usize,
     ) -> impl Iterator<Item = (Height, Due)> {
-        self.index.take_due(tip, margins, most).map(|(height, hash)| (height, Due::Mail(hash)))
-    }
-
-    pub fn get(&self, hash: &PaymentHash) -> Option<&Mail> {
-        self.table.get(hash)
+        self.index.take_due(tip, margins, most).map(|(height, key)| (height, Due::Mail(key)))
     }
 
     pub fn len(&self) -> usize {
@@ -88,13 +92,20 @@ impl Mailboxes {
         self.index.sum_from(origin)
     }
 
-    pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
-        self.table.range(hashes)
+    /// By their keys, each with its key.
+    pub fn range(
+        &self,
+        keys: impl RangeBounds<PaymentHash>,
+    ) -> impl Iterator<Item = (PaymentHash, &Mail)> {
+        let [start, end] =
+            [keys.start_bound(), keys.end_bound()].map(|it| it.cloned().map(LetterKey));
+        self.table.range((start, end)).map(|it| (it.key().0, it))
     }
 
-    /// Nearest expiry first.
+    /// Nearest expiry first, and with no rivals.
     pub fn of(&self, payee: PhoneId) -> impl Iterator<Item = &Mail> + Clone {
-        self.index.by_payee().of(&payee).filter_map(|(_, hash, _)| self.table.get(hash))
+        let all = self.index.by_payee().of(&payee).filter_map(|(_, key, _)| self.table.get(key));
+        all.filter(|it| !self.is_rival(it))
     }
 
     pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
@@ -111,7 +122,7 @@ impl Mailboxes {
 
     /// The letter that the lock with this hash on `trunk` is kept for.
     pub fn behind(&self, trunk: Tag, hash: &PaymentHash) -> Option<&Mail> {
-        self.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(trunk)))
+        self.with_hash(*hash).find(|mail| mail.upstream == Some(Upstream::Trunk(trunk)))
     }
 
     /// Crowded letters leave half of a mailbox to others.
@@ -123,50 +134,46 @@ impl Mailboxes {
             || its_own.nth(ASSURED_LETTERS - 1).is_none()
     }
 
-    pub fn post(&mut self, mail: Mail) {
+    /// For a hash that its origin has no letter for.
+    pub fn post(&mut self, mut mail: Mail, seed: &Secret) {
+        self.enter(&mut mail, seed);
         self.index.set(&mail, true);
         self.forecasts.set((mail.origin, mail.payee), mail.letter.face, true);
-        self.table.insert(mail.letter.face.hash, mail);
-    }
-
-    /// Tells whether `origin`'s letter has the place.
-    pub fn pin(&mut self, origin: RelayId, hash: &PaymentHash) -> bool {
-        let mail = self.get(hash).filter(|it| it.origin == origin && !it.payee_done);
-        let Some(was_pinned) = mail.map(|it| it.is_pinned) else { return false };
-        if !was_pinned {
-            self.edit(hash).is_pinned = true;
-        }
-        true
+        self.table.insert(mail.key(), mail);
     }
 
     pub fn keep_upstream(
         &mut self,
-        hash: &PaymentHash,
+        name: impl LetterName,
         upstream: Upstream,
         is_note: bool,
     ) -> &Mail {
-        let mail = self.edit(hash);
+        let mail = self.edit(name);
         (mail.upstream, mail.is_note) = (Some(upstream), is_note);
         mail
     }
 
-    /// Tells whether the letter had this lock.
-    pub fn drop_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> bool {
-        let is_its = self.get(hash).is_some_and(|mail| mail.upstream == Some(upstream));
-        is_its.then(|| self.edit(hash).upstream = None).is_some()
+    /// Gives the letter that had this lock.
+    pub fn drop_upstream(&mut self, hash: PaymentHash, upstream: Upstream) -> Option<LetterKey> {
+        let key = self.with_hash(hash).find(|mail| mail.upstream == Some(upstream))?.key();
+        self.edit(key).upstream = None;
+        Some(key)
     }
 
-    pub fn begin_claim(&mut self, hash: &PaymentHash, channel: Tag) {
-        self.edit(hash).claim = Some(channel);
+    pub fn begin_claim(&mut self, name: impl LetterName, channel: Tag) {
+        self.edit(name).claim = Some(channel);
     }
 
-    pub fn end_claim(&mut self, hash: &PaymentHash) {
-        self.edit(hash).claim = None;
+    pub fn end_claim(&mut self, name: impl LetterName) -> LetterKey {
+        let mail = self.edit(name);
+        mail.claim = None;
+        mail.key()
     }
 
     /// Gives the letter if its preimage is news. A hold needs no settling, and so is let go.
-    pub fn reveal(&mut self, preimage: Preimage) -> Option<&Mail> {
-        let mail = self.table.edit(&preimage.hash()).filter(|mail| mail.preimage.is_none())?;
+    pub fn reveal(&mut self, payee: PhoneId, preimage: Preimage) -> Option<&Mail> {
+        let key = self.get((payee, preimage.hash())).filter(|it| it.preimage.is_none())?.key();
+        let mail = self.table.edit(&key)?;
         (mail.preimage, mail.payee_done) = (Some(preimage), false);
         mail.upstream.take_if(|it| *it == Upstream::Hold);
         self.index.set_stake(std::mem::take(&mut mail.stake), false);
@@ -174,50 +181,41 @@ impl Mailboxes {
         Some(mail)
     }
 
-    /// Gives the letter if the verdict is its first, and comes from its payer's relay.
+    /// Gives the letter if the verdict is its first.
     pub fn decide(
         &mut self,
         origin: RelayId,
-        hash: &PaymentHash,
+        hash: PaymentHash,
         verdict: Verdict,
     ) -> Option<&Mail> {
-        self.get(hash).filter(|mail| mail.origin == origin && mail.verdict.is_none())?;
-        let mail = self.edit(hash);
+        let key = self.get((origin, hash)).filter(|mail| mail.verdict.is_none())?.key();
+        let mail = self.edit(key);
         mail.verdict = Some(verdict);
         Some(mail)
     }
 
-    /// Gives the letter unless it is another's, or its payee has revealed and awaits the verdict.
-    pub fn dismiss(&mut self, payee: PhoneId, hash: &PaymentHash) -> Option<&Mail> {
-        self.get(hash)
-            .filter(|it| it.payee == payee && (it.is_waiting() || it.verdict.is_some()))?;
-        let mail = self.edit(hash);
+    /// Gives the letter unless its payee has revealed and awaits the verdict.
+    pub fn dismiss(&mut self, name: impl LetterName) -> Option<&Mail> {
+        let key = self.get(name).filter(|it| it.is_waiting() || it.verdict.is_some())?.key();
+        let mail = self.edit(key);
         mail.payee_done = true;
         Some(mail)
     }
 
-    pub fn set_owes_decline(&mut self, hash: &PaymentHash, owes: bool) {
-        self.edit(hash).owes_decline = owes;
+    pub fn set_owes_decline(&mut self, name: impl LetterName, owes: bool) {
+        self.edit(name).owes_decline = owes;
     }
 
     /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
     pub fn remove_if_over(
         &mut self,
-        hash: &PaymentHash,
+        key: LetterKey,
         height: Height,
         margins: Margins,
     ) -> Option<Mail> {
-        let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
+        let mail = self.get(key).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
         let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff(margins).0;
-        (mail.payee_done && !mail.owes_decline || has_lapsed).then(|| self.remove(hash))?
-    }
-
-    pub fn rivals(&self) -> &Rivals {
-        &self.rivals
-    }
-
-    pub fn rivals_mut(&mut self) -> &mut Rivals {
-        &mut self.rivals
+        (mail.payee_done && !mail.owes_decline || has_lapsed).then(|| self.remove(key))?
     }
 
     pub fn refunded(&self) -> &RefundedLetters {
@@ -228,14 +226,12 @@ impl Mailboxes {
         &mut self.refunded
     }
 
-    /// The letter with this hash, if there is one, gives up its place and waits among the rivals.
-    pub fn make_rival(&mut self, hash: &PaymentHash) {
-        self.remove(hash).into_iter().for_each(|mail| self.rivals.add(mail));
-    }
-
     /// `amount` has come in for the payment, or has gone out if it is negative.
-    pub fn clear(&mut self, hash: PaymentHash, amount: i64) {
-        match self.table.edit(&hash) {
+    pub fn clear<Party>(&mut self, name @ (_, hash): (Party, PaymentHash), amount: i64)
+    where
+        (Party, PaymentHash): LetterName,
+    {
+        match self.get(name).map(Mail::key).map(|key| self.edit(key)) {
             Some(record) => record.uncleared = record.uncleared.saturating_add(amount),
             None => self.leftovers.add(hash, amount),
         }
@@ -245,32 +241,36 @@ impl Mailboxes {
         std::mem::take(&mut self.leftovers)
     }
 
-    fn remove(&mut self, hash: &PaymentHash) -> Option<Mail> {
-        let mut mail = self.table.remove(hash)?;
-        self.leftovers.add(*hash, std::mem::take(&mut mail.uncleared));
+    fn remove(&mut self, key: LetterKey) -> Option<Mail> {
+        let mut mail = self.table.remove(&key)?;
+        self.strike(mail.letter.face.hash);
+        self.leftovers.add(mail.letter.face.hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
         self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
         Some(mail)
     }
 
-    fn edit(&mut self, hash: &PaymentHash) -> &mut Mail {
-        self.table.edit(hash).expect("the caller has seen the letter, or a lock that keeps it")
+    fn edit(&mut self, name: impl LetterName) -> &mut Mail {
+        let key = self.get(name).map(Mail::key);
+        key.and_then(|key| self.table.edit(&key))
+            .expect("the caller has seen the letter, or a lock that keeps it")
     }
 
     pub fn inspect(
         &self,
-        check: impl FnMut(&PaymentHash, &Mail) -> Result<(), Broken>,
+        check: impl FnMut(&LetterKey, &Mail) -> Result<(), Broken>,
     ) -> Result<(), Broken> {
         self.table.inspect(check)
     }
 
     pub fn check(&self) -> Result<(), Broken> {
         let (mut letters, mut stakes) = (Vec::new(), Vec::new());
-        self.table.check(|hash, mail| {
+        self.table.check(|&key, mail| {
+            let hash = mail.letter.face.hash;
             stakes.push(mail.stake);
-            letters.push((mail.payee, mail.origin, mail.letter.face));
-            holds(mail.letter.face.hash == *hash, "a letter lies under its hash")?;
-            holds(mail.preimage.is_none_or(|it| it.hash() == *hash), "a letter's preimage fits")?;
+            letters.push((mail.payee, mail.origin, filed_face(mail)));
+            self.check_name(key, mail)?;
+            holds(mail.preimage.is_none_or(|it| it.hash() == hash), "a letter's preimage fits")?;
             holds(
                 mail.preimage.is_none() || mail.upstream != Some(Upstream::Hold),
                 "a revealed letter has let its hold go",
@@ -286,13 +286,9 @@ impl Mailboxes {
     }
 
     /// A state's claim locks are revealed together.
-    pub fn is_revealed(&self, state: &State) -> bool {
-        let first = state.claimed_hashes().next().and_then(|hash| self.get(hash));
+    pub fn is_revealed(&self, channel: Tag, state: &State) -> bool {
+        let first = state.claimed_hashes().next().and_then(|&hash| self.get((channel, hash)));
         first.is_some_and(|mail| mail.preimage.is_some())
-    }
-
-    pub fn true_verdict(&self, hash: &PaymentHash) -> Option<Verdict> {
-        self.get(hash)?.verdict
     }
 }
 
@@ -307,6 +303,7 @@ mod tests {
     use tallyfern_wire::payment::Face;
 
     use super::*;
+    use crate::fixtures::secret;
     use crate::store::rig::Rig;
 
     fn letter(origin: u16, number: u32, amount: Amount) -> Mail {
@@ -329,7 +326,7 @@ mod tests {
             }
         };
         let mut old = load(&mut rig);
-        (0..5).for_each(|number| old.post(letter(1, number, 100)));
+        (0..5).for_each(|number| old.post(letter(1, number, 100), &secret(1)));
         old.index.forget_amounts();
         rig.commit(&mut old);
         let new = load(&mut rig);
@@ -344,7 +341,9 @@ mod tests {
             Mailboxes::load(&state, &Indexer::load(&state, 1).unwrap()).unwrap();
         let mut fill_from = |origin: u16| {
             let letters = (0u32..).map(|number| letter(origin, number, 1));
-            letters.map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it))).count()
+            letters
+                .map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it, &secret(1))))
+                .count()
         };
         assert_eq!([1, 2].map(&mut fill_from), [MAX_MAILBOX, ASSURED_LETTERS]);
     }

@@ -6,6 +6,7 @@ use tallyfern_wire::payment::{Face, Letter};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
 
+use super::LetterKey;
 use crate::effects::Due;
 use crate::timing::REVEAL_BLOCKS;
 
@@ -36,15 +37,16 @@ pub(crate) struct Mail {
     /// Its payee has another payment for its order, and its payer's relay has yet to say that it knows.
     #[serde(with = "upgrade::added")]
     pub owes_decline: bool,
-    /// Its payee may have accepted a ticket for it, so it gives way to no rival (R29).
+    /// It was locked as one of a sale's notes, and only the session that named it knows the others.
+    /// 0.7.0 marked a ticket's letter here, which then only has to be released again too.
     #[serde(with = "upgrade::added")]
-    pub is_pinned: bool,
+    pub is_note: bool,
     /// What the relay keeps for its cap and its room, if it is a large one from a peer.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) stake: Amount,
-    /// It was locked as one of a sale's notes. Only the session that named it knows the others.
+    /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
-    pub is_note: bool,
+    pub(super) alias: Option<LetterKey>,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -72,10 +74,19 @@ impl Mail {
             payee_done,
             uncleared: 0,
             owes_decline: false,
-            is_pinned: false,
-            stake: 0,
             is_note: false,
+            stake: 0,
+            alias: None,
         }
+    }
+
+    pub fn key(&self) -> LetterKey {
+        self.alias.unwrap_or(LetterKey(self.letter.face.hash))
+    }
+
+    /// Whether it was declined or withdrawn, and no claim rests on it.
+    pub(super) fn is_declined(&self) -> bool {
+        self.payee_done && self.claim.is_none() && self.preimage.is_none()
     }
 
     /// Whether the payee has yet to reveal, and could.
@@ -119,6 +130,6 @@ impl Mail {
     }
 
     pub fn past_cutoff(&self, margins: Margins) -> (Height, Due) {
-        (margins.cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
+        (margins.cutoff(self.letter.face.expiry) + 1, Due::Mail(self.key()))
     }
 }

@@ -1,8 +1,8 @@
 //! What the relay keeps for peers' letters that a small trunk would not carry.
 
-use tallyfern_wire::{Amount, PaymentHash};
+use tallyfern_wire::Amount;
 
-use super::{Mailboxes, summand};
+use super::{LetterName, Mailboxes, summand};
 use crate::plan::{SMALL, Size, stake};
 
 impl Mailboxes {
@@ -21,14 +21,14 @@ impl Mailboxes {
 
     /// For a peer's letter whose payee lacks so much room for it. The peer may have made it up, so
     /// it gets no more than the relay would allow now, or has kept for it so far.
-    pub fn restake(&mut self, hash: &PaymentHash, lack: Amount) {
-        let Some(mail) = self.get(hash) else { return };
+    pub fn restake(&mut self, name: impl LetterName, lack: Amount) {
+        let Some(mail) = self.get(name) else { return };
         let (amount, old) = (summand(mail.letter.face), mail.stake);
         let (cap, most) = (Size::bare(amount).cap, self.intake.max(old));
         let is_kept = (SMALL.cap + 1..=most).contains(&cap);
         let new = if is_kept { stake(amount, lack.min(amount)).min(most) } else { 0 };
         if new != old {
-            self.edit(hash).stake = new;
+            self.edit(name).stake = new;
             self.index.set_stake(old, false);
             self.index.set_stake(new, true);
         }

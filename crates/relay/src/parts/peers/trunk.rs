@@ -17,7 +17,9 @@ use super::wishes::wish_hash;
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
 use crate::plan::{Wait, Waits};
-use crate::timing::{FLOW_BLOCKS, OVERDUE_WAIT_BLOCKS, TRUNK_OPENING_BLOCKS, TRUNK_PARTING_BLOCKS};
+use crate::timing::{
+    FLOW_BLOCKS, OVERDUE_WAIT_BLOCKS, TRUNK_OPENING_BLOCKS, TRUNK_PARTING_BLOCKS, WAIT_BLOCKS,
+};
 
 /// An add and a removal for every lock, and the repayments.
 const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
@@ -188,6 +190,8 @@ pub(crate) struct Trunk {
     back_by: Height,
     /// A payee waits for its money.
     is_hurried: bool,
+    /// Below this height, a payment may wait whose hash the peer has in a lock here.
+    clashes_until: Height,
     pins: Pins,
 }
 
@@ -234,7 +238,13 @@ impl Trunk {
     }
 
     pub fn note_wish(&mut self, wish: Wish, wisher: Side, by_ms: u64) {
-        self.wishes.insert((wish_hash(&wish), wisher), wish);
+        let hash = wish_hash(&wish);
+        self.wishes.insert((hash, wisher), wish);
+        let pays =
+            |side| matches!(self.wishes.get(&(hash, side)), Some(Wish::Add(_) | Wish::Repay(_)));
+        if pays(Side::Guest) && pays(Side::Host) {
+            self.wishes.remove(&(hash, Side::Guest));
+        }
         self.used_ms = by_ms;
         self.propose_at_ms = Some(self.propose_at_ms.map_or(by_ms, |ms| ms.min(by_ms)));
     }
@@ -274,6 +284,14 @@ impl Trunk {
     pub fn retire(&mut self, at: Height) {
         self.back_by = *self.retire_at.insert(self.retire_at.map_or(at, |it| it.min(at)))
             + TRUNK_PARTING_BLOCKS;
+    }
+
+    pub fn on_clash(&mut self, height: Height) {
+        self.clashes_until = height + WAIT_BLOCKS;
+    }
+
+    pub fn has_clash(&self, height: Height) -> bool {
+        height < self.clashes_until
     }
 
     pub fn hurry(&mut self) {

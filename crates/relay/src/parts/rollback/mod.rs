@@ -8,13 +8,13 @@ mod emptied;
 mod outcomes;
 mod witnesses;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::phone::Outcome;
-use tallyfern_wire::{ConnectionId, GroupId, Height, PaymentHash, RelayId};
+use tallyfern_wire::{ConnectionId, GroupId, Height, PaymentHash, PhoneId, RelayId};
 
 use self::outcomes::Reading;
 use self::witnesses::Witnesses;
@@ -27,7 +27,7 @@ pub(crate) struct Rollback {
     term: u64,
     witnesses: Witnesses,
     /// Phones that are connected, and were given no session.
-    callers: BTreeSet<ConnectionId>,
+    callers: BTreeMap<ConnectionId, PhoneId>,
     /// By funding output: the channels that the lost records had opened.
     strays: Table<OutPoint, Stray>,
     /// What peers have reported of the payments to their phones. A refund stands only from its height.
@@ -65,7 +65,7 @@ impl Rollback {
             service: Table::load(state, Prefix::Standing)?,
             term: state.term()?,
             witnesses: Witnesses::load(state)?,
-            callers: BTreeSet::new(),
+            callers: BTreeMap::new(),
             strays: Table::load(state, Prefix::Strays)?,
             outcomes: Table::load(state, Prefix::ReportedOutcomes)?,
             unclaimed: Table::load(state, Prefix::UnclaimedLetters)?,
@@ -159,12 +159,12 @@ impl Rollback {
         }
     }
 
-    pub fn add_caller(&mut self, connection: ConnectionId) {
-        self.callers.insert(connection);
+    pub fn add_caller(&mut self, connection: ConnectionId, phone: PhoneId) {
+        self.callers.insert(connection, phone);
     }
 
-    /// Tells whether the connection is of a phone that was given no session.
-    pub fn take_caller(&mut self, connection: ConnectionId) -> bool {
+    /// Gives the connection's phone, if that was given no session.
+    pub fn take_caller(&mut self, connection: ConnectionId) -> Option<PhoneId> {
         self.callers.remove(&connection)
     }
 

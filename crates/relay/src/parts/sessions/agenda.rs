@@ -12,7 +12,7 @@ use super::Session;
 use super::lookups::Lookups;
 use crate::effects::{Effects, Timer};
 use crate::parts::channels::Channels;
-use crate::parts::mail::Mailboxes;
+use crate::parts::mail::{Mailbox, Mailboxes};
 use crate::parts::payments::{Destination, Inquiry, Offered, Payments};
 use crate::timing::{INQUIRY_MS, SETTLE_WAIT_MS};
 
@@ -176,7 +176,7 @@ impl Agenda {
         tag: Tag,
         funds: &mut Amount,
         channels: &Channels,
-        mail: &Mailboxes,
+        mail: Mailbox,
     ) -> Vec<Repayment> {
         // After a cut the phone asks again for those that it has signed for.
         let signed = channels.open(&tag).and_then(|it| it.pending_changes());
@@ -208,8 +208,7 @@ impl Agenda {
 
 impl Session {
     pub fn on_repay(&mut self, hash: PaymentHash, mail: &Mailboxes) {
-        let phone = self.phone;
-        if mail.get(&hash).is_some_and(|mail| mail.payee == phone) {
+        if mail.get((self.phone, hash)).is_some() {
             self.agenda.repayments.entry(hash).or_default();
         }
     }

@@ -27,6 +27,7 @@ impl Session {
         settings: &Settings,
         now_ms: u64,
     ) {
+        let mail = mail.mailbox(self.phone);
         let (height, margins) = (chain.height(), settings.margins());
         if self.tag.and_then(|tag| channels.get(&tag)).is_none_or(|record| !record.is_alive()) {
             return;
@@ -75,6 +76,7 @@ impl Session {
     }
 
     pub fn on_phone_release(&mut self, Release { hash, token }: Release, mail: &Mailboxes) {
+        let mail = mail.mailbox(self.phone);
         if self.letters.shown.take_token(hash, token) {
             self.presence.on_release();
             self.letters.gathering.on_release(&hash, self.presence.heard_ms());
@@ -88,6 +90,7 @@ impl Session {
         extent: Extent,
         mail: &Mailboxes,
     ) -> Result<(), Violation> {
+        let mail = mail.mailbox(self.phone);
         require(notes.len() <= MAX_PURSE_NOTES, "a sale has too many notes")?;
         let shown = notes.iter().filter(|it| self.letters.shown.has(it));
         let faces = shown.filter_map(|it| Some(mail.get(it)?.letter.face)).collect();
@@ -103,6 +106,7 @@ impl Session {
         peers: &Peers,
         recent: &Recent,
     ) {
+        let mail = mail.mailbox(self.phone);
         let Some(mut room) = self.room_to_claim(channels, recent) else { return };
         let shown = self.letters.unsent.iter().filter(|it| self.letters.shown.has(it));
         let payable = shown
@@ -140,6 +144,7 @@ impl Session {
 
     /// A phone that is shown no letter must still know whether its sync is done.
     pub fn tell_of_more_letters(&mut self, chain: &Chain, mail: &Mailboxes, settings: &Settings) {
+        let mail = mail.mailbox(self.phone);
         let (height, margins) = (chain.height(), settings.margins());
         let is_free = |mail: &Mail| mail.is_claimable(height, margins);
         let more = self.letters.shown.in_line().any(|it| mail.get(it).is_some_and(is_free));

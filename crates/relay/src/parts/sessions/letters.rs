@@ -12,7 +12,7 @@ use super::sales::Sales;
 use super::showing::{Appetite, Showing, WHOLE_BACKLOG};
 use crate::config::Settings;
 use crate::parts::chain::Chain;
-use crate::parts::mail::{LetterRank, Mail, Mailboxes};
+use crate::parts::mail::{LetterRank, Mail, Mailbox};
 use crate::parts::peers::Peers;
 use crate::timing::{
     GATHER_MS, GATHERED_LOCK_TIMES, LONGEST_GATHER_MS, RELEASE_OVERDUE_MS, RELEASE_POLL_MS,
@@ -51,6 +51,7 @@ pub(crate) struct Letters {
     /// Those that an obstacle holds up, and that have more than their share of the places.
     pub(super) stuck: Vec<LetterRank>,
     next_look_ms: u64,
+    next_turn_for_twins_ms: u64,
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     ready: BTreeSet<(Height, PaymentHash)>,
     pub(super) gathering: Gathering,
@@ -246,11 +247,19 @@ impl Letters {
         self.gathering.on_releases_passed();
     }
 
+    pub fn take_turn_for_twins(&mut self, now_ms: u64) -> bool {
+        let is_due = self.next_turn_for_twins_ms <= now_ms;
+        if is_due {
+            self.next_turn_for_twins_ms = now_ms + RELEASE_OVERDUE_MS;
+        }
+        is_due
+    }
+
     pub fn doubt(&mut self, origin: RelayId) {
         self.doubted.insert(origin);
     }
 
-    pub(super) fn take_greetings_letters<'a>(&mut self, mail: &'a Mailboxes) -> Vec<&'a Mail> {
+    pub(super) fn take_greetings_letters<'a>(&mut self, mail: Mailbox<'a>) -> Vec<&'a Mail> {
         let shown = std::mem::take(&mut self.unsent).into_iter();
         shown.filter(|it| self.shown.has(it)).filter_map(|it| mail.get(&it)).collect()
     }
@@ -264,7 +273,7 @@ impl Letters {
         }
     }
 
-    pub(super) fn want_letter(&mut self, hash: PaymentHash, mail: &Mailboxes) {
+    pub(super) fn want_letter(&mut self, hash: PaymentHash, mail: Mailbox) {
         let free = mail.get(&hash).filter(|it| it.claim.is_none() && self.shown.has(&hash));
         let Some(mail) = free else { return };
         self.want(mail.letter.face);
@@ -277,7 +286,7 @@ impl Letters {
     pub fn gathers_urgent_letter(
         &self,
         chain: &Chain,
-        mail: &Mailboxes,
+        mail: Mailbox,
         settings: &Settings,
         now_ms: u64,
     ) -> bool {
@@ -288,7 +297,7 @@ impl Letters {
             && batch.any(|mail| chain.cannot_await_top_up(mail.letter.face, settings))
     }
 
-    pub fn doubt_slow_peers(&mut self, mail: &Mailboxes, now_ms: u64) {
+    pub fn doubt_slow_peers(&mut self, mail: Mailbox, now_ms: u64) {
         let Letters { attempts, doubted, .. } = self;
         let overdue = attempts.iter().filter(|(_, attempt)| attempt.is_overdue(now_ms));
         doubted.extend(overdue.filter_map(|(hash, _)| Some(mail.get(hash)?.origin)));
@@ -298,7 +307,7 @@ impl Letters {
     /// earlier ones will take. A sale's follow each other.
     pub fn due_releases(
         &self,
-        mail: &Mailboxes,
+        mail: Mailbox,
         peers: &Peers,
         now_ms: u64,
     ) -> (Vec<DueRelease>, Amount) {

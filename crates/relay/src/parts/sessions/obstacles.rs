@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use super::letters::{Attempt, Letters};
-use crate::parts::mail::{Mail, Mailboxes};
+use crate::parts::mail::{Mail, Mailbox};
 use crate::parts::peers::Peers;
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Obstacles {
 
 impl Letters {
     /// For the releases that `origin` has refused.
-    pub fn end_pauses(&mut self, origin: RelayId, mail: &Mailboxes, now_ms: u64) {
+    pub fn end_pauses(&mut self, origin: RelayId, mail: Mailbox, now_ms: u64) {
         let is_paused = |(hash, it): &(&PaymentHash, &Attempt)| {
             matches!(it, Attempt::NotBefore(at_ms) if *at_ms > now_ms)
                 && mail.get(hash).is_some_and(|mail| mail.origin == origin)
@@ -47,7 +47,7 @@ impl Letters {
     pub fn note_obstacles(
         &mut self,
         final_room: Option<Amount>,
-        mail: &Mailboxes,
+        mail: Mailbox,
         peers: &Peers,
         now_ms: u64,
     ) {

@@ -9,7 +9,7 @@ use tallyfern_wire::phone::ToPhone;
 
 use super::Session;
 use crate::effects::{Effects, Timer};
-use crate::parts::mail::Mailboxes;
+use crate::parts::mail::{Mailbox, Mailboxes};
 use crate::parts::payments::Payments;
 
 /// In the greeting, and while the phone acknowledges none. They take 0.6 s at 8 kbit/s.
@@ -25,7 +25,7 @@ pub(super) enum Reminder {
 
 impl Reminder {
     /// `None` once the phone has acknowledged it.
-    fn message(self, mail: &Mailboxes, payments: &Payments) -> Option<ToPhone> {
+    fn message(self, mail: Mailbox, payments: &Payments) -> Option<ToPhone> {
         Some(match self {
             Self::Verdict(hash) => ToPhone::Verdict(hash, mail.get(&hash)?.untold_verdict()?),
             Self::Outcome(hash) => ToPhone::Outcome(payments.get(&hash)?.untold_outcome()?),
@@ -64,7 +64,7 @@ impl Session {
         let Reminders { line, last, next_ms } = &mut self.untold.reminders;
         let Some((last, size)) = last.filter(|_| !line.is_empty()) else { return };
         let next_ms = *next_ms.get_or_insert(now_ms + PAUSE_MS);
-        if is_idle && last.message(mail, payments).is_none() {
+        if is_idle && last.message(mail.mailbox(self.phone), payments).is_none() {
             let most = self.letters.shown.most().unwrap_or(MAX_ANNOUNCED_LETTERS);
             self.remind((4 * size).min(most).max(LEAST_PORTION), mail, payments);
         } else if is_idle && effects.is_due(next_ms, Timer::Session(self.connection)) {
@@ -73,6 +73,7 @@ impl Session {
     }
 
     fn remind(&mut self, portion: usize, mail: &Mailboxes, payments: &Payments) {
+        let mail = mail.mailbox(self.phone);
         let reminders = &mut self.untold.reminders;
         let told = Vec::from_iter(reminders.line.drain(..portion.min(reminders.line.len())));
         (reminders.last, reminders.next_ms) = (told.last().map(|&it| (it, portion)), None);

@@ -8,7 +8,7 @@ use tallyfern_wire::phone::Extent;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::letters::{Attempt, Letters};
-use crate::parts::mail::Mailboxes;
+use crate::parts::mail::Mailbox;
 
 pub(crate) struct Sale {
     /// Never empty. They have one expiry, unless the sale is lacking.
@@ -113,7 +113,7 @@ impl Letters {
     }
 
     /// The notes whose releases must not go yet. They wait with no lock, and so tie nothing up.
-    pub(super) fn waiting_notes(&self, mail: &Mailboxes, now_ms: u64) -> BTreeSet<PaymentHash> {
+    pub(super) fn waiting_notes(&self, mail: Mailbox, now_ms: u64) -> BTreeSet<PaymentHash> {
         let unread = std::cell::LazyCell::new(|| self.unread(mail));
         let may_grow = |sale: &Sale| {
             let like = mail.get(&sale.notes[0].hash).map(|it| (it.origin, it.letter.face.expiry));
@@ -125,20 +125,20 @@ impl Letters {
     }
 
     /// The origin and expiry of each letter that the phone has neither released nor named.
-    fn unread(&self, mail: &Mailboxes) -> BTreeSet<(RelayId, Height)> {
+    fn unread(&self, mail: Mailbox) -> BTreeSet<(RelayId, Height)> {
         let is_unanswered = |it: &&_| self.shown.token(it).is_none() && self.sales.of(it).is_none();
         let unanswered = self.shown.in_places().filter(is_unanswered).filter_map(|it| mail.get(it));
         let unread = unanswered.filter(|it| it.claim.is_none() && !self.is_ready(it.letter.face));
         unread.map(|it| (it.origin, it.letter.face.expiry)).collect()
     }
 
-    fn has_unshown(&self, sale: &Sale, mail: &Mailboxes) -> bool {
+    fn has_unshown(&self, sale: &Sale, mail: Mailbox) -> bool {
         let mut letters = sale.notes.iter().filter_map(|it| mail.get(&it.hash));
         sale.extent == Extent::Unknown && letters.any(|it| self.shown.has_in_line_beside(it.rank()))
     }
 
     /// A sale that cannot go on hides no other letter, and least of all its own. Its notes stay shown.
-    pub(super) fn make_way(&mut self, final_room: Option<Amount>, mail: &Mailboxes) {
+    pub(super) fn make_way(&mut self, final_room: Option<Amount>, mail: Mailbox) {
         let is_stuck = |sale: &&Sale| {
             let mut letters = sale.notes.iter().filter_map(|it| mail.get(&it.hash));
             let is_unclaimed = letters.clone().all(|it| it.claim.is_none());

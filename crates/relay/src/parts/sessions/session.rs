@@ -269,6 +269,7 @@ impl Session {
     /// The phone acts on the greeting at the welcome, so most of many letters follow that. It releases
     /// the first while the rest arrive, and can sign a draft without any.
     pub fn welcome(&mut self, channels: &Channels, mail: &Mailboxes, now_ms: u64) {
+        let mail = mail.mailbox(self.phone);
         let record = self.tag.and_then(|tag| channels.get(&tag));
         let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
             Phase::Funding(_) => ChannelStatus::Funding,

@@ -78,6 +78,11 @@ impl Appetite {
     }
 }
 
+/// Every place in the line that a letter can have.
+fn turns_of(Face { hash, expiry, .. }: Face) -> [LetterRank; 3] {
+    [(false, expiry, hash), (true, expiry, hash), (true, SET_ASIDE, hash)]
+}
+
 #[derive(Default)]
 pub(crate) struct Showing {
     line: BTreeSet<LetterRank>,
@@ -355,8 +360,8 @@ impl Showing {
     }
 
     /// Tells whether the letter was shown.
-    pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
-        for turn in [(false, expiry, hash), (true, expiry, hash), (true, SET_ASIDE, hash)] {
+    pub fn forget(&mut self, face @ Face { hash, .. }: Face) -> bool {
+        for turn in turns_of(face) {
             self.line.remove(&turn);
             self.passed_over.remove(&turn);
         }
@@ -371,6 +376,12 @@ impl Showing {
 
     pub fn has(&self, hash: &PaymentHash) -> bool {
         self.shown.contains_key(hash)
+    }
+
+    /// Whether the letter is shown, or waits to be.
+    pub fn knows(&self, face: Face) -> bool {
+        let waits = |turn: &_| self.line.contains(turn) || self.passed_over.contains(turn);
+        self.has(&face.hash) || turns_of(face).iter().any(waits)
     }
 
     pub fn token(&self, hash: &PaymentHash) -> Option<ReleaseToken> {

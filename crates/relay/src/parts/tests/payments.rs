@@ -74,29 +74,28 @@ fn a_read_of_the_tip_judges_only_the_releases_that_came_before_it() {
 fn a_letter_lapses_at_its_cutoff_unless_a_lock_rests_on_it() {
     let (mut mail, margins, hash) = (parts().mail, settings().margins(), face(1).hash);
     let cutoff = margins.cutoff(face(1).expiry);
-    mail.post(letter(phone(1), 1));
-    assert!(mail.remove_if_over(&hash, cutoff, margins).is_none());
-    mail.keep_upstream(&hash, Upstream::Trunk(CHANNEL), false);
-    assert!(mail.remove_if_over(&hash, cutoff + 1, margins).is_none());
-    assert!(
-        !mail.drop_upstream(&hash, Upstream::Hold)
-            && mail.drop_upstream(&hash, Upstream::Trunk(CHANNEL))
-    );
-    assert!(mail.remove_if_over(&hash, cutoff + 1, margins).is_some());
+    mail.post(letter(phone(1), 1), &secret(1));
+    let key = mail.get((PEER, hash)).unwrap().key();
+    assert!(mail.remove_if_over(key, cutoff, margins).is_none());
+    mail.keep_upstream(key, Upstream::Trunk(CHANNEL), false);
+    assert!(mail.remove_if_over(key, cutoff + 1, margins).is_none());
+    assert_eq!(mail.drop_upstream(hash, Upstream::Hold), None);
+    assert_eq!(mail.drop_upstream(hash, Upstream::Trunk(CHANNEL)), Some(key));
+    assert!(mail.remove_if_over(key, cutoff + 1, margins).is_some());
     assert_eq!(mail.check(), Ok(()));
 }
 
 #[test]
 fn a_revealed_letter_waits_for_the_verdict_of_its_own_origin() {
     let (mut mail, hash) = (parts().mail, face(1).hash);
-    mail.post(letter(phone(1), 1));
-    assert!(mail.reveal(Preimage([1; 32])).is_some());
+    mail.post(letter(phone(1), 1), &secret(1));
+    assert!(mail.reveal(phone(1), Preimage([1; 32])).is_some());
     assert!(
-        mail.decide(OWN, &hash, Verdict::Delivered).is_none()
-            && mail.dismiss(phone(1), &hash).is_none()
+        mail.decide(OWN, hash, Verdict::Delivered).is_none()
+            && mail.dismiss((phone(1), hash)).is_none()
     );
-    assert!(mail.decide(PEER, &hash, Verdict::Delivered).is_some());
-    assert!(mail.dismiss(phone(2), &hash).is_none() && mail.dismiss(phone(1), &hash).is_some());
+    assert!(mail.decide(PEER, hash, Verdict::Delivered).is_some());
+    assert!(mail.dismiss((phone(2), hash)).is_none() && mail.dismiss((phone(1), hash)).is_some());
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl PositionQuery<'_> {
             cap: in_flight_cap(channel),
             spare: Trunk::spare(channel, channel.side()),
             peers_spare: Trunk::spare(channel, channel.side().other()),
-            room: trunk.room(channel),
+            room: if trunk.has_clash(self.chain.height()) { 0 } else { trunk.room(channel) },
             own: Trunk::own(channel),
             has_locks: trunk.has_locks(channel),
             is_pinned: trunk.is_pinned(),

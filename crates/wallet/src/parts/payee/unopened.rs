@@ -167,6 +167,11 @@ impl Unopened {
         self.arrivals().collect()
     }
 
+    pub fn locked_face(&self, hash: &PaymentHash) -> Option<Face> {
+        let arrived = self.arrived.get(hash).and_then(|(_, letter)| letter.as_ref());
+        arrived.or(self.letters.get(hash)).map(|it| it.face)
+    }
+
     pub fn drop_locked_letter(&mut self, hash: &PaymentHash) {
         self.decline(hash);
     }
