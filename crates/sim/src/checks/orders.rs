@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wallet::{Event, IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
+use tallyfern_wire::channel::Side;
 
 use super::Findings;
 use super::payments::{Trail, Trails};
@@ -51,6 +52,7 @@ impl World {
         let came_first = |it: &Trail| {
             let is_its = |event: &Event| matches!(event, Event::Received { hash, .. } if *hash == it.got[0].face.hash);
             is_received(it) && earlier().any(|event| is_its(&event.what))
+                || self.was_paid_by_penalty(it, decline.at_ms)
         };
         let was_accepted = |(rival, _): (u64, &Trail)| {
             earlier().any(
@@ -60,6 +62,21 @@ impl World {
         decided <= self.cutoff(sent.face.expiry)
             && sent.is_declined()
             && (rivals_fill(id, trails, came_first) || rivals(id, trails).any(was_accepted))
+    }
+
+    /// Whether, by then, its payee had claimed it and seen a close, in a channel that its relay breached.
+    /// She has its money, and only that cheat can say that its payer has not paid (R18).
+    fn was_paid_by_penalty(&self, trail: &Trail, by_ms: u64) -> bool {
+        let (history, payee) = (&self.env.history, trail.order.to);
+        let Some(got) = trail.got.iter().find(|it| it.stage == IncomingStage::Elsewhere) else {
+            return false;
+        };
+        let shown =
+            history.events.iter().filter(|it| it.at_ms <= by_ms && it.party == Party::Phone(payee));
+        let is_claim =
+            |it: &Event| matches!(it, Event::Pending { hash, .. } if *hash == got.face.hash);
+        history.carriers(payee, &got.face.hash).any(|it| history.thief_of(it) == Some(Side::Host))
+            && shown.skip_while(|it| !is_claim(&it.what)).any(|it| it.what == Event::Closing)
     }
 
     pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {

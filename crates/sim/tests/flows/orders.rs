@@ -1,5 +1,6 @@
 //! Several payments for one order.
 
+mod breaches;
 mod whole_sales;
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};

@@ -86,10 +86,7 @@ impl InquiringHandler<'_> {
                 && !self.recovery.may_read_of(self.channels.line(got.line))
         };
         if self.incoming.get(hash).is_some_and(is_unproved) {
-            if self.incoming.get(hash).is_some_and(|got| self.channels.is_paid_by_relay(got)) {
-                self.receiving().on_paid_claim_denied(hash);
-            }
-            self.receiving().leave_unproved(hash);
+            self.receiving().on_claim_denied(hash);
         }
     }
 }

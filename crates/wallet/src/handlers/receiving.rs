@@ -79,9 +79,16 @@ impl ReceivingHandler<'_> {
             .leave_unproved(hash, |line| self.channels.line(line).is_none_or(Home::is_closed));
     }
 
-    /// The relay denies a claim that it has paid, and so must have had the preimage.
-    pub fn on_paid_claim_denied(&mut self, hash: &PaymentHash) {
-        self.note_progress(hash, Progress::KnownToRelay);
+    /// The relay says that it never had the preimage.
+    pub fn on_claim_denied(&mut self, hash: &PaymentHash) {
+        let Some(got) = self.incoming.get(hash) else { return };
+        if self.channels.is_paid_by_relay(got) {
+            // Then it must have had it.
+            self.note_progress(hash, Progress::KnownToRelay);
+        } else if self.channels.is_forfeited(got.line) && !got.known_to_relay {
+            self.incoming.undo_claim(hash);
+        }
+        self.leave_unproved(hash);
     }
 
     pub fn on_revealed(&mut self, preimage: &Preimage) {

@@ -88,11 +88,15 @@ impl Channels {
         let home = self.line(got.line).filter(|home| !home.is_restored());
         let ending = home.and_then(Home::report).and_then(|report| report.ending);
         // An old commitment of the phone's own can be from before the claim, and pays nothing of it.
-        let is_own_and_old = |it: Published| {
-            it.by == Side::Guest && home.is_some_and(|home| it.state < home.channel.state().number)
-        };
-        let is_live = |it: Published| it.standing == Standing::Live && !is_own_and_old(it);
+        let is_live = |it: Published| it.standing == Standing::Live && !self.is_forfeited(got.line);
         got.settled && got.guarded && ending.is_some_and(|it| it.commitment.is_none_or(is_live))
+    }
+
+    /// Whether the channel has ended in a commitment of the phone's own that it had revoked.
+    pub fn is_forfeited(&self, line: Line) -> bool {
+        let Some(home) = self.line(line).filter(|home| !home.is_restored()) else { return false };
+        let published = home.report().and_then(|report| report.ending?.commitment);
+        published.is_some_and(|it| it.by == Side::Guest && it.state < home.channel.state().number)
     }
 
     /// No backup then reopens it, and no close takes its hold back.

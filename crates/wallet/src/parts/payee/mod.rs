@@ -200,6 +200,11 @@ impl IncomingPayments {
         }
     }
 
+    /// Its payer has paid nothing and this phone has got nothing, so it counts towards no order.
+    pub fn undo_claim(&mut self, hash: &PaymentHash) {
+        self.pending(hash).into_iter().for_each(|got| got.guarded = false);
+    }
+
     pub fn note_restored(&mut self, hash: PaymentHash) {
         self.book.note_restored(&hash);
     }
