@@ -42,11 +42,15 @@ pub enum Content {
     },
     /// Sums of money, or numbers that name something.
     Figures,
+    PhoneNumbers,
     Unknown,
 }
 
 impl Content {
     fn under(heading: &str) -> Self {
+        if matches!(&*words(heading).join(" "), "phone" | "phone no" | "phone number") {
+            return Self::PhoneNumbers;
+        }
         let of_word = |word: &String| match word.as_str() {
             "name" | "surname" | "memo" | "note" | "notes" | "comment" | "comments" | "remarks"
             | "description" | "details" | "reason" | "department" | "role" => Some((0, Self::Text)),
@@ -65,7 +69,7 @@ impl Content {
     }
 
     pub fn is_figures(&self) -> bool {
-        matches!(self, Self::Count { .. } | Self::Figures)
+        matches!(self, Self::Count { .. } | Self::Figures | Self::PhoneNumbers)
     }
 }
 

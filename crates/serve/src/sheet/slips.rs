@@ -20,6 +20,9 @@ const PUSHED: &str = "a delimiter in a cell may have pushed its amount, or a par
 const PULLED: &str = "it has fewer cells than the heading, so another column's number may stand \
     under \"amount\". Give it every cell, even an empty one";
 
+/// A number with so many digits is no wage, but may be a phone's.
+const PHONE_DIGITS: usize = 8;
+
 pub struct Slips<'a> {
     sheet: &'a Sheet<'a>,
     /// By the heading, or else by the rows.
@@ -28,6 +31,10 @@ pub struct Slips<'a> {
     has_figures: Vec<bool>,
     /// The heading, or a row that cannot be split, shows that figures belong after the amount.
     has_figures_next: bool,
+    /// A figure in some column shows that the file's writer puts a comma before decimals.
+    has_decimal_comma: bool,
+    /// For each column, the most whole digits in a row whose amount cannot be another cell's decimals.
+    most_digits: Vec<Option<usize>>,
 }
 
 impl<'a> Slips<'a> {
@@ -49,8 +56,18 @@ impl<'a> Slips<'a> {
                     rows.iter().any(|it| sheet.split_of(it).is_none_or(|it| it == Split::Anywhere))
                 }
             };
+        let has_comma = |cell: &str| {
+            cell.split_once(',')
+                .is_some_and(|(one, other)| sheet.split(one, other) == Some(Split::Decimals))
+        };
+        let mut of_figures = (0..said.len()).filter(|&at| contents[at].is_figures());
+        let sure = Vec::from_iter(rows.iter().filter(|it| !sheet.may_be_decimals(it)));
+        let most_digits = |at| sure.iter().map(|it| whole_digits(it.get(at))).max();
         Self {
             sheet,
+            has_decimal_comma: sheet.mark.which() == Some(DecimalMark::Comma)
+                || of_figures.any(|at| rows.iter().any(|it| has_comma(it.get(at)))),
+            most_digits: (0..said.len()).map(most_digits).collect(),
             has_figures_next: is_shown || said.get(next).is_some_and(Content::is_figures),
             has_figures: figures.iter().map(|&it| it > 0).collect(),
             contents,
@@ -77,7 +94,7 @@ impl<'a> Slips<'a> {
         let is_likely = match split {
             Split::Thousands => true,
             Split::Decimals => {
-                self.sheet.mark.which() == Some(DecimalMark::Comma)
+                self.has_decimal_comma
                     || heading.contents[next] == Content::Text
                     || row.get(next).len() > 1 && row.get(next).starts_with('0')
             }
@@ -110,7 +127,21 @@ impl<'a> Slips<'a> {
             }
         };
         !between.is_empty()
-            && (!self.fits_from(row, between.start) || between.clone().any(may_run_on))
+            && (!self.fits_from(row, between.start)
+                || between.clone().any(may_run_on)
+                || self.may_end_count(row, rival))
+    }
+
+    /// `37,5,1200` may be 37.5 hours and a wage of 1200. Only the rest of the file can tell.
+    fn may_end_count(&self, row: &Cells, rival: usize) -> bool {
+        let (amount, digits) = (self.sheet.heading.amount, whole_digits(row.get(rival)));
+        let is_like_wages = self.most_digits[rival] < Some(digits)
+            && self.most_digits[amount] > Some(whole_digits(row.get(amount)))
+            && digits > whole_digits(row.get(amount));
+        (rival == amount + 1 && digits < PHONE_DIGITS && self.sheet.may_be_decimals(row))
+            && (self.has_decimal_comma
+                || is_like_wages
+                || self.contents[rival] == Content::PhoneNumbers)
     }
 
     fn may_be_pulled(&self, row: &Cells) -> bool {
@@ -131,7 +162,7 @@ impl<'a> Slips<'a> {
             Content::Count { most } => {
                 cell.replace(',', ".").parse().is_ok_and(|it: f64| it <= most.into())
             }
-            Content::Figures => is_figure(cell),
+            Content::Figures | Content::PhoneNumbers => is_figure(cell),
             Content::Text => !is_figure(cell),
             Content::Unknown => !self.has_figures[at],
         }
@@ -152,6 +183,15 @@ impl Sheet<'_> {
             () if is_grouped => Some(Split::Thousands),
             () => self.split(amount, next),
         }
+    }
+
+    /// Whether the amount could be the decimals of the cell before it.
+    fn may_be_decimals(&self, row: &Cells) -> bool {
+        let (before, amount) =
+            (row.get(self.heading.amount.checked_sub(1)), row.get(self.heading.amount));
+        self.split(before, amount) == Some(Split::Decimals)
+            && !row.is_quoted(before)
+            && !row.is_quoted(amount)
     }
 
     fn split(&self, one: &str, other: &str) -> Option<Split> {
@@ -198,6 +238,10 @@ impl Sheet<'_> {
                     .is_none_or(|it| it == Split::Anywhere)
         })
     }
+}
+
+fn whole_digits(cell: &str) -> usize {
+    numeral(cell).chars().take_while(|&it| it != '.').filter(char::is_ascii_digit).count()
 }
 
 /// Those that a cell starts with, unless it is a phone number. An O or an l among them is mistyped.

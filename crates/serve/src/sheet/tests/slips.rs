@@ -56,7 +56,6 @@ fn with_three_decimals_no_cell_chooses_the_mark_for_another() {
 }
 
 #[test]
-#[should_panic = "the hours' decimals are paid"]
 fn a_decimal_comma_in_the_hours_changes_no_wage() {
     let paid = paid("invoice,hours,amount (KES),phone\n@,37,5,1200", "KES:2", None);
     assert_eq!(paid, None, "the hours' decimals are paid");
