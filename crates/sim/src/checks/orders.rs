@@ -68,15 +68,20 @@ impl World {
     /// She has its money, and only that cheat can say that its payer has not paid (R18).
     fn was_paid_by_penalty(&self, trail: &Trail, by_ms: u64) -> bool {
         let (history, payee) = (&self.env.history, trail.order.to);
-        let Some(got) = trail.got.iter().find(|it| it.stage == IncomingStage::Elsewhere) else {
-            return false;
-        };
-        let shown =
-            history.events.iter().filter(|it| it.at_ms <= by_ms && it.party == Party::Phone(payee));
-        let is_claim =
-            |it: &Event| matches!(it, Event::Pending { hash, .. } if *hash == got.face.hash);
-        history.carriers(payee, &got.face.hash).any(|it| history.thief_of(it) == Some(Side::Host))
-            && shown.skip_while(|it| !is_claim(&it.what)).any(|it| it.what == Event::Closing)
+        let Some(claimed) = trail.got.first().map(|it| it.face.hash) else { return false };
+        let (mut is_claimed, mut is_closed) = (false, false);
+        for event in
+            history.events.iter().filter(|it| it.at_ms <= by_ms && it.party == Party::Phone(payee))
+        {
+            match event.what {
+                Event::Pending { hash, .. } if hash == claimed => is_claimed = true,
+                Event::Lapsed { hash, .. } if hash == claimed => return false,
+                Event::Closing | Event::Closed => is_closed = is_claimed,
+                _ => {}
+            }
+        }
+        is_closed
+            && history.carriers(payee, &claimed).any(|it| history.thief_of(it) == Some(Side::Host))
     }
 
     pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {
