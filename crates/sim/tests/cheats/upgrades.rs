@@ -232,6 +232,16 @@ pub mod solo_claims {
         assert_eq!((kind(&world).has_bell(), spendable(&world)), (true, START + AMOUNT));
     }
 
+    #[test]
+    #[should_panic(expected = "it keeps its older kind")]
+    fn a_first_wake_on_a_slow_link_splices_it() {
+        let mut world = older_world();
+        world.env.shape.phone_rtt_ms = 3000;
+        world.wake(PAYEE);
+        world.run_for(90_000);
+        assert!(kind(&world).has_bell(), "it keeps its older kind");
+    }
+
     /// Wherever the splice's wake ends.
     #[test]
     fn a_payee_whose_splice_was_cut_short_is_paid_within_30_seconds() {

@@ -127,3 +127,33 @@ fn the_thief_of_a_replaced_authority_does_not_mislead_a_phone_that_has_slept_sin
         assert_eq!(world.wallet(0).directory(), &*world.env.directory);
     }
 }
+
+/// Tells whether phone 0 takes it, if its relay sends it every few seconds.
+fn is_taken_with_no_chain(world: &mut World, directory: &Directory, signer: &SignKey) -> bool {
+    world.partition(&[&[Party::Phone(0)], &[Party::Chain]]);
+    world.wake(0);
+    let news = ToPhone::Directory(directory.signed(signer).into());
+    for _ in 0..6 {
+        world.run_for(4000);
+        say(&mut world.env, Party::Replica(0, 0), Party::Phone(0), &news);
+    }
+    world.wallet(0).directory() == directory
+}
+
+#[test]
+fn a_phone_that_cannot_reach_the_chain_still_takes_a_later_directory() {
+    let mut world = World::new(Shape::default());
+    let (later, key) =
+        (Directory { serial: 1, ..(*world.env.directory).clone() }, authority(&world));
+    assert!(is_taken_with_no_chain(&mut world, &later, &key));
+}
+
+#[test]
+#[should_panic(expected = "the phone is misled")]
+fn the_thief_of_a_replaced_authority_does_not_mislead_a_phone_that_cannot_reach_the_chain() {
+    let mut world = World::new(Shape::default());
+    let (forged, old) =
+        (Directory { serial: 9, ..(*world.env.directory).clone() }, authority(&world));
+    world.env.replace_authority();
+    assert!(!is_taken_with_no_chain(&mut world, &forged, &old), "the phone is misled");
+}

@@ -280,6 +280,25 @@ fn a_witness_that_was_down_does_not_vouch_for_old_disks() {
     assert!(status.is_unconfirmed || status.old_disks.is_some(), "it serves from old disks");
 }
 
+#[test]
+#[should_panic(expected = "a delivered payment is refunded")]
+fn witnesses_that_are_as_old_as_the_relay_do_not_vouch_for_it() {
+    let mut world = World::new(Shape { relays: 1, ..Shape::default() });
+    hold(&mut world, 0, 1, SHORT);
+    world.run_for(START_MS);
+    back_up(&mut world);
+    towers(&world).for_each(|tower| world.snapshot(tower));
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    towers(&world).for_each(|tower| world.start(tower, Disk::Old));
+    roll_back(&mut world, Disk::Old);
+    world.run_to_height(world.height() + 70);
+    world.wake(0);
+    world.run_for(30_000);
+    assert_eq!(shown!(world, 0, Refunded), 0, "a delivered payment is refunded");
+}
+
 /// Every witness has lost its disk.
 #[test]
 fn a_witness_with_an_empty_disk_does_not_vouch_for_old_ones() {
