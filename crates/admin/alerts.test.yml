@@ -113,6 +113,22 @@ tests:
           - {labels: '{alertname="RelayWithoutLeader"}', value: 1}
           - {labels: '{alertname="TowerGroupWithoutSlack"}', value: 1}
 
+  - name: one tower of four is full, and another has no link to a mate
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_tower_acknowledging{group="g", members="4", node="a"}', values: 0x20}
+      - {series: 'tallyfern_tower_acknowledging{group="g", members="4", node="b"}', values: 1x20}
+      - {series: 'tallyfern_tower_acknowledging{group="g", members="4", node="c"}', values: 1x20}
+      - {series: 'tallyfern_tower_acknowledging{group="g", members="4", node="d"}', values: 1x20}
+      - {series: 'tallyfern_tower_witnessed{group="g", members="4", node="b"}', values: 1x20}
+      - {series: 'tallyfern_tower_mates_unreached{group="g", members="4", node="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TowerGroupWithoutSlack"}', value: 1}
+          - {labels: '{alertname="TowersApart"}', value: 1}
+
   - name: a stuck lock, and a refund in a leader's first sample
     interval: 10s
     input_series:

@@ -97,23 +97,39 @@ groups:
           sum by (group, members) (tallyfern_tower_acknowledging)
           or 0 * count by (group, members) (up{job="tallyfern", role="tower"})
 
+      # Phones need two towers, or three if the group has witnesses.
+      - record: group:tallyfern_tower_slack
+        expr: >
+          group:tallyfern_tower_acknowledging:sum - 2
+          - (max by (group, members) (tallyfern_tower_witnessed) or 0 * group:tallyfern_tower_acknowledging:sum)
+
       - alert: TowerGroupWithoutSlack
-        expr: group:tallyfern_tower_acknowledging:sum{members!~"1|2"} < 3
+        expr: group:tallyfern_tower_slack{members!~"1|2"} < 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value }} towers of {{ $labels.group }} acknowledge, and phones need two."
+          summary: "{{ $labels.group }} has a slack of {{ $value }} towers. Below 0, it serves no phone."
           action: Restart none of its other towers. Bring the missing one back, or replace it.
 
       - alert: TowersUnreachable
         expr: >
           tallyfern_group_unreached == 1
-          unless on (group) group:tallyfern_tower_acknowledging:sum{members!="1"} < 2
+          unless on (group) group:tallyfern_tower_slack{members!="1"} < 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.relay }} reaches too few towers of {{ $labels.group }}."
           action: Check the network between its replicas and those towers.
+
+      - alert: TowersApart
+        expr: >
+          tallyfern_tower_mates_unreached > 0
+          unless on (group) up{job="tallyfern", role="tower"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no link to {{ $value }} of its group's towers, though all run."
+          action: Let the towers of that group reach each other's public ports. Until then they may open no claim record.
 
       - alert: TowerGroupEmptied
         expr: tallyfern_group_emptied == 1

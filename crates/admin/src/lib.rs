@@ -11,6 +11,7 @@ mod gateway;
 mod health;
 pub mod http;
 mod latency;
+mod mates;
 mod metrics;
 mod overview;
 mod payment;

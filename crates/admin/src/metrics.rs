@@ -68,6 +68,8 @@ impl Page<'_> {
         self.gauges(&[
             ("chain_fresh", "1 if it had the tip a moment ago.", tower.is_fresh.into()),
             ("tower_acknowledging", "1 if it counts for a quorum.", tower.acknowledges().into()),
+            ("tower_witnessed", "1 if a claim takes three towers.", tower.has_witnesses.into()),
+            ("tower_mates_unreached", "Mates with no link.", tower.mates_unreached.len() as u64),
             ("tower_records", "Records held.", tower.records),
             ("tower_record_bytes", "What the quota counts.", tower.record_bytes),
             ("tower_quota_bytes", "For all records.", tower.quota_bytes),

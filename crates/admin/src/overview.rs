@@ -6,6 +6,7 @@ use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId};
 
+use crate::mates::mark_unreached;
 use crate::quorum::Quorum;
 use crate::{
     ChainStatus, Diagnosis, Endpoint, LeaderStatus, Outage, Places, RelayStatus, Role, SiteView,
@@ -52,6 +53,9 @@ pub struct Report {
     pub lag_blocks: Option<Height>,
     #[serde(skip)]
     usual_lag_blocks: Height,
+    /// Its mates cannot dial its public port.
+    #[serde(skip)]
+    pub(crate) is_unreached: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -129,6 +133,13 @@ impl Network {
     }
 }
 
+impl Overview {
+    /// Those that the answering nodes run.
+    pub fn releases(&self) -> std::collections::BTreeSet<&str> {
+        self.reports().filter_map(|it| Some(&*it.status.as_ref()?.version)).collect()
+    }
+}
+
 impl Report {
     async fn ask((node, endpoint): &(String, Endpoint)) -> Self {
         let answer = endpoint.status().await;
@@ -140,6 +151,7 @@ impl Report {
             error,
             lag_blocks: None,
             usual_lag_blocks: LAG_BLOCKS,
+            is_unreached: false,
         }
     }
 
@@ -169,18 +181,23 @@ impl Report {
             |it: &&RelayStatus| it.is_cut_off_from_chain && it.leader.is_none() && !it.awaits_chain;
         let cut_off = self.replica().filter(is_cut_off).and(self.lag_blocks);
         let own = own.chain(cut_off.map(|_| Outage::NoChain.problem().into()));
+        let shut = self.is_unreached.then(|| "cannot be dialled on its public port".into());
+        let own = own.chain(shut);
         let host = self.host.as_ref().map(|host| format!(", on host {host}")).unwrap_or_default();
         silence.chain(own).chain(lag).map(|it| format!("{} {it}{host}", self.node)).collect()
     }
 }
 
 impl RelayView {
-    fn new(id: RelayId, replicas: Vec<Report>) -> Self {
+    fn new(id: RelayId, mut replicas: Vec<Report>) -> Self {
+        mark_unreached(&mut replicas);
         let (leader, slack) = (Quorum(&replicas).leader(), Quorum(&replicas).slack());
         // A replica without the chain can vote, but cannot serve.
         let able =
             replicas.iter().filter_map(Report::replica).filter(|it| !it.is_cut_off_from_chain);
         let slack = slack.min(able.count().saturating_sub(1) as i64);
+        let open = replicas.iter().filter(|it| it.status.is_some() && !it.is_unreached);
+        let slack = slack.min(open.count() as i64 - 1);
         Self { id, leader, slack, replicas, has_ended: false }
     }
 
@@ -229,7 +246,8 @@ impl RelayView {
 }
 
 impl GroupView {
-    fn new(id: GroupId, towers: Vec<Report>, relays: &[RelayView]) -> Self {
+    fn new(id: GroupId, mut towers: Vec<Report>, relays: &[RelayView]) -> Self {
+        mark_unreached(&mut towers);
         let mut group = Self { id, slack: 0, towers, gaps: Vec::new() };
         group.gaps = relays.iter().filter_map(|relay| group.gap_of(relay)).collect();
         let (own, widest) = (group.own_slack(), group.gaps.iter().map(|it| it.towers.len()).max());

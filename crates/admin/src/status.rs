@@ -98,6 +98,9 @@ pub struct TowerStatus {
     /// A damaged store that it has set aside may have records that it lacks.
     #[serde(default)]
     pub is_salvaging: bool,
+    /// The towers of its group that it has no link to.
+    #[serde(default)]
+    pub mates_unreached: Vec<TowerId>,
     pub records: u64,
     pub record_bytes: u64,
     pub quota_bytes: u64,
@@ -150,6 +153,9 @@ pub struct RelayStatus {
     /// The chain has not answered this process since it started, or for several seconds.
     #[serde(default)]
     pub is_cut_off_from_chain: bool,
+    /// The other replicas whose public ports it cannot dial.
+    #[serde(default)]
+    pub mates_unreached: Vec<usize>,
     /// Until a phone that has summoned the relay can take its whole channel, if that is still open.
     #[serde(default)]
     pub summons_blocks_left: Option<Height>,

@@ -20,6 +20,12 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
     if serials.len() > 1 {
         found.add(Fault::OutOfDate, format!("nodes run on different directories: {serials:?}"));
     }
+    let releases = overview.releases();
+    if releases.len() > 1 {
+        let releases = Vec::from_iter(releases).join(", ");
+        let problem = format!("nodes run different releases ({releases}); `deploy restart` is due");
+        found.add(Fault::OutOfDate, problem);
+    }
 }
 
 fn is_chain_down(overview: &Overview) -> bool {

@@ -159,3 +159,14 @@ fn a_top_up_that_old_disks_lack_is_not_booked_as_a_fee() {
     assert!(period["chain_fees"].as_i64() > Some(-100_000), "{period}");
     assert!(period["lost_coins"].as_i64().unwrap() < 0, "{period}");
 }
+
+#[test]
+fn apply_and_status_say_that_a_restart_is_due_while_a_node_of_0_7_0_runs() {
+    let machines = Machines::plan("--block-ms 300");
+    let config = format!("tallyfern-data/hosts/{}/config/tower-0.toml", machines.names[0]);
+    let admin = tallyfern_tower::Config::read(machines.shell.path(&config)).unwrap().admin;
+    machines.deploy("apply chain");
+    answer_as_release("0.7.0", admin.listen);
+    assert!(machines.deploy("apply chain.1").contains("Some nodes still run 0.7.0"));
+    assert!(machines.shell.feed("status", "").unwrap_err().contains("different releases"));
+}

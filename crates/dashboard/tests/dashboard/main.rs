@@ -4,6 +4,7 @@ mod advice;
 mod browser;
 mod diagnosis;
 mod health;
+mod mates;
 mod nodes;
 
 use std::time::{Duration, Instant};

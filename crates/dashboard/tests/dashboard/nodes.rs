@@ -190,6 +190,7 @@ fn replica(id: RelayId, at: usize) -> Role {
         replica_away: None,
         awaits_chain: false,
         is_cut_off_from_chain: false,
+        mates_unreached: Vec::new(),
         chain_lacks_blocks: false,
         summons_blocks_left: None,
         is_recovering: false,

@@ -117,6 +117,12 @@ impl Operation<'_> {
             deployment.publish()?;
             (self.tell)("Every node has the directory, so it is published".into());
         }
+        let (overview, own) = (deployment.network().overview().await, env!("CARGO_PKG_VERSION"));
+        if let Some(other) = overview.releases().into_iter().find(|&it| it != own) {
+            (self.tell)(format!(
+                "Some nodes still run {other}. Run `tallyfern deploy restart` next"
+            ));
+        }
         settled
     }
 

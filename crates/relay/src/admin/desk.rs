@@ -55,7 +55,9 @@ impl Desk {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
         let summons_blocks_left = watch::Sender::new(None);
         let is_cut_off_from_chain = watch::Sender::new(true);
+        let own = settings.directory.relay(settings.id).expect("the config was checked");
         let clerk = Clerk {
+            mates_unreached: super::ports::watch_ports(&own.addresses, config.replica),
             is_cut_off_from_chain: is_cut_off_from_chain.subscribe(),
             settings: settings.clone(),
             replica: config.replica,
@@ -154,6 +156,7 @@ struct Clerk {
     questions: mpsc::Sender<Question>,
     summons_blocks_left: watch::Receiver<Option<Height>>,
     is_cut_off_from_chain: watch::Receiver<bool>,
+    mates_unreached: watch::Receiver<Vec<usize>>,
     auditor: Auditor,
     /// One search at a time, as each reads them whole.
     receipt_files: Arc<Mutex<ReceiptFiles>>,
@@ -176,6 +179,7 @@ impl Source for Clerk {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
         let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());
         let summons_blocks_left = *self.summons_blocks_left.borrow();
+        let mates_unreached = self.mates_unreached.borrow().clone();
         let is_cut_off_from_chain = *self.is_cut_off_from_chain.borrow();
         Ok(Role::Relay(RelayStatus {
             id: *id,
@@ -191,6 +195,7 @@ impl Source for Clerk {
             is_ready: standing.is_ready,
             replica_away: standing.away,
             awaits_chain: standing.in_step > 0 && leader.is_none(),
+            mates_unreached,
             is_cut_off_from_chain,
             chain_lacks_blocks: self.chain.lacks_blocks(),
             summons_blocks_left,

@@ -2,6 +2,7 @@
 
 mod auditor;
 mod desk;
+mod ports;
 mod remains;
 
 pub(crate) use self::desk::{Desk, Question};

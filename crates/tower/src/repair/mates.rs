@@ -65,6 +65,12 @@ impl Mates {
         self.refilled_from.len() >= settings.mates().count()
     }
 
+    /// Those that it has no link to.
+    pub fn unreached(&self, settings: &Settings) -> Vec<TowerId> {
+        let mates = settings.mates().map(|mate| mate.id);
+        mates.filter(|&mate| self.pullers.values().all(|it| it.mate != mate)).collect()
+    }
+
     /// The retiring towers whose records it has on disk.
     pub fn inherited_from<S: Store>(&self, archive: &Archive<S>) -> Vec<TowerId> {
         let durable = self.inherited_from.iter().filter(|(_, mark)| archive.is_durable(**mark));

@@ -137,6 +137,7 @@ fn roles() -> [Role; 3] {
         is_refilled: true,
         was_refilled: true,
         is_salvaging: false,
+        mates_unreached: Vec::new(),
         is_joining: false,
         has_witnesses: false,
         records: 1,
@@ -164,6 +165,7 @@ fn roles() -> [Role; 3] {
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
+        mates_unreached: Vec::new(),
         is_cut_off_from_chain: false,
         chain_lacks_blocks: false,
         summons_blocks_left: None,
