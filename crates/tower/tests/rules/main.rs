@@ -12,6 +12,7 @@ mod coins;
 mod copying;
 mod diaries;
 mod doors;
+mod flood_prices;
 mod gates;
 mod grants;
 mod ladders;
