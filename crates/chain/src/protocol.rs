@@ -60,6 +60,8 @@ pub enum Request {
     TipAfter(Anchor),
     /// Answered with the network's directory, if the caller lacks that.
     Directory(KnownDirectory),
+    /// Answered with those that are confirmed and unspent, with that amount and key.
+    Unspent(Vec<tallyfern_wire::channel::Coin>),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

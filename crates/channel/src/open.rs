@@ -175,6 +175,10 @@ impl Draft {
         Channel::recalled(self.terms(), self.their_exit, self.stake.keys.signing_secret(), first)
     }
 
+    pub fn their_coins(&self) -> &[Coin] {
+        &self.theirs.coins
+    }
+
     pub fn stake(&self) -> &Stake {
         &self.stake
     }

@@ -10,7 +10,7 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::{Directory, SignedDirectory};
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId, channel};
 
 use crate::records::ids::IdSet;
 use crate::records::mark::Mark;
@@ -70,6 +70,8 @@ pub struct ChainQuery {
     pub outputs: Vec<OutPoint>,
     /// Whose unspent coins are wanted.
     pub keys: Vec<VerifyKey>,
+    /// Coins that a relay says it has.
+    pub promised: Vec<channel::Coin>,
     /// Asks for the network's directory.
     pub directory: Option<KnownDirectory>,
 }
@@ -81,6 +83,8 @@ pub struct ChainAnswer {
     /// In the order asked.
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
+    /// The promised coins that are unspent.
+    pub found: Vec<channel::Coin>,
     pub directory: Option<Box<SignedDirectory>>,
 }
 

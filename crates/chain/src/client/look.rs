@@ -1,10 +1,10 @@
 //! All that a phone wants of the chain, in one round trip.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::SignedDirectory;
+use tallyfern_wire::{Amount, channel};
 
 use super::{ChainClient, ChainError, Greeting, check_height};
 use crate::package::check_package_size;
@@ -22,6 +22,8 @@ pub struct Look {
     pub fee_rate: Amount,
     pub outputs: Vec<OutputStatus>,
     pub coins: Vec<Vec<Coin>>,
+    /// Those of the promised coins that the chain has.
+    pub found: Vec<channel::Coin>,
     pub directory: Option<Box<SignedDirectory>>,
 }
 
@@ -35,7 +37,7 @@ impl ChainClient {
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
     ) -> Result<Look, ChainError> {
-        self.look_after(None, None, packages, outpoints, keys).await
+        self.look_after(None, None, packages, outpoints, keys, &[]).await
     }
 
     /// As [`Self::look`], but a chain that has lost the `anchor` refuses. With `known`, it
@@ -47,6 +49,7 @@ impl ChainClient {
         mut packages: Vec<Vec<Transaction>>,
         outpoints: &[OutPoint],
         keys: &[VerifyKey],
+        promised: &[channel::Coin],
     ) -> Result<Look, ChainError> {
         let bytes: usize = packages.iter().flatten().map(Transaction::total_size).sum();
         let rides = bytes <= MAX_BROADCAST_BYTES
@@ -59,9 +62,14 @@ impl ChainClient {
         let has_packages = !packages.is_empty();
         let first_outpoints = outpoints.chunks(MAX_REQUEST_ITEMS).next();
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
+        let mut promised =
+            promised.chunks(MAX_KEYS_AT_ONCE).map(|it| Request::Unspent(it.to_vec()));
+        let first_promised = promised.next();
+        let has_promised = first_promised.is_some();
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
             .chain([anchor.map_or(Request::Tip, Request::TipAfter), Request::FeeRate])
             .chain(known.map(Request::Directory))
+            .chain(first_promised)
             .chain(first_outpoints.map(|first| Request::LeanOutputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();
@@ -73,6 +81,7 @@ impl ChainClient {
         }
         let (tip, fee_rate) = (self.read::<Cursor>(&next())?, self.read(&next())?);
         let directory = known.map_or(Ok(None), |_| self.read(&next()))?;
+        let mut found: Vec<_> = if has_promised { self.read(&next())? } else { Vec::new() };
         let first = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
         check_height(tip.height)?;
         let outputs = self.complete_outputs(outpoints, first).await?;
@@ -80,7 +89,10 @@ impl ChainClient {
         for key in other_keys {
             coins.push(self.coins(key).await?);
         }
+        for request in promised {
+            found.append(&mut self.call(&request).await?);
+        }
         let rejections = results.into_iter().filter_map(Result::err).collect();
-        Ok(Look { rejections, tip, fee_rate, outputs, coins, directory })
+        Ok(Look { rejections, tip, fee_rate, outputs, coins, found, directory })
     }
 }

@@ -19,6 +19,8 @@ pub struct Chain {
     pub ledger: Ledger,
     /// While false, blocks come only from `World::mine`.
     pub is_mining: bool,
+    /// As if a reorg took each missing coin only after a phone had looked it up.
+    pub finds_any_coin: bool,
     pub(crate) is_up: bool,
     pub(crate) thefts: Vec<tallyfern_lab::thief::Theft>,
     followers: BTreeMap<Party, Follower>,
@@ -36,6 +38,7 @@ impl Chain {
         Self {
             ledger,
             is_mining: true,
+            finds_any_coin: false,
             is_up: true,
             thefts: Vec::new(),
             followers: BTreeMap::new(),

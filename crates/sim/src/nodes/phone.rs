@@ -313,7 +313,18 @@ impl Phone {
                 let news = query.directory.filter(|known| known.lacks(latest));
                 let directory =
                     news.and_then(|_| Some(Box::new((*env.signed_directory()?).clone())));
-                is_same_chain.then_some(ChainAnswer { tip, fee_rate, outputs, coins, directory })
+                let found = match env.chain.finds_any_coin {
+                    true => query.promised,
+                    false => ledger.unspent(&query.promised),
+                };
+                is_same_chain.then_some(ChainAnswer {
+                    tip,
+                    fee_rate,
+                    outputs,
+                    coins,
+                    found,
+                    directory,
+                })
             }),
         }
     }

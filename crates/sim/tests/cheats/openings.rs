@@ -48,6 +48,12 @@ fn fund_with_no_coin(world: &mut World) {
 }
 
 fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
+    world.env.chain.finds_any_coin = true;
+    offer_coin(world, lost);
+}
+
+/// Until the payer has signed, or has gone to another relay.
+fn offer_coin(world: &mut World, lost: bitcoin::OutPoint) {
     let old = world.wallet(PAYER).channel().map(|_| world.hosted_channel(PAYER));
     let seed = world.env.shape.seed_of(RELAY);
     let keys = ChannelKeys::new(seed);
@@ -57,8 +63,9 @@ fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
     let heard = overhear(world, (PHONE, RELAY));
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| matches!(it, ToRelay::Ping)));
     loop {
-        wait(world, |_| !heard.borrow().is_empty());
-        if heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
+        let has_gone = |world: &World| world.wallet(PAYER).relay() != RelayId(0);
+        wait(world, |world| has_gone(world) || !heard.borrow().is_empty());
+        if has_gone(world) || heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
             return;
         }
         for message in heard.take() {
@@ -103,6 +110,19 @@ fn at_bank(world: &World) -> u64 {
 fn assert_opens_elsewhere(world: &mut World) {
     wait(world, |world| world.wallet(PAYER).status() == tallyfern_wallet::phone::Status::Open);
     assert_eq!((world.wallet(PAYER).relay(), worth(world, PAYER)), (RelayId(1), START));
+}
+
+#[test]
+fn a_relay_that_offers_no_coin_or_a_strangers_costs_an_opening_nothing() {
+    for exists in [false, true] {
+        let mut world = World::without_channels(shape(2));
+        let stranger = world.bank_key(PAYEE);
+        let coin = world.env.chain.ledger.faucet(&[(stranger, START)]).unwrap()[0].outpoint;
+        world.open(PAYER);
+        offer_coin(&mut world, if exists { coin } else { bitcoin::OutPoint { vout: 9, ..coin } });
+        assert_opens_elsewhere(&mut world);
+        assert_eq!(world.wallet(PAYER).chain_fees(), 0);
+    }
 }
 
 #[test]

@@ -21,6 +21,7 @@ const PHONE: Party = Party::Phone(PAYER);
 /// The relay signs the payer's next channel with a coin that it has yet to make. Gives the
 /// transaction that makes it, and the funding.
 fn fund_with_later_coin(world: &mut World) -> [Transaction; 2] {
+    world.env.chain.finds_any_coin = true;
     let seed = world.env.shape.seed_of(RELAY);
     let key = seed.derive("another key", &[]).coin_key();
     let given = world.env.chain.ledger.faucet(&[(key.public(), START)]).unwrap()[0];

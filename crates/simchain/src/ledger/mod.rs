@@ -22,7 +22,7 @@ use tallyfern_chain::median_time;
 use tallyfern_chain::{Anchor, Block, ChainEvent, Cursor, Rejection};
 use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Height, Preimage};
+use tallyfern_wire::{Amount, Height, Preimage, channel};
 
 pub use admission::MAX_ANCESTORS;
 use admission::Route;
@@ -196,6 +196,11 @@ impl<S: Store> Ledger<S> {
     /// The key's confirmed, unspent plain coins: the [`MAX_COINS`] largest.
     pub fn coins(&self, key: &VerifyKey) -> Vec<Coin> {
         self.history().coins(key)
+    }
+
+    /// Those that are confirmed and unspent, with that amount and key.
+    pub fn unspent(&self, coins: &[channel::Coin]) -> Vec<channel::Coin> {
+        self.history().unspent(coins)
     }
 
     /// The height at which a transaction confirmed.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfern_chain::{Anchor, Block, Cursor};
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Height, codec};
+use tallyfern_wire::{Amount, Height, chain, channel, codec};
 
 use crate::{Read, Store, Writes};
 
@@ -202,6 +202,17 @@ impl<'a, R: Read> History<'a, R> {
         let bytes = self.0.get(&tx_key(height, index)).unwrap_or_default();
         let spend = self.decode_tx(&bytes).map(|tx| Spend::new(height, tx));
         spend.map_or(OutputStatus::Unknown, OutputStatus::Spent)
+    }
+
+    pub fn unspent(&self, coins: &[channel::Coin]) -> Vec<channel::Coin> {
+        let is_there = |coin: &channel::Coin| {
+            self.output(coin.outpoint).is_some_and(|Output { out, spender, .. }| {
+                spender.is_none()
+                    && out.value.to_sat() == coin.amount
+                    && Some(out.script_pubkey) == chain::coin_script(&coin.key)
+            })
+        };
+        coins.iter().copied().filter(is_there).collect()
     }
 
     pub fn coins(&self, key: &VerifyKey) -> Vec<Coin> {

@@ -125,6 +125,7 @@ impl Node {
             | Request::LeanOutputs(outpoints)
             | Request::Shown(outpoints) => outpoints.len(),
             Request::Broadcast(packages) => packages.len(),
+            Request::Unspent(coins) => coins.len(),
             _ => 1,
         };
         let allowed =
@@ -148,6 +149,9 @@ impl Node {
                 let find =
                     move |view: &View| ok(findings(&outpoints, |it| History(view).status(it)));
                 self.read(published.view, find).await?
+            }
+            Request::Unspent(coins) => {
+                self.read(published.view, move |view| ok(History(view).unspent(&coins))).await?
             }
             Request::Coins(key) => {
                 self.read(published.view, move |view| ok(History(view).coins(&key))).await?

@@ -55,7 +55,9 @@ impl AskingHandler<'_> {
         });
         let anchor = self.anchoring().anchor();
         let directory = self.chain.directory_check_mut().ask(self.directory);
-        let query = ChainQuery { anchor, broadcast, outputs, keys, directory };
+        let promised =
+            self.link.session().map_or(&[][..], |it| it.application.unseen_coins()).to_vec();
+        let query = ChainQuery { anchor, broadcast, outputs, keys, promised, directory };
         self.effects.output(Output::AskChain(query));
     }
 

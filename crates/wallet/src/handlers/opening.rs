@@ -1,10 +1,12 @@
 //! Making a channel: the first, one after a close, or a splice of the current one.
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, require};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, is_commitment};
-use tallyfern_wire::channel::{ChannelKind, MAX_RETURNED_COINS, Open, SPLICE_FEE};
+use tallyfern_wire::channel::{self, ChannelKind, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
@@ -14,7 +16,7 @@ use tallyfern_wire::tower::Ticket;
 use crate::borrows::OpeningHandler;
 use crate::io::Event;
 use crate::parts::chain::facts::Facts;
-use crate::parts::channels::application::{Applying, Stage};
+use crate::parts::channels::application::{Applying, Stage, UnseenCoins};
 use crate::parts::link::session::Session;
 use crate::records::coins::{OwnCoin, Wish, payout_secret};
 use crate::records::home::{Custody, Home, Next, uploader};
@@ -25,6 +27,8 @@ const MAX_REFUSAL_CHARS: usize = 200;
 /// A relay must keep each attempt that it has signed, and keeps only so many. So once this many
 /// have come to nothing, a `Commit` waits for its page, at the cost of a round trip.
 const MAX_EARLY_COMMITS: usize = 8;
+/// Two in each block, so that a coin which a reorg has undone can come back.
+const MAX_LOOKS_FOR_COINS: u32 = 8;
 
 impl OpeningHandler<'_> {
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
@@ -217,11 +221,13 @@ impl OpeningHandler<'_> {
             index,
             custody,
             unsent: None,
+            unseen: UnseenCoins::default(),
         };
         self.link.talk().application.await_answer(Box::new(applying));
     }
 
     pub fn on_open(&mut self, answer: Open) -> Result<(), Violation> {
+        let lacks_coins = !self.link.talk().application.unseen_coins().is_empty();
         let mut applying =
             self.link.talk().application.on_answer().ok_or(Violation("an answer to no request"))?;
         let old = self.channels.usable_home().map(|home| &home.channel);
@@ -241,7 +247,10 @@ impl OpeningHandler<'_> {
                 // The relay may sign now, and the same keys and coins would make the same channel again.
                 self.channels.use_indexes_below(applying.index + 1);
                 self.vouching().carry_receipts_over(draft.tag());
-                self.asking().reach_chain_ahead();
+                // To call a funding off costs a fee. A stuck splice costs a close, as any refusal to serve does.
+                if applying.fee.is_none() && draft.stake().coins().next().is_some() {
+                    applying.unseen = UnseenCoins::new(draft.their_coins());
+                }
                 let fits = |it: &Ticket| {
                     (it.relay, it.tag, it.uploader)
                         == (self.relays.relay, draft.tag(), applying.uploader)
@@ -257,12 +266,13 @@ impl OpeningHandler<'_> {
                 let first = self.channels.homes().map(|it| it.index + 1).max().unwrap_or(0);
                 let failed = applying.index.saturating_sub(first) as usize;
                 self.link.talk().application.await_answer(applying);
+                self.asking().reach_chain_ahead();
                 if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS {
                     self.link.send_commit();
                 }
             }
             // The funding cannot confirm before two towers have the channel's page.
-            Stage::Committed(draft, home, _) if !self.diary.has_channel(&home) => {
+            Stage::Committed(draft, home, _) if !self.diary.has_channel(&home) || lacks_coins => {
                 applying.stage = Stage::Committed(draft, home, Some(answer.into()));
                 self.link.talk().application.await_answer(applying);
             }
@@ -291,6 +301,27 @@ impl OpeningHandler<'_> {
         if let Some(Err(cause)) = answer.map(|answer| self.on_open(answer)) {
             self.redialling().on_violation(cause);
         }
+    }
+
+    pub fn look_for_relays_coins(&mut self) {
+        let at_ms = self.link.session().and_then(|it| it.application.look_at_ms());
+        if !self.chain.is_asking() && at_ms.is_some_and(|it| self.effects.is_due(self.context, it))
+        {
+            let next_ms = self.context.now_ms() + self.directory.block_ms / 2;
+            self.link.talk().application.look_again_at(next_ms);
+            self.asking().ask_chain(BTreeSet::new(), Vec::new(), true);
+        }
+    }
+
+    pub fn on_relays_coins(&mut self, found: &[channel::Coin]) {
+        if self.link.session().is_none_or(|it| it.application.unseen_coins().is_empty()) {
+            return;
+        }
+        if self.link.talk().application.see_coins(found) < MAX_LOOKS_FOR_COINS {
+            return self.sign_once_in_diary();
+        }
+        self.choosing().shun_relay("the chain lacks the coins that it offers");
+        self.redialling().redial();
     }
 
     pub fn on_open_refused(&mut self, reason: &str) {

@@ -40,6 +40,7 @@ impl WatchingHandler<'_> {
     }
 
     pub fn watch_chain(&mut self) {
+        self.opening().look_for_relays_coins();
         if self.link.failures() >= UNREACHABLE_AFTER && !self.chain.is_up_to_date() {
             self.suspecting().suspect_close();
         }
@@ -92,6 +93,7 @@ impl WatchingHandler<'_> {
     }
 
     pub fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
+        answer.iter().for_each(|it| self.opening().on_relays_coins(&it.found));
         let answered = self.chain.on_answer(answer, self.context.now_ms(), self.directory.block_ms);
         let Some(Answered { facts, page, void, mut coins, only_rechecks, anchor }) = answered
         else {

@@ -186,13 +186,20 @@ impl Radio {
 
 /// The answer to [`Output::AskChain`].
 pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
-    let Look { rejections, tip, fee_rate, outputs, coins, directory } = chain
-        .look_after(query.anchor, query.directory, query.broadcast, &query.outputs, &query.keys)
+    let Look { rejections, tip, fee_rate, outputs, coins, found, directory } = chain
+        .look_after(
+            query.anchor,
+            query.directory,
+            query.broadcast,
+            &query.outputs,
+            &query.keys,
+            &query.promised,
+        )
         .await?;
     for refusal in rejections {
         tracing::debug!(%refusal, "the chain did not take a transaction");
     }
-    Ok(ChainAnswer { tip, fee_rate, outputs, coins, directory })
+    Ok(ChainAnswer { tip, fee_rate, outputs, coins, found, directory })
 }
 
 #[cfg(test)]

@@ -196,7 +196,14 @@ impl World {
         let outputs = query.outputs.into_iter().map(|it| self.disks.ledger.output(it)).collect();
         let coins = query.keys.iter().map(|key| self.disks.ledger.coins(key)).collect();
         let (tip, fee_rate) = (self.disks.ledger.tip(), self.fee_rate());
-        wallet::ChainAnswer { tip, fee_rate, outputs, coins, directory: None }
+        wallet::ChainAnswer {
+            tip,
+            fee_rate,
+            outputs,
+            coins,
+            found: query.promised,
+            directory: None,
+        }
     }
 
     pub fn broadcast(&mut self, packages: Vec<Vec<bitcoin::Transaction>>) {

@@ -1,7 +1,7 @@
 //! One session's dealings over a new channel or a splice, from asking for it to switching to it.
 
 use tallyfern_channel::{Draft, Stake};
-use tallyfern_wire::channel::{ChannelKind, Open};
+use tallyfern_wire::channel::{ChannelKind, Coin, Open};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::tower::Ticket;
@@ -23,6 +23,21 @@ pub(crate) struct Applying {
     pub custody: Custody,
     /// A `Commit` that waits for the channel's page.
     pub unsent: Option<Box<Open>>,
+    pub unseen: UnseenCoins,
+}
+
+/// The relay's coins in a funding, while the phone has yet to find them on chain.
+#[derive(Default)]
+pub(crate) struct UnseenCoins {
+    coins: Vec<Coin>,
+    look_at_ms: u64,
+    misses: u32,
+}
+
+impl UnseenCoins {
+    pub fn new(coins: &[Coin]) -> Self {
+        Self { coins: coins.to_vec(), ..Self::default() }
+    }
 }
 
 pub(crate) enum Stage {
@@ -61,6 +76,28 @@ impl Application {
     /// Of the splice that is under way.
     pub fn fee(&self) -> Option<Amount> {
         self.applying.as_ref()?.fee
+    }
+
+    pub fn unseen_coins(&self) -> &[Coin] {
+        self.applying.as_ref().map_or(&[], |it| &it.unseen.coins)
+    }
+
+    /// `None` if no coin is unseen.
+    pub fn look_at_ms(&self) -> Option<u64> {
+        let unseen = &self.applying.as_ref()?.unseen;
+        (!unseen.coins.is_empty()).then_some(unseen.look_at_ms)
+    }
+
+    pub fn look_again_at(&mut self, at_ms: u64) {
+        self.applying.iter_mut().for_each(|it| it.unseen.look_at_ms = at_ms);
+    }
+
+    /// Gives how many answers have lacked a coin.
+    pub fn see_coins(&mut self, found: &[Coin]) -> u32 {
+        let Some(Applying { unseen, .. }) = self.applying.as_deref_mut() else { return 0 };
+        unseen.coins.retain(|coin| !found.contains(coin));
+        unseen.misses += u32::from(!unseen.coins.is_empty());
+        unseen.misses
     }
 
     pub fn is_idle(&self) -> bool {

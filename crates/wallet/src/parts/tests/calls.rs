@@ -85,8 +85,14 @@ fn the_chain_is_believed_only_if_its_answer_fits_the_question() {
     for (coins, tip) in [(vec![Vec::new()], None), (Vec::new(), Some(9))] {
         parts.asking().ask_chain(Default::default(), Vec::new(), false);
         let block = Cursor { height: 9, ..Cursor::genesis() };
-        let answer =
-            ChainAnswer { tip: block, fee_rate: 1, outputs: Vec::new(), coins, directory: None };
+        let answer = ChainAnswer {
+            tip: block,
+            fee_rate: 1,
+            outputs: Vec::new(),
+            coins,
+            found: Vec::new(),
+            directory: None,
+        };
         assert_eq!(parts.chain.on_answer(Some(answer), 0, 1000).map(|it| it.facts.tip), tip);
         assert!(!parts.chain.is_asking());
     }
