@@ -4,22 +4,21 @@ use tallyfern_channel::closing::{Ending, Standing};
 use tallyfern_wire::StateNumber;
 use tallyfern_wire::channel::Coin;
 
-use crate::borrows::{FollowingHandler, RecoveringHandler};
-use crate::records::home::{Home, Line, funding_txid};
+use crate::borrows::RecoveringHandler;
+use crate::records::home::{Home, funding_txid};
 
-impl FollowingHandler<'_> {
-    /// The lost phone has spent this line's payout. If no later channel is known, any relay may have one.
-    pub(super) fn suspect_later_channel(&mut self, line: Line) {
-        self.channels.line(line).inspect(|it| self.diary.on_payout_spent(it.ticket.relay));
+impl RecoveringHandler<'_> {
+    /// If the lost phone has spent the payout of a channel that the diary has open, and no later one
+    /// is known, any relay may have that.
+    pub(super) fn suspect_later_channel(&mut self) {
         let restored = self.channels.homes().filter(|it| it.is_restored());
-        if restored.max_by_key(|it| it.index).is_some_and(|it| it.line == line) {
+        let latest = restored.max_by_key(|it| it.index).filter(|_| self.recovery.restore.is_none());
+        if latest.is_some_and(|it| self.diary.is_outlived(&it.ticket.tag)) {
             let relays = self.directory.relays.iter().filter(|it| !it.status.has_ended());
             relays.for_each(|it| self.diary.await_relay(it.id));
         }
     }
-}
 
-impl RecoveringHandler<'_> {
     /// A relay can give an old state in its backup, or no channel at all, and publish the last state.
     pub(super) fn weigh_published_states(&mut self) {
         for home in self.channels.homes().filter(|it| it.is_restored()) {

@@ -219,7 +219,7 @@ impl FollowingHandler<'_> {
                     .keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel }),
                 Some(spend) if self.channels.homes().any(|home| funds(spend, home)) => {}
                 Some(_) => {
-                    self.suspect_later_channel(line);
+                    self.channels.line(line).inspect(|it| self.diary.on_payout_spent(&it.ticket));
                     self.learning().ask_every_relay()
                 }
             }

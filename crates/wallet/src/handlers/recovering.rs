@@ -101,6 +101,7 @@ impl RecoveringHandler<'_> {
         if !self.backups().keeps_diary() {
             return;
         }
+        self.suspect_later_channel();
         self.weigh_published_states();
         self.excuse_ended_relays();
         if self.recovery.restore.is_none() && !self.backups().is_fetching_backups() {

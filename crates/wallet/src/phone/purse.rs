@@ -115,7 +115,7 @@ impl Phone {
             |hash| store.has_received(hash),
             |order| store.payments_towards(order),
         )?;
-        self.finish_turn().map(|()| accepted)
+        self.store_order().map(|()| accepted)
     }
 
     /// See [`crate::Wallet::withhold_sale`].

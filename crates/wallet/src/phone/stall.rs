@@ -118,6 +118,6 @@ impl Phone {
             self.wallet.accept(self.clock.unix_ms(), &ticket, least, is_received, |order| {
                 self.store.payments_towards(order)
             })?;
-        self.finish_turn().map(|()| accepted)
+        self.store_order().map(|()| accepted)
     }
 }

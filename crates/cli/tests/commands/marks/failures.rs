@@ -56,6 +56,11 @@ async fn just_the_orders_that_succeed_are_paid_when_the_keystore_fails() {
     assert_eq!(shell.payments("alice").len(), 1);
     shell.sync_until("bob", |it| it["spendable"] == 1_000_700);
 
+    shell.ok(&format!("wallet pay -w bob {} 9 --id 1 --wait 90", shell.invoice("alice")));
+    let ticket = shell.json("wallet ticket -w bob 1").pop().unwrap();
+    let code = ticket["ticket"].as_str().or(ticket["code"].as_str()).unwrap();
+    alice_with_a_full_keystore(&shell).accept(code, None).expect("it is stored");
+
     let to = shell.ok("wallet deposit -w bob --offline").parse().unwrap();
     alice_with_a_full_keystore(&shell).withdraw_as(1, 5000, to).expect("it is stored");
 }

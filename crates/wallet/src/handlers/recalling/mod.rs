@@ -65,7 +65,7 @@ impl RecallingHandler<'_> {
     pub fn recall_diary(&mut self, is_whole: bool, stored: StoredLines) {
         let Some(mut reading) = self.diary.take_reading() else { return };
         self.effects.recall_ids(reading.ids());
-        let channels = reading.channels();
+        let mut channels = reading.channels();
         self.recall_published_states(&channels);
         if reading.is_for_close() {
             return;
@@ -75,6 +75,7 @@ impl RecallingHandler<'_> {
         let as_left = reading.channels_without(own);
         self.diary.weigh_reading(&reading, own, &self.directory);
         self.diary.resume(&reading, &channels);
+        self.reopen_own_closes(&mut channels, &as_left);
         let lines = self.recall_channels(&channels, own);
         self.recall_history((&reading, is_whole, own), &lines, &as_left, stored);
         // The wallet may have followed a close to its end without these payments.
@@ -103,6 +104,17 @@ impl RecallingHandler<'_> {
             self.effects.emit(Event::Delayed(SHORT.into()));
         }
         self.chain.outdate();
+    }
+
+    /// The wallet may have called a channel over before it could read of that channel's payments.
+    fn reopen_own_closes(&self, channels: &mut [RecalledChannel], as_left: &[RecalledChannel]) {
+        let open = as_left.iter().filter(|it| it.stage == ChannelStage::Funded);
+        for tag in open.map(|it| it.channel.ticket.tag) {
+            if self.channels.homes().any(|it| it.ticket.tag == tag && it.is_restored()) {
+                let same = channels.iter_mut().filter(|it| it.channel.ticket.tag == tag);
+                same.for_each(|it| it.stage = ChannelStage::Funded);
+            }
+        }
     }
 
     /// New lines are numbered in the diary's order.

@@ -105,6 +105,10 @@ impl Diary {
         !self.awaits_groups() && self.proof.may_excuse(relay)
     }
 
+    pub fn is_outlived(&self, channel: &Tag) -> bool {
+        !self.awaits_groups() && self.proof.is_outlived(channel)
+    }
+
     pub fn suspect_notes(&self) -> &SuspectNotes {
         &self.doubting.notes
     }
@@ -246,11 +250,13 @@ impl StoredDiary {
 
     /// The lost phone had a channel there of which no page tells.
     pub fn await_relay(&mut self, relay: RelayId) {
-        self.edit().proof.await_relay(relay);
+        if !self.proof.has_awaited(relay) {
+            self.edit().proof.await_relay(relay);
+        }
     }
 
-    pub fn on_payout_spent(&mut self, relay: RelayId) {
-        self.edit().proof.on_payout_spent(relay);
+    pub fn on_payout_spent(&mut self, channel: &Ticket) {
+        self.edit().proof.on_payout_spent(channel.tag, channel.relay);
     }
 
     pub fn note_debt(&mut self, hash: PaymentHash) {

@@ -43,8 +43,8 @@ struct Evidence {
     /// The file has all that the pages before this one say.
     known_before: PageId,
     answered: BTreeSet<RelayId>,
-    /// The lost phone has spent what a channel there paid out, perhaps on another.
-    outlived: BTreeSet<RelayId>,
+    /// The lost phone has spent what these channels paid out, perhaps on another.
+    outlived: BTreeMap<Tag, RelayId>,
     /// The lowest index of a channel that the diary has open at each relay.
     open: BTreeMap<RelayId, u32>,
     /// The highest index of a channel whose payments each relay has not all given.
@@ -123,12 +123,24 @@ impl Proof {
         self.evidence.answered.contains(&relay) && !self.evidence.own.ahead.contains(channel)
     }
 
-    pub fn on_payout_spent(&mut self, relay: RelayId) {
-        self.evidence.outlived.insert(relay);
+    pub fn on_payout_spent(&mut self, channel: Tag, relay: RelayId) {
+        self.evidence.outlived.insert(channel, relay);
+    }
+
+    /// Whether its payout is spent, though the diary has it open.
+    pub fn is_outlived(&self, channel: &Tag) -> bool {
+        let told = self.told.as_ref().and_then(|it| it.get(channel));
+        self.evidence.outlived.contains_key(channel)
+            && told.is_some_and(|it| it.state < StateNumber::MAX)
+    }
+
+    pub fn has_awaited(&self, relay: RelayId) -> bool {
+        self.evidence.own.silent.contains(&relay)
     }
 
     pub fn may_excuse(&self, relay: RelayId) -> bool {
-        !self.evidence.answered.contains(&relay) && !self.evidence.outlived.contains(&relay)
+        !self.evidence.answered.contains(&relay)
+            && self.evidence.outlived.values().all(|&it| it != relay)
     }
 
     pub fn on_sighting(&mut self, channel: Sighting) {

@@ -4,7 +4,7 @@ use tallyfern_sim::cheats::edit_hello;
 use tallyfern_sim::{Action, Shape, World};
 use tallyfern_wire::directory::RelayStatus;
 
-use super::{Paid, hide, is_free, pay, restore_and_stay, stay};
+use super::{Paid, hide, is_free, pay, restore_and_stay, stay, takes_new_orders};
 use crate::diaries::{OTHER, OWNER, watch_pages};
 use crate::shown;
 
@@ -46,4 +46,17 @@ fn an_id_from_after_a_lost_move_is_not_free_though_the_old_relay_is_gone() {
         stay(&mut world, OWNER, 20_000);
         assert!(!is_free(&world, paid), "its id is free");
     }
+}
+
+#[test]
+fn an_old_file_whose_payout_the_diary_explains_awaits_no_other_relay() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let image = world.image(OWNER);
+    world.close(OWNER).unwrap();
+    stay(&mut world, OWNER, 120_000);
+    world.kill_relay(1);
+    world.run_image(OWNER, image);
+    world.take_over(OWNER);
+    stay(&mut world, OWNER, 60_000);
+    assert!(takes_new_orders(&world), "{}", world.wallet(OWNER).doubts());
 }

@@ -37,3 +37,27 @@ fn a_payee_that_is_lost_before_its_last_states_page_does_not_keep_a_refunded_pay
     let kept = (0..1000).step_by(50).find(|&after_ms| keeps_it(after_ms));
     assert_eq!(kept, None, "it is both refunded and kept");
 }
+
+#[test]
+fn a_debt_that_only_the_diary_has_is_handed_back_though_that_is_read_late() {
+    for lost_ms in (0..3000).step_by(200) {
+        let mut world = reveal_to_a_dead_relay(crate::expiries::world());
+        world.wake(PAYEE);
+        assert!(world.run_until(60_000, |it| shown!(it, PAYEE, Closed) == 1));
+        world.sleep(PAYEE);
+        visit(&mut world, PAYER);
+        world.wake(PAYEE);
+        assert!(world.run_until(60_000, |it| shown!(it, PAYEE, Lapsed) == 1));
+        world.run_for(lost_ms);
+        world.vanish(PAYEE);
+        world.restore_from_seed(PAYEE);
+        let towers = Vec::from_iter((0..world.env.shape.towers).map(Party::Tower));
+        world.partition(&[&[Party::Phone(PAYEE)], &towers]);
+        world.wake(PAYEE);
+        world.run_for(20_000);
+        world.sleep(PAYEE);
+        world.mine(200);
+        println!("lost after {lost_ms} ms");
+        assert_not_kept(world);
+    }
+}
