@@ -16,7 +16,10 @@ The host drops the guest's wish if both use one hash at once, the guest holds it
 **Kept.** A relay still rejects a new hold whose hash it has in a letter or a reservation. That costs an honest payer nothing, and spares tickets and bound notes the second trunk.
 A reservation keeps other letters only from a wallet of 0.7.0, which lacks the new check. Such a wallet's old relay can still block it by a false one.
 
-**Not fixed.** Forwarding records that strangers have filled have another cause. So has K93: only the payer's relay can send the notice and the lock, and one that ignores a record could as well refuse every release.
+**Full buckets.** A forwarding record that its bucket has no place for was dropped. It now still goes through the log, so held payments follow it (`though_strangers_have_moved_there_first`).
+Later payments do not find it (`though_strangers_have_filled_her_bucket`). The cap bounds what a relay tries for each offer, and to lift it the payer would have to name its payee.
+
+**K93 is not fixed.** Only the payer's relay can send the notice and the lock, and one that ignores a record could as well refuse every release.
 
 Tests: `cheats::notes::namesakes`, `a_phone_cannot_stop_a_payment`, `by_reserving_its_hash`, `a_letter_that_0_7_0_has_set_aside`.
 Two tests used a reused hash to have a notice refused, and now spoil the notice: `an_open_note_whose_notice_is_refused` and `is_made_to_refuse_gets_no_ticket`.

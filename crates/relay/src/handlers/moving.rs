@@ -58,7 +58,9 @@ impl MovingHandler<'_> {
             let is_valid = |record: &Forwarding| record.to == relay && record.is_signed();
             require(page.iter().all(is_valid), "a forwarding record is not valid")?;
             for record in page {
-                self.forwardings.keep(*record).then(|| self.paying().follow_record(record));
+                if self.forwardings.keep(*record) || self.forwardings.is_crowded_out(record) {
+                    self.paying().follow_record(record);
+                }
             }
             self.forwardings.set_read(relay, next);
         }

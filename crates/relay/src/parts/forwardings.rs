@@ -98,7 +98,9 @@ impl Forwardings {
     /// that has yet to come. But one phone must not fill the log with them.
     fn has_place_for(&mut self, record: &Forwarding) -> bool {
         let is_renewed = |known: &Forwarding| known.to == record.to && known.moves < record.moves;
-        if self.of(record.identity, record.from).is_some_and(is_renewed) {
+        if self.of(record.identity, record.from).is_some_and(is_renewed)
+            || self.is_crowded_out(record)
+        {
             let renewals = self.renewals.entry(record.identity).or_default();
             *renewals += 1;
             if *renewals > MAX_RENEWALS {
@@ -119,6 +121,13 @@ impl Forwardings {
         }
     }
 
+    /// Such a record finds no later payment, but those that are held can still follow it.
+    pub fn is_crowded_out(&self, record: &Forwarding) -> bool {
+        record.moves > 0
+            && !self.bucket_takes(record)
+            && self.of(record.identity, record.from).is_none()
+    }
+
     /// Tells whether the record was news.
     pub fn keep(&mut self, record: Forwarding) -> bool {
         let known = self.of(record.identity, record.from).map(Forwarding::rank);
@@ -135,7 +144,8 @@ impl Forwardings {
 
     /// Keeps a record of a phone that has moved here. Gives its number in the log, if it is news.
     pub fn log_own(&mut self, record: Forwarding) -> Option<u64> {
-        (self.has_place_for(&record) && self.keep(record)).then_some(())?;
+        (self.has_place_for(&record) && (self.keep(record) || self.is_crowded_out(&record)))
+            .then_some(())?;
         let number = self.read(record.to);
         self.log.insert(number, record);
         self.set_read(record.to, number + 1);

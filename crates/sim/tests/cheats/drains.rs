@@ -723,7 +723,7 @@ fn payments_that_together_need_more_room_than_their_relay_can_make_are_not_all_s
 }
 
 /// The payee's relay fills its bucket, and so many strangers of that bucket move to the third relay.
-fn is_paid_after_moving_behind(strangers: usize) -> bool {
+fn is_paid_after_moving_behind(strangers: usize, filled_at: &[u16], is_held_first: bool) -> bool {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     let (old, new) = (RelayId(1), RelayId(2));
     let own = Bucket::of(&world.wallet(PAYEE).invoice().payee.identity_key, old);
@@ -731,23 +731,40 @@ fn is_paid_after_moving_behind(strangers: usize) -> bool {
     let mut keys = keys.filter(|key| Bucket::of(&key.public(), old) == own);
     for next in [256, 512] {
         let page = keys.by_ref().take(256).map(|it| Forwarding::new(&it, old, old, 1)).collect();
-        assert!(say(&mut world.env, Party::Replica(1, 0), RELAY, &ToPeer::Forwardings(page, next)));
+        let page = ToPeer::Forwardings(page, next);
+        for &relay in filled_at {
+            assert!(say(&mut world.env, Party::Replica(1, 0), Party::Replica(relay, 0), &page));
+        }
     }
     for (number, key) in keys.take(strangers).enumerate() {
         let mut stranger = Handset::new(&mut world, number, new.0);
         stranger.open(&mut world, 0, 0).unwrap();
         stranger.say(&mut world, ToRelay::Moved(Forwarding::new(&key, old, new, 1).into()));
     }
-    hold(&mut world, life(970));
+    match is_held_first {
+        true => _ = hold(&mut world, life(970)),
+        false => world.run_for(1000),
+    }
     world.set_status(0, RelayStatus::Draining);
     world.set_status(1, RelayStatus::Retired);
     world.wake(PAYEE);
     wait(&mut world, |world| world.wallet(PAYEE).relay() == new);
+    if !is_held_first {
+        wait(&mut world, |world| world.wallet(PAYEE).is_synced());
+        world.pay(2, PAYEE, AMOUNT, Expiry::After(life(970))).unwrap();
+        world.wake(2);
+    }
     world.run_until(60_000, |world| shows(world, PAYEE, is_received))
 }
 
 #[test]
-#[should_panic(expected = "the payment does not follow")]
 fn a_payment_follows_its_payee_though_strangers_have_moved_there_first() {
-    assert!(is_paid_after_moving_behind(16), "the payment does not follow");
+    assert!(is_paid_after_moving_behind(16, &[0], true), "the payment does not follow");
+    assert!(is_paid_after_moving_behind(16, &[0, 2], true), "her new relay drops her record");
+}
+
+#[test]
+#[should_panic(expected = "the payment does not find her")]
+fn a_later_payment_finds_its_payee_though_strangers_have_filled_her_bucket() {
+    assert!(is_paid_after_moving_behind(16, &[0, 2], false), "the payment does not find her");
 }
