@@ -12,7 +12,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::{Amount, Height, Preimage};
 
 use crate::scene::*;
 
@@ -225,4 +225,36 @@ fn a_waived_lock_is_not_opened_at_a_later_wake_that_sees_a_lower_height() {
     past.wake(PAYEE);
     past.run_for(20_000);
     assert!(!shows(&past, PAYEE, |it| is_pending(it) || is_received(it)), "it is opened too");
+}
+
+/// The relay keeps the letters until the lost phone could have waived the lock.
+#[test]
+fn a_restored_wallet_opens_no_lock_that_its_lost_phone_may_have_waived() {
+    for is_late in [false, true] {
+        let (mut world, cutoff) = published_before_the_cutoff();
+        let hashes = Vec::from_iter(world.events(PAYER).filter_map(|it| match it {
+            Event::Saved { hash, .. } => Some(*hash),
+            _ => None,
+        }));
+        if is_late {
+            world.kill_relay(0);
+        }
+        world.restore_from_seed(PAYEE);
+        world.wake(PAYEE);
+        world.run_to_height(cutoff + MARGINS.grace() + 1);
+        if is_late {
+            world.start_relay(0);
+        }
+        world.run_for(120_000);
+        let claims =
+            (cutoff - 10..=world.height()).filter_map(|height| world.ledger().block(height));
+        let mut witnesses = claims.flat_map(|it| it.txs.clone()).flat_map(|tx| tx.input.clone());
+        let is_preimage =
+            |item: &[u8]| item.try_into().is_ok_and(|it| hashes.contains(&Preimage(it).hash()));
+        assert_eq!(
+            witnesses.any(|it| it.witness.iter().any(is_preimage)),
+            !is_late,
+            "late: {is_late}"
+        );
+    }
 }

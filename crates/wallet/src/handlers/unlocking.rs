@@ -32,7 +32,7 @@ impl UnlockingHandler<'_> {
         let mut locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
         let is_in_time = unopened.is_some_and(|(_, published)| {
             !home.has_waived
-                && self.claims().may_begin_claim(&locks, published, tip)
+                && self.claims().may_begin_claim(home, &locks, published, tip)
                 && locks.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
         });
         if let Some((live, _)) = unopened.filter(|_| !is_in_time)
@@ -76,15 +76,12 @@ impl UnlockingHandler<'_> {
     /// copy of it could wake in time. A restored wallet cannot know what its lost phone has revealed.
     fn may_waive(&self, home: &Home, resolution: &Resolution, state: &State, tip: Height) -> bool {
         let publisher = resolution.ending.and_then(|it| it.commitment).map(|it| it.by);
-        let margins = self.directory.margins;
-        let has_lapsed = |it: &ClaimLock| tip > margins.claim_cutoff(it.timeout) + margins.grace();
         publisher == Some(Side::Host)
             && !home.is_restored()
             && !home.was_undone()
             && state.claimed_hashes().all(|hash| !home.shown.contains(hash))
-            && state.claims.iter().all(|lock| lock.is_waivable)
             && self.directory.features.on.contains(Features::WAIVERS)
-            && state.claims.iter().all(has_lapsed)
+            && state.claims.iter().all(|lock| self.claims().is_past_waiting(lock, tip))
     }
 
     fn guard_opened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
@@ -102,7 +99,7 @@ impl UnlockingHandler<'_> {
         let crowded_at = self.chain.crowded_at();
         let has_stood = tip >= published.max(crowded_at) + SETTLE_BLOCKS || !home.is_restored();
         let may_begin = (resolution.penalty_taken == 0 || !home.is_restored())
-            && self.claims().may_begin_claim(locks, published, tip)
+            && self.claims().may_begin_claim(home, locks, published, tip)
             && payments().all(|got| is_mortal(got.face, tip));
         // A diary lacks the relay's signatures on second stages, so towers could not use the record.
         let publisher = resolution.ending.and_then(|it| it.commitment).map(|it| it.by);

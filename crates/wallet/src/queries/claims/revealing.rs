@@ -5,6 +5,7 @@
 
 use tallyfern_channel::records::claim_term;
 use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Height, Preimage};
 
 use crate::borrows::ClaimsQuery;
@@ -28,11 +29,26 @@ impl ClaimsQuery<'_> {
         undone.collect::<Option<_>>().or_else(own)
     }
 
+    /// R25: from then on a phone may waive the lock, though a restore has replaced it.
+    pub fn is_past_waiting(&self, lock: &ClaimLock, height: Height) -> bool {
+        let margins = self.directory.margins;
+        lock.is_waivable && height > margins.claim_cutoff(lock.timeout) + margins.grace()
+    }
+
     /// Whether the phone may begin to claim the locks of a commitment that confirmed at `published`.
     /// Towers count in thirds of the locks' own window, which must therefore be the network's.
-    pub fn may_begin_claim(&self, locks: &[ClaimLock], published: Height, tip: Height) -> bool {
+    pub fn may_begin_claim(
+        &self,
+        home: &Home,
+        locks: &[ClaimLock],
+        published: Height,
+        tip: Height,
+    ) -> bool {
         let is_due = |lock: &ClaimLock| {
-            tip <= self.directory.margins.claim_cutoff(lock.timeout) || self.woke_in_time(lock)
+            let may_be_waived =
+                home.is_restored() && self.is_past_waiting(lock, tip + SETTLE_BLOCKS);
+            tip <= self.directory.margins.claim_cutoff(lock.timeout)
+                || (self.woke_in_time(lock) && !may_be_waived)
         };
         claim_term(locks).is_some_and(|term| {
             term.window >= self.directory.margins.window() && term.admits_upload(published, tip)
