@@ -4,9 +4,9 @@ PC1 and K116, from the promise check. After a sync, nine payments were still `sa
 
 **Cause.** A refund is shown only once its money is safe (R5). In a closed channel from before 0.7.0, signed scripts put that up to two penalty windows later. The wallet had no status for the time between.
 
-**Fix.** The status `overdue`. A wallet sets it when the chain is past a saved payment's expiry, and the channel has closed or the phone has been online for 30 s.
+**Fix.** The status `overdue`. A wallet sets it when the chain is past a saved payment's expiry, and the channel has closed, the relay is silent, or the phone has been online for 30 s.
 It is not `refunded`, as a relay that has the preimage can still take the hold. The wait for the money stays, as old signatures cannot be changed.
 
-**Test.** `a_payment_in_a_closed_channel_of_an_older_kind_is_not_shown_as_saved_past_its_expiry`.
+**Tests.** `a_payment_is_not_shown_as_saved_past_its_expiry_while_its_relay_is_down`, `a_payment_in_a_closed_channel_of_an_older_kind_is_not_shown_as_saved_past_its_expiry`.
 
 **Cost.** Programs meet one more status, and a payment's record has one more byte.

@@ -158,10 +158,14 @@ pub mod solo_claims {
         aged(World::new(Shape { penalty_window: 1800, ..shape(1) }))
     }
 
-    pub fn aged(mut world: World) -> World {
+    pub fn aged(world: World) -> World {
+        aged_to(SoloClaimPhone, world)
+    }
+
+    fn aged_to(older: ChannelKind, mut world: World) -> World {
         pass_blocks(&mut world, 10);
         let funding = own_channel(&world, PAYEE).terms().funding;
-        let [new, old] = [PrepaidPhone, SoloClaimPhone].map(|kind| codec::encode(&(kind, funding)));
+        let [new, old] = [PrepaidPhone, older].map(|kind| codec::encode(&(kind, funding)));
         let edit = |bytes: &mut [u8]| {
             while let Some(at) = bytes.windows(new.len()).position(|it| it == new) {
                 bytes[at] = old[0];
@@ -175,7 +179,7 @@ pub mod solo_claims {
         edit(&mut store.account);
         world.run_image(PAYEE, (store, mark));
         world.run_for(70_000);
-        assert_eq!(kind(&world), SoloClaimPhone);
+        assert_eq!(kind(&world), older);
         world
     }
 
@@ -194,7 +198,16 @@ pub mod solo_claims {
 
     #[test]
     fn its_relay_closes_it_after_30_days_of_sleep_and_no_other() {
-        let mut world = older_world();
+        assert_is_closed_after_30_days(older_world());
+    }
+
+    #[test]
+    fn its_relay_also_closes_one_that_only_lacks_a_bell() {
+        let world = World::new(Shape { penalty_window: 1800, ..shape(1) });
+        assert_is_closed_after_30_days(aged_to(ChannelKind::NoBellPhone, world));
+    }
+
+    fn assert_is_closed_after_30_days(mut world: World) {
         let (funding, first) = (own_channel(&world, PAYEE).terms().funding, world.height());
         // The height is stored, so a new leader gives no new notice.
         world.mine(MAX_EXPIRY_BLOCKS - 100);

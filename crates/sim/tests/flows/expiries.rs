@@ -295,3 +295,18 @@ fn an_awake_payer_that_has_moved_hears_of_a_delivery_in_time() {
         assert!(world.run_until(30_000, |world| shown!(world, PAYER, Delivered) == 1));
     }
 }
+
+#[test]
+fn a_payment_is_not_shown_as_saved_past_its_expiry_while_its_relay_is_down() {
+    let mut world = world();
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(80));
+    world.kill_relay(0);
+    world.run_to_height(expiry + 1);
+    world.wake(PAYER);
+    world.run_for(20_000);
+    let mut payments = world.env.phone_stores[PAYER].payments.values();
+    let status = payments.find_map(|it| Some(it.outgoing()?.status()));
+    assert_eq!(status, Some(tallyfern_wallet::phone::PaymentStatus::Overdue));
+    world.start_relay(0);
+    assert!(world.run_until(60_000, |it| shown!(it, PAYER, Refunded) == 1));
+}

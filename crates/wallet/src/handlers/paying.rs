@@ -173,7 +173,8 @@ impl PayingHandler<'_> {
     /// No relay holds a payment past its expiry, though its money may still be on its way back.
     fn mark_overdue_payments(&mut self) {
         let Some(tip) = self.chain.covered_tip() else { return };
-        let has_waited = self.context.now_ms() >= self.context.online_since_ms() + OUTCOME_MS;
+        let has_waited = self.context.now_ms() >= self.context.online_since_ms() + OUTCOME_MS
+            || (self.link.session().is_none() && self.link.failures() > 0);
         let overdue = self.outgoing.select(|sent| {
             sent.stage == OutgoingStage::Saved
                 && sent.face.expiry < tip
