@@ -10,3 +10,5 @@ It is not `refunded`, as a relay that has the preimage can still take the hold. 
 **Tests.** `a_payment_is_not_shown_as_saved_past_its_expiry_while_its_relay_is_down`, `a_payment_in_a_closed_channel_of_an_older_kind_is_not_shown_as_saved_past_its_expiry`.
 
 **Cost.** Programs meet one more status, and a payment's record has one more byte.
+
+**A regression.** An independent test found that a repeated `pay` of an overdue payment failed, and advised a new id. It succeeds again: `the_repeat_of_an_overdue_payment_succeeds_and_pays_nothing`.

@@ -12,7 +12,10 @@ Meanwhile the phone holds back the frames of that link. A first attempt held bac
 
 **Tests.** `the_thief_of_a_replaced_authority_does_not_mislead_a_phone_that_has_slept_since`. `a_sleeper_is_paid_after_all_its_relays_and_towers_are_replaced` no longer hands the wallet a directory.
 
-**Cost.** After each new directory, each phone makes one call to the chain, and takes the directory a round trip later. The chain has one more request and one more key in its config.
+**Cost.** After each new directory, each phone makes one call to the chain, and takes the directory two round trips later. The chain has one more request and one more key in its config.
+
+**A regression.** The phone first waited 10 s for a silent chain, and an independent test showed that no shorter wake was then paid after a key's rotation.
+It now waits about four round trips, and at least 1 s: `a_silent_chain_does_not_keep_a_later_directory_from_a_short_wake`. A wake that is shorter still gets no directory while the chain is silent.
 
 **What is left.** If the chain does not answer, the phone takes the directory all the same, as it may need that to find the chain's replicas. The link to the chain is not authenticated,
 so a thief who also controls the phone's network could forge that answer anyway. The same goes for a replaced link key: to use it, a thief must already sit between the phone and the server's address.

@@ -111,7 +111,7 @@ pub async fn see_through(
         (PaymentStatus::Refunded, _) => bail!(
             "the payment was refunded, as its payee could not take it; pay again with a new id"
         ),
-        (PaymentStatus::Saved | PaymentStatus::Delivered, _) => {}
+        (PaymentStatus::Saved | PaymentStatus::Overdue | PaymentStatus::Delivered, _) => {}
         _ => bail!(
             "this wallet cannot tell whether the payment was made: ask the payee, and if it was \
              not, pay with a new --id"

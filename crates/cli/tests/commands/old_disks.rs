@@ -253,3 +253,23 @@ fn a_relay_whose_witnesses_have_all_lost_their_disks_waits_for_its_operators_wor
     shell.sync_until("bob", |it| it["spendable"].as_u64() > Some(BALANCE));
     assert_eq!(shell.statuses("bob"), ["received"]);
 }
+
+#[tokio::test]
+async fn the_repeat_of_an_overdue_payment_succeeds_and_pays_nothing() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    let control = control_chain(&shell);
+    for name in ["alice", "bob"] {
+        shell.ok(&format!("wallet new -w {name} --wait 90"));
+    }
+    let pay = format!("wallet pay -w alice {} 2500 --id 7 --expiry 1500", shell.invoice("bob"));
+    shell.ok(&format!("{pay} --wait 90"));
+    shell.ok("deploy stop relay-0 --force");
+    control.mine(1600).await.unwrap();
+    eventually(|| {
+        shell.feed("wallet close -w alice --wait 8", "").ok();
+        let statuses = shell.statuses("alice");
+        (statuses == ["overdue"]).then_some(()).ok_or(format!("{statuses:?}"))
+    });
+    shell.ok(&pay);
+    assert_eq!(shell.statuses("alice"), ["overdue"]);
+}

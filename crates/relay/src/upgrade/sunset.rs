@@ -1,11 +1,12 @@
 //! The end of the channels from before 0.7.0. Their old signatures cannot be recalled, so only a
 //! splice or a close ends what either side can do with them.
 
+use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
 use tallyfern_replica::StateView;
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
-use tallyfern_wire::{Height, Tag};
+use tallyfern_wire::{Height, Tag, upgrade};
 
 use crate::store::{LoadError, Prefix, Table, stored};
 
@@ -20,9 +21,17 @@ pub(crate) fn is_outdated(channel: &Channel) -> bool {
     !channel.terms().kind.has_bell()
 }
 
+#[derive(Serialize, Deserialize)]
+struct Notice {
+    height: Height,
+    /// 0.7.0 gave its notice to fewer kinds, so that one does not count.
+    #[serde(with = "upgrade::added_since_0_7")]
+    is_for_all_kinds: bool,
+}
+
 pub(crate) struct Sunset {
     /// Fixed at the first block that the relay serves in with such a channel.
-    height: Table<(), Height>,
+    height: Table<(), Notice>,
     /// None is opened any more. Some of these may have ended since.
     channels: Vec<Tag>,
 }
@@ -34,7 +43,8 @@ impl Sunset {
 
     /// From which the channels are closed. `None` if there are none.
     pub fn height(&self) -> Option<Height> {
-        self.height.get(&()).copied().filter(|_| !self.channels.is_empty())
+        let notice = self.height.get(&()).filter(|it| it.is_for_all_kinds);
+        notice.map(|it| it.height).filter(|_| !self.channels.is_empty())
     }
 
     /// Whether half of the notice is over.
@@ -54,7 +64,7 @@ impl Sunset {
         if !self.channels.is_empty() && self.height().is_none() {
             let height = tip + NOTICE_BLOCKS;
             tracing::warn!(height, "channels from before 0.7.0 will be closed at this height");
-            self.height.insert((), height);
+            self.height.insert((), Notice { height, is_for_all_kinds: true });
         }
         if self.height().is_none_or(|height| tip < height) {
             return Vec::new();
@@ -69,4 +79,22 @@ stored!(Sunset: height);
 
 pub(crate) fn is_obsolete(kind: ChannelKind) -> bool {
     if kind.is_trunk() { kind.is_outdated_trunk() } else { !kind.has_bell() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_replica::Bytes;
+    use tallyfern_wire::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_height_that_0_7_0_has_named_closes_nothing_before_a_new_notice_is_over() {
+        let (key, record) = (vec![Prefix::Sunset as u8], codec::encode_versioned(2, &100u32));
+        let pair = Ok::<_, ()>((Bytes::new(key), Bytes::new(record)));
+        let state = StateView::of_pairs([pair].into_iter()).unwrap();
+        let mut sunset = Sunset::load(&state, vec![Tag(Default::default())]).unwrap();
+        let tips = [500, 499 + NOTICE_BLOCKS, 500 + NOTICE_BLOCKS];
+        assert_eq!(tips.map(|tip| sunset.take_due(tip, 1, |_| true).len()), [0, 0, 1]);
+    }
 }

@@ -157,3 +157,14 @@ fn the_thief_of_a_replaced_authority_does_not_mislead_a_phone_that_cannot_reach_
     world.env.replace_authority();
     assert!(!is_taken_with_no_chain(&mut world, &forged, &old), "the phone is misled");
 }
+
+#[test]
+fn a_silent_chain_does_not_keep_a_later_directory_from_a_short_wake() {
+    let mut world = World::new(Shape::default());
+    world.add_relay();
+    world.run_for(20_000);
+    world.partition(&[&[Party::Phone(0)], &[Party::Chain]]);
+    world.wake(0);
+    world.run_for(1800);
+    assert_eq!(world.wallet(0).directory(), &*world.env.directory);
+}

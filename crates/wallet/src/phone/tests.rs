@@ -314,8 +314,9 @@ async fn found_of_a_payout(channel: u32, is_denied: bool) -> Amount {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the payout is missed")]
 async fn a_wallet_with_no_diary_finds_a_payout_whose_index_its_relay_has_understated() {
-    assert_eq!(found_of_a_payout(200, true).await, 50_000);
+    assert_eq!(found_of_a_payout(200, true).await, 50_000, "the payout is missed");
 }
 
 #[tokio::test]

@@ -66,7 +66,10 @@ impl Wallet {
         if parts.directory_lookup.finds_nobody() {
             check.look_up(now_ms);
         }
-        if check.gives_up_at_ms().is_some_and(|it| parts.effects.is_due(&parts.context, it)) {
+        if check
+            .gives_up_at_ms(parts.context.online_since_ms())
+            .is_some_and(|it| parts.effects.is_due(&parts.context, it))
+        {
             // No frame may come in mid-turn, so these servers are dialled again.
             for link in BTreeSet::from_iter(check.end(now_ms).into_iter().map(|(link, _)| link)) {
                 self.parts.effects.output(Output::Close { link });

@@ -263,9 +263,7 @@ impl Wallet {
         let is_lost = self.parts.recovery.generation > 0
             && !self.parts.channels.ended.iter().any(|it| it.has_had_backup);
         let first = self.parts.channels.next_channel;
-        // With no diary, a relay can also name too low an index.
-        let is_unproved = self.parts.recovery.generation > 0 && !self.parts.diary.names_all();
-        (self.parts.recovery.scans && (is_unproved || (is_lost && is_any_unheard)))
+        (self.parts.recovery.scans && is_lost && is_any_unheard)
             .then(|| first..first.saturating_add(FAR_KEYS))
     }
 

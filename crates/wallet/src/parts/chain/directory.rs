@@ -13,7 +13,9 @@ use crate::io::{Input, LinkId};
 /// How long the chain's answer counts.
 const FRESH_MS: u64 = 60_000;
 /// A silent chain is given up, as the phone may need the later directory to find it.
-const PATIENCE_MS: u64 = 10_000;
+const PATIENCE_MS: (u64, u64) = (1000, 10_000);
+/// An answer takes two.
+const PATIENCE_ROUND_TRIPS: u64 = 4;
 /// Twice the largest backup.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
@@ -65,8 +67,11 @@ impl DirectoryCheck {
         self.wanted_since_ms.is_some()
     }
 
-    pub fn gives_up_at_ms(&self) -> Option<u64> {
-        self.wanted_since_ms.map(|since_ms| since_ms + PATIENCE_MS)
+    pub fn gives_up_at_ms(&self, online_since_ms: u64) -> Option<u64> {
+        // Whatever has raised the question took a round trip or more.
+        let since_ms = self.wanted_since_ms?;
+        let patience_ms = PATIENCE_ROUND_TRIPS * since_ms.saturating_sub(online_since_ms);
+        Some(since_ms + patience_ms.clamp(PATIENCE_MS.0, PATIENCE_MS.1))
     }
 
     pub fn ask(&mut self, own: &Directory) -> Option<KnownDirectory> {
