@@ -24,3 +24,5 @@ A trader repeated her assignments while the letters were only waiting their turn
 
 Tests: `flows::orders::whole_sales`, and `a_sale_with_more_notes_than_a_narrow_batch_holds_is_paid_whole_or_not_at_all`.
 Cost: `Together` has a further field, `MakesWay` is new, and a letter's record has one more byte. A sale can wait two blocks for a trunk. On a narrow link, one wake must be long enough to read and release a whole sale.
+In one run on real sockets, with five wakes of 20 s at 8 kbit/s, four traders of eight collected nothing, against two before (`a_large_sale_is_collected_in_short_wakes`).
+A withdrawn draft has only whole sales, so its notes could keep their locks as one. That was not tried.

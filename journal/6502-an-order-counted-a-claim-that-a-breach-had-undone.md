@@ -6,7 +6,7 @@ Her wallet counted the claim towards its order all the same, and declined the or
 | who breached | who was right | change |
 | --- | --- | --- |
 | The trader | The judge. Its payer had paid nothing, she had got nothing, and the first payment could still be refunded. | The wallet no longer counts a claim that her own breach ended and the relay denies. |
-| Her relay | The wallet. The penalty gave her the money. Only the cheat says that the payer has not paid, and to believe it could have the order paid twice. | The judge accepts a decline behind such a claim. It goes by its own record of the theft. |
+| Her relay | The wallet. The penalty gave her the money. Only the cheat says that the payer has not paid, and to believe it could have the order paid twice. | The judge accepts a decline behind such a claim. The chain must show that the penalty had paid her at least that much by then. |
 
 A restored wallet cannot tell a denial from a verdict that the lost phone has taken, so it still counts the claim.
 Tests: `flows::orders::breaches`. No cost.

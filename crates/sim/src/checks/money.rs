@@ -98,7 +98,7 @@ impl World {
     }
 
     /// `None` while the funding is unspent.
-    fn resolution(&self, channel: &Channel) -> Option<Resolution> {
+    pub(super) fn resolution(&self, channel: &Channel) -> Option<Resolution> {
         self.spend(channel.terms().funding)?;
         // A wallet that was restored since may not know the state that the lost one published.
         let hosted = self.env.hosted(channel.terms().tag()).map(|(_, it)| it.channel);

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_channel::closing::{Fate, Resolution};
 use tallyfern_wallet::{Event, IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Side;
 
 use super::Findings;
 use super::payments::{Trail, Trails};
+use crate::history::Noted;
 use crate::{Party, World};
 
 /// The other payments for the same order.
@@ -52,7 +54,7 @@ impl World {
         let came_first = |it: &Trail| {
             let is_its = |event: &Event| matches!(event, Event::Received { hash, .. } if *hash == it.got[0].face.hash);
             is_received(it) && earlier().any(|event| is_its(&event.what))
-                || self.was_paid_by_penalty(it, decline.at_ms)
+                || self.was_paid_by_penalty(it, decline)
         };
         let was_accepted = |(rival, _): (u64, &Trail)| {
             earlier().any(
@@ -64,24 +66,27 @@ impl World {
             && (rivals_fill(id, trails, came_first) || rivals(id, trails).any(was_accepted))
     }
 
-    /// Whether, by then, its payee had claimed it and seen a close, in a channel that its relay breached.
-    /// She has its money, and only that cheat can say that its payer has not paid (R18).
-    fn was_paid_by_penalty(&self, trail: &Trail, by_ms: u64) -> bool {
+    /// Whether, by then, its payee had claimed it in a channel that its relay breached, and the chain
+    /// had given her the penalty. Only that cheat can say that its payer has not paid (R18).
+    fn was_paid_by_penalty(&self, trail: &Trail, by: &Noted<()>) -> bool {
         let (history, payee) = (&self.env.history, trail.order.to);
         let Some(claimed) = trail.got.first().map(|it| it.face.hash) else { return false };
-        let (mut is_claimed, mut is_closed) = (false, false);
-        for event in
-            history.events.iter().filter(|it| it.at_ms <= by_ms && it.party == Party::Phone(payee))
-        {
-            match event.what {
-                Event::Pending { hash, .. } if hash == claimed => is_claimed = true,
-                Event::Lapsed { hash, .. } if hash == claimed => return false,
-                Event::Closing | Event::Closed => is_closed = is_claimed,
-                _ => {}
-            }
-        }
-        is_closed
-            && history.carriers(payee, &claimed).any(|it| history.thief_of(it) == Some(Side::Host))
+        let shown = history
+            .events
+            .iter()
+            .filter(|it| it.at_ms <= by.at_ms && it.party == Party::Phone(payee));
+        let is_claimed = shown.rev().find_map(|it| match it.what {
+            Event::Pending { hash, .. } if hash == claimed => Some(true),
+            Event::Lapsed { hash, .. } if hash == claimed => Some(false),
+            _ => None,
+        });
+        let breached =
+            history.carriers(payee, &claimed).filter(|it| history.thief_of(it) == Some(Side::Host));
+        let has_paid = |it: Resolution| {
+            matches!(it.penalty, Some(Fate::Penalized { height }) if height <= by.height)
+                && it.penalty_taken >= trail.order.amount
+        };
+        is_claimed == Some(true) && breached.filter_map(|it| self.resolution(it)).any(has_paid)
     }
 
     pub(super) fn check_orders(&self, trails: &Trails, findings: &mut Findings) {

@@ -192,3 +192,17 @@ fn a_sale_that_no_trunk_could_carry_is_claimed_whole() {
     let shape = Shape { trunk_balance: 8 * PURSE, ..Shape::default() };
     Market::new(shape, Kind::Accepted, &[FAR], &[PURSE]).collect(30_000, "too large");
 }
+
+#[test]
+#[should_panic = "short wakes collect nothing"]
+fn a_large_sale_is_collected_in_short_wakes_on_a_narrow_link() {
+    let mut market = Market::new(Shape::default(), Kind::Order, &[FAR], &[PURSE]);
+    (market.world.env.shape.phone_kbit_s, market.world.env.shape.phone_rtt_ms) = (Some(8), 1000);
+    let is_paid = (0..20).any(|_| {
+        let is_paid = market.collects_within(12_000, "a short wake");
+        market.world.sleep(TRADER);
+        market.world.run_for(2000);
+        is_paid
+    });
+    assert!(is_paid, "short wakes collect nothing");
+}
