@@ -14,11 +14,11 @@ And each purse's payout cost 700 to take into the next channel.
 
 With up to 57 holds, the new kind has the same commitments as the last. Beyond the cost of their inputs, more holds get 3,200 between them, which is what a modified phone could already keep.
 
-A splice of that kind also takes in up to eight payouts of a close with holds, for no fee. The relay cannot check where a coin is from. So it treats this as any free splice that a phone asks for: the loss meter counts it, and a phone that is refused pays the 700.
+With the same feature, a splice also takes in up to eight payouts of a close with holds, for no fee. The relay cannot check where a coin is from. So it treats this as any free splice that a phone asks for: the loss meter counts it, and a phone that is refused pays the 700.
 
 Three purses now lose 0 on real processes, and under 50 in the simulator, where a tiny note can be alone in its transaction.
 
-**Costs.** The feature `returns` and a new kind of channel, which no earlier release can read. A phone with many notes in an older channel is spliced once.
+**Costs.** The feature `returns` and a new kind of channel, which no earlier release can read. A phone with many notes is spliced once.
 A relay pays about 150 for each note of a closed channel, and for each such splice. A stranger can burn the whole reserve with about 400 holds, where that took over 1,000 claimed payments.
 A modified wallet can avoid the fee of a deposit.
 

@@ -392,6 +392,6 @@ pub enum Open {
 
 /// What a phone pays for a splice that deposits or withdraws: about what the chain costs its relay.
 pub const SPLICE_FEE: Amount = 700;
-/// A splice of a `PrepaidPhone` channel takes in so many payouts of a close with holds for no fee:
+/// With the feature `returns`, a splice takes in so many payouts of a close with holds for no fee:
 /// one for each purse.
 pub const MAX_RETURNED_COINS: usize = 8;

@@ -394,7 +394,8 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
         let (before, balance) = (shell.channel("cheat"), shell.balance("cheat"));
         assert_ne!(before.terms().kind, ChannelKind::Phone);
         let _up = shell.up(WITH_HELD_PAYMENTS);
-        let after = shell.sync_until("cheat", |_| shell.channel("cheat").terms().kind.has_bell());
+        let after = shell
+            .sync_until("cheat", |_| shell.channel("cheat").terms().kind == ChannelKind::Phone);
         assert_eq!(after["spendable"], balance["spendable"]);
     }
 }

@@ -132,7 +132,8 @@ impl OpeningHandler<'_> {
         let is_free = guest.coins.is_empty() && guest.balance == balances.guest;
         // The relay cannot tell the payout of refunded holds from another coin. It pays for this as
         // for any splice that a phone asks for.
-        let is_return = [terms.kind, kind] == [ChannelKind::PrepaidPhone; 2]
+        let is_return = self.settings.features_in_use().contains(Features::RETURNS)
+            && terms.kind.has_bell()
             && guest.coins.len() <= MAX_RETURNED_COINS
             && guest.balance
                 == guest.coins.iter().fold(balances.guest, |sum, it| sum.saturating_add(it.amount));
@@ -142,7 +143,7 @@ impl OpeningHandler<'_> {
             ));
         }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
-        if (is_free || guest_coins > 1)
+        if (fee == 0 || guest_coins > 1)
             && !self.budget().pays_for_splice(self.sessions[&connection].phone(), &old)
         {
             return Err("the relay pays for no more of this phone's splices today".into());

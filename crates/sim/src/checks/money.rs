@@ -157,6 +157,8 @@ impl World {
             payout_keys.chain([seed.coin_key().public(), self.bank_key(phone)]).collect();
         let scripts: Vec<_> = keys.iter().filter_map(coin_script).collect();
         let is_own = |output: &TxOut| scripts.contains(&output.script_pubkey);
+        let address = coin_script(&seed.coin_key().public());
+        let is_payout = |coin: &TxOut| address.as_ref() != Some(&coin.script_pubkey);
         let coins =
             keys.iter().flat_map(|key| self.ledger().coins(key)).map(|coin| coin.amount).sum();
         let mut holdings = Holdings { coins, ..Holdings::default() };
@@ -185,7 +187,12 @@ impl World {
                         Some(self.transaction(it.txid)?.output[it.vout as usize].clone())
                     });
                     let brought = spent.clone().map(|it| it.value.to_sat()).sum();
-                    let is_paid = new.is_some_and(|new| !is_return([channel, new], &tx, brought));
+                    let mut taken_in = spent.clone().filter(is_own);
+                    let may_be_free =
+                        !tx.output.iter().any(is_own) && taken_in.all(|it| is_payout(&it));
+                    let is_paid = new.is_some_and(|new| {
+                        !(may_be_free && is_return([channel, new], &tx, brought))
+                    });
                     let moves_money = tx.output.iter().any(is_own) || spent.any(|it| is_own(&it));
                     holdings.fees += if is_paid && moves_money { SPLICE_FEE } else { 0 };
                 }
@@ -352,6 +359,6 @@ impl World {
 fn is_return(channels: [&Channel; 2], splice: &bitcoin::Transaction, brought: Amount) -> bool {
     let kinds = channels.map(|it| it.terms().kind);
     let paid_out: Amount = splice.output.iter().map(|it| it.value.to_sat()).sum();
-    kinds == [ChannelKind::PrepaidPhone; 2]
+    kinds.into_iter().all(ChannelKind::has_bell)
         && brought == paid_out + splice_chain_fee(kinds.into(), 0, splice.input.len())
 }

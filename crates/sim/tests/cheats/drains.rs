@@ -768,3 +768,21 @@ fn a_payment_follows_its_payee_though_strangers_have_moved_there_first() {
 fn a_later_payment_finds_its_payee_though_strangers_have_filled_her_bucket() {
     assert!(is_paid_after_moving_behind(16, &[0, 2], false), "the payment does not find her");
 }
+
+#[test]
+fn past_the_bound_a_stranger_gets_only_three_free_deposits() {
+    let mut world = metered(shape(1));
+    let mut stranger = Handset::new(&mut world, 500, 0);
+    let mut channel = stranger.open(&mut world, 0, 0).unwrap();
+    pass_the_bound(&mut world);
+    for number in 0..4 {
+        stranger.connect(&mut world, Some(&channel));
+        let deposit = stranger.try_free_deposit(&mut world, &channel);
+        assert_eq!(deposit.is_some(), number < 3);
+        if let Some((next, splice)) = deposit {
+            world.env.chain.ledger.submit(splice).unwrap();
+            pass_blocks(&mut world, 3);
+            channel = next;
+        }
+    }
+}

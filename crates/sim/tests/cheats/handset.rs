@@ -137,6 +137,22 @@ impl Handset {
         self.negotiate(world, stake, 0, Some(old))
     }
 
+    /// Takes a new coin in, as if a close with holds had paid it out.
+    pub fn try_free_deposit(
+        &mut self,
+        world: &mut World,
+        old: &Channel,
+    ) -> Option<(Channel, Transaction)> {
+        let key = self.seed.coin_key();
+        let coin = world.env.chain.ledger.faucet(&[(key.public(), 5000)]).unwrap()[0];
+        let (balance, change) = (old.state().balances.guest + coin.amount, key.public());
+        let coins = vec![(coin.outpoint, coin.amount, key)];
+        let stake = Stake::new(ChannelKeys::new(self.fresh()), balance, coins, change);
+        self.say(world, ToRelay::WantSplice);
+        self.expect(world, |it| *it == ToPhone::Invitation);
+        self.negotiate(world, stake, 0, Some(old))
+    }
+
     fn negotiate(
         &mut self,
         world: &mut World,

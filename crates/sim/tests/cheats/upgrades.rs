@@ -146,7 +146,7 @@ fn a_file_that_was_restored_or_stale_publishes_nothing_and_is_paid_by_its_relays
 /// A channel from before 0.6.0 is spliced into the newest kind.
 pub mod solo_claims {
     use tallyfern_sim::{Death, Disk, Shape};
-    use tallyfern_wire::channel::ChannelKind::{self, PrepaidPhone, SoloClaimPhone};
+    use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone};
 
     use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 
@@ -165,7 +165,7 @@ pub mod solo_claims {
     fn aged_to(older: ChannelKind, mut world: World) -> World {
         pass_blocks(&mut world, 10);
         let funding = own_channel(&world, PAYEE).terms().funding;
-        let [new, old] = [PrepaidPhone, older].map(|kind| codec::encode(&(kind, funding)));
+        let [new, old] = [Phone, older].map(|kind| codec::encode(&(kind, funding)));
         let edit = |bytes: &mut [u8]| {
             while let Some(at) = bytes.windows(new.len()).position(|it| it == new) {
                 bytes[at] = old[0];
@@ -192,7 +192,7 @@ pub mod solo_claims {
         let mut world = older_world();
         world.wake(PAYEE);
         wait(&mut world, |world| world.wallet(PAYEE).is_synced());
-        assert_eq!((kind(&world), spendable(&world)), (PrepaidPhone, START));
+        assert_eq!((kind(&world), spendable(&world)), (Phone, START));
         assert_eq!(world.wallet(PAYEE).chain_fees(), 0);
     }
 
@@ -228,7 +228,7 @@ pub mod solo_claims {
         world.wake(PAYEE);
         assert!(world.run_until(8000, |world| shows(world, PAYEE, is_received)));
         assert_eq!(kind(&world), SoloClaimPhone);
-        wait(&mut world, |world| kind(world) == PrepaidPhone);
+        wait(&mut world, |world| kind(world) == Phone);
         assert_eq!(spendable(&world), START + AMOUNT);
     }
 

@@ -1,12 +1,15 @@
 //! Sales with both phones offline.
 
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::features::Features;
+use tallyfern_wire::phone::Hello;
 use tallyfern_wire::purse::SealedTender;
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::{Amount, Height, codec};
 
 use crate::{BALANCE, shown, visit};
 
@@ -459,6 +462,52 @@ fn an_older_channel_is_spliced_for_its_purses_once_the_feature_is_on() {
     let kinds = [BUYER, TRADER].map(|phone| kind(&world, phone));
     assert_eq!(kinds, [ChannelKind::PrepaidPhone, ChannelKind::Phone]);
     assert!(cost_of_restore(world) < PURSE / 100);
+}
+
+#[test]
+fn a_wallet_with_one_purse_keeps_a_channel_that_an_earlier_release_can_restore() {
+    assert_eq!(market(None).wallet(BUYER).channel().unwrap().terms().kind, ChannelKind::Phone);
+}
+
+#[test]
+fn a_restore_by_an_app_that_cannot_read_the_channel_does_not_close_it() {
+    let mut world = add_bound_purses(market(None));
+    let funding = world.wallet(BUYER).channel().unwrap().terms().funding;
+    world.tap(|frame, _| {
+        let hello = codec::decode::<Hello>(&frame.bytes).ok().filter(|_| frame.is_hello);
+        if let Some(hello) =
+            hello.filter(|_| frame.from == Party::Phone(BUYER) && frame.to.relay().is_some())
+        {
+            let features = hello.features.without(Features::RETURNS);
+            frame.bytes = codec::encode(&Hello { features, ..hello });
+        }
+        tallyfern_sim::Action::Pass
+    });
+    world.restore_from_seed(BUYER);
+    world.wake(BUYER);
+    world.run_for(10_000);
+    assert!(matches!(world.ledger().output(funding), OutputStatus::Unspent { .. }));
+    world.remove_taps();
+    world.run_to_height(world.height() + 2 * BLOCKS);
+    assert!(world.wallet(BUYER).holdings().total() > BALANCE - PURSE / 100);
+}
+
+#[test]
+fn notes_that_a_penalty_has_paid_out_are_not_counted_again() {
+    let mut world = World::new(Shape::default());
+    let revoked = Job::new(&world.hosted_channel(BUYER)).commitment(world.ledger());
+    world.keep_purse(BUYER, 300_000, BLOCKS, Some(TRADER)).unwrap();
+    sync(&mut world, BUYER);
+    let capacity = world.wallet(BUYER).channel().unwrap().terms().capacity;
+    world.kill_relay(0);
+    world.env.chain.ledger.force(revoked).unwrap();
+    world.wake(BUYER);
+    for _ in 0..60 {
+        world.run_for(2000);
+        let holdings = world.wallet(BUYER).holdings();
+        assert!((BALANCE..=capacity).contains(&holdings.total()), "{holdings:?}");
+    }
+    assert!(world.wallet(BUYER).holdings().total() > capacity - 5000);
 }
 
 #[test]

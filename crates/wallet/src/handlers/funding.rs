@@ -17,6 +17,17 @@ use crate::records::home::Custody;
 use crate::timing::LETTERS_FIRST_MS;
 
 impl FundingHandler<'_> {
+    /// No earlier release can restore the newest kind, so only a wallet with many notes asks for it.
+    pub fn next_kind(&self) -> ChannelKind {
+        let is_needed = self.channels.usable_home().is_some_and(|home| {
+            let (kind, holds) = (home.channel.terms().kind, home.channel.state().locks.len());
+            kind == ChannelKind::PrepaidPhone
+                || (need_prepaid_kind(kind, holds) && !self.purses.all.is_empty())
+        });
+        let is_offered = self.link.session().is_some_and(|it| it.application.has_returns());
+        if is_needed && is_offered { ChannelKind::PrepaidPhone } else { ChannelKind::Phone }
+    }
+
     pub fn ask_for_splice(&mut self) {
         let Some(home) = self.conversation().trading_session().and(self.channels.usable_home())
         else {
@@ -27,10 +38,8 @@ impl FundingHandler<'_> {
         let needs_new_seed =
             home.custody == Custody::Shared || self.ownership.named_heir().is_some();
         let has_lost_splice = self.unburied.has_lost_splice(home);
-        let offered = self.link.session().map(|session| session.application.kind());
-        let has_unpaid_notes = offered == Some(ChannelKind::PrepaidPhone)
-            && need_prepaid_kind(home.channel.terms().kind, home.channel.state().locks.len())
-            && self.outgoing.iter().any(|sent| sent.is_unspent_note());
+        let has_unpaid_notes = self.next_kind() == ChannelKind::PrepaidPhone
+            && home.channel.terms().kind != ChannelKind::PrepaidPhone;
         let may_wait =
             home.cover.has_gap() || has_unpaid_notes || self.money().deposit_coins().is_some();
         let is_due = may_wait && !self.letters_go_first();

@@ -6,7 +6,7 @@ use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, require};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, is_commitment};
-use tallyfern_wire::channel::{self, ChannelKind, MAX_RETURNED_COINS, Open, SPLICE_FEE};
+use tallyfern_wire::channel::{self, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
@@ -145,8 +145,8 @@ impl OpeningHandler<'_> {
             let ended = self.channels.ended.iter().filter(|it| Some(it.index) == own.channel);
             ended.flat_map(Home::states).any(|state| !state.locks.is_empty())
         };
-        let are_free = [home.channel.terms().kind, application.kind()]
-            == [ChannelKind::PrepaidPhone; 2]
+        let are_free = application.has_returns()
+            && home.channel.terms().kind.has_bell()
             && !application.was_refused()
             && !matches!(self.funds.wish, Some(Wish::Withdraw { .. }))
             && coins.iter().all(had_holds);
@@ -208,7 +208,7 @@ impl OpeningHandler<'_> {
             (stake, custody) = (stake.for_heir(heir.hashes()), Custody::Heir);
         }
         let (guest, host_balance) = (stake.contribution.clone(), self.funds.room);
-        let kind = self.link.talk().application.kind();
+        let kind = self.funding().next_kind();
         let request = Open::Request { kind, guest, host_balance, splice_fee: fee };
         self.link.say(&ToRelay::Request { request: Box::new(request), uploader, index });
         let applying = Applying {

@@ -1,5 +1,6 @@
 //! What the wallet has and can spend, and where it can open a channel.
 
+use tallyfern_channel::closing::{Ending, Standing};
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -139,6 +140,7 @@ impl<'a> MoneyQuery<'a> {
         let sent = undecided().filter(|it| !it.is_unspent_note()).filter(is_away);
         let notes =
             undecided().filter(|it| it.is_unspent_note() && self.ownership.read_only().is_none());
+        let notes = notes.filter(|it| !self.channels.line(it.line).is_some_and(has_paid_penalty));
         let is_apart = |got: &&Incoming| !got.settled || self.may_go_back(got);
         let pending =
             self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending).filter(is_apart);
@@ -217,4 +219,16 @@ impl<'a> MoneyQuery<'a> {
         self.outgoing.iter().any(|sent| sent.line == line)
             || self.incoming.iter().any(|got| got.line == line)
     }
+}
+
+/// Whether the wallet counts the coin of a penalty or an exit, which has the money of the channel's notes.
+fn has_paid_penalty(home: &Home) -> bool {
+    home.report().filter(|it| it.penalty_taken > 0).is_some_and(|report| {
+        let ending = report.ending.map(|it| it.txid);
+        report.coins.iter().any(|coin| Some(coin.outpoint.txid) != ending || is_exit(report.ending))
+    })
+}
+
+fn is_exit(ending: Option<Ending>) -> bool {
+    ending.and_then(|it| it.commitment).is_some_and(|it| it.standing == Standing::Unanswered)
 }

@@ -68,9 +68,8 @@ impl Application {
         self.has_returns = features.contains(Features::RETURNS);
     }
 
-    /// The newest that the relay opens.
-    pub fn kind(&self) -> ChannelKind {
-        if self.has_returns { ChannelKind::PrepaidPhone } else { ChannelKind::Phone }
+    pub fn has_returns(&self) -> bool {
+        self.has_returns
     }
 
     /// Of the splice that is under way.
