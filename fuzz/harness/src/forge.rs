@@ -192,6 +192,7 @@ impl<'de> Deserializer<'de> for &mut Walker<'_, '_> {
             let length = self.number(|dice| dice.of(lengths))?;
             self.deserialize_tuple(length, visitor)
         };
+        deserialize_unit => visitor.visit_unit();
         deserialize_any => {
             drop(visitor);
             panic!("the forge does not know how {} is encoded", std::any::type_name::<V::Value>())
@@ -199,7 +200,7 @@ impl<'de> Deserializer<'de> for &mut Walker<'_, '_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i64 f32 f64 char unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i64 f32 f64 char unit_struct tuple_struct map identifier ignored_any
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {

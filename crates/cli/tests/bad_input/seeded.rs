@@ -21,3 +21,8 @@ fn no_decoder_panics_or_takes_what_was_changed() {
 fn bystanders_pay_each_other_whatever_a_villain_does() {
     run(|input| drop(play(input)), 0..60);
 }
+
+#[test]
+fn the_fuzzer_can_invent_a_peers_message_with_an_empty_field() {
+    decode(&[3, 36, 203, 48]);
+}
