@@ -432,8 +432,13 @@ impl Phone {
         // A letter that could not be looked up must not be claimed in a later turn.
         (self.wallet.sort_order_payments(now_ms, |order| self.store.payments_towards(order)))
             .inspect_err(|_| self.write_failed = true)?;
+        let heard_ms = self.wallet.parts.last_height.map(|it| it.at_ms);
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
+        if let Some(heard) = self.wallet.parts.last_height.filter(|it| Some(it.at_ms) != heard_ms) {
+            (self.store.check_clock(heard, self.wallet.parts.directory.block_ms))
+                .inspect_err(|_| self.write_failed = true)?;
+        }
         let news = turn.payments.iter().filter(|it| !turn.old_news.contains(&it.number));
         turn.events.extend(news.filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();

@@ -31,7 +31,6 @@ fn sell_with_a_clock_that_is_ahead(market: &Market, days: u32) {
 }
 
 #[test]
-#[should_panic = "the statement lacks a sale"]
 fn a_statement_closes_at_the_balance_once_a_fast_clock_is_put_right() {
     let market = Market::open();
     sell_with_a_clock_that_is_ahead(&market, 365);

@@ -1,6 +1,7 @@
 mod first_lines;
 
 use super::*;
+use crate::parts::payer::early::LastHeight;
 use crate::phone::store::Booked;
 use crate::phone::tests::{Rig, turn};
 use crate::phone::{Transfer, TransferStatus};
@@ -89,11 +90,35 @@ fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
     assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 70);
 }
 
+/// A block takes an hour.
+fn sync(rig: &Rig, hours: i64, true_hours: u32) {
+    let at_ms = EVENING_MS.saturating_add_signed(hours * HOUR_MS.cast_signed());
+    rig.phone.store.check_clock(LastHeight { height: true_hours, at_ms }, HOUR_MS).unwrap();
+}
+
+#[test]
+fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right() {
+    let mut rig = Rig::new();
+    for (hours, true_hours, number, stage) in [
+        (0, 0, 10, IncomingStage::Pending),
+        (191, 1, 50, IncomingStage::Pending),
+        (191, 1, 10, IncomingStage::Lapsed),
+        (24, 24, 70, IncomingStage::Pending),
+        (216, 216, 80, IncomingStage::Pending),
+    ] {
+        sync(&rig, hours, true_hours);
+        store(&mut rig, hours, number, stage, "");
+    }
+    assert_eq!(figures(&statement(&rig, 16, 16, "UTC").total), [10, 120, 10, 120]);
+    assert_eq!(figures(&statement(&rig, 23, 24, "UTC").total), [120, 80, 0, 200]);
+}
+
 #[test]
 fn a_slow_clock_moves_no_line_that_a_true_one_has_dated() {
     let mut rig = Rig::new();
     // On the fourth use the clock is three days slow.
-    for (day, number) in [(0, 10), (7, 20), (8, 30), (5, 40), (9, 50)] {
+    for (day, true_day, number) in [(0, 0, 10), (7, 7, 20), (8, 8, 30), (5, 8, 40), (9, 9, 50)] {
+        sync(&rig, day * 24, true_day * 24);
         store(&mut rig, day * 24, number, IncomingStage::Pending, "");
     }
     let money_in = |day| statement(&rig, day, day, "UTC").total.money_in;

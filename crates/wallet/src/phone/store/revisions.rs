@@ -180,19 +180,21 @@ impl Store {
         &self,
         from_ms: u64,
     ) -> Result<(Amount, BTreeMap<u64, Career>), Error> {
+        let setbacks = self.setbacks()?;
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
             let (from, mut all) = ([page_end(Some(from_ms))], BTreeMap::<u64, Career>::new());
-            let query = "SELECT number, revised_ms, body FROM revisions";
+            let query = "SELECT place, number, revised_ms, body FROM revisions";
             let mut query = self
                 .connection
                 .prepare(&format!("{query} WHERE {REVISED_SINCE} ORDER BY place"))?;
-            for row in query.query_map(from, |row| <(u64, u64, Vec<u8>)>::try_from(row))? {
-                let (number, revised_ms, stored) = row?;
+            for row in query.query_map(from, |row| <(u64, u64, u64, Vec<u8>)>::try_from(row))? {
+                let (place, number, revised_ms, stored) = row?;
+                let revised_ms = setbacks.revisions_time(place, revised_ms);
                 let body = self.cipher.open(Place::Revision(number), &stored)?;
                 let (created_ms, old) = codec::decode_versioned(REVISION_VERSION, &body)?;
                 let career = all.entry(number).or_default();
-                career.set_worth(created_ms, old);
+                career.set_worth(setbacks.lines_time(number, created_ms), old);
                 // A clock that has gone back must not put a change before what it changes.
                 let since_ms = career.worths.iter().map(|it| it.0).fold(revised_ms, u64::max);
                 career.worths.push((since_ms, Worth::default()));
@@ -202,14 +204,13 @@ impl Store {
             let transfer = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
             for line in payments.chain(self.transfers(&filter, from)?.into_iter().map(transfer)) {
                 let career = all.entry(line.number()).or_default();
-                match &line {
-                    HistoryLine::Payment(it) => {
-                        career.set_worth(it.created_ms, (&it.payment).into())
-                    }
+                let (created_ms, worth) = match &line {
+                    HistoryLine::Payment(it) => (it.created_ms, (&it.payment).into()),
                     HistoryLine::Transfer { created_ms, transfer } => {
-                        career.set_worth(*created_ms, transfer.into())
+                        (*created_ms, transfer.into())
                     }
-                }
+                };
+                career.set_worth(setbacks.lines_time(line.number(), created_ms), worth);
                 career.line = Some(line);
             }
             Ok((self.read_wallet()?.holdings().total(), all))
