@@ -377,6 +377,8 @@ impl Channel {
                 return Err(Violation("a step for an update that was not proposed"));
             }
         };
+        let has_signed = before >= Turn::Commitment;
+        require(step.revocation.is_none() || has_signed, "a revocation before its turn")?;
         let their_key = self.their_key();
         if let (None, Some(splits)) = (&pending.next.their_splits, step.splits) {
             pending.digests(&self.terms).check_splits(their_key, &splits)?;

@@ -157,3 +157,24 @@ fn a_splice_is_of_the_newest_kind_whatever_either_side_names() {
         assert!(spliced.iter().all(|it| it.terms().kind == Phone));
     }
 }
+
+#[test]
+fn a_revocation_before_the_guests_signature_is_refused() {
+    let [mut host, mut guest] = make(Phone, None, 1);
+    let changes = Changes { added: vec![hold(1, 300)], ..Changes::default() };
+    let splits = reply(&mut guest, host.propose(changes, None).unwrap()).unwrap();
+    let mut step = reply(&mut host, splits.clone()).unwrap();
+    while let Some(next) = reply(&mut guest, step).and_then(|it| reply(&mut host, it)) {
+        step = next;
+    }
+    assert!(host.is_at_rest() && guest.is_at_rest());
+    let changes = Changes { settled: vec![preimage(1)], ..Changes::default() };
+    let mut step = host.propose(changes, None).unwrap();
+    step.revocation = Some(tallyfern_wire::channel::Revocation {
+        secret: host.keys().revocation_secret(1),
+        next_hash: host.keys().revocation_secret(3).hash(),
+    });
+    let signed =
+        guest.receive(step, |_| Ok(())).is_ok_and(|it| it.reply.unwrap().commitment.is_some());
+    assert!(!signed || guest.pending_changes().is_some(), "it signs with no update under way");
+}
