@@ -34,6 +34,11 @@ impl Marks {
         self.applied
     }
 
+    /// A mark as away is in this log, and is not known to have committed.
+    pub fn is_pair_forming(&self) -> bool {
+        self.unapplied.last().is_some_and(|(_, mark)| mark.is_away)
+    }
+
     /// The replica that is in no quorum: from its mark as away until its return has committed.
     pub fn uncounted(&self) -> Option<usize> {
         let last = self.unapplied.last().map(|(_, mark)| mark.replica);

@@ -33,6 +33,10 @@ pub enum Rule {
     VotesByGoal,
     /// It stands only once it holds that log.
     CatchesUpBeforeStanding,
+    /// The replica that is away stands in for nobody, even if no replica has ever restarted.
+    NoStandIn,
+    /// Outside a pair, one answer is not enough, even from a leader that has never restarted.
+    NoWordWithoutMark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -243,6 +247,12 @@ impl Group {
         steps
     }
 
+    fn counts(&self, replica: usize, other: usize, without: Option<Rule>) -> bool {
+        let replica = &self.replicas[replica];
+        let stands_in = without == Some(Rule::NoStandIn) && self.restarts == 0 && replica.leads;
+        replica.counts(other, without) || stands_in
+    }
+
     fn may_elect(&self, index: usize, voter: usize, bounds: Bounds, without: Option<Rule>) -> bool {
         let (candidate, counted) = (&self.replicas[index], voter);
         let (voter, end) = (&self.replicas[voter], candidate.log.end());
@@ -253,13 +263,14 @@ impl Group {
             && end >= voter.log.end()
             && (Some(end) >= goal || without == Some(Rule::VotesByGoal));
         let is_counted =
-            candidate.counts(counted, without) || without == Some(Rule::NoVoteFromAway);
+            self.counts(index, counted, without) || without == Some(Rule::NoVoteFromAway);
         stands && is_granted && is_counted && candidate.term.max(voter.term) < bounds.terms
     }
 
     fn replications(&self, leader: usize, follower: usize, without: Option<Rule>) -> Vec<Step> {
         let (from, to) = (&self.replicas[leader], &self.replicas[follower]);
-        let is_sent = from.counts(follower, without) || without == Some(Rule::NoEntriesToAway);
+        let is_sent =
+            self.counts(leader, follower, without) || without == Some(Rule::NoEntriesToAway);
         let is_taken = is_sent && to.takes_part() && to.term <= from.term;
         let lengths = (0..=from.log.length).filter(|_| is_taken);
         let step = |length| {
@@ -315,7 +326,7 @@ impl Group {
             }
             Step::Replicate { leader, follower, length, is_answered } => {
                 self.replicate(leader, follower, length);
-                if is_answered && self.replicas[leader].counts(follower, without) {
+                if is_answered && self.counts(leader, follower, without) {
                     self.commit(leader, length)?;
                 }
             }
@@ -408,7 +419,8 @@ impl Group {
         let is_ahead =
             asker.log.end() > other.log.end() || without == Some(Rule::OwnWordOnlyIfAhead);
         let own_away = asker.word(without).filter(|_| is_ahead && !asker.is_emptied);
-        if has_both || [away, own_away].contains(&Some(third)) {
+        let trusts_leader = without == Some(Rule::NoWordWithoutMark) && other.leads;
+        if has_both || trusts_leader || [away, own_away].contains(&Some(third)) {
             let answers = recovery.answers.into_iter().flatten();
             if recovery.goal.is_none() {
                 self.replicas[index].term =

@@ -96,6 +96,8 @@ fn some_run_does_if_any_one_rule_is_taken_out() {
         (Rule::OwnWordOnlyIfAhead, LeaderLacksConfirmedEntry, (3, 2, 1)),
         (Rule::VotesByGoal, LeaderLacksConfirmedEntry, (2, 2, 1)),
         (Rule::CatchesUpBeforeStanding, LeaderLacksConfirmedEntry, (2, 2, 1)),
+        (Rule::NoStandIn, LeaderLacksConfirmedEntry, (2, 2, 1)),
+        (Rule::NoWordWithoutMark, ConfirmedEntryReplaced, (1, 2, 1)),
     ] {
         let found = Search::run(Bounds { entries, terms, restarts }, Some((rule, loss)));
         println!("without {rule:?}: {:?}", found.expect_err("the model does not need the rule"));

@@ -280,14 +280,15 @@ fn two_serve_though_one_restarts_just_after_the_third_falls_silent() {
     assert!(commits_within(&mut cluster, 3 * AWAY_MS), "the two wait for the third");
 }
 
-/// A replica that hears nobody closes its links after 3 s, which the others take for its end.
+/// A replica that hears nobody closes its links after 3 s, as if its process had ended.
 #[test]
-#[should_panic(expected = "it is marked early")]
 fn a_deaf_replica_is_marked_no_sooner_than_a_silent_one() {
-    let (mut cluster, leader) = serving(0);
-    let deaf = (leader + 1) % 3;
-    (0..3).for_each(|from| cluster.cut[from][deaf] = true);
-    assert!(!cluster.reaches(3000, |it| !has_no_mark(it)));
-    cluster.close_links(deaf);
-    assert!(!cluster.reaches(AWAY_MS - 3200, |it| !has_no_mark(it)), "it is marked early");
+    for seed in 0..9 {
+        let ((mut cluster, _), deaf) = (serving(seed), seed as usize % 3);
+        (0..3).for_each(|from| cluster.cut[from][deaf] = true);
+        assert!(!cluster.reaches(3000, |it| !has_no_mark(it)));
+        cluster.close_links(deaf);
+        assert!(!cluster.reaches(AWAY_MS - 3200, |it| !has_no_mark(it)), "it is marked early");
+        assert!(cluster.reaches(3000, |it| !has_no_mark(it)), "it is never marked");
+    }
 }

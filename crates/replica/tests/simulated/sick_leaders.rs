@@ -258,6 +258,20 @@ fn a_hand_over_outlasts_a_full_window_that_only_its_heir_can_commit() {
 }
 
 #[test]
+fn a_slow_heir_that_has_needed_a_snapshot_catches_up_and_takes_over() {
+    let stays = |&seed: &u64| {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        report(&mut cluster, leader, [NO_CHAIN; 3]);
+        (cluster.conditions.load, cluster.conditions.has_deltas) = (5.0 * LIGHT_LOAD, true);
+        cluster.slowness_ms[(leader + 1) % 3] = 800;
+        cluster.run_for(3000 + 130 * seed);
+        report(&mut cluster, leader, [NO_CHAIN, SOUND, NO_CHAIN]);
+        !cluster.reaches(30_000, |it| it.newest_term() > term)
+    };
+    assert_eq!(Vec::from_iter((0..40).filter(stays)), [0; 0], "it stays");
+}
+
+#[test]
 fn no_election_waits_for_the_old_leaders_slow_disk() {
     let cases = [[4800, 1000, 1000], [3000, 1000, 1000], [4500, 1500, 1500]];
     for (seed, slowness_ms) in (0..24).zip(cases.into_iter().cycle()) {

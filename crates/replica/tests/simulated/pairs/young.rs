@@ -24,13 +24,28 @@ fn assert_recovers(loses_disk: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the pair waits for the third")]
 fn a_young_pair_that_restarts_on_its_own_disks_recovers() {
     assert_recovers(false);
 }
 
 #[test]
-#[should_panic(expected = "the pair waits for the third")]
 fn a_young_pair_that_restarts_with_one_empty_disk_recovers() {
     assert_recovers(true);
+}
+
+/// Proposals pile up behind the mark, past what Raft is given at once.
+#[test]
+fn a_pair_that_forms_under_load_splits_no_batch() {
+    for seed in 0..20 {
+        let (mut cluster, leader) = serving(seed);
+        (cluster.conditions.load, cluster.slowness_ms) = (0.02, [150; 3]);
+        kill(&mut cluster, (leader + 1) % 3);
+        cluster.run_for(600 + 15 * seed);
+        cluster.conditions.load = 1.0;
+        cluster.run_for(300);
+        (cluster.conditions.load, cluster.slowness_ms) = (0.0, [0; 3]);
+        cluster.run_for(2000);
+        cluster.start((leader + 1) % 3);
+        assert!(cluster.reaches(5000, Cluster::has_converged));
+    }
 }
