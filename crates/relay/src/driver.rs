@@ -4,6 +4,7 @@ mod cpu;
 mod detours;
 mod hangs;
 mod jams;
+mod pages;
 mod pongs;
 mod pusher;
 mod quarantine;
@@ -500,7 +501,14 @@ impl Driver {
         let lacks_blocks_since = (reads && is_behind).then_some(since);
         let has_time = reads && term.relay.has_time(now_ms);
         let commit = Duration::from_millis(term.last_commit_ms.max(term.uncommitted_ms(now_ms)));
-        self.leading.send_replace(Some(Leading { at, has_time, commit, lacks_blocks_since }));
+        let page_bytes = self.chain.page_bytes();
+        self.leading.send_replace(Some(Leading {
+            at,
+            has_time,
+            commit,
+            lacks_blocks_since,
+            page_bytes,
+        }));
         term.detours.look();
     }
 

@@ -52,6 +52,11 @@ impl ChainClient {
     pub fn has_slow_pages(&self) -> bool {
         Duration::from_millis(self.0.page_ms.load(Relaxed)) > PAGE_TIMEOUT
     }
+
+    /// How much has come of the page that a follower still awaits.
+    pub fn page_bytes(&self) -> usize {
+        self.0.page_progress.borrow().upgrade().map_or(0, |it| it.heard_bytes())
+    }
 }
 
 pub(super) fn spawn(
@@ -159,7 +164,8 @@ impl Reader<'_> {
     /// With how long the answer took.
     async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<(T, Duration)> {
         let (frames, link) = ([codec::encode(request)], self.link.take());
-        let progress = Progress::default();
+        let progress = Arc::<Progress>::default();
+        self.pool.page_progress.send_replace(Arc::downgrade(&progress));
         let answer = tokio::select! {
             biased;
             answer = self.await_slowly(link, &frames, &progress) => answer?,

@@ -7,8 +7,8 @@ mod outputs;
 mod replicas;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
@@ -19,7 +19,7 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height, codec};
-use tokio::sync::{Mutex, Notify, Semaphore, mpsc};
+use tokio::sync::{Mutex, Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 pub use control::ChainControl;
@@ -73,6 +73,8 @@ struct Pool {
     lacks_blocks: AtomicBool,
     /// How long the last answer to a follower took.
     page_ms: AtomicU64,
+    /// Of the page that a follower awaits.
+    page_progress: watch::Sender<Weak<Progress>>,
 }
 
 impl Pool {
@@ -115,6 +117,7 @@ impl ChainClient {
             links,
             lacks_blocks: AtomicBool::new(false),
             page_ms: AtomicU64::new(0),
+            page_progress: watch::Sender::default(),
         }))
     }
 

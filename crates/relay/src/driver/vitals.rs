@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::cpu::{Cpu, CpuMeter};
 use super::jams::Jams;
+use super::pages::Pages;
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -42,6 +43,8 @@ pub(super) struct Leading {
     /// What the last commit took, or the next has taken so far.
     pub commit: Duration,
     pub lacks_blocks_since: Option<Instant>,
+    /// How much has come of the page of blocks that it awaits.
+    pub page_bytes: usize,
 }
 
 #[derive(Default)]
@@ -66,7 +69,7 @@ pub(super) async fn keep_reporting(
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
     let (mut congested_until, mut jams) = (Instant::now(), Jams::default());
-    let mut led_at = Instant::now();
+    let (mut led_at, mut pages) = (Instant::now(), Pages::default());
     loop {
         sleep(LOOK_EVERY).await;
         if chain.borrow().delay() >= LATE {
@@ -81,7 +84,8 @@ pub(super) async fn keep_reporting(
         let lacks_blocks =
             leading.and_then(|it| Some(it.at - it.lacks_blocks_since?)) >= Some(BLOCKS_OVERDUE);
         let least_ms = if lacks_blocks { Vitals::NO_ANSWER_MS / 2 } else { 0 };
-        let chain_ms = chain.borrow().ms().clamp(least_ms, Vitals::NO_ANSWER_MS);
+        let most_ms = pages.most_chain_ms(leading.map_or(0, |it| it.page_bytes));
+        let chain_ms = chain.borrow().ms().clamp(least_ms, most_ms);
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
         // A follower that has a leader sees no commits, and takes no phones.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::peer::ToPeer;
 
 use crate::{AMOUNT, closers, shown};
 
@@ -143,6 +144,20 @@ fn a_peer_that_is_silent_to_all_is_shown_and_moves_no_leader() {
     world.pay(0, 1, AMOUNT, Expiry::After(1000)).unwrap();
     assert_eq!(new_leaders(&mut world, 0, 60_000), []);
     assert!(!world.leader_status(0).peers[0].is_linked, "it counts as reached");
+}
+
+/// The peer would answer any other leader.
+#[test]
+#[should_panic(expected = "the payee waits")]
+fn a_peer_that_withholds_its_verdicts_from_the_leader_alone_keeps_no_payee_waiting() {
+    let mut world = world();
+    let [leader, peer] = [0, 1].map(|relay| world.leader(relay).unwrap());
+    world.rewrite((peer, leader), |all| all.retain(|it| !matches!(it, ToPeer::Verdict(..))));
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(1000)).unwrap();
+    world.run_for(60_000);
+    assert_eq!(shown!(world, 1, Delivered), 1);
+    assert_eq!(shown!(world, 0, Received), 1, "the payee waits");
 }
 
 /// One payment to relay 0's phone every 5 s, as a relay judges its towers only by its phones' requests.
