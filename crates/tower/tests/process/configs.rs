@@ -53,10 +53,10 @@ async fn a_config_file_takes_relative_paths_and_its_limits_hold() {
     std::fs::write(&file, text.replace("mib = 2", "mib = 0")).unwrap();
     assert!(Config::read(&file).unwrap_err().to_string().contains("line 6"));
 
-    // One of two relays may have half.
+    // One of two relays may have half, and a large channel half of its reserve too.
     let uploader = site.open_channels(1).await[0].uploader(0);
     let upload = |state| uploader.upload(&[Record { bytes: vec![0; 65_000], ..junk(state) }]);
     let _tower = site.start(0);
-    let findings = site.connect(0).await.exchange(&Vec::from_iter((0..17).map(upload))).await;
-    assert_eq!(findings, [vec![Good; 16], vec![Full]].concat());
+    let findings = site.connect(0).await.exchange(&Vec::from_iter((0..19).map(upload))).await;
+    assert_eq!(findings, [vec![Good; 18], vec![Full]].concat());
 }

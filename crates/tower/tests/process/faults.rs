@@ -393,6 +393,12 @@ async fn a_tower_that_has_yet_to_salvage_its_records_is_not_healthy_and_is_not_r
     let (power, folder) = (Power::new(&site), site.data_dir(0));
     prefill(&folder, 100, 0).unwrap();
     fs::rename(folder.join("store"), folder.join("damaged-1")).unwrap();
+    // The salvage syncs, and so hangs, only in a store whose journal is not empty.
+    for file in fs::read_dir(folder.join("damaged-1")).unwrap().map(|it| it.unwrap().path()) {
+        if file.extension().is_some_and(|it| it == "jnl") {
+            fs::File::create(file).unwrap().set_len(4096).unwrap();
+        }
+    }
     let removal = |status: Status| {
         let Role::Tower(leaving) = status.role else { panic!("it is a tower") };
         let (mut heir, old) = (leaving.clone(), leaving.group);
