@@ -1,5 +1,7 @@
 //! Channels, closes and splices cost a stranger nothing, so the relay bounds what they cost it.
 
+mod large_top_ups;
+
 use std::ops::Range;
 
 use bitcoin::OutPoint;

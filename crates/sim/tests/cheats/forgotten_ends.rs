@@ -1,5 +1,7 @@
 //! A restored wallet cannot know what the lost one has shown, and its relay tells it otherwise.
 
+mod closed_channels;
+
 use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;

@@ -1,5 +1,7 @@
 //! Promise 5: a search of all that relays and towers store, log and receive.
 
+mod privacy;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;

@@ -1,5 +1,7 @@
 //! A relay and one colluding tower of a group of four, while a second tower stops (R15).
 
+mod unwitnessed;
+
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wire::{GroupId, Height};
 

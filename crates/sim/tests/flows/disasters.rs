@@ -1,5 +1,7 @@
 //! Losses and floods that are beyond what the network outlasts today.
 
+mod old_wallets;
+
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;

@@ -1,5 +1,7 @@
 //! R28: a restored wallet summons a relay that fails to close, and takes the exit if it never answers.
 
+mod gone_relays;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;

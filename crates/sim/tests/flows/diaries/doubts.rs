@@ -2,6 +2,7 @@
 //!
 //! `DOUBT_SEEDS=1000..2000 cargo test --workspace --test flows no_paid_id` runs other seeds.
 
+mod blind_spots;
 mod lies;
 mod lost_lines;
 mod lost_moves;

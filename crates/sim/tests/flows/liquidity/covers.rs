@@ -1,5 +1,7 @@
 //! A payment is saved just if both relays' money covers it, beside all that they have saved.
 
+mod misjudged;
+
 use tallyfern_sim::{Shape, World};
 use tallyfern_wire::Amount;
 

@@ -1,5 +1,7 @@
 //! A channel is breached while its trader claims the first of two payments for an order.
 
+mod restored;
+
 use tallyfern_sim::World;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::ToRelay;

@@ -1,5 +1,7 @@
 //! Reorgs that undo a trunk, or its close.
 
+mod switched_off;
+
 use std::cell::Cell;
 use std::rc::Rc;
 

@@ -1,0 +1,58 @@
+//! What a restore cannot see, or sees too late.
+
+use tallyfern_wallet::Event;
+
+use super::*;
+use crate::{hold, run_until_dropped, shown};
+
+#[test]
+#[should_panic(expected = "its id is free")]
+fn a_relay_that_hides_a_channel_leaves_no_id_free_before_the_close_is_on_chain() {
+    let mut world = world();
+    pay(&mut world);
+    stall_pages(&mut world);
+    let paid = pay(&mut world);
+    world.env.chain.is_mining = false;
+    restore_from_an_edited_backup(&mut world, |it| it.channels.clear());
+    assert!(!is_free(&world, paid), "its id is free");
+}
+
+#[test]
+#[should_panic(expected = "it is told as lapsed, and then as received")]
+fn a_payee_that_is_restored_after_one_cutoff_of_its_batch_hears_one_end_of_the_rest() {
+    for late in [0, 5, 20, 40] {
+        let mut world = world();
+        let expiry = hold(&mut world, OTHER, OWNER, Expiry::After(40));
+        hold(&mut world, OTHER, OWNER, DAY);
+        world.wake(OWNER);
+        run_until_dropped(&mut world, |frame| {
+            let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+            frame.from == PHONE && frame.messages().iter().any(reveals)
+        });
+        world.vanish(OWNER);
+        world.run_to_height(world.cutoff(expiry) + late);
+        restore(&mut world);
+        world.run_for(240_000);
+        let has_lapsed = |paid| {
+            world.events(OWNER).any(|it| matches!(it, Event::Lapsed { hash, .. } if *hash == paid))
+        };
+        let has_both = |it: &Event| matches!(it, Event::Received { hash, .. } if has_lapsed(*hash));
+        assert!(!world.events(OWNER).any(has_both), "it is told as lapsed, and then as received");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its key is free")]
+fn a_lying_relay_cannot_free_the_key_of_a_batch_with_no_page() {
+    let mut world = world();
+    pay(&mut world);
+    stall_pages(&mut world);
+    world.pay(OWNER, OTHER, 1000, DAY).unwrap();
+    world.with_wallet(OWNER, |it| it.note_batch([7, 8], 1));
+    [OWNER, OTHER, OWNER].into_iter().for_each(|phone| stay(&mut world, phone, 3000));
+    assert_eq!(shown!(world, OTHER, Received), 2);
+    world.env.chain.is_mining = false;
+    restore_from_an_edited_backup(&mut world, |it| it.channels.clear());
+    let is_known = world.env.phone_stores[OWNER].past_ids != Default::default();
+    assert!(is_known || !world.wallet(OWNER).doubts().is_empty(), "its key is free");
+}

@@ -1,0 +1,39 @@
+//! What an exit costs a relay that was only down, and the wallet that took it.
+
+use tallyfern_wallet::AskedId;
+
+use super::*;
+
+fn after_an_exit() -> World {
+    let mut world = world(1);
+    hold(&mut world, 0, 1, LONG);
+    [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.kill_relay(0);
+    world.restore_from_seed(0);
+    let exit = ring(&mut world);
+    world.mine(exit - world.height());
+    world.wake(0);
+    world.run_for(120_000);
+    assert_eq!(exits(&world), 1);
+    world
+}
+
+#[test]
+#[should_panic(expected = "the phone keeps the relay's side")]
+fn a_relay_that_is_back_after_the_exit_has_its_side_again() {
+    let mut world = after_an_exit();
+    world.start_relay(0);
+    world.run_for(240_000);
+    assert!(worth(&world) <= BALANCE, "the phone keeps the relay's side: {}", worth(&world));
+}
+
+#[test]
+#[should_panic(expected = "it still refuses a new id")]
+fn a_restore_stops_doubting_after_an_exit_from_a_relay_that_is_gone() {
+    let mut world = after_an_exit();
+    world.mine(200);
+    world.run_for(120_000);
+    assert!(world.wallet(0).balance().spendable > AMOUNT);
+    let doubts = world.wallet(0).doubts_about(AskedId::Payment(u64::MAX, Some(AMOUNT)));
+    assert!(doubts.is_empty(), "it still refuses a new id: {doubts}");
+}
