@@ -19,3 +19,5 @@ It now waits about four round trips, and at least 1 s: `a_silent_chain_does_not_
 
 **What is left.** If the chain does not answer, the phone takes the directory all the same, as it may need that to find the chain's replicas. The link to the chain is not authenticated,
 so a thief who also controls the phone's network could forge that answer anyway. The same goes for a replaced link key: to use it, a thief must already sit between the phone and the server's address.
+
+The wait for the chain was undone later: see 6452.

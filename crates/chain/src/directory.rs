@@ -16,11 +16,6 @@ impl KnownDirectory {
         Self { signer: directory.signer(), serial: directory.serial }
     }
 
-    /// For a caller to whom only another signer is news.
-    pub fn signer_of(directory: &Directory) -> Self {
-        Self { serial: u32::MAX, ..Self::of(directory) }
-    }
-
     pub fn lacks(self, latest: Self) -> bool {
         latest.signer != self.signer || latest.serial > self.serial
     }

@@ -22,8 +22,7 @@ impl RefreshingHandler<'_> {
         let is_busy = !session.inbox.is_empty()
             || self.channels.has_channel_work()
             || self.payments().has_paying_work();
-        let knows_signer = self.chain.directory_check().is_fresh(self.context.now_ms());
-        if knows_signer && (!is_busy || self.effects.is_due(self.context, until_ms)) {
+        if !is_busy || self.effects.is_due(self.context, until_ms) {
             self.link.say(&ToRelay::AskDirectory(DirectoryDigests::of(&self.directory)));
             self.link.talk().refresh = Refresh::Asked;
         }

@@ -26,7 +26,7 @@ impl Wallet {
     /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
     pub fn handle(&mut self, now_ms: u64, input: Input) {
         self.parts.context.set_time(now_ms);
-        let Some(input) = self.hold_for_signer(input) else { return };
+        self.take_chains_directory(&input);
         match input {
             Input::Online if self.parts.context.is_online() => {}
             Input::Online => self.start_coverage(),
