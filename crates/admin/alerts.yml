@@ -199,6 +199,7 @@ groups:
         expr: >
           tallyfern_tower_record_bytes / tallyfern_tower_quota_bytes > 0.8
           or tallyfern_tower_fullest_relay_bytes / tallyfern_tower_relay_quota_bytes > 0.8
+          or tallyfern_tower_diary_quota_percent / 100 > 0.8
         for: 1m
         labels: {severity: page}
         annotations:

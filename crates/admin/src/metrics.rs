@@ -75,6 +75,7 @@ impl Page<'_> {
             ("tower_quota_bytes", "For all records.", tower.quota_bytes),
             ("tower_fullest_relay_bytes", "Of the relay with the most.", tower.fullest_relay_bytes),
             ("tower_relay_quota_bytes", "For one relay's records.", tower.relay_quota_bytes),
+            ("tower_diary_quota_percent", "Of the fullest quota.", tower.diary_quota_percent),
             ("tower_open_cases", "Penalties and claims yet to confirm.", tower.open_cases),
         ])?;
         self.gauge_if(

@@ -107,6 +107,9 @@ pub struct TowerStatus {
     /// What the relay that uses the most has stored, and may store.
     pub fullest_relay_bytes: u64,
     pub relay_quota_bytes: u64,
+    /// How full the fullest quota for diaries is.
+    #[serde(default)]
+    pub diary_quota_percent: u64,
     /// Until a quota or its disk is full, at the pace of the last week or two. `None` in its first
     /// hour, and while it does not grow.
     #[serde(default)]
@@ -361,6 +364,11 @@ pub struct Remains {
 }
 
 impl Status {
+    /// Whether the node's version is older than `release`.
+    pub fn is_before(&self, release: [u32; 2]) -> bool {
+        self.version.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release)
+    }
+
     pub fn height(&self) -> Height {
         match &self.role {
             Role::Chain(chain) => chain.height,

@@ -161,9 +161,11 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
     options.wishes.check_against(&cluster, dir)?;
     if cluster.folder().has_early_chain() && !options.upgrade.move_cutoffs {
         let advice = "Run the old release until `status` shows none held";
+        let mut early = tallyfern_deploy::EarlyPayments::default();
         for node in cluster.shape().nodes() {
-            cluster.folder().check_keeps_cutoffs(node, advice)?;
+            early.read_disk(cluster.folder(), node)?;
         }
+        early.check_none_is_held(cluster.shape(), advice)?;
     }
     Roster::open(dir)?.turn_on_new_features()?;
     cluster.reload()?;

@@ -19,6 +19,7 @@ pub use folder::{CHAIN_DIR, Folder};
 pub use groups::GroupStep;
 pub use hosts::Hosts;
 pub use node::Node;
+pub use old_cutoffs::EarlyPayments;
 pub use plan::Plan;
 pub use roster::{Change, Roster, Stage};
 pub use shape::{MAX_RELAYS, MAX_TOWERS, PLENTY_FOR_A_PEER, Shape};

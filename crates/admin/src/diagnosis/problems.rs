@@ -15,7 +15,8 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
     of_chain(overview, found);
     overview.relays.iter().for_each(|relay| of_relay(relay, overview, found));
     overview.groups.iter().for_each(|group| of_group(group, overview, found));
-    let serials = overview.reports().filter_map(|it| it.status.as_ref()?.directory_serial());
+    let statuses = overview.reports().filter_map(|it| it.status.as_ref());
+    let serials = statuses.filter(|it| !is_draining(it)).filter_map(Status::directory_serial);
     let serials = BTreeSet::from_iter(serials);
     if serials.len() > 1 {
         found.add(Fault::OutOfDate, format!("nodes run on different directories: {serials:?}"));
@@ -26,6 +27,12 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
         let problem = format!("nodes run different releases ({releases}); `deploy restart` is due");
         found.add(Fault::OutOfDate, problem);
     }
+}
+
+/// `deploy drain-payments` gives the replicas of a release before 0.7.0 the serial 0.
+fn is_draining(status: &Status) -> bool {
+    matches!(&status.role, crate::Role::Relay(it) if it.directory_serial == 0)
+        && status.is_before([0, 7])
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
@@ -247,6 +254,7 @@ fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
     let is_filling = |it: &TowerStatus| {
         it.record_bytes > it.quota_bytes / 5 * 4
             || it.fullest_relay_bytes > it.relay_quota_bytes / 5 * 4
+            || it.diary_quota_percent > 80
     };
     let lacks_chain = is_chain_down(overview) && towers().any(|tower| !tower.is_fresh);
     let or_chain = |fault| if lacks_chain { Fault::WithoutChain } else { fault };

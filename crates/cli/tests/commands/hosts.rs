@@ -216,3 +216,31 @@ fn an_upgrade_leaves_a_held_payment_its_cutoff() {
     machines.shell.fails(&Machines::line("apply"), 1, refusal);
     assert_eq!(checksums(&machines.shell, "machines/*/root machines/*/units"), before);
 }
+
+#[test]
+fn an_upgrade_is_not_refused_for_a_payment_that_only_a_stale_disk_holds() {
+    let machines = Machines::of_fixture("0.6.2-drained");
+    machines.deploy("replicate-chain --key signing.key");
+    let disk = |it: usize| machines.path(it, &format!("root/data/relay-0.{it}"));
+    fs::remove_dir_all(disk(0)).unwrap();
+    let archive = format!("{TESTS}/releases/deployed/0.6.2.tar.xz");
+    let words = ["-xpf", &archive, "./machines/127.0.62.1/root/data/relay-0.0"];
+    assert!(machines.shell.command_of("tar").args(words).status().unwrap().success());
+
+    // An empty disk does not say that the payment has ended.
+    fs::rename(disk(1), machines.path(1, "aside")).unwrap();
+    machines.shell.fails(&Machines::line("apply chain"), 1, "relay-0.0 holds payments");
+    fs::rename(machines.path(1, "aside"), disk(1)).unwrap();
+    machines.deploy("apply chain");
+}
+
+#[test]
+fn after_a_refused_upgrade_start_starts_the_units_that_the_hosts_still_have() {
+    let machines = Machines::of_0_6_2();
+    machines.deploy("replicate-chain --key signing.key");
+    machines.shell.fails(&Machines::line("apply"), 1, "holds payments");
+    // The fixture has no program, so its nodes never get well.
+    let start = machines.shell.command(&Machines::line("start --wait 1")).output().unwrap();
+    let said = String::from_utf8([start.stdout, start.stderr].concat()).unwrap();
+    assert!(said.contains("Starting chain on") && said.contains("Starting relay-1.2"), "{said}");
+}

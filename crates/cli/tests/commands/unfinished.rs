@@ -170,3 +170,15 @@ fn apply_and_status_say_that_a_restart_is_due_while_a_node_of_0_7_0_runs() {
     assert!(machines.deploy("apply chain.1").contains("Some nodes still run 0.7.0"));
     assert!(machines.shell.feed("status", "").unwrap_err().contains("different releases"));
 }
+
+#[test]
+fn an_apply_that_is_refused_while_an_old_release_runs_leaves_the_folder_to_that_release() {
+    let machines = Machines::plan("--block-ms 300");
+    let host = format!("tallyfern-data/hosts/{}", machines.names[0]);
+    let config = machines.shell.path(&format!("{host}/config/tower-0.toml"));
+    answer_as_release("0.6.2", tallyfern_tower::Config::read(config).unwrap().admin.listen);
+    let sealed = machines.shell.path(&format!("{host}/deployment.sealed"));
+    std::fs::remove_file(&sealed).unwrap();
+    machines.shell.fails(&Machines::line("apply"), 1, "cannot work beside this release");
+    assert!(!sealed.exists());
+}

@@ -12,12 +12,17 @@ use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::SignedDirectory;
 use toml::Table;
 
+use super::files::unit_name;
 use super::running::{OLDEST_MATE, version_before};
 use super::{Operation, rehearsal};
-use crate::Node;
 use crate::old_cutoffs::check_holds_none;
+use crate::{EarlyPayments, Node};
 
-pub(super) const ADVICE: &str = "While the old release runs, run `tallyfern deploy drain-payments`, \
+pub(super) const ADVICE: &str = "If the old release is stopped, run `tallyfern deploy start`. Run \
+                                 `tallyfern deploy drain-payments`, and wait until `status` shows \
+                                 none held. If the old release cannot run, add --move-cutoffs";
+/// Its nodes run the program that starts them.
+const REHEARSALS_ADVICE: &str = "While the old release runs, run `tallyfern deploy drain-payments`, \
                                  and wait until `status` shows none held";
 const DRAINING_DIRECTORY: &str = "directory-draining.toml";
 
@@ -80,13 +85,29 @@ impl Operation<'_> {
     pub(super) fn check_rehearsal_is_drained(&self) -> Result<()> {
         let deployment = self.deployment;
         let is_early = deployment.hosts().any(|it| deployment.host_folder(it).has_early_chain());
+        let mut early = EarlyPayments::default();
         for node in deployment.nodes().into_iter().filter(|_| is_early && !self.may_move_cutoffs) {
             let folder = deployment.host_folder(deployment.host(node));
             if !rehearsal::is_running(&folder, node) {
-                folder.check_keeps_cutoffs(node, ADVICE)?;
+                early.read_disk(&folder, node)?;
             }
         }
-        Ok(())
+        early.check_none_is_held(deployment.shape(), REHEARSALS_ADVICE)
+    }
+
+    /// Whether the hosts have only the chain's single node, though the plan has its replicas.
+    pub(super) fn has_only_former_chain(&self) -> Result<bool> {
+        let (deployment, mut units) = (self.deployment, Vec::new());
+        if deployment.state.hosting.is_rehearsal {
+            return Ok(false);
+        }
+        for node in deployment.shape().chain_nodes() {
+            units.extend(self.shell.units(deployment.host(node), deployment.root())?);
+            if units.contains(&unit_name(node)) || !units.contains(&unit_name(Node::Chain(None))) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 
 use super::files::{HOST_NAME, unit_name};
 use super::{Deployment, Operation, Shell, rehearsal};
-use crate::Node;
+use crate::{EarlyPayments, Node};
 
 impl Operation<'_> {
     pub(super) fn install(&self, hosts: &[&str]) -> anyhow::Result<()> {
@@ -25,6 +25,7 @@ impl Operation<'_> {
 
     fn stage(&self, hosts: &[&str]) -> anyhow::Result<()> {
         let (deployment, root) = (self.deployment, self.deployment.root());
+        let mut early = EarlyPayments::default();
         for host in hosts {
             (self.tell)(format!("Checking {host}"));
             let staged = self.shell.stage(
@@ -34,8 +35,9 @@ impl Operation<'_> {
                 self.program,
                 self.may_move_cutoffs,
             );
-            staged.with_context(|| format!("{host} cannot run its nodes"))?;
+            early.read_printed(&staged.with_context(|| format!("{host} cannot run its nodes"))?)?;
         }
+        early.check_none_is_held(deployment.shape(), super::draining::ADVICE)?;
         // If two names lead to one machine, the later has staged its folder over the earlier's.
         for host in hosts {
             let [name] = self.shell.read(host, root, [&format!("incoming/{HOST_NAME}")])?;

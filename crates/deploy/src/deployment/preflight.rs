@@ -14,14 +14,19 @@ use tallyfern_wire::secrets::ServerSecrets;
 use super::files::unit_name;
 use super::node_config::NodeConfig;
 use crate::folder::secrets_name;
-use crate::{Folder, Node};
+use crate::{EarlyPayments, Folder, Node};
 
 /// A node's unit hides these folders from it, or a reboot empties them.
 const UNUSABLE: [&str; 8] = ["/home", "/root", "/tmp", "/var/tmp", "/run", "/dev", "/proc", "/sys"];
 
 /// Checks the configs that wait in `root`'s folder `incoming`. The units in `running` hold their
 /// own ports.
-pub async fn check_host(root: &Path, running: &[String], may_move_cutoffs: bool) -> Result<()> {
+pub async fn check_host(
+    root: &Path,
+    running: &[String],
+    may_move_cutoffs: bool,
+) -> Result<EarlyPayments> {
+    let mut early = EarlyPayments::default();
     let (folder, mut towers) = (Folder(root.into()), BTreeMap::<u64, Vec<_>>::new());
     reachable(root)?;
     for entry in fs::read_dir(root.join("incoming/config"))? {
@@ -45,14 +50,17 @@ pub async fn check_host(root: &Path, running: &[String], may_move_cutoffs: bool)
         check_is_not_planted(&folder.data(node))?;
         let disk = writable(&folder.data(node)).with_context(|| format!("the disk of {node}"))?;
         // Releases before 0.7.0 had no file of secrets.
-        if !is_running && !may_move_cutoffs && !root.join(secrets_name(node)).exists() {
-            folder.check_keeps_cutoffs(node, super::draining::ADVICE)?;
+        if root.join(secrets_name(node)).exists() && folder.data(node).exists() {
+            early.note_upgraded(node);
+        } else if !is_running && !may_move_cutoffs {
+            early.read_disk(&folder, node)?;
         }
         if let NodeConfig::Tower(config) = config {
             towers.entry(disk.metadata()?.dev()).or_default().push((config, disk));
         }
     }
-    towers.values().try_for_each(|sharers| check_shared_disk(sharers))
+    towers.values().try_for_each(|sharers| check_shared_disk(sharers))?;
+    Ok(early)
 }
 
 pub(super) fn check_is_usable(path: &Path) -> Result<()> {

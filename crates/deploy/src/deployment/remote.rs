@@ -21,6 +21,7 @@ impl Shell {
     }
 
     /// Takes `folder` and the program to the host, and checks that its nodes could run there.
+    /// Gives what that check has printed.
     pub(super) fn stage(
         &self,
         host: &str,
@@ -28,7 +29,7 @@ impl Shell {
         folder: &Folder,
         program: &Path,
         may_move_cutoffs: bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<String> {
         let binary = std::fs::File::open(program)
             .with_context(|| format!("cannot read {}", program.display()))?;
         self.run(
@@ -45,9 +46,9 @@ impl Shell {
         );
         let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
         let packed = tar.wait()?;
-        staged?;
+        let printed = staged?;
         ensure!(packed.success(), "`tar` could not pack {}", folder.0.display());
-        Ok(())
+        Ok(printed)
     }
 
     pub(super) fn unstage(&self, host: &str, root: &str) -> anyhow::Result<()> {

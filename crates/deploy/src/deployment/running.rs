@@ -37,8 +37,7 @@ pub struct Operation<'a> {
 
 /// The node's version, if that is older than `release`.
 pub(super) fn version_before(report: &Report, release: [u32; 2]) -> Option<&str> {
-    let version = report.status.as_ref().map(|it| &*it.version);
-    version.filter(|it| it.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release))
+    report.status.as_ref().filter(|it| it.is_before(release)).map(|it| &*it.version)
 }
 
 impl Deployment {
@@ -129,16 +128,17 @@ impl Operation<'_> {
     pub(super) async fn check_and_install(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let deployment = self.deployment;
         self.check_rehearsal_is_drained()?;
-        deployment.write_files()?;
         let is_whole = nodes == deployment.nodes();
         let has_any =
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
         let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
+        // An old release cannot read the files that this one writes.
+        self.check_no_old_release_runs(&hosts).await?;
+        deployment.write_files()?;
         self.check_not_outdated(hosts.iter().copied()).await?;
         deployment.check_for_new_hosts(&hosts, &self.shell)?;
         hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
         self.check_chains_disk(nodes).await?;
-        self.check_no_old_release_runs(&hosts).await?;
         self.install(&hosts)?;
         // A host may have rebooted before its turn.
         self.check_no_old_release_runs(&hosts).await
@@ -200,6 +200,14 @@ impl Operation<'_> {
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
         self.check_not_outdated(self.hosts_of(nodes)).await?;
         self.check_chains_disk(nodes).await?;
+        if nodes == self.deployment.nodes() && self.has_only_former_chain()? {
+            // The `apply` after `replicate-chain` is still to come, or was refused.
+            let others = Vec::from_iter(nodes.iter().copied().filter(|it| !it.is_chain()));
+            for &node in [Node::Chain(None)].iter().chain(&others) {
+                self.control("Starting", "start", node)?;
+            }
+            return self.wait_until_sound(&others).await.map(drop);
+        }
         self.bring_up(nodes).await
     }
 

@@ -93,6 +93,13 @@ impl<S: Store> Archive<S> {
         of_relay + moving_bytes < relays_quota / 2 && all < disks_quota / 2
     }
 
+    /// How full the fullest quota for pages is.
+    pub fn diary_quota_percent(&self) -> u64 {
+        let used = self.totals.diary_bytes.keys().map(|&it| self.used_bytes((it, Cargo::Pages)));
+        let pairs = used.flat_map(|used| std::iter::zip(used, self.quotas_for(Cargo::Pages)));
+        pairs.map(|(used, quota)| used * 100 / quota.max(1)).max().unwrap_or(0)
+    }
+
     pub(super) fn diary_quota(&self) -> u64 {
         self.quotas_for(Cargo::Pages)[1]
     }
@@ -180,7 +187,7 @@ impl<S: Store> Archive<S> {
         new.contents.pages.insert(page.id);
         new.bytes += bytes_of(page);
         let holder = (origin == Origin::Writer).then_some(Holder::Diary(*key));
-        if !self.take_diary_room((old.as_ref(), &new), reach, holder)? {
+        if !self.take_diary_room((old.as_ref(), &new), (carrier, reach), holder)? {
             return Ok(Filed::Full);
         }
         gone.into_iter().for_each(|id| self.staged.delete(keys::diary_page(key, id)));
@@ -201,7 +208,7 @@ impl<S: Store> Archive<S> {
     fn take_diary_room(
         &mut self,
         (old, new): (Option<&Diary>, &Diary),
-        reach: Reach,
+        (carrier, reach): (Carrier, Reach),
         holder: Option<Holder>,
     ) -> Result<bool> {
         if self.disk != DiskState::Sound || new.contents.pages.run_count() > MAX_RUNS {
@@ -212,8 +219,10 @@ impl<S: Store> Archive<S> {
         let resize = Resize { account, old_bytes, new_bytes: new.bytes };
         let ([of_relay, all], [relays_quota, disks_quota]) =
             (self.used_bytes(account), self.quotas_for(Cargo::Pages));
-        let fits_quotas = of_relay + resize.growth() <= relays_quota
-            && (new.bytes <= had || all - had + new.bytes <= disks_quota);
-        Ok(resize.growth() == 0 || self.take_room(resize, (fits_quotas, reach), holder)?)
+        let fits_disk = new.bytes <= had || all - had + new.bytes <= disks_quota;
+        let fits_quotas = of_relay + resize.growth() <= relays_quota && fits_disk;
+        Ok(resize.growth() == 0
+            || self.take_room(resize, (fits_quotas, reach), holder)?
+            || (carrier == Carrier::Copier && fits_disk && self.take_room_as_mates_have(resize)))
     }
 }

@@ -178,6 +178,21 @@ impl<S: Store> Archive<S> {
         }
     }
 
+    /// For a copy that does not fit its relay's quota. Mates may hold it in their reserve or grants.
+    pub(super) fn take_room_as_mates_have(&mut self, resize: Resize) -> bool {
+        let ([used, _], cargo) = (self.used_bytes(resize.account), resize.account.1);
+        let beyond = self.even_share(cargo) / RESERVE_PART + self.most_grants() * GRANT_BYTES;
+        let most = self.quotas_for(cargo)[0].saturating_add(beyond);
+        let fits = used + resize.growth() <= most && self.can_hold(resize.new_bytes);
+        if fits {
+            // It may be junk, so it takes nothing from this tower's reserve.
+            self.edit_allotment(resize.account, |it| {
+                it.full_at_bytes = it.full_at_bytes.map(|start| start + resize.growth());
+            });
+        }
+        fits
+    }
+
     fn take_from_reserve(&mut self, resize: Resize) -> bool {
         let (allotment, [used, _]) =
             (self.allotment(resize.account), self.used_bytes(resize.account));

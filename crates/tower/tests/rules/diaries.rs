@@ -291,3 +291,16 @@ fn a_relay_cannot_fill_a_rivals_room_by_moving_a_large_diary_there() {
         assert_eq!(offer(&mut rig, 0, (0, ticket(1)), page(0, next, keep_from)), Some(Full));
     }
 }
+
+#[test]
+fn a_mate_catches_up_with_pages_in_a_relays_reserve_and_keeps_its_own_reserve() {
+    let mut rig = Rig::with_quotas(2, Quotas { relay_bytes: 1 << 20, ..Quotas::UNLIMITED });
+    rig.kill(1);
+    let refused = (0..).find(|&it| write(&mut rig, 0, it, page(it, 0, 0)) == Full).unwrap();
+    rig.start(1);
+    rig.mine(3);
+    let status = rig.nodes[1].tower.as_ref().unwrap().status(rig.now_ms);
+    assert!(status.is_refilled && status.diary_quota_percent > 100);
+    assert_eq!(diary_bytes(&rig, 1), diary_bytes(&rig, 0));
+    assert_eq!(write(&mut rig, 1, refused, page(refused, 0, 0)), Good);
+}

@@ -125,6 +125,7 @@ fn roles() -> [Role; 3] {
         replica: None,
     };
     let tower = TowerStatus {
+        diary_quota_percent: 0,
         chain_lacks_blocks: false,
         days_left: Some(400),
         id: TowerId(0),

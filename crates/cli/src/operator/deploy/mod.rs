@@ -36,7 +36,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Fee(fee) => say(fee.run(&mut open()?, options)?)?,
         Command::Withdraw(withdraw) => say(withdraw.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => {
-            block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?
+            say(block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?)?
         }
         Command::DrainPayments { key } => say(drain_payments(&open()?, key, options)?)?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
