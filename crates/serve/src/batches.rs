@@ -326,6 +326,11 @@ pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> 
     kept.report(store, key.clone(), false)
 }
 
+/// Whether the wallet's payment with this id is a batch's row.
+pub fn is_row(office: &Office, id: u64) -> Result<bool, Refusal> {
+    Ok(Voucher::get(office, id)?.is_some_and(|it| it.names.is_of_row()))
+}
+
 /// Whether the rows add up to what their author says.
 pub fn check_total(
     rows: &[Row],

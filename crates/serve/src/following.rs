@@ -24,7 +24,8 @@ impl Record for Bookmarks {
     const KIND: &'static str = "bookmarks";
 }
 
-/// Call it before any of the wallet's events are acknowledged.
+/// Call it before any of the wallet's events are acknowledged. It leaves those of a restore that has
+/// no height yet, as their numbers follow from that.
 pub fn follow(office: &Office, store: &Store) -> Result<(), Refusal> {
     office.transact(|| catch_up(office, store))
 }
@@ -68,10 +69,11 @@ fn follow_events(
     let found = store.events_from(mark.map_or(0, |it| it.0), 1)?.first().map(mark_of);
     let mut mark = mark.filter(|it| Some(*it) == found);
     loop {
-        let page = store.events_from(mark.map_or(0, |it| it.0 + 1), PAGE)?;
+        let mut page = store.events_from(mark.map_or(0, |it| it.0 + 1), PAGE)?;
+        let eras = store.eras()?;
+        page.retain(|kept| kept.number <= eras.known_through());
         let Some(last) = page.last() else { return Ok(mark) };
         mark = Some(mark_of(last));
-        let eras = store.eras()?;
         page.into_iter().try_for_each(|kept| take_in(eras.restore_before(kept.number), kept))?;
     }
 }

@@ -164,6 +164,10 @@ impl Names {
         Self { batch: Some(batch), name: Some(name), ..Self::default() }
     }
 
+    pub fn is_of_row(&self) -> bool {
+        self.batch.is_some()
+    }
+
     pub fn of_payment(office: &Office, id: u64) -> Result<Self, Refusal> {
         let names = Voucher::get(office, id)?.map(|it| it.names).unwrap_or_default();
         Ok(Self { id: Some(id.to_string()), ..names })

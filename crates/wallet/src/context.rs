@@ -4,6 +4,7 @@
 pub(crate) struct Context {
     now_ms: u64,
     online_since_ms: Option<u64>,
+    is_for_pages: bool,
 }
 
 impl Context {
@@ -26,5 +27,14 @@ impl Context {
 
     pub fn set_online(&mut self, is_online: bool) {
         self.online_since_ms = is_online.then_some(self.now_ms);
+    }
+
+    /// Whether this coverage only stores the diary's pages. It has no session, so the outbox stays.
+    pub fn is_for_pages(&self) -> bool {
+        self.is_for_pages
+    }
+
+    pub fn set_for_pages(&mut self, is_for_pages: bool) {
+        self.is_for_pages = is_for_pages;
     }
 }

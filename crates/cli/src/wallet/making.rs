@@ -202,7 +202,7 @@ pub async fn restore(
     let summoned = online.phone.wallet().exit_height().map(|_| "its relay is summoned".into());
     if let Some(cause) = over.err().or(summoned) {
         online.finish().await;
-        let cause = match online.phone.wallet().balance().stuck {
+        let cause = match online.phone.wallet().holdings().stuck {
             0 => online
                 .phone
                 .wallet()

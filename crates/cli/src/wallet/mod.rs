@@ -163,6 +163,20 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
 /// The commands that run in the daemon if there is one, and else in their own process.
 async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> anyhow::Result<()> {
     let printer = online.printer;
+    let is_order = matches!(
+        command,
+        Command::Pay(_)
+            | Command::Refund(_)
+            | Command::PayBatch(_)
+            | Command::Purse(_)
+            | Command::Deposit { .. }
+            | Command::Withdraw { .. }
+    );
+    ensure!(
+        !(is_order && online.phone.wallet().is_about_to_take_over()),
+        "nothing was done, as this wallet's restore is not finished. `restore` or `sync` finishes it, \
+         and turns every other copy read-only, also one that has been restored since"
+    );
     let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
         Command::Refund(options) => refund::refund(online, options).await,

@@ -120,12 +120,13 @@ pub fn history(
 
 pub fn events(
     store: &Store,
-    handled: Option<u64>,
+    mut handled: Option<u64>,
     limit: u32,
     printer: &Printer,
 ) -> anyhow::Result<()> {
     if handled.is_some() && Office::exists(store) {
         // The daemon's consumers must get what this one forgets.
+        handled = handled.min(Some(store.eras()?.known_through()));
         follow(&Office::open(store)?, store)?;
     }
     handled.map(|number| store.acknowledge(number)).transpose()?;

@@ -20,7 +20,7 @@ use super::upkeep::mention_update;
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
 /// For towers to get the diary's page about what a command has just done.
-const LAST_PAGE_WAIT: Duration = Duration::from_secs(4);
+pub const LAST_PAGE_WAIT: Duration = Duration::from_secs(4);
 
 /// Whose silence makes it pointless to wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,9 +110,25 @@ impl<'a> Online<'a> {
             let wait = LAST_PAGE_WAIT.min(self.deadline - Instant::now());
             _ = self.phone.run_until(wait, |it| printer.event(it), is_written).await;
         }
+        // The chain has answered, so towers may too, though no relay carries the page.
+        if !self.phone.is_shared() && self.phone.wallet().has_pages_but_no_relay() {
+            self.store_pages(LAST_PAGE_WAIT).await;
+        }
         self.phone.go_offline().await;
         mention_update(&self.phone, self.printer);
         self.printer.line(&Line::balance(self.phone.wallet()));
+    }
+
+    /// Tells whether a restore would now know all that the wallet has done. It sends no payment.
+    pub async fn store_pages(&mut self, longest: Duration) -> bool {
+        let (printer, wait) = (self.printer, longest.min(self.deadline - Instant::now()));
+        let is_stored = |it: &Phone| it.wallet().is_diary_stored();
+        match &mut self.phone {
+            Held::Alone(phone) => {
+                phone.store_pages(wait, |it| printer.event(it)).await.is_ok() && is_stored(phone)
+            }
+            Held::Shared(seat) => seat.run_until(wait, drop, is_stored).await,
+        }
     }
 
     /// An id that the user has given leaves no doubt, so it never counts as taken.

@@ -1,10 +1,12 @@
 //! `cancel`, `ticket` and `accept`.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
+use tallyfern_serve::{Office, batches};
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
@@ -13,7 +15,7 @@ use tallyfern_wire::{Amount, PaymentHash};
 
 use super::line::{Id, Line, with_memo};
 use super::offline::draw;
-use super::online::{Online, Payments};
+use super::online::{LAST_PAGE_WAIT, Online, Payments};
 use super::options::{Budget, Picture};
 use super::purse::PurseLine;
 use super::{Printer, history};
@@ -136,13 +138,16 @@ pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyh
     }
     let was_queued = online.phone.wallet().outbox().any(|it| it == id);
     let cancellation = online.phone.cancel(id)?;
-    online.phone.take_events().for_each(|event| online.printer.event(event));
+    let events = online.phone.take_events();
     if cancellation == Cancellation::Cancelled {
+        store_cancellation(&mut online, id).await?;
+        events.for_each(|event| online.printer.event(event));
         if !was_queued {
             online.printer.line(&Line::Stall(StallLine::Cancelled { id: Id(id) }));
         }
         return Ok(());
     }
+    events.for_each(|event| online.printer.event(event));
     online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id) }));
     let cause = online.until_sent(&[id].into()).await?.err();
     online.phone.go_offline().await;
@@ -151,6 +156,20 @@ pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyh
         "the payment is not cancelled yet: {}. The next sync cancels it, unless its relay had saved \
          it already",
         cause.unwrap_or_else(|| "its channel's close has yet to decide".into())
+    );
+    store_cancellation(&mut online, id).await
+}
+
+/// A restored wallet is given its batches again, whole. So a row is cancelled only once the diary
+/// says so. Any other order comes again only if its user gives it.
+async fn store_cancellation(online: &mut Online<'_>, id: u64) -> anyhow::Result<()> {
+    let store = online.phone.store();
+    let is_row = Office::exists(store) && batches::is_row(&Office::open(store)?, id)?;
+    let is_stored = online.store_pages(if is_row { Duration::MAX } else { LAST_PAGE_WAIT }).await;
+    anyhow::ensure!(
+        is_stored || !is_row,
+        "the cancel is not finished: this phone will never send the row, but no watchtowers have \
+         stored that. A restored wallet would pay it if its batch were repeated. Sync, or repeat this"
     );
     Ok(())
 }

@@ -17,7 +17,7 @@ impl DiallingHandler<'_> {
         let would_displace = self.ownership.read_only().is_some()
             || self.recovery.restore.is_some()
             || self.backup_fetch.is_calling(self.conversation().dialled_relay());
-        if would_displace && self.link.relay_link().is_none() {
+        if (would_displace || self.context.is_for_pages()) && self.link.relay_link().is_none() {
             return;
         }
         if self.conversation().is_visiting() {

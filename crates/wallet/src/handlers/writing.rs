@@ -104,7 +104,8 @@ impl WritingHandler<'_> {
         // coins waits for its page, and may have no relay.
         let is_urgent =
             self.recovery.restore.is_some() || matches!(self.funds.wish, Some(Wish::PayOut(_)));
-        let patience_ms = if is_urgent { 0 } else { SESSION_PATIENCE_MS };
+        let patience_ms =
+            if is_urgent || self.context.is_for_pages() { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.diary_calls.courier;
         let (route, mut due_ms) = (courier.route(), courier.not_before_ms());
         if session.is_none() && !route.is_direct() {

@@ -77,6 +77,8 @@ enum Topic {
     EarlierRestore,
     /// What this transaction has withdrawn from plain coins. A deep reorg may undo that too.
     PaidOut(Txid),
+    /// Coins that another copy has spent. A restore reads what that copy did with them.
+    Taken,
 }
 
 /// What the books compare from one turn to the next.
@@ -224,14 +226,17 @@ impl Books {
             page.take_back_old_copys_line();
         }
         if now.is_reading && !page.books.seen.is_reading {
-            page.begin_restore();
+            page.begin_restore(turn);
         }
         let recalled_sum = page.join_facts(turn, stored);
         let known_fees = page.proved_fees + page.book_splices(&turn.events) + page.follow_closes();
         page.follow_withdrawal(order);
         page.doubt_void_withdrawals();
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
-        page.add(None, TransferStatus::ChainFee, 0, fees);
+        // A restore spends no coins, and the copy that has spent them has a line with that fee.
+        if page.wallet.parts.recovery.restore.is_none() {
+            page.add(None, TransferStatus::ChainFee, 0, fees);
+        }
         page.follow_shortfall();
         // History that comes late explains a part of what was brought forward.
         page.bring_forward(-finished.in_line(NO_LINE) - recalled_sum);
@@ -241,7 +246,7 @@ impl Books {
         page.cancel_out_restores(&now, turn);
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
-            Topic::Withdrawal | Topic::Restore | Topic::EarlierRestore => true,
+            Topic::Withdrawal | Topic::Restore | Topic::EarlierRestore | Topic::Taken => true,
             Topic::Close(line) | Topic::Recalled(line) | Topic::Penalty(line) => {
                 now.closes.contains_key(line)
             }
@@ -520,7 +525,13 @@ impl<'a> Page<'a> {
             |home: &Home| home.is_restored() && !home.report().is_some_and(is_breach);
         if self.wallet.parts.channels.line(line).is_some_and(is_inherited) || self.is_recalled(line)
         {
-            self.bring_forward(amount);
+            // The lost phone's line has a gain while the balance counts holds that are too small to take.
+            let gain = self.books.close(line).map_or(0, |it| it.amount.max(0));
+            let lost = amount.clamp(-gain, 0);
+            if lost < 0 {
+                self.write(Some(Topic::Close(line)), |it| it.amount += lost);
+            }
+            self.bring_forward(amount - lost);
         } else if self.books.open.contains_key(&Topic::Close(line)) {
             self.write(Some(Topic::Close(line)), |it| it.amount += amount);
         }
@@ -594,7 +605,14 @@ impl<'a> Page<'a> {
             home.is_restored()
                 && (!home.is_closed() || seen.closes.get(&home.line) != now.closes.get(&home.line))
         };
+        let fall = |of: fn(&Sight) -> Amount| of(seen).saturating_sub(of(now)).cast_signed();
+        let gone = fall(|it| it.on_chain).max(fall(|it| it.at_address));
         match fresh {
+            // A close spends no plain coins.
+            Some(line) if !is_restoring && rest <= -gone => {
+                self.add(Some(Topic::Taken), TransferStatus::Reversed, -gone, 0);
+                self.add_to_close(line, rest + gone)
+            }
             Some(line) => self.add_to_close(line, rest),
             None if is_restoring || self.wallet.parts.channels.homes().any(is_read) => {
                 self.bring_forward(rest)
@@ -603,7 +621,7 @@ impl<'a> Page<'a> {
                 self.add(None, TransferStatus::Elsewhere, rest, 0)
             }
             None if now.on_chain != seen.on_chain => {
-                self.add(None, TransferStatus::Reversed, rest, 0)
+                self.add(Some(Topic::Taken), TransferStatus::Reversed, rest, 0)
             }
             None => self.add(Some(Topic::Correction), TransferStatus::Corrected, rest, 0),
         }

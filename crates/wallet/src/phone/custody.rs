@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::keystore::{LockedMark, MarkName};
-use super::store::{Booked, Extras};
+use super::store::{Booked, Eras, Extras};
 use super::{Error, Keystore, Phone, Problem, Store};
 use crate::io::Turn;
 use crate::records::mark::Marks;
@@ -89,7 +89,10 @@ impl Phone {
             extras.mark_name = Some(name);
         }
         let recovery = &self.wallet.parts.recovery;
-        extras.restored_at = (recovery.generation > 0).then(|| recovery.generations_height());
+        extras.restored_at = match recovery.awaits_generation() {
+            true => Some(Eras::UNKNOWN_HEIGHT),
+            false => (recovery.generation > 0).then(|| recovery.generations_height()),
+        };
         self.store.write_with(turn, booked, &extras, now_ms)?;
         (self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark)))
             .inspect_err(|cause| self.mark_failure = Some(cause.to_string()))

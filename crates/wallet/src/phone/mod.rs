@@ -361,6 +361,7 @@ impl Phone {
     }
 
     fn go_online(&mut self) -> Result<(), Error> {
+        self.wallet.parts.context.set_for_pages(false);
         if self.radio.is_none() {
             self.start_coverage();
         }

@@ -1,12 +1,15 @@
 //! A sale with little coverage: cancelling, tickets and accepting. See `docs/stall.md`.
 
+use std::time::Duration;
+
 use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::purse::SealedTender;
 
 use super::{Error, PaymentStatus, Phone, Store};
 use crate::{
-    AcceptError, Accepted, Direction, Order, Outgoing, OutgoingStage, PurseError, Span, Wishes,
+    AcceptError, Accepted, Direction, Event, Order, Outgoing, OutgoingStage, PurseError, Span,
+    Wishes,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +94,7 @@ impl Phone {
     }
 
     /// Calls off a payment that is not saved, with or without coverage. It is safe to repeat.
+    /// A restore knows of it only after a sync or [`Self::store_pages`].
     pub fn cancel(&mut self, id: u64) -> Result<Cancellation, Error> {
         self.wallet.cancel(id)?;
         self.finish_turn()?;
@@ -102,6 +106,37 @@ impl Phone {
             }
             stage => Err(Error::TooLateToCancel(stage.into())),
         }
+    }
+
+    /// Gives towers the diary's unwritten pages, as after a cancel, and goes offline. It calls no
+    /// relay, so nothing leaves the outbox. See [`crate::Wallet::is_diary_stored`].
+    pub async fn store_pages(
+        &mut self,
+        budget: Duration,
+        on_event: impl FnMut(Event),
+    ) -> Result<(), Error> {
+        let is_over = |it: &Self| {
+            !it.wallet.parts.backups().has_pages_to_store()
+                || it.wallet.parts.backups().is_link_needed()
+        };
+        self.go_offline().await;
+        if is_over(self) {
+            return Ok(());
+        }
+        self.wallet.parts.context.set_for_pages(true);
+        self.start_coverage();
+        // Unlike `run_until`, it takes no further step of a `leave`.
+        let work = async {
+            self.finish_turn()?;
+            while !is_over(self) {
+                self.next_turn().await?;
+            }
+            Ok(())
+        };
+        let ran = tokio::time::timeout(budget, work).await.unwrap_or(Ok(()));
+        self.take_events().for_each(on_event);
+        self.go_offline().await;
+        ran
     }
 
     /// Takes a payment on the code that its payer shows, with or without coverage. It is on the disk

@@ -53,6 +53,18 @@ impl Wallet {
             && !self.parts.backups().is_link_needed()
     }
 
+    /// Whether pages wait for a session while the chain answers, as after a `leave`.
+    pub fn has_pages_but_no_relay(&self) -> bool {
+        self.parts.backups().has_pages_to_store()
+            && !self.parts.conversation().has_reached_relay()
+            && self.parts.chain.covered_tip().is_some()
+    }
+
+    /// Whether towers have all that the wallet has told its diary, so that a restore would know it.
+    pub fn is_diary_stored(&self) -> bool {
+        self.parts.backups().keeps_diary() && self.parts.diary.writer.is_written()
+    }
+
     pub(crate) fn has_read_chain(&self) -> bool {
         let needs_tip = self.parts.channels.home.is_none() && !self.parts.accepted.is_empty();
         self.parts.context.is_online()

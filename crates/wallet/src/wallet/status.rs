@@ -81,6 +81,12 @@ impl Wallet {
             || (status == Status::Reopening && ended.last().is_none_or(Home::is_restored))
     }
 
+    /// Whether a restore has yet to tell anyone of itself. Its next coverage turns every other copy
+    /// read-only, even one that has been restored since.
+    pub fn is_about_to_take_over(&self) -> bool {
+        self.parts.recovery.awaits_generation()
+    }
+
     /// One that has yet to close a restored wallet's channel, or may have the channel of one that has
     /// found no money.
     pub fn silent_relay(&self) -> Option<RelayId> {

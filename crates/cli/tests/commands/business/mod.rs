@@ -2,6 +2,7 @@
 
 mod day;
 mod doubts;
+mod restores;
 pub mod rig;
 
 use rustix::process::Signal;

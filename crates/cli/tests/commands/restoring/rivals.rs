@@ -1,6 +1,6 @@
 //! Two phones with the same words have each made a payment under one id.
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell};
 
 #[test]
 fn an_id_that_another_phone_has_paid_is_delivered_though_this_file_had_it_queued() {
@@ -28,4 +28,18 @@ fn an_id_that_another_phone_has_paid_is_delivered_though_this_file_had_it_queued
     shell.feed("wallet restore -w second --wait 90", &words).unwrap();
     let events = shell.ok("wallet events -w second");
     assert!(events.rfind("delivered") > events.rfind("cancelled"), "{events}");
+}
+
+#[test]
+fn an_order_does_not_finish_a_restore_that_was_abandoned_before_another() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let bob = shell.alice_and_bob();
+    let words = shell.ok("wallet words -w alice");
+    shell.ok("deploy stop --force chain");
+    shell.feed("wallet restore -w abandoned --wait 1", &words).unwrap_err();
+    shell.ok("deploy start chain");
+    shell.feed("wallet restore -w used --wait 90", &words).unwrap();
+
+    shell.fails("wallet deposit -w abandoned --faucet 5000 --wait 20", 1, "nothing was done");
+    shell.ok(&format!("wallet pay -w used {bob} 7 --wait 90"));
 }

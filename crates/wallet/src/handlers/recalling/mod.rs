@@ -141,7 +141,7 @@ impl RecallingHandler<'_> {
             }
         }
         transfers.for_each(|it| self.recall_transfer(it));
-        reading.in_flight().into_iter().for_each(|it| self.diary.leave_to_chain(it));
+        reading.in_flight(own).into_iter().for_each(|it| self.diary.leave_to_chain(it));
         self.effects.recall_ids(&ids.into_iter().collect());
     }
 

@@ -72,6 +72,8 @@ pub(super) struct Joined {
     /// The most that any source proves, with the number and the date of the earliest.
     pub told: TransferFact,
     pub stored: Option<Transfer>,
+    /// This file made its row after the diary's writer had made that line.
+    pub is_stored_late: bool,
     /// What the history is to show.
     pub line: Transfer,
     /// The numbers of the facts whose revisions are this line's.
@@ -172,9 +174,13 @@ impl Joined {
         let better = row.filter(|(created_ms, row)| weight(row, created_ms / 1000) > weigh(&best));
         let place = facts.iter().find_map(|it| it.place);
         let revised = facts.iter().filter(|it| it.began_s <= best.began_s);
+        let is_late = |(created_ms, _): (u64, _)| {
+            (EARLIEST_TRUE_MS / 1000..created_ms / 1000).contains(&first.began_s)
+        };
         Self {
             told: TransferFact { transfer, began_s: first.began_s, place, ..best },
             stored: row.map(|it| it.1),
+            is_stored_late: first.place.is_some() && better.is_none() && row.is_some_and(is_late),
             line: better.map_or(transfer, |it| it.1),
             revised: revised.map(|it| it.transfer.number).collect(),
         }

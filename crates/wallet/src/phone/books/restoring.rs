@@ -39,10 +39,16 @@ impl Page<'_> {
 
     /// Each restore has a line of its own, as a sum brought forward counts from its first day with
     /// whatever it has come to.
-    pub(super) fn begin_restore(&mut self) {
+    pub(super) fn begin_restore(&mut self, turn: &mut Turn) {
         self.books.oldest_ms = (self.wallet.parts.numbers.next_number == 0).then_some(u64::MAX);
         let earlier = self.books.open.remove(&Topic::Restore).filter(|it| !it.is_void());
         self.books.open.extend(earlier.map(|it| (Topic::EarlierRestore, it)));
+        if let Some(&taken) = self.books.open.get(&Topic::Taken) {
+            self.write(Some(Topic::Taken), |it| it.amount = 0);
+            self.books.open.remove(&Topic::Taken);
+            self.bring_forward(taken.amount);
+            turn.revised_afresh.insert(taken.number);
+        }
     }
 
     pub(super) fn has_unchecked_channel(&self) -> bool {
@@ -101,11 +107,19 @@ impl Page<'_> {
         let rows = stored.iter().map(|&(at, it)| (at, it, self.books.closed_by(&it, self.wallet)));
         let (joined, untold) = join(facts, rows);
         for joined in joined {
-            let is_new = joined.stored.is_none();
-            for it in turn.revisions.iter_mut().filter(|it| joined.revised.contains(&it.number)) {
-                it.number = if is_new { joined.line.number } else { it.number };
+            let (number, revised) = (joined.line.number, joined.revised.clone());
+            let (is_new, is_late) = (joined.stored.is_none(), joined.is_stored_late);
+            let redated = self.enter(joined).filter(|it| is_late && it.number == number);
+            if let Some(line) = redated {
+                self.written.insert(number, line);
+                let told_ms = turn.recalled_ms.get(&revised[0]).copied();
+                turn.recalled_ms.extend(told_ms.map(|it| (number, it)));
+                turn.revised_afresh.insert(number);
             }
-            self.enter(joined);
+            if is_new || redated.is_some() {
+                let told = turn.revisions.iter_mut().filter(|it| revised.contains(&it.number));
+                told.for_each(|it| it.number = number);
+            }
         }
         let since_ms = self.wallet.parts.context.now_ms().saturating_sub(RETOLD_MS);
         for (created_ms, row) in untold.into_iter().filter(|it| is_whole_diary && it.0 > since_ms) {
@@ -114,16 +128,20 @@ impl Page<'_> {
         self.books.sum - sum_before
     }
 
-    fn enter(&mut self, Joined { told, mut stored, mut line, revised }: Joined) {
+    /// Gives the line, unless the wallet's own stands.
+    fn enter(
+        &mut self,
+        Joined { told, mut stored, mut line, revised, .. }: Joined,
+    ) -> Option<Transfer> {
         // The chain proves only the end of a withdrawal that the history has.
         let is_needless = stored.map_or(told.closed.is_none(), |it| it == line);
         if told.place.is_none() && is_needless {
-            return;
+            return None;
         }
         let is_ordered_here = stored.is_some_and(|it| it.status == TransferStatus::Withdrawing);
         if is_ordered_here {
             if self.books.began_s.get(&line.number).is_none_or(|&it| it <= told.began_s) {
-                return;
+                return None;
             }
             // The lost phone has used this id too.
             (stored, line) = (None, Transfer { number: revised[0], ..told.transfer });
@@ -133,7 +151,7 @@ impl Page<'_> {
         let closed = told.closed.filter(|_| line.status != TransferStatus::ChainFee);
         let home = homes().find(|it| Some(it.ticket.tag) == closed);
         if home.is_some_and(|it| !it.is_restored()) && stored.is_some() {
-            return;
+            return None;
         }
         let is_followed = home.is_some_and(|it| !self.wallet.parts.diary.has_end_of(it));
         let home = home.map(|it| it.line);
@@ -141,7 +159,7 @@ impl Page<'_> {
         match line.status {
             // The lost phone may have made a withdrawal that it had only begun, so its id stays used.
             TransferStatus::Withdrawing => line.status = TransferStatus::Elsewhere,
-            TransferStatus::Closing if is_own => return,
+            TransferStatus::Closing if is_own => return None,
             TransferStatus::Closing if !is_followed => line.status = TransferStatus::Closed,
             _ => {}
         }
@@ -156,6 +174,7 @@ impl Page<'_> {
         if is_news || line.is_under_way() {
             self.tell(line, told.began_s);
         }
+        Some(line)
     }
 
     /// The lost phone's line takes the place of any that the wallet has made meanwhile.

@@ -17,6 +17,14 @@ const MAX_ERAS: usize = 1000;
 pub struct Eras(Vec<(u64, Height)>);
 
 impl Eras {
+    /// Of a restore that has yet to hear from the chain.
+    pub(in crate::phone) const UNKNOWN_HEIGHT: Height = Height::MAX;
+
+    /// The events after this one follow a restore whose height is not known yet.
+    pub fn known_through(&self) -> u64 {
+        self.0.last().filter(|it| it.1 == Self::UNKNOWN_HEIGHT).map_or(u64::MAX, |it| it.0)
+    }
+
     /// The height of the last restore before this event, if there was one.
     pub fn restore_before(&self, event: u64) -> Option<Height> {
         self.0.iter().rfind(|(last_event, _)| *last_event < event).map(|&(_, height)| height)
@@ -41,13 +49,14 @@ impl Store {
         }
     }
 
-    /// The events from here on follow the restore at `height`.
+    /// The events from here on follow the restore at `height`, as do those that have waited for it.
     pub(super) fn note_era(&self, writing: &Writing, height: Height) -> Result<(), Problem> {
         let Eras(mut all) = self.read_eras()?;
         if all.last().is_some_and(|it| it.1 == height) {
             return Ok(());
         }
-        all.push((self.last_event()?, height));
+        let begun = all.pop_if(|it| it.1 == Eras::UNKNOWN_HEIGHT);
+        all.push((begun.map_or(self.last_event()?, |it| it.0), height));
         all.drain(..all.len().saturating_sub(MAX_ERAS));
         Eras(all).put(writing)
     }

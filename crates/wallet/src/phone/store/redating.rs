@@ -1,4 +1,4 @@
-//! Giving a stored payment the date and the revisions that the diary has for it.
+//! Giving a stored line the date and the revisions that the diary has for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,10 @@ pub(super) fn clear_told_lines(
         dates.insert(number, if is_earlier { told_ms } else { created_ms });
         let delete = ("DELETE FROM payments WHERE number = ?", [number]);
         writing.change(Table::Payments, ("WHERE number = ?", params![number]), delete)?;
+    }
+    for &number in turn.revised_afresh.iter().filter(|it| turn.recalled_ms.contains_key(it)) {
+        let delete = ("DELETE FROM transfers WHERE number = ?", [number]);
+        writing.change(Table::Transfers, ("WHERE number = ?", params![number]), delete)?;
     }
     forget_revisions(writing, &turn.revised_afresh)?;
     Ok(dates)

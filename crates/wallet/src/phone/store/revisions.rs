@@ -128,11 +128,15 @@ impl Store {
                 false => self.payments_worth(it),
             };
             let payments = payments.map(|it| (it.number, stored(it), it.into(), true));
+            let stored = |it: &Transfer| match turn.revised_afresh.contains(&it.number) {
+                true => Ok(None),
+                false => self.transfers_worth(it),
+            };
             // A sum brought forward is what no line explains yet, so its earlier worths were never true.
             let transfers = transfers
                 .iter()
                 .filter(|it| it.status != TransferStatus::BroughtForward)
-                .map(|it| (it.number, self.transfers_worth(it), it.into(), is_told(it)));
+                .map(|it| (it.number, stored(it), it.into(), is_told(it)));
             let (mut written, mut told) = (BTreeMap::<u64, Worth>::new(), Vec::new());
             for (number, stored, new, is_told) in payments.chain(transfers) {
                 // The diary dates a new line by the clock, and must hear that it counts from later.

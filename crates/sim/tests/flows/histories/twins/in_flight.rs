@@ -4,7 +4,7 @@ use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::SPLICE_FEE;
 
 use super::*;
-use crate::BALANCE;
+use crate::{BALANCE, visit};
 
 type Act = fn(&mut World);
 
@@ -185,4 +185,41 @@ fn a_history_that_is_restored_with_no_towers_lists_a_close_once() {
         restore_with_history_alone(&mut world);
         assert_eq!(lines(&world), before);
     }
+}
+
+#[test]
+fn a_diary_that_is_read_during_a_deposit_lists_its_fee_once() {
+    for frames in 1..30 {
+        let mut world = with_a_channel();
+        without_towers(&mut world, |world| {
+            restore(world);
+            world.sleep(PHONE);
+        });
+        world.wake(PHONE);
+        assert!(world.run_until(60_000, |it| it.wallet(PHONE).status() == Status::Open));
+        world.sleep(PHONE);
+        world.deposit(PHONE, AMOUNT).unwrap();
+        world.wake(PHONE);
+        world.cut_after(PHONE, frames);
+        world.run_for(20_000);
+        sync(&mut world);
+        let mut lines = settle(&mut world);
+        lines.retain(|it| it.0 == ChainFee);
+        assert_eq!(lines.len(), 1, "after {frames} frames: {lines:?}");
+    }
+}
+
+#[test]
+fn small_notes_that_a_restored_close_loses_are_not_brought_forward() {
+    let mut world = with_a_channel();
+    world.keep_purse(PHONE, 1500, 160, None).unwrap();
+    world.pay(PHONE, 0, 5000, Expiry::After(120)).unwrap();
+    visit(&mut world, PHONE);
+    world.close(PHONE).unwrap();
+    world.wake(PHONE);
+    world.run_to_height(world.height() + 10);
+    restore(&mut world);
+    world.run_to_height(world.height() + 300);
+    let lines = settle(&mut world);
+    assert!(lines.iter().all(|it| it.0 != BroughtForward), "{lines:?}");
 }

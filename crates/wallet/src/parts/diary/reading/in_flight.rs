@@ -25,8 +25,8 @@ impl Left<'_> {
 }
 
 impl Reading {
-    /// Oldest first.
-    pub fn in_flight(&self) -> Vec<InFlight> {
+    /// Oldest first. The wallet books the fees of its `own` volume's splices itself.
+    pub fn in_flight(&self, own: Option<u64>) -> Vec<InFlight> {
         let channels = Vec::from_iter(self.left_channels());
         let splices =
             channels.iter().filter(|it| it.stage == ChannelStage::Funded).flat_map(|old| {
@@ -37,7 +37,8 @@ impl Reading {
                 };
                 channels.iter().filter(is_later).map(move |new| (old, new))
             });
-        let mut all = Vec::from_iter(splices.clone().filter_map(|it| self.fee_in_flight(it)));
+        let lost = splices.clone().filter(|(old, _)| Some(old.volume) != own);
+        let mut all = Vec::from_iter(lost.filter_map(|it| self.fee_in_flight(it)));
         for told in self.transfers() {
             let ((volume, number), began_s) = (told.place, told.dating.shown_from_ms() / 1000);
             let from = |sources| InFlight::withdrawal(told.transfer, began_s, sources);
