@@ -114,6 +114,15 @@ fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right(
 }
 
 #[test]
+fn a_fast_clock_that_is_set_back_too_far_moves_no_true_line() {
+    let mut rig = Rig::new();
+    sync(&rig, 24, 24);
+    store(&mut rig, 24, 10, IncomingStage::Pending, "");
+    [9000, 0, 24].into_iter().for_each(|hours| sync(&rig, hours, 24));
+    assert_eq!(statement(&rig, 16, 16, "UTC").total.money_in, 10);
+}
+
+#[test]
 fn a_slow_clock_moves_no_line_that_a_true_one_has_dated() {
     let mut rig = Rig::new();
     // On the fourth use the clock is three days slow.

@@ -55,6 +55,8 @@ pub(super) struct Setbacks {
     usual: Option<Spell>,
     /// The current one, if it is another.
     odd: Option<Spell>,
+    /// The latest time that the usual spell has shown. A clock may be set back too far.
+    true_ms: u64,
 }
 
 impl Setbacks {
@@ -100,11 +102,17 @@ impl Store {
         let (first_block_ms, mut setbacks) =
             (heard.at_ms.saturating_sub(chain_ms), self.setbacks()?);
         let before = codec::encode_versioned(SETBACKS_VERSION, &setbacks);
-        if setbacks.hear(Spell { first_block_ms, from_ms: chain_ms, until_ms: chain_ms }) {
+        let is_put_right =
+            setbacks.hear(Spell { first_block_ms, from_ms: chain_ms, until_ms: chain_ms });
+        if setbacks.odd.is_none() {
+            setbacks.true_ms =
+                setbacks.true_ms.clamp(heard.at_ms, heard.at_ms.saturating_add(STEADY_MS));
+        }
+        if is_put_right {
             let last_rows =
                 || Ok(self.connection.query_row(LAST_ROWS, [], |row| row.try_into())?);
             let (line, revision) = at(&self.path, last_rows)?;
-            setbacks.all.push(Setback { to_ms: heard.at_ms, line, revision });
+            setbacks.all.push(Setback { to_ms: setbacks.true_ms, line, revision });
             setbacks.all.drain(..setbacks.all.len().saturating_sub(MAX_SETBACKS));
         }
         match codec::encode_versioned(SETBACKS_VERSION, &setbacks) {
