@@ -89,6 +89,8 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 - Money that may go back stays with the wallet ([5200](5200-money-that-may-go-back-stays.md)).
 - A relay saves only what it can cover ([5300](5300-one-cover-for-all-that-is-saved.md)).
 - A claim is shown only once two honest towers have it ([5700](5700-a-colluder-and-a-dead-tower.md)).
+- A funded channel has room of its own at its towers ([6200](6200-room-that-only-one-phone-can-use.md)).
+- What was called impossible, reviewed ([6900](6900-a-review-of-what-was-called-impossible.md)).
 - A tower's salvage trusts only checksums ([4001](4001-damage-costs-only-what-it-touches.md)).
 
 ## All entries
