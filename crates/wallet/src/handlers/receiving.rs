@@ -8,7 +8,7 @@ use crate::borrows::ReceivingHandler;
 use crate::io::Event;
 use crate::parts::payee::Progress;
 use crate::parts::payee::unopened::is_mortal;
-use crate::records::debts::Debt;
+use crate::records::debts::{Debt, awaits_burial};
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict, is_owed_back};
 use crate::records::receipts::Kind;
@@ -55,6 +55,7 @@ impl ReceivingHandler<'_> {
                     self.leave_unproved(&hash);
                 } else if debt == Debt::OwedAtClose
                     || (debt == Debt::Undecided && home.is_some_and(Home::is_restored))
+                    || home.is_some_and(|home| awaits_burial(got, home))
                 {
                     // It waits until the wallet has read the close and the diary.
                     return self.link.talk().inquiries.put_off_verdict(hash, verdict);

@@ -1,10 +1,11 @@
 //! Whether a channel that has ended left the wallet with a payment that its payer got back (R5).
 
+use bitcoin::Txid;
 use tallyfern_channel::closing::Standing;
 use tallyfern_wire::Height;
 
 use crate::records::home::{Home, Undone};
-use crate::records::incoming::Incoming;
+use crate::records::incoming::{Incoming, awaits_only_verdict};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Debt {
@@ -32,12 +33,11 @@ impl Debt {
         } else if !(got.settled && got.guarded) {
             return if home.is_closed() { Self::NotOwed } else { Self::Undecided };
         }
-        let (hash, published) = (got.face.hash, ending.commitment.map(|it| it.state));
+        let published = ending.commitment.map(|it| it.state);
         if home.is_restored() {
             let is_kept = published.is_some_and(|number| {
-                let mut states = home.states().filter(|it| home.is_commitment_of(it, ending.txid));
                 got.paying_state_up_to(number).is_some_and(|from| from <= number)
-                    || states.any(|state| state.claimed_hashes().any(|it| *it == hash))
+                    || is_locked_in(got, home, ending.txid)
             });
             return match is_kept {
                 true if ending.height <= restored_at => Self::OwedAtClose,
@@ -62,6 +62,19 @@ impl Debt {
             _ => self,
         }
     }
+}
+
+/// Whether a restored channel may have paid it by a timely claim on chain, which proves it delivered.
+/// Such a channel stays closing until the claim is buried, and the payment is then received.
+pub(crate) fn awaits_burial(got: &Incoming, home: &Home) -> bool {
+    let ending = home.report().and_then(|report| report.ending);
+    (awaits_only_verdict(got) && home.is_restored() && !home.is_closed())
+        && ending.is_some_and(|it| is_locked_in(got, home, it.txid))
+}
+
+fn is_locked_in(got: &Incoming, home: &Home, commitment: Txid) -> bool {
+    let mut states = home.states().filter(|it| home.is_commitment_of(it, commitment));
+    states.any(|state| state.claimed_hashes().any(|it| *it == got.face.hash))
 }
 
 /// Whether the phone has signed an update that hands it back.
