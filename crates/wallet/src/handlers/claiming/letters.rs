@@ -13,7 +13,7 @@ impl ClaimingHandler<'_> {
         self.link.talk().inbox.require_room()?;
         match self.incoming.get(&letter.face.hash) {
             Some(got) if self.channels.is_open(got.line) => {}
-            Some(_) => self.link.talk().inbox.take_early(letter),
+            Some(_) => self.link.talk().inbox.take_early(letter, &self.settings.seed),
             None => {
                 let seed = self.settings.seed;
                 let refusal = self.link.talk().inbox.take(letter, &seed);
@@ -29,7 +29,7 @@ impl ClaimingHandler<'_> {
             self.effects.wake_now(self.context);
         }
         let session = self.link.session_mut();
-        let refusals = session.map(|it| it.inbox.sort(self.incoming, &self.settings.seed));
+        let refusals = session.map(|it| it.inbox.sort(self.incoming));
         refusals.iter().flatten().for_each(|refusal| self.link.say(refusal));
     }
 

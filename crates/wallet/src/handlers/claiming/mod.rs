@@ -12,6 +12,10 @@ use crate::records::home::{Claims, Line};
 impl ClaimingHandler<'_> {
     /// Reveals or cancels, for all the claim locks of the current state together.
     pub fn decide_claims(&mut self) {
+        self.link
+            .session_mut()
+            .into_iter()
+            .for_each(|it| it.inbox.set_aside_claimed(self.incoming));
         let (Some(session), Some(home)) =
             (self.conversation().trading_session(), self.channels.usable_home())
         else {

@@ -63,7 +63,8 @@ pub(crate) struct Inbox {
     /// Those of them that are [`Ruling::Incomplete`].
     incomplete: BTreeSet<PaymentHash>,
     /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
-    early: BTreeMap<PaymentHash, Letter>,
+    /// A letter that does not open is `None`.
+    early: BTreeMap<PaymentHash, Option<OpenLetter>>,
     /// Those of this turn, for `Wallet::decline_repeats`.
     new: Vec<PaymentHash>,
     has_declined: bool,
@@ -169,18 +170,27 @@ impl Inbox {
     #[must_use]
     pub fn take(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
         self.new.push(letter.face.hash);
-        self.keep(letter, seed)
+        let opened = self.open(letter, seed);
+        self.keep(letter.face.hash, opened)
     }
 
     /// It waits until its payment has ended in an earlier channel.
-    pub fn take_early(&mut self, letter: &Letter) {
+    pub fn take_early(&mut self, letter: &Letter, seed: &Secret) {
         self.new.push(letter.face.hash);
-        self.early.insert(letter.face.hash, letter.clone());
+        let opened = self.open(letter, seed);
+        self.early.insert(letter.face.hash, opened);
     }
 
-    fn keep(&mut self, letter: &Letter, seed: &Secret) -> Option<ToRelay> {
-        let hash = letter.face.hash;
-        let Some(opened) = self.open(letter, seed) else { return Some(self.refusal(hash)) };
+    /// A late page or backup can tell of an earlier claim of a letter that has come already.
+    pub fn set_aside_claimed(&mut self, incoming: &IncomingPayments) {
+        for hash in incoming.select(|got| self.letters.contains_key(&got.face.hash)) {
+            let letter = self.claim(&hash);
+            self.early.insert(hash, letter);
+        }
+    }
+
+    fn keep(&mut self, hash: PaymentHash, opened: Option<OpenLetter>) -> Option<ToRelay> {
+        let Some(opened) = opened else { return Some(self.refusal(hash)) };
         let is_for_order = opened.bill().is_some();
         if self.letters.insert(hash, opened).is_none() {
             self.unreleased.push(hash);
@@ -204,12 +214,12 @@ impl Inbox {
         self.early.keys().copied().filter(|hash| incoming.get(hash).is_none())
     }
 
-    /// Opens the early letters whose payments have ended, and gives the refusals.
+    /// Takes up the early letters whose payments have ended, and gives the refusals.
     #[must_use]
-    pub fn sort(&mut self, incoming: &IncomingPayments, seed: &Secret) -> Vec<ToRelay> {
+    pub fn sort(&mut self, incoming: &IncomingPayments) -> Vec<ToRelay> {
         self.new.clear();
         let freed: Vec<_> = self.early.extract_if(.., |it, _| incoming.get(it).is_none()).collect();
-        freed.iter().filter_map(|(_, letter)| self.keep(letter, seed)).collect()
+        freed.into_iter().filter_map(|(hash, letter)| self.keep(hash, letter)).collect()
     }
 
     pub fn has_unreleased(&self) -> bool {

@@ -1,0 +1,115 @@
+//! A payee is restored while its diary has a payment as pending (R5).
+
+use tallyfern_sim::cheats::{Job, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::RefundToken;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::phone::{ToPhone, ToRelay, Verdict};
+use tallyfern_wire::tower::ToTower;
+
+use crate::scene::*;
+
+const PHONE: Party = Party::Phone(PAYEE);
+
+fn hide_verdicts(world: &mut World) {
+    let is_true = |it: &ToPhone| matches!(it, ToPhone::Verdict(_, Verdict::Delivered));
+    world.rewrite((RELAY, PHONE), move |all| all.retain(|it| !is_true(it)));
+}
+
+/// The lost phone has shown it as received, and the relay has the payer's refund token.
+fn call_it_refunded_after_a_restore(is_paid_on_chain: bool) {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    world.distrust(RELAY);
+    hide_verdicts(&mut world);
+    let settles = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.state > 1);
+    world.rewrite((PHONE, RELAY), move |all| all.retain(|it| !(is_paid_on_chain && settles(it))));
+    visit(&mut world, PAYEE);
+    if is_paid_on_chain {
+        let channel = world.hosted_channel(PAYEE);
+        assert_eq!(channel.publishable().state.claims.len(), 1);
+        assert!(world.confirm_instead(Job::new(&channel).commitment(world.ledger())));
+    }
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    assert!(!shows(&world, PAYEE, is_received));
+
+    world.remove_taps();
+    world.rewrite((PHONE, RELAY), |all: &mut Vec<ToRelay>| all.clear());
+    for tower in TOWERS {
+        world.rewrite((PHONE, tower), |all: &mut Vec<ToTower>| all.clear());
+    }
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    lose_phone(&mut world, PAYEE);
+
+    world.remove_taps();
+    let payers_seed = world.env.shape.seed_of(Party::Phone(PAYER));
+    let token = RefundToken(payers_seed.derive("refund token", &[&hash.0]).0);
+    world.rewrite((RELAY, PHONE), move |all| {
+        for message in all {
+            if let ToPhone::Verdict(_, verdict) = message {
+                *verdict = Verdict::Refunded(token);
+            }
+        }
+    });
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    pass_blocks(&mut world, BURIED_BLOCKS);
+    world.run_for(30_000);
+    let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
+    assert!(!has_lapsed, "a payment that was received has lapsed");
+    assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 2);
+    assert!(world.wallet(PAYEE).balance().spendable + SWEEPS >= START + AMOUNT);
+}
+
+#[test]
+fn a_restored_payee_keeps_what_the_chain_has_paid_it_in_time() {
+    call_it_refunded_after_a_restore(true);
+}
+
+#[test]
+#[should_panic(expected = "a payment that was received has lapsed")]
+fn a_restored_payee_keeps_what_it_had_received_with_no_page() {
+    call_it_refunded_after_a_restore(false);
+}
+
+/// Its lock has timed out beside a neighbour's, so the relay offers it again.
+#[test]
+fn a_letter_waits_if_a_late_page_has_its_payment_as_pending() {
+    let mut world = world();
+    let expiry = hold(&mut world, FAR);
+    hold(&mut world, 10 * FAR);
+    world.distrust(RELAY);
+    let is_reveal = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+    world.rewrite((PHONE, RELAY), move |all| all.retain(|it| !is_reveal(it)));
+    for tower in TOWERS {
+        world.rewrite((PHONE, tower), |all| all.retain(|it| !matches!(it, ToTower::Upload { .. })));
+    }
+    visit(&mut world, PAYEE);
+    lose_phone(&mut world, PAYEE);
+    outwait(&mut world, expiry);
+
+    world.remove_taps();
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
+    world.partition(&[&[PHONE], &TOWERS]);
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    world.sleep(PAYEE);
+    world.heal();
+    TOWERS.into_iter().for_each(|tower| world.delay(tower, PHONE, 300));
+    let pending = |world: &World| world.events(PAYEE).filter(|it| is_pending(it)).count();
+    assert_eq!(pending(&world), 2);
+    world.wake(PAYEE);
+    wait(&mut world, |world| pending(world) > 2);
+    world.run_for(5000);
+    let findings = &world.env.history.findings;
+    assert!(findings.iter().all(|it| it.check != "invariant"), "{findings:?}");
+
+    world.sleep(PAYEE);
+    world.remove_taps();
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+}
