@@ -183,7 +183,7 @@ impl Resolver<'_> {
         };
         let urgency = match (self.is_trunk(), first.secrets.is_empty()) {
             (true, _) => Urgency::Race(*window),
-            (false, false) => Urgency::Patient(*window),
+            (false, false) => Urgency::Hold(*window),
             (false, true) => Urgency::None { from: window.from },
         };
         let takes: Vec<_> = group.iter().map(|(take, _)| take).collect();

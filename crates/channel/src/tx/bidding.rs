@@ -18,6 +18,9 @@ const MAX_BLIND_FEE_RATE: Amount = 64 * USUAL_FEE_RATE;
 /// Long enough for a whole relay's breaches to clear. Until then the going rate is likely to be
 /// that of other penalties, and following it would only replace them all at every block.
 const PATIENCE_BLOCKS: Height = 32;
+/// About what a hold has left when the latest preimage comes. Only that part of its window counts
+/// where time alone raises a bid.
+const HOLD_BLOCKS: Height = 256;
 /// With this few blocks left, even a short window is pressing.
 const PRESSING_BLOCKS: Height = 8;
 /// Without a deadline, the most that is paid doubles this often.
@@ -36,8 +39,10 @@ pub struct Window {
 pub(crate) enum Urgency {
     /// Nobody else can ever take the output.
     None { from: Height },
-    /// A penalty or a hold, with a long window.
+    /// A penalty, with a long window.
     Patient(Window),
+    /// A hold's preimage can come at any time, so the age of its window shows no failed bid.
+    Hold(Window),
     /// A claim or trunk lock, which outranks penalties.
     Race(Window),
 }
@@ -58,12 +63,15 @@ impl Urgency {
                 let fee = (rate * vbytes).min(funds / 8).max(USUAL_FEE_RATE * vbytes);
                 return Bid { fee: fee.min(funds), shortfall: 0 };
             }
-            Urgency::Patient(window) => (window, PATIENT_FEE_RATE, PATIENCE_BLOCKS),
+            Urgency::Patient(window) | Urgency::Hold(window) => {
+                (window, PATIENT_FEE_RATE, PATIENCE_BLOCKS)
+            }
             Urgency::Race(window) => (window, RACE_FEE_RATE, 0),
         };
         let length = window.deadline.saturating_sub(window.from).max(1);
         let left = window.deadline.saturating_sub(chain.tip).clamp(1, length);
-        let halvings = (length / left).ilog2().min(8);
+        let span = if matches!(self, Urgency::Hold(_)) { length.min(HOLD_BLOCKS) } else { length };
+        let halvings = (span / left).max(1).ilog2().min(8);
         let mut rate = (floor << (2 * halvings)).min(MAX_BLIND_FEE_RATE);
         if length - left >= patience.min(length / 4) {
             rate = rate.max(going_rate(chain));
