@@ -131,6 +131,8 @@ pub struct History {
     pub letters: BTreeMap<(usize, PaymentHash), Letter>,
     /// Heights that passed while a relay could not commit, or could not reach another.
     pub outages: BTreeSet<(u16, Height)>,
+    /// Those of them in which it could not follow the chain. No cut between relays causes that.
+    pub downtime: BTreeSet<(u16, Height)>,
     /// Each spell without coverage: the phone, its start and its end.
     pub sleeps: Vec<(usize, u64, u64)>,
     /// The tip, by the time at which it was mined.
@@ -148,8 +150,9 @@ pub struct History {
 }
 
 impl History {
-    pub(crate) fn had_outage(&self, relay: u16, heights: RangeInclusive<Height>) -> bool {
-        self.missed_blocks(relay, heights) > 0
+    /// Whether the relay could not act on chain at that height.
+    pub(crate) fn was_down(&self, relay: u16, height: Height) -> bool {
+        self.downtime.contains(&(relay, height)) || self.unconfirmed.contains(&(relay, height))
     }
 
     pub(crate) fn missed_blocks(&self, relay: u16, heights: RangeInclusive<Height>) -> usize {

@@ -155,10 +155,8 @@ impl World {
             };
             let last_blocks = self.margins().cutoff(sent.face.expiry)
                 ..=self.margins().trunk_close(sent.face.expiry);
-            // The margins are there to absorb a shorter outage.
-            let missed = relays.iter().map(|&it| history.missed_blocks(it, last_blocks.clone()));
-            let had_cause = missed.sum::<usize>() + 1 >= self.margins().margin() as usize
-                || history.chain_is_harsh;
+            let had_cause =
+                self.env.had_outage(&relays, last_blocks.clone()) || history.chain_is_harsh;
             relays.iter().all(|relay| ends.contains(relay))
                 && self.env.history.was_released_in_time(sent.face)
                 && *last_blocks.end() <= height
@@ -185,8 +183,7 @@ impl World {
         }
         let window_ends = theft.height + Height::from(self.env.shape.penalty_window);
         // A relay that is away for half the window has only itself to blame.
-        let away =
-            (theft.height..window_ends).filter(|&it| self.env.history.had_outage(relay, it..=it));
+        let away = (theft.height..window_ends).filter(|&it| self.env.history.was_down(relay, it));
         let is_excused =
             side == Side::Guest && away.count() >= usize::from(self.env.shape.penalty_window / 2);
         is_excused

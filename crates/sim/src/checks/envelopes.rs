@@ -6,13 +6,16 @@ use tallyfern_channel::records::state_number;
 use tallyfern_tower::{Store, ToMate};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::features::Features;
 use tallyfern_wire::gate::{GatedClaim, is_gated};
 use tallyfern_wire::tower::{FromTower, ToTower};
-use tallyfern_wire::{ConnectionId, StateNumber, Tag, codec};
+use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, codec};
 
 use crate::{Env, Frame, Party};
 
 const QUORUM: usize = 2;
+/// R15: in a group of this many, a claim needs a witness besides.
+const WITNESSED_TOWERS: usize = 4;
 /// A tower's own three seconds, and the longest that news of the chain is under way.
 const STALE_MS: u64 = 8000;
 /// Searching a tower's disk is slow, so it is done for one request in this many.
@@ -33,8 +36,8 @@ pub(crate) struct Envelopes {
 }
 
 impl Envelopes {
-    pub fn has_quorum(&self, tag: Tag, state: StateNumber, is_claim: bool) -> bool {
-        self.acknowledged.get(&(tag, state, is_claim)).is_some_and(|towers| towers.len() >= QUORUM)
+    pub fn has_penalty_quorum(&self, tag: Tag, state: StateNumber) -> bool {
+        self.acknowledged.get(&(tag, state, false)).is_some_and(|towers| towers.len() >= QUORUM)
     }
 }
 
@@ -43,6 +46,19 @@ fn is_claim(record: &Record) -> bool {
 }
 
 impl Env {
+    /// Whether enough towers of one group have acknowledged the state's claim record.
+    pub(super) fn has_claim_quorum(&self, tag: Tag, state: StateNumber) -> bool {
+        let Some(towers) = self.wiretap.envelopes.acknowledged.get(&(tag, state, true)) else {
+            return false;
+        };
+        let is_on = self.directory.features.on.contains(Features::WITNESSES);
+        (0..self.directory.group_count()).any(|group| {
+            let mates = || self.directory.group(GroupId(group)).map(|it| Party::Tower(it.id.0));
+            let witnesses = usize::from(is_on && mates().count() >= WITNESSED_TOWERS);
+            mates().filter(|it| towers.contains(it)).count() >= QUORUM + witnesses
+        })
+    }
+
     pub(crate) fn note_acknowledged(&mut self, tower: Party, tag: Tag, record: &Record) {
         let acknowledged = &mut self.wiretap.envelopes.acknowledged;
         acknowledged.entry((tag, record.state, is_claim(record))).or_default().insert(tower);
@@ -73,7 +89,7 @@ impl Env {
         }
         let claimed = records.iter().find(|it| is_claim(it)).map(|it| it.state);
         let is_covered = |state| {
-            envelopes.has_quorum(tag, state, false)
+            envelopes.has_penalty_quorum(tag, state)
                 || records.iter().any(|it| it.state == state && !is_claim(it))
         };
         let is_whole =
@@ -196,6 +212,26 @@ impl Env {
                 }
                 RecordKind::Penalty => {}
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Shape, World};
+
+    #[test]
+    fn a_claim_needs_a_quorum_of_one_group_and_a_witness_if_it_has_four() {
+        let cases: [(_, &[_], _); 4] =
+            [(3, &[0, 1], true), (3, &[0, 3], false), (4, &[0, 1], false), (4, &[0, 1, 3], true)];
+        for (group_towers, towers, is_enough) in cases {
+            let shape = Shape { group_towers, towers: 2 * group_towers, ..Shape::default() };
+            let mut world = World::new(shape);
+            let tag = world.hosted_channel(0).terms().tag();
+            let parties = towers.iter().copied().map(Party::Tower).collect();
+            world.env.wiretap.envelopes.acknowledged.insert((tag, 1, true), parties);
+            assert_eq!(world.env.has_claim_quorum(tag, 1), is_enough, "{towers:?}");
         }
     }
 }

@@ -295,8 +295,10 @@ impl World {
             closes.iter().any(|close| match close.locks.get(&face.hash) {
                 Some(&Fate::TimedOut { height }) => {
                     cost(it) <= DUST
-                        || history
-                            .had_outage(it.relays[0], self.margins().cutoff(face.expiry)..=height)
+                        || self.env.had_outage(
+                            &it.relays[..1],
+                            self.margins().cutoff(face.expiry)..=height,
+                        )
                 }
                 _ => false,
             })

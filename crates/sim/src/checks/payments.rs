@@ -253,12 +253,13 @@ impl World {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
         let cutoff = self.margins().cutoff(expiry);
-        let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
+        let was_out =
+            |relays: &[u16]| history.chain_is_harsh || self.env.had_outage(relays, cutoff..=expiry);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
                 history.was_released_in_time(sent.face)
                     && !history.was_revealed_late(sent.face)
-                    && (decided <= expiry || was_out(own, cutoff..=expiry))
+                    && (decided <= expiry || was_out(&[own]))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
                 // A relay turns away mail for a phone that has never had a channel there.
@@ -296,14 +297,15 @@ impl World {
                 let could_not_close = |&deadline: &Height| {
                     history.was_unconfirmed(other, deadline.max(cutoff)..=expiry)
                 };
-                let had_cause = was_out(own, cutoff..=expiry)
-                    || was_out(other, cutoff..=expiry)
+                let had_cause = was_out(&[own, other])
                     || history.claim_deadlines.get(&sent.face.hash).is_some_and(could_not_close)
                     || history
                         .commitments
                         .iter()
                         .any(|it| it.height <= expiry && self.is_trunk_close(it, own));
-                (decided <= due || was_out(own, due..=due)) && (!is_in_doubt || had_cause)
+                let is_prompt = history.chain_is_harsh
+                    || (due..decided).all(|it| history.outages.contains(&(own, it)));
+                is_prompt && (!is_in_doubt || had_cause)
             }
             _ => true,
         }

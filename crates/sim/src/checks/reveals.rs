@@ -34,9 +34,8 @@ impl Env {
             preimages.iter().map(Preimage::hash).partition(stands);
         if others.is_empty() || !standing.is_empty() {
             self.check_reveal(phone);
-            let is_guarded = channel.is_some_and(|it| {
-                self.wiretap.envelopes.has_quorum(it.terms().tag(), it.state().number, true)
-            });
+            let is_guarded = channel
+                .is_some_and(|it| self.has_claim_quorum(it.terms().tag(), it.state().number));
             self.require(me, is_guarded, "R4", "bare preimages leave before towers have the claim");
         }
         let is_paid = others.iter().all(|&hash| self.was_guarded_and_settled(phone, hash));
@@ -45,7 +44,7 @@ impl Env {
 
     fn was_guarded_and_settled(&self, phone: usize, hash: PaymentHash) -> bool {
         self.wiretap.claims.get(&(phone, hash)).is_some_and(|&StoredClaim { tag, state, end }| {
-            self.wiretap.envelopes.has_quorum(tag, state, true)
+            self.has_claim_quorum(tag, state)
                 && end == Some(ClaimEnd::Settled)
                 && self.history.channels[&tag].1.state().number > state
         })

@@ -38,8 +38,9 @@ impl World {
             };
             let wait = WAIT_WINDOWS * Height::from(self.env.shape.penalty_window);
             findings.unless(exit.height >= summons.height + wait, "early exit", describe);
-            let was_out = (summons.height..exit.height.saturating_sub(ANSWER_BLOCKS))
-                .all(|from| self.env.history.had_outage(relay, from..=from + ANSWER_BLOCKS));
+            let was_out = (summons.height..exit.height.saturating_sub(ANSWER_BLOCKS)).all(|from| {
+                (from..=from + ANSWER_BLOCKS).any(|it| self.env.history.was_down(relay, it))
+            });
             findings.unless(
                 was_out || !self.is_honest_relay(relay),
                 "unanswered summons",

@@ -383,7 +383,7 @@ impl Env {
                 matches!(self.chain.ledger.output(terms.funding), OutputStatus::Spent(_));
             is_closed
                 || returned.is_some_and(|&last| {
-                    self.wiretap.envelopes.has_quorum(terms.tag(), last, false)
+                    self.wiretap.envelopes.has_penalty_quorum(terms.tag(), last)
                 })
         };
         let holder = self.wiretap.holders.get(&hash).and_then(|tag| self.history.channels.get(tag));

@@ -91,7 +91,9 @@ impl Env {
         self.chain.is_up = false;
         // A relay that has lost the chain cannot tell that its last block is the tip.
         let height = self.height();
-        self.history.outages.extend((0..self.shape.relays).map(|relay| (relay, height)));
+        let missed = (0..self.shape.relays).map(|relay| (relay, height));
+        self.history.outages.extend(missed.clone());
+        self.history.downtime.extend(missed);
         self.feed_followers();
     }
 

@@ -1,9 +1,12 @@
 //! Noting, from outside, when servers were not doing their job. The checks excuse nothing else.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use bitcoin::{TxIn, Txid};
-use tallyfern_wire::Tag;
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::{Height, Tag};
 
 use super::Env;
 use crate::{Party, StoredChannel};
@@ -46,15 +49,23 @@ impl Env {
         let tip = self.height();
         for relay in 0..self.shape.relays {
             let store = &self.relay_stores[usize::from(relay)];
-            let is_up = (store.height(), store.told_tip) == (tip, tip)
-                && self.is_in_touch(relay)
+            let follows = (store.height(), store.told_tip) == (tip, tip)
                 && self.leader(relay).is_some_and(|it| !self.is_paused(it));
-            let missed = tip + u32::from(is_up)..tip + blocks;
+            let is_up = follows && self.is_in_touch(relay);
+            let missed = |has_tip| (tip + u32::from(has_tip)..tip + blocks).map(|it| (relay, it));
             if !is_up {
                 self.note_disturbance();
             }
-            self.history.outages.extend(missed.map(|height| (relay, height)));
+            self.history.outages.extend(missed(is_up));
+            self.history.downtime.extend(missed(follows));
         }
+    }
+
+    /// Whether the relays have together missed more blocks than the margins are there to absorb.
+    pub(crate) fn had_outage(&self, relays: &[u16], heights: RangeInclusive<Height>) -> bool {
+        let relays = BTreeSet::from_iter(relays).into_iter();
+        let missed = relays.map(|&it| self.history.missed_blocks(it, heights.clone()));
+        missed.sum::<usize>() + 1 >= self.shape.margins.margin() as usize
     }
 
     pub(super) fn take_pulse(&mut self) {
@@ -102,5 +113,30 @@ impl Env {
 
     pub(crate) fn note_disturbance(&mut self) {
         self.history.disturbed_ms.insert(self.now_ms);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::deadlines::Margins;
+
+    use crate::{Party, Shape, World};
+
+    #[test]
+    fn a_cut_is_no_downtime_and_an_outage_must_outlast_the_margin() {
+        let shape = Shape { relays: 2, replicas: 1, margins: Margins::LONG, ..Shape::default() };
+        let mut world = World::new(shape);
+        let start = world.height() + 1;
+        world.run_to_height(start);
+        world.partition(&[&[Party::Replica(0, 0)], &[Party::Replica(1, 0)]]);
+        for (blocks, is_out) in [(10, false), (50, true)] {
+            world.run_for(blocks * world.env.shape.block_ms);
+            assert_eq!(world.env.had_outage(&[0], start..=world.height()), is_out);
+        }
+        let was_down = |it: &World| (start..it.height()).any(|at| it.env.history.was_down(0, at));
+        assert!(!was_down(&world));
+        world.kill_relay(0);
+        world.run_to_height(world.height() + 2);
+        assert!(was_down(&world));
     }
 }

@@ -5,15 +5,14 @@ use std::iter::repeat;
 
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_channel::tx::BUDGET;
-use tallyfern_wire::chain::{OutputStatus, coin_script, is_commitment, is_exit, shown_preimages};
+use tallyfern_wire::chain::{
+    OutputStatus, USUAL_FEE_RATE, coin_script, is_commitment, is_exit, shown_preimages,
+};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::World;
-
-/// Outside a flood, a transaction that pays more has burnt the phone's money.
-const MAX_FAIR_FEE: Amount = 2500;
 
 /// A full block's rate may still be bid for so long.
 const FLOOD_BLOCKS: usize = 3;
@@ -48,22 +47,29 @@ struct Confirmed {
     from_holds: Amount,
 }
 
-/// In a flood a phone may pay twice its `rate`, once the relay's budget for a claim is used up.
+/// A phone may pay twice the going `rate`, once the relay's budget for a claim or a split is used up.
+/// A transaction that pays more has burnt the phone's money.
 fn fair_fee(tx: &Transaction, fee: Amount, rate: Amount) -> Amount {
+    if is_split(tx) {
+        return from_holds(tx, fee);
+    }
     let budget = if shown_preimages(tx).next().is_some() { BUDGET } else { 0 };
-    let outbidding = 2 * rate * (tx.vsize() as Amount + PARENT_VBYTES);
-    fee.min(MAX_FAIR_FEE).max(fee.saturating_sub(budget).min(outbidding))
+    let outbidding = 2 * rate.max(USUAL_FEE_RATE) * (tx.vsize() as Amount + PARENT_VBYTES);
+    fee.saturating_sub(budget).min(outbidding)
+}
+
+fn is_split(tx: &Transaction) -> bool {
+    let is_signed_by_both = matches!(&tx.input[..], [vault] if vault.witness.iter().filter(|it| it.len() == 64).count() == 2);
+    let has_holds = tx.output.iter().skip(2).any(|it| it.script_pubkey.is_p2wsh());
+    is_signed_by_both && has_holds && !is_commitment(tx)
 }
 
 /// Hundreds of holds pay the rest of their split's fee, which both sides have signed.
 fn from_holds(tx: &Transaction, fee: Amount) -> Amount {
-    let is_signed_by_both = matches!(&tx.input[..], [vault] if vault.witness.iter().filter(|it| it.len() == 64).count() == 2);
-    let has_holds = tx.output.iter().skip(2).any(|it| it.script_pubkey.is_p2wsh());
-    let is_split = is_signed_by_both && has_holds && !is_commitment(tx);
     // A phone that signs more than its size is worth has been cheated.
     let holds = tx.output.len().saturating_sub(2) as Amount;
     let due = fee.min(SPLIT_FEE + holds * HOLD_FEE);
-    if is_split { due.saturating_sub(SPLIT_BUDGET) } else { 0 }
+    if is_split(tx) { due.saturating_sub(SPLIT_BUDGET) } else { 0 }
 }
 
 impl Blocks {

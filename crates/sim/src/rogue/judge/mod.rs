@@ -137,6 +137,9 @@ impl Judge {
         let (worth, fees) = (coins + in_channel, blocks.fees_of(phone, &keys));
 
         let (wallet, balance) = (world.wallet(phone), world.wallet(phone).balance());
+        // The chain does not show what a relay has prepaid. A wallet that has seen it all says so.
+        let has_lost_a_store = world.env.history.lost_payments.contains_key(&phone);
+        let fees = if has_lost_a_store { fees } else { fees.min(wallet.chain_fees()) };
         let describe = || {
             format!(
                 "phone-{phone} is due {due}. It has {coins} in coins and {in_channel} in a channel, may have paid {fees} in fees, and shows {balance:?}"
@@ -276,9 +279,51 @@ fn is_open(world: &World, channel: &Channel) -> bool {
 #[cfg(test)]
 mod tests {
     use tallyfern_wallet::{Expiry, OutgoingStage};
+    use tallyfern_wire::features::Features;
 
     use super::*;
     use crate::Shape;
+    use crate::cheats::{Job, Miner};
+
+    /// The reserve pays for the split, and the lock's budget for the claim. Hundreds of holds pay too.
+    #[test]
+    fn after_a_forced_close_a_theft_of_one_unit_is_found() {
+        for (holds, is_claiming) in [(0, true), (3, false), (400, false)] {
+            let features_off = if holds > 3 { Features::RETURNS } else { Features::NONE };
+            let mut world =
+                World::new(Shape { penalty_window: 8, features_off, ..Shape::default() });
+            let judge = Judge::seat(&mut world);
+            for _ in 0..holds {
+                world.pay(0, 1, 2000, Expiry::After(60)).unwrap();
+            }
+            if is_claiming {
+                world.pay(1, 0, 5000, Expiry::After(60)).unwrap();
+                world.wake(1);
+            }
+            let (phone, relay) = (Party::Phone(0), Party::Replica(0, 0));
+            let settles = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.state > 1);
+            world
+                .rewrite((phone, relay), move |all| all.retain(|it| !(is_claiming && settles(it))));
+            world.wake(0);
+            world.run_for(5000);
+            let channel = world.hosted_channel(0);
+            let state = channel.state();
+            assert_eq!((state.locks.len(), state.claims.len()), (holds, is_claiming.into()));
+            world.turn_thief(relay, vec![Job::new(&channel)], Miner::Neutral);
+            world.kill_relay(1);
+            world.run_to_height(world.height() + 100);
+            for stolen in [0, 1] {
+                // Its due is set by hand.
+                world.env.history.events.clear();
+                world.env.history.deposits.insert(0, stolen + 5000 * Amount::from(is_claiming));
+                let mut findings = Findings::new();
+                let blocks = Blocks::read(&world);
+                judge.judge_money(&world, &blocks, &[], 0, &mut findings);
+                let loses = findings.iter().any(|it| it.check == "phone loses");
+                assert_eq!(loses, stolen > 0, "{holds} holds: {findings:?}");
+            }
+        }
+    }
 
     /// What both judges find once a payer's store and events lack a delivery.
     fn found_with_no_delivery(has_lost_a_store: bool) -> [Vec<&'static str>; 2] {
