@@ -93,6 +93,15 @@ impl World {
         records::funding_tag(&close.what).and_then(|tag| store.channel(tag)?.peer()).is_some()
     }
 
+    /// The chain has those too that a test has put straight into a block.
+    pub(super) fn had_trunk_close(&self, relay: u16, by: Height) -> bool {
+        let mut offered = self.env.history.commitments.iter();
+        let channels = self.env.relay_stores[usize::from(relay)].channels();
+        let trunks = channels.filter(|it| it.peer().is_some());
+        offered.any(|it| it.height <= by && self.is_trunk_close(it, relay))
+            || trunks.filter_map(|it| self.commitment_of(&it.channel)).any(|it| it.height <= by)
+    }
+
     fn phone_had_cause(&self, channel: &Channel) -> bool {
         let (history, tag) = (&self.env.history, channel.terms().tag());
         // A splice may have come between the user's word and the close.

@@ -299,10 +299,7 @@ impl World {
                 };
                 let had_cause = was_out(&[own, other])
                     || history.claim_deadlines.get(&sent.face.hash).is_some_and(could_not_close)
-                    || history
-                        .commitments
-                        .iter()
-                        .any(|it| it.height <= expiry && self.is_trunk_close(it, own));
+                    || self.had_trunk_close(own, expiry);
                 let is_prompt = history.chain_is_harsh
                     || (due..decided).all(|it| history.outages.contains(&(own, it)));
                 is_prompt && (!is_in_doubt || had_cause)
