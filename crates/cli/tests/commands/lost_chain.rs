@@ -1,5 +1,7 @@
 //! No command starts a chain that lacks blocks, and no node follows one.
 
+mod for_good;
+
 use std::fs;
 
 use crate::deploying::status;

@@ -130,3 +130,26 @@ fn two_locks_with_one_hash_that_cross_on_a_trunk_both_arrive() {
         assert_eq!(buyer.world.env.connection(relays[0], relays[1]), link, "{lead_ms}");
     }
 }
+
+fn collect_with_one_trunk(has_lock: bool) {
+    let mut buyer = Buyer::buy(false);
+    let accomplice = buyer.pay_the_other_way();
+    // As if every relay's funds stayed too low, they agree on no further trunk.
+    for ends in [[0, 1], [1, 0]].map(|it| it.map(|relay| Party::Replica(relay, 0))) {
+        buyer.world.rewrite(ends.into(), |all| {
+            all.retain(|it| !matches!(it, tallyfern_wire::peer::ToPeer::Open(_)))
+        });
+    }
+    if has_lock {
+        let release = ToRelay::Release(Release { hash: NOTE.hash(), token: TOKEN });
+        accomplice.say(&mut buyer.world, release);
+        accomplice.expect(&mut buyer.world, |it| matches!(it, ToPhone::Draft(_)));
+    }
+    buyer.assert_trader_is_paid(has_lock);
+}
+
+#[test]
+#[should_panic(expected = "the trader is not paid: true")]
+fn a_note_is_paid_beside_a_lock_with_its_hash_though_no_second_trunk_opens() {
+    [false, true].into_iter().for_each(collect_with_one_trunk);
+}

@@ -1,6 +1,7 @@
 //! Wallets from before 0.7.0, which have no diary and no exit.
 
-use tallyfern_wallet::Wallet;
+use tallyfern_channel::tx::payout;
+use tallyfern_wallet::{Opening, Wallet};
 
 use super::*;
 
@@ -21,4 +22,32 @@ fn an_old_file_that_closes_unchecked_keeps_its_balance() {
     world.run_to_height(world.height() + 60);
     let left = world.wallet(PAYEE).holdings().total();
     assert!(left >= BALANCE, "it has forfeited its channel, and has {left}");
+}
+
+#[test]
+fn an_empty_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_paid() {
+    let mut world = World::without_channels(Shape { phones: 2, ..Shape::default() });
+    let key = world.env.shape.seed_of(Party::Phone(PAYEE)).coin_key();
+    let coin = world.ledger().coins(&key.public())[0];
+    assert!(world.confirm_instead(payout(&[(coin, key)], None, &world.bank_key(PAYEE)).unwrap()));
+    world.open(PAYER);
+    let opening = Opening { coins: Vec::new(), balance: 0, room: BALANCE };
+    world.with_wallet(PAYEE, |it| it.open(opening)).unwrap();
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    world.sleep(PAYEE);
+    assert!(world.wallet(PAYEE).channel().is_some());
+    assert_eq!(world.wallet(PAYEE).holdings().total(), 0);
+    world.set_status(1, RelayStatus::Retired);
+    world.run_to_height(world.height() + 40);
+    world.mine(150);
+    world.run_for(5000);
+    world.kill_relay(1);
+    world.erase_diary(PAYEE);
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+    world.wake(PAYER);
+    assert!(world.run_until(120_000, |it| shown!(it, PAYEE, Received) == 1), "the payment waits");
 }

@@ -29,3 +29,18 @@ fn an_equal_order_of_0_6_2_is_known_after_a_restore_from_words_however_old_it_is
     assert!(is_known(2) && !is_known(count + 1));
     assert!(is_known(1), "the oldest would be paid again");
 }
+
+/// 0.7.0 told its diary only the id of an order that was older than its last lines.
+#[test]
+#[should_panic(expected = "it would be paid again")]
+fn an_equal_order_of_0_6_2_is_refused_though_a_diary_of_0_7_0_has_only_its_id() {
+    let (lost, mut writer) = (Rig::new(), Writer::default());
+    let ids = [OrderId::Payment(123_456_789_012)].into_iter().collect();
+    writer.retell(vec![Entry::Ids(ids)], Some(Retelling::of_upgrade(1)));
+    let mut found = restored_from(&kept_pages(writer, &lost, &[0]));
+    let is_past = found.phone.store().past_ids().unwrap().finder();
+    assert!(is_past(OrderId::Payment(123_456_789_012)));
+    let equal = found.phone.id_for(&Intent::pay(&lost.phone.wallet().invoice(), 9, "")).unwrap();
+    let doubts = found.phone.store().wallet().unwrap().doubts();
+    assert!(equal.is_taken || !doubts.is_empty(), "it would be paid again");
+}
