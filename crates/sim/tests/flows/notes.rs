@@ -493,6 +493,17 @@ fn a_restore_by_an_app_that_cannot_read_the_channel_does_not_close_it() {
 }
 
 #[test]
+fn a_restored_wallet_with_several_purses_gets_its_relays_backup() {
+    let mut world = add_bound_purses(market(None));
+    world.restore_from_seed(BUYER);
+    world.wake(BUYER);
+    world.run_for(60_000);
+    let delays =
+        world.events(BUYER).filter(|it| matches!(it, Event::Delayed(_) | Event::Trouble(_)));
+    assert_eq!(Vec::from_iter(delays), [] as [&Event; 0]);
+}
+
+#[test]
 fn notes_that_a_penalty_has_paid_out_are_not_counted_again() {
     let mut world = World::new(Shape::default());
     let revoked = Job::new(&world.hosted_channel(BUYER)).commitment(world.ledger());

@@ -67,6 +67,7 @@ impl FetchingHandler<'_> {
             generation,
             restore: true,
             backup_start,
+            features: self.wake_token.features(),
             ..Hello::default()
         };
 

@@ -146,7 +146,12 @@ impl LocatingHandler<'_> {
             }
             Source::Relay(id) => {
                 let relay = directory.relay(id).expect("relays keep their numbers");
-                let hello = Hello { attempt: 1, directory: directory.serial, ..Hello::default() };
+                let hello = Hello {
+                    attempt: 1,
+                    directory: directory.serial,
+                    features: self.wake_token.features(),
+                    ..Hello::default()
+                };
                 self.effects.dial_relay(link, relay, own_key, &hello);
             }
         }
