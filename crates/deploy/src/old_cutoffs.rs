@@ -28,7 +28,7 @@ impl Folder {
         copy_files(&self.data(node), copy.path())
             .with_context(|| format!("cannot copy the store of {node} to read it"))?;
         // A damaged store is refilled from its mates, which are checked too.
-        Ok(tallyfern_relay::payments_with_old_cutoffs(copy.path()).ok())
+        Ok(tallyfern_relay::payments_with_old_cutoffs(copy.path()).ok().flatten())
     }
 }
 

@@ -13,9 +13,12 @@ use crate::store::{LoadError, Prefix, read_record};
 const EARLY_RECORD_VERSION: u8 = 1;
 
 /// The undecided payments that a release before 0.7.0 has left in a stopped replica's store.
-/// Opening a store can write to it.
-pub fn payments_with_old_cutoffs(data_dir: &Path) -> Result<u64, LoadError> {
+/// An empty store cannot tell. Opening a store can write to it.
+pub fn payments_with_old_cutoffs(data_dir: &Path) -> Result<Option<u64>, LoadError> {
     let store = DiskStore::open(data_dir)?;
+    if StateView::of(&store).log_end()?.1 == 0 {
+        return Ok(None);
+    }
     let (state, mut count) = (StateView::of(&store).with_unapplied()?, 0);
     for pair in state.scan(&[Prefix::Payments as u8]) {
         let (_, record) = pair?;
@@ -23,5 +26,5 @@ pub fn payments_with_old_cutoffs(data_dir: &Path) -> Result<u64, LoadError> {
             count += u64::from(read_record::<Payment>(&record)?.outcome().is_none());
         }
     }
-    Ok(count)
+    Ok(Some(count))
 }

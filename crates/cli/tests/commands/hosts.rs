@@ -229,7 +229,9 @@ fn an_upgrade_is_not_refused_for_a_payment_that_only_a_stale_disk_holds() {
 
     // An empty disk does not say that the payment has ended.
     fs::rename(disk(1), machines.path(1, "aside")).unwrap();
+    fs::create_dir(disk(1)).unwrap();
     machines.shell.fails(&Machines::line("apply chain"), 1, "relay-0.0 holds payments");
+    fs::remove_dir_all(disk(1)).unwrap();
     fs::rename(machines.path(1, "aside"), disk(1)).unwrap();
     machines.deploy("apply chain");
 }
