@@ -304,3 +304,18 @@ fn a_mate_catches_up_with_pages_in_a_relays_reserve_and_keeps_its_own_reserve() 
     assert_eq!(diary_bytes(&rig, 1), diary_bytes(&rig, 0));
     assert_eq!(write(&mut rig, 1, refused, page(refused, 0, 0)), Good);
 }
+
+#[test]
+#[should_panic(expected = "the tower has not caught up")]
+fn a_mate_catches_up_past_the_disks_quota_for_diaries() {
+    let mut rig = Rig::with_quotas(2, Quotas { disk_bytes: 1 << 20, ..Quotas::UNLIMITED });
+    rig.kill(0);
+    assert_eq!(write(&mut rig, 1, 0, page(0, 0, 0)), Good);
+    rig.kill(1);
+    rig.start(0);
+    (1..).find(|&it| write(&mut rig, 0, it, page(it, 0, 0)) == Full).unwrap();
+    rig.start(1);
+    rig.mine(30);
+    let status = rig.nodes[1].tower.as_ref().unwrap().status(rig.now_ms);
+    assert!(status.is_refilled, "the tower has not caught up");
+}

@@ -106,3 +106,22 @@ fn after_a_failed_write_nothing_is_acknowledged_and_penalties_still_go_out() {
     rig.mine(1);
     assert!(rig.is_avenged(&channel));
 }
+
+#[test]
+#[should_panic(expected = "the tower has not caught up")]
+fn a_mate_catches_up_past_a_quota_for_records() {
+    let catches_up = |relay_bytes| {
+        let quotas = Quotas { ticket_bytes: 8000, relay_bytes, ..Quotas::UNLIMITED };
+        let mut rig = Rig::with_quotas(2, quotas);
+        rig.kill(0);
+        assert_eq!(rig.ask(1, &Uploader::new(Tag([9; 16]), 9, 0, 1).upload(&[junk(0)])), Good);
+        rig.kill(1);
+        rig.start(0);
+        assert!(fill(&mut rig, 1, 0) > 0);
+        rig.start(1);
+        rig.mine(30);
+        rig.nodes[1].tower.as_ref().unwrap().status(rig.now_ms).is_refilled
+    };
+    assert!(catches_up(u64::MAX), "it has room");
+    assert!(catches_up(4300), "the tower has not caught up");
+}
