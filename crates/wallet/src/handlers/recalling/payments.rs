@@ -216,7 +216,11 @@ impl RecallingHandler<'_> {
             match &told.direction {
                 Direction::Outgoing(sent) => self.outgoing.rejoin(&hash, line, sent.back_from),
                 Direction::Incoming(got) => {
-                    self.incoming.rejoin(&hash, line, got.paid_from);
+                    // The page may count the states of the channel before a splice.
+                    let is_proved = own.line() == line && got.stage == IncomingStage::Pending;
+                    let proved = own.incoming().and_then(|it| it.paying_state());
+                    let paid_from = proved.filter(|_| is_proved).or(got.paid_from);
+                    self.incoming.rejoin(&hash, line, paid_from);
                     got.paid_until.inspect(|&state| self.incoming.note_kept(&hash, state));
                 }
             }
