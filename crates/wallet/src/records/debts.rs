@@ -68,6 +68,7 @@ impl Debt {
 /// Such a channel stays closing until the claim is buried, and the payment is then received.
 pub(crate) fn awaits_burial(got: &Incoming, home: &Home) -> bool {
     let ending = home.report().and_then(|report| report.ending);
+    let ending = ending.filter(|it| it.height <= got.face.expiry);
     (awaits_only_verdict(got) && home.is_restored() && !home.is_closed())
         && ending.is_some_and(|it| is_locked_in(got, home, it.txid))
 }
