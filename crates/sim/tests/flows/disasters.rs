@@ -20,6 +20,20 @@ fn after_a_payment() -> World {
     world
 }
 
+fn pay_after_a_restore_past_a_gone_relay(world: &mut World) {
+    world.set_status(1, RelayStatus::Retired);
+    world.run_to_height(world.height() + 40);
+    world.mine(150);
+    world.run_for(5000);
+    world.kill_relay(1);
+    world.erase_diary(PAYEE);
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+    world.wake(PAYER);
+}
+
 #[test]
 #[should_panic(expected = "the breach is not punished")]
 fn an_old_state_is_guarded_though_its_group_was_removed_by_force() {
@@ -98,17 +112,7 @@ fn a_channels_money_comes_back_though_its_phone_and_two_of_its_relays_disks_are_
 #[test]
 fn a_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_paid() {
     let mut world = after_a_payment();
-    world.set_status(1, RelayStatus::Retired);
-    world.run_to_height(world.height() + 40);
-    world.mine(150);
-    world.run_for(5000);
-    world.kill_relay(1);
-    world.erase_diary(PAYEE);
-    world.restore_from_seed(PAYEE);
-    world.wake(PAYEE);
-    world.run_for(60_000);
-    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
-    world.wake(PAYER);
+    pay_after_a_restore_past_a_gone_relay(&mut world);
     let before = shown!(world, PAYEE, Received);
     assert!(
         world.run_until(120_000, |it| shown!(it, PAYEE, Received) > before),

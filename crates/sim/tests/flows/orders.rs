@@ -38,6 +38,16 @@ fn accept(world: &mut World, ticket: &PaymentTicket) -> Option<AcceptError> {
     world.accept(TRADER, ticket, Some(Span::from_seconds(60))).err()
 }
 
+fn collect_in_a_cut_wake(world: &mut World, frames: u32) {
+    world.cut_after(TRADER, frames);
+    world.wake(TRADER);
+    world.run_for(3000);
+    world.restart_phone(TRADER);
+    visit(world, TRADER);
+    world.run_for(2000);
+    [FAR, NEAR].into_iter().for_each(|buyer| visit(world, buyer));
+}
+
 fn assert_declined(world: &mut World, buyer: usize) {
     world.run_for(2000);
     visit(world, buyer);
@@ -51,13 +61,7 @@ fn of_two_payments_in_one_batch_one_is_declined_wherever_the_wake_is_cut() {
         let mut world = world();
         buy(&mut world, FAR, AMOUNT);
         buy(&mut world, NEAR, AMOUNT);
-        world.cut_after(TRADER, frames);
-        world.wake(TRADER);
-        world.run_for(3000);
-        world.restart_phone(TRADER);
-        visit(&mut world, TRADER);
-        world.run_for(2000);
-        [FAR, NEAR].into_iter().for_each(|buyer| visit(&mut world, buyer));
+        collect_in_a_cut_wake(&mut world, frames);
         let declined = shown!(world, FAR, Declined) + shown!(world, NEAR, Declined);
         assert_eq!((shown!(world, TRADER, Received), declined), (1, 1), "{frames}");
         world.finish();
@@ -231,13 +235,7 @@ fn two_sales_in_notes(price: Amount) -> World {
 fn an_order_takes_one_buyers_notes_and_none_of_anothers_wherever_the_wake_is_cut() {
     for (frames, price) in (1..12).zip((2500..).step_by(211)) {
         let mut world = two_sales_in_notes(price);
-        world.cut_after(TRADER, frames);
-        world.wake(TRADER);
-        world.run_for(3000);
-        world.restart_phone(TRADER);
-        visit(&mut world, TRADER);
-        world.run_for(2000);
-        [FAR, NEAR].into_iter().for_each(|buyer| visit(&mut world, buyer));
+        collect_in_a_cut_wake(&mut world, frames);
         assert_eq!(world.wallet(TRADER).holdings().total(), BALANCE + price);
         let has_paid = [FAR, NEAR].map(|it| world.wallet(it).holdings().total() < BALANCE);
         assert_ne!(has_paid[0], has_paid[1], "{price}");

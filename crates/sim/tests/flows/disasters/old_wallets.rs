@@ -38,16 +38,6 @@ fn an_empty_wallet_with_no_diary_that_is_restored_after_its_relay_has_gone_is_pa
     world.sleep(PAYEE);
     assert!(world.wallet(PAYEE).channel().is_some());
     assert_eq!(world.wallet(PAYEE).holdings().total(), 0);
-    world.set_status(1, RelayStatus::Retired);
-    world.run_to_height(world.height() + 40);
-    world.mine(150);
-    world.run_for(5000);
-    world.kill_relay(1);
-    world.erase_diary(PAYEE);
-    world.restore_from_seed(PAYEE);
-    world.wake(PAYEE);
-    world.run_for(60_000);
-    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
-    world.wake(PAYER);
+    pay_after_a_restore_past_a_gone_relay(&mut world);
     assert!(world.run_until(120_000, |it| shown!(it, PAYEE, Received) == 1), "the payment waits");
 }

@@ -42,18 +42,22 @@ fn said_upstream(frame: &Frame) -> Vec<ToPeer> {
     if is_upstream { frame.messages() } else { Vec::new() }
 }
 
-#[test]
-fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
-    let mut world = harsh_world(Shape::default());
-    let trunk = first_trunk(&world).terms().funding;
-    hold(&mut world, 0, 1, LONG);
-    // The lock comes once the payee has gone, and the trunk is void before it has been given back.
+/// The lock comes once the payee has gone, and has yet to be given back.
+fn strand_a_lock(world: &mut World) {
     world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
     world.wake(1);
     assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
     world.sleep(1);
     let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
-    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    run_until_dropped(world, move |frame| said_upstream(frame).iter().any(is_return));
+}
+
+#[test]
+fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    strand_a_lock(&mut world);
     replace(&mut world, trunk.txid);
     pass_blocks(&mut world, 2);
     world.wake(1);
@@ -259,12 +263,7 @@ fn a_payment_whose_lock_went_with_a_void_trunk_is_refunded_only_in_doubt() {
     let mut world = harsh_world(Shape::default());
     let trunk = first_trunk(&world).terms().funding;
     let expiry = hold(&mut world, 0, 1, Expiry::After(100));
-    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
-    world.wake(1);
-    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
-    world.sleep(1);
-    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
-    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    strand_a_lock(&mut world);
     replace(&mut world, trunk.txid);
     pass_blocks(&mut world, 4);
     let hash = *world.env.history.routes.keys().next().unwrap();
@@ -320,12 +319,7 @@ fn an_early_refund_in_doubt_does_not_hold_up_its_payees_sync() {
     let trunk = first_trunk(&world).terms().funding;
     let revoked = Job::new(world.wallet(0).channel().unwrap());
     let expiry = hold(&mut world, 0, 1, LONG);
-    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
-    world.wake(1);
-    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
-    world.sleep(1);
-    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
-    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    strand_a_lock(&mut world);
     replace(&mut world, trunk.txid);
     pass_blocks(&mut world, 8);
     assert!(world.confirm_instead(revoked.commitment(world.ledger())));
