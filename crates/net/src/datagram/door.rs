@@ -25,7 +25,8 @@ const CUT: f64 = 0.85;
 const GROWTH: (f64, f64) = (3.0, 0.02);
 /// Callers with business may run this far ahead of the rate. Idle ones may not, so they get what is left.
 const BURST: Duration = Duration::from_millis(300);
-/// The limit ends after this long with no queue and nobody turned away. All have asked again by then.
+/// The limit ends after this long with no jam and nobody turned away. All have asked again by then.
+/// A queue does not keep it, as callers who are fewer than the trickle have not made that queue.
 const LIFTED_AFTER: Duration = Duration::from_secs(10);
 /// It ends this long after the jam in any case. Much sooner, the backlog would jam the network again.
 const LONGEST: Duration = Duration::from_secs(120);
@@ -51,7 +52,6 @@ struct Limit {
     jammed_at: Instant,
     /// For how long only the trickle has passed since then.
     trickled: Duration,
-    queued_at: Instant,
     turned_away_at: Instant,
 }
 
@@ -113,13 +113,12 @@ impl Limit {
             reported_at: now,
             jammed_at: now,
             trickled: Duration::ZERO,
-            queued_at: now,
             turned_away_at: now,
         }
     }
 
     fn ends_at(&self) -> Instant {
-        let unneeded_at = self.queued_at.max(self.turned_away_at) + LIFTED_AFTER;
+        let unneeded_at = self.jammed_at.max(self.turned_away_at) + LIFTED_AFTER;
         unneeded_at.min(self.jammed_at + LONGEST)
     }
 
@@ -138,7 +137,7 @@ impl Limit {
         }
         self.is_clear = network == Network::Clear;
         if !self.is_clear {
-            (self.rate, self.queued_at) = (LEAST_RATE.max(self.rate * CUT), now);
+            self.rate = LEAST_RATE.max(self.rate * CUT);
         } else if now - self.turned_away_at <= passed {
             self.rate += (GROWTH.0 + GROWTH.1 * self.rate) * passed.as_secs_f64();
         }
@@ -181,6 +180,15 @@ mod tests {
             let_in(&door, now, 60, network);
             assert!(!door.is_limited(), "{network:?}");
         }
+    }
+
+    #[test]
+    fn jitter_keeps_no_limit_that_turns_nobody_away() {
+        let (door, start) = (Door::default(), Instant::now());
+        let report = |network, second| door.report(network, start + Duration::from_secs(second));
+        assert!((0..30).all(|second| report(Network::Jammed, second).is_some()));
+        let jitter = [Network::Queueing, Network::Clear].into_iter().cycle();
+        assert!(jitter.zip(30..45).any(|(network, second)| report(network, second).is_none()));
     }
 
     #[test]
