@@ -183,9 +183,7 @@ pub async fn restore(
         printer.line(&Line::Custody(Custody::Restoring));
     }
     let mut online = online(phone, budget, printer);
-    if online.phone.wallet().read_only().is_some() {
-        online.phone.take_over()?;
-    }
+    online.phone.restore_again()?;
     if let Some(directory) = later {
         online.phone.take_directory(&directory)?;
     }

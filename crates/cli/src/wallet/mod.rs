@@ -175,7 +175,7 @@ async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> a
     ensure!(
         !(is_order && online.phone.wallet().is_about_to_take_over()),
         "nothing was done, as this wallet's restore is not finished. `restore` or `sync` finishes it, \
-         and turns every other copy read-only, also one that has been restored since"
+         and turns every other copy read-only"
     );
     let outcome = match command {
         Command::Pay(options) => pay::pay(online, input.parse()?, options).await,

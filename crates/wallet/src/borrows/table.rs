@@ -313,7 +313,7 @@ handler! {
         numbers, offered_early, outgoing, ownership, recovery, relays, towers, unburied, unopened,
         visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls closes, learning, recalling, yielding;
+    calls closes, learning, recalling, recovering, yielding;
 }
 
 handler! {

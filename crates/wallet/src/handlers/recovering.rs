@@ -49,6 +49,22 @@ impl RecoveringHandler<'_> {
         Ok(())
     }
 
+    /// Ends a restore that its user has left for another, whose phone must stay the one in use.
+    /// Gives `false` while only the chain can tell.
+    pub fn give_way_to_later_restore(&mut self) -> bool {
+        let read = self.diary.reading.as_ref().map_or(0, |it| it.last_volume());
+        let last = read.max(self.recovery.generation);
+        let restore = self.recovery.restore.as_ref().filter(|_| last > self.diary.writer.volume());
+        let Some(restore) = restore else { return true };
+        let chain = (self.chain.covered_tip(), self.directory.block_ms);
+        let is_earlier = restore.is_before(last, chain, self.context.now_ms());
+        if is_earlier == Some(true) {
+            self.recovery.finish();
+            self.yielding().on_superseded("its words have been restored on another phone since");
+        }
+        is_earlier.is_some()
+    }
+
     /// A relay that is out cannot correct the number, and a phone's clock may be years wrong. So the
     /// chain orders restores, and the clock only those of one block.
     fn begin_generation(&mut self, tip: Height) {
@@ -111,7 +127,7 @@ impl RecoveringHandler<'_> {
     }
 
     pub fn advance_recovery(&mut self) {
-        let Some(&Restore { has_generation, known_at }) = self.recovery.restore.as_ref() else {
+        let Some(&Restore { has_generation, known_at, .. }) = self.recovery.restore.as_ref() else {
             return;
         };
         if !has_generation {

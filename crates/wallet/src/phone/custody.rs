@@ -56,6 +56,16 @@ impl Phone {
         self.finish_taking_over()
     }
 
+    /// For a user who asks for a restore of this file, perhaps not for the first time. One that is
+    /// unfinished goes on, and no longer gives way to those that other phones have made meanwhile.
+    pub fn restore_again(&mut self) -> Result<(), Error> {
+        if self.wallet.read_only().is_some() {
+            return self.take_over();
+        }
+        self.wallet.parts.recovery.redate_restore(self.clock.unix_ms());
+        self.finish_turn()
+    }
+
     /// Another copy may have ended this file's `leave` long ago. So it goes before the file can write.
     pub(super) fn finish_taking_over(&mut self) -> Result<(), Error> {
         self.set_exit(None)?;

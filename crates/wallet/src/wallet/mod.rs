@@ -88,6 +88,7 @@ impl Wallet {
 
     pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
         self.parts.context.set_time(now_ms);
+        self.parts.recovery.date_restore(now_ms);
         self.parts.cancelling().expire_outbox();
         if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
             self.parts.funding().finish_splice();

@@ -82,7 +82,7 @@ impl Wallet {
     }
 
     /// Whether a restore has yet to tell anyone of itself. Its next coverage turns every other copy
-    /// read-only, even one that has been restored since.
+    /// read-only, unless it finds that one has been restored since.
     pub fn is_about_to_take_over(&self) -> bool {
         self.parts.recovery.awaits_generation()
     }

@@ -45,19 +45,22 @@ fn an_order_does_not_finish_a_restore_that_was_abandoned_before_another() {
 }
 
 #[test]
-#[should_panic(expected = "the phone in use has turned read-only")]
 fn a_sync_does_not_finish_a_restore_that_was_abandoned_before_another() {
     let shell = Rehearsal::start("--block-ms 300 --replicas 1");
     let bob = shell.alice_and_bob();
     let words = shell.ok("wallet words -w alice");
     shell.ok("deploy stop --force chain");
+    shell.feed("wallet restore -w repeated --wait 1", &words).unwrap_err();
     shell.feed("wallet restore -w abandoned --wait 1", &words).unwrap_err();
     shell.ok("deploy start chain");
     shell.feed("wallet restore -w used --wait 90", &words).unwrap();
 
-    let _ = shell.feed("wallet sync -w abandoned --wait 90", "");
-    let paid = shell.feed(&format!("wallet pay -w used {bob} 7 --wait 90"), "");
-    let is_replaced = paid.as_ref().is_err_and(|it| it.contains("restored on another phone"));
-    assert!(!is_replaced, "the phone in use has turned read-only: {paid:?}");
-    paid.unwrap();
+    shell.fails("wallet sync -w abandoned --wait 90", 1, "restored on another phone");
+    shell.ok(&format!("wallet pay -w used {bob} 7 --wait 90"));
+
+    // Its user can still ask for either file, whether or not that has given way.
+    for (wallet, amount) in [("repeated", 8), ("abandoned", 9)] {
+        shell.feed(&format!("wallet restore -w {wallet} --wait 90"), &words).unwrap();
+        shell.ok(&format!("wallet pay -w {wallet} {bob} {amount} --wait 90"));
+    }
 }

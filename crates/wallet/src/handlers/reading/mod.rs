@@ -17,6 +17,8 @@ impl ReadingHandler<'_> {
     pub fn read_diary(&mut self) {
         let directory = self.directory.clone();
         self.diary.follow_groups(&directory);
+        // A restore that gives way must not have taken in the channel of the phone in use.
+        let knows_its_place = self.recovering().give_way_to_later_restore();
         let reading = self.diary.reading.as_ref().filter(|_| self.ownership.read_only().is_none());
         let Some(reading) = reading else { return };
         let (unread, is_whole) = (reading.unread_towers(&directory), reading.is_whole(&directory));
@@ -31,6 +33,7 @@ impl ReadingHandler<'_> {
         let has_tried_all = unread.iter().all(|it| reader.has_failed(it.id));
         let (expects_pages, heard_ms) = (reader.expects_pages(), reader.heard_ms());
         if is_whole
+            && knows_its_place
             && !expects_pages
             && (has_tried_all || self.effects.is_due(self.context, heard_ms + READ_STRAGGLERS_MS))
         {

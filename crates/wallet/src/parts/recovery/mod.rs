@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::backup::Generation;
-use tallyfern_wire::{Height, RelayId};
+use tallyfern_wire::{Height, RelayId, upgrade};
 
 use crate::parts::relays::spend_try;
 use crate::parts::stored::Stored;
@@ -20,6 +20,8 @@ pub(crate) const RETIRED_TRIES: u8 = 64;
 pub(crate) const MAX_STEP: u64 = 1 << 16;
 /// Puts generations above those of 0.4.0, which were the clock's milliseconds.
 pub(crate) const CLOCK_ERA_BLOCKS: Height = 1024;
+/// By so many the tip that a restore took for its generation may have been behind.
+const STALE_BLOCKS: Height = 2;
 const PAGE_KEYS: u32 = 64;
 /// Past the last index that a relay has named, in case one that knew more is gone.
 const SPARE_KEYS: u32 = 32;
@@ -50,6 +52,32 @@ pub(crate) struct Restore {
     pub has_generation: bool,
     /// The last relay that knew the phone.
     pub known_at: Option<RelayId>,
+    /// When its user last asked for it, by this phone's clock. 0 until the next turn.
+    #[serde(with = "upgrade::added_since_0_7")]
+    asked_ms: u64,
+}
+
+impl Restore {
+    /// Whether `generation` was taken after this restore was asked for. A clock can be wrong and a
+    /// chain can stall, so both must say so. `None` while that needs the `tip`.
+    pub fn is_before(
+        &self,
+        generation: u64,
+        (tip, block_ms): (Option<Height>, u64),
+        now_ms: u64,
+    ) -> Option<bool> {
+        let waited_ms = now_ms.saturating_sub(self.asked_ms);
+        let age_ms = u64::from((now_ms as u32).wrapping_sub(generation as u32));
+        if age_ms >= waited_ms {
+            return Some(false);
+        }
+        let blocks = tip?.saturating_sub(height_of(generation)).saturating_sub(STALE_BLOCKS);
+        Some(u64::from(blocks).saturating_mul(block_ms) < waited_ms)
+    }
+}
+
+fn height_of(generation: u64) -> Height {
+    ((generation >> 32) as Height).saturating_sub(CLOCK_ERA_BLOCKS)
 }
 
 impl Recovery {
@@ -70,7 +98,7 @@ impl Recovery {
     }
 
     pub fn generations_height(&self) -> Height {
-        ((self.generation >> 32) as Height).saturating_sub(CLOCK_ERA_BLOCKS)
+        height_of(self.generation)
     }
 
     pub fn awaits_generation(&self) -> bool {
@@ -128,8 +156,19 @@ impl Recovery {
     }
 
     pub fn begin(&mut self, known_at: Option<RelayId>) {
-        self.edit().restore = Some(Restore { has_generation: false, known_at });
+        self.edit().restore = Some(Restore { has_generation: false, known_at, asked_ms: 0 });
         self.await_diary();
+    }
+
+    /// Only a turn knows the time.
+    pub fn date_restore(&mut self, now_ms: u64) {
+        if self.restore.as_ref().is_some_and(|it| it.asked_ms == 0) {
+            self.redate_restore(now_ms);
+        }
+    }
+
+    pub fn redate_restore(&mut self, now_ms: u64) {
+        self.edit().restore.iter_mut().for_each(|it| it.asked_ms = now_ms);
     }
 
     pub fn await_diary(&mut self) {

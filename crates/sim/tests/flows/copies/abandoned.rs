@@ -1,0 +1,71 @@
+//! A restore that is left unfinished, and gets coverage later.
+
+use tallyfern_sim::Action;
+
+use super::*;
+
+fn stay(world: &mut World, phone: usize) {
+    world.wake(phone);
+    world.run_for(60_000);
+    world.sleep(phone);
+}
+
+fn gives_way_after(first_wake: fn(&mut World, usize)) {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let abandoned = world.start_twin(0, blank(&world));
+    first_wake(&mut world, abandoned);
+    world.run_for(10_000);
+    world.restore_from_seed(0);
+    stay(&mut world, 0);
+    world.restart_phone(abandoned);
+    stay(&mut world, abandoned);
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    stay(&mut world, 0);
+    assert_eq!(world.wallet(0).read_only(), None, "the phone in use has turned read-only");
+    assert_eq!(shown!(world, 0, Saved), 1);
+    assert_eq!(world.wallet(abandoned).read_only(), Some(ReadOnly::Superseded));
+    assert_eq!(world.wallet(abandoned).holdings().total(), 0);
+
+    world.take_over(abandoned);
+    stay(&mut world, abandoned);
+    assert_eq!(world.wallet(abandoned).balance().spendable, BALANCE - AMOUNT - FEE);
+}
+
+#[test]
+fn a_restore_that_has_reached_nobody_gives_way_to_a_later_one() {
+    gives_way_after(|_, _| {});
+}
+
+#[test]
+fn a_restore_that_has_reached_only_the_chain_gives_way_to_a_later_one() {
+    gives_way_after(|world, phone| {
+        let from = Party::Phone(phone);
+        world.tap(move |frame, _| if frame.from == from { Action::Drop } else { Action::Pass });
+        stay(world, phone);
+        world.remove_taps();
+        assert!(!world.wallet(phone).is_about_to_take_over(), "it has a generation");
+    });
+}
+
+#[test]
+fn a_restore_that_has_waited_takes_over_from_an_earlier_one_whatever_that_ones_clock() {
+    for ahead_ms in [0, 100_000, -100_000] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        world.shift_clock(0, ahead_ms);
+        world.restore_from_seed(0);
+        stay(&mut world, 0);
+        let later = world.start_twin(0, blank(&world));
+        world.run_for(200_000);
+        stay(&mut world, later);
+        assert_eq!(world.wallet(later).balance().spendable, BALANCE, "{ahead_ms} ms ahead");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the phone in use has turned read-only")]
+fn a_restore_gives_way_to_a_later_one_whose_clock_is_far_behind() {
+    gives_way_after(|world, phone| {
+        world.shift_clock(phone, 86_400_000);
+        world.take_over(phone);
+    });
+}
