@@ -90,7 +90,7 @@ impl<S: Store> Archive<S> {
                 false => Filed::Refused,
             };
             if filed <= Filed::Stored {
-                filed = filed.max(self.file_claim(name, ticket, run, Room::Quotas)?);
+                filed = filed.max(self.file_claim(name, ticket, run, Room::Copy)?);
             }
             if filed == Filed::Full {
                 return Ok(filed);

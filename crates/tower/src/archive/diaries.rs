@@ -223,6 +223,7 @@ impl<S: Store> Archive<S> {
         let fits_quotas = of_relay + resize.growth() <= relays_quota && fits_disk;
         Ok(resize.growth() == 0
             || self.take_room(resize, (fits_quotas, reach), holder)?
-            || (carrier == Carrier::Copier && fits_disk && self.take_room_as_mates_have(resize)))
+            || (carrier == Carrier::Copier
+                && self.take_room_as_mates_have(resize, new.bytes.saturating_sub(had))))
     }
 }

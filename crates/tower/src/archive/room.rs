@@ -41,8 +41,9 @@ pub(crate) enum Reach {
 /// What a record has to fit into.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Room {
-    /// For a copy.
+    /// For a claim record that a mate offers.
     Quotas,
+    Copy,
     Upload(Reach),
     /// For one that takes another's place, or whose commitment has confirmed.
     Any,
@@ -151,6 +152,9 @@ impl<S: Store> Archive<S> {
             (Room::Upload(reach), Writer::Stamp(key)) => {
                 self.take_room(resize, (fits_quotas, reach), Some(Holder::Shelf(name.tag, key)))
             }
+            (Room::Copy, _) if !fits_quotas => {
+                Ok(self.take_room_as_mates_have(resize, resize.growth()))
+            }
             _ => self.take_room(resize, (fits_quotas, Reach::Quotas), None),
         }
     }
@@ -178,12 +182,17 @@ impl<S: Store> Archive<S> {
         }
     }
 
-    /// For a copy that does not fit its relay's quota. Mates may hold it in their reserve or grants.
-    pub(super) fn take_room_as_mates_have(&mut self, resize: Resize) -> bool {
-        let ([used, _], cargo) = (self.used_bytes(resize.account), resize.account.1);
+    /// For a copy that does not fit the quotas, and adds `disk_bytes`. Mates may hold it in their reserve
+    /// or grants. Only the reserves' size counts past the disk's quota, so one mate cannot fill the disk.
+    pub(super) fn take_room_as_mates_have(&mut self, resize: Resize, disk_bytes: u64) -> bool {
+        let ([of_relay, all], cargo) = (self.used_bytes(resize.account), resize.account.1);
+        let [relays_quota, disks_quota] = self.quotas_for(cargo);
         let beyond = self.even_share(cargo) / RESERVE_PART + self.most_grants() * GRANT_BYTES;
-        let most = self.quotas_for(cargo)[0].saturating_add(beyond);
-        let fits = used + resize.growth() <= most && self.can_hold(resize.new_bytes);
+        let fits_disk = disk_bytes == 0
+            || all + disk_bytes <= disks_quota.saturating_add(disks_quota / RESERVE_PART);
+        let fits = of_relay + resize.growth() <= relays_quota.saturating_add(beyond)
+            && fits_disk
+            && self.can_hold(resize.new_bytes);
         if fits {
             // It may be junk, so it takes nothing from this tower's reserve.
             self.edit_allotment(resize.account, |it| {

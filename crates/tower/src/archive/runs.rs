@@ -35,7 +35,7 @@ impl Bearer {
     fn room(self) -> Room {
         match self {
             Self::Phone(reach) => Room::Upload(reach),
-            Self::Copier => Room::Quotas,
+            Self::Copier => Room::Copy,
             Self::LateClaimant => Room::Any,
         }
     }

@@ -59,7 +59,7 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Needless);
         }
         new.copied = completes.or(new.copied);
-        if !self.take_shelf_room(name, (old.as_ref(), &new), Room::Quotas)? {
+        if !self.take_shelf_room(name, (old.as_ref(), &new), Room::Copy)? {
             return Ok(Filed::Full);
         }
         let added = rows.len();

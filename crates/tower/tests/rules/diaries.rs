@@ -306,7 +306,6 @@ fn a_mate_catches_up_with_pages_in_a_relays_reserve_and_keeps_its_own_reserve() 
 }
 
 #[test]
-#[should_panic(expected = "the tower has not caught up")]
 fn a_mate_catches_up_past_the_disks_quota_for_diaries() {
     let mut rig = Rig::with_quotas(2, Quotas { disk_bytes: 1 << 20, ..Quotas::UNLIMITED });
     rig.kill(0);

@@ -1,9 +1,11 @@
 //! A full tower refuses clearly, acknowledges nothing falsely, and keeps punishing.
 
+use tallyfern_admin::TowerStatus;
+use tallyfern_net::Event;
 use tallyfern_tower::{Input, Quotas};
-use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{self, Full, Good};
-use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::tower::{Grant, ToTower};
+use tallyfern_wire::{Tag, codec};
 
 use crate::rig::{RELAY, Rig};
 use crate::support::network::seed;
@@ -108,7 +110,6 @@ fn after_a_failed_write_nothing_is_acknowledged_and_penalties_still_go_out() {
 }
 
 #[test]
-#[should_panic(expected = "the tower has not caught up")]
 fn a_mate_catches_up_past_a_quota_for_records() {
     let catches_up = |relay_bytes| {
         let quotas = Quotas { ticket_bytes: 8000, relay_bytes, ..Quotas::UNLIMITED };
@@ -124,4 +125,42 @@ fn a_mate_catches_up_past_a_quota_for_records() {
     };
     assert!(catches_up(u64::MAX), "it has room");
     assert!(catches_up(4300), "the tower has not caught up");
+}
+
+/// The second tower is away while the first takes what `upload` gives it.
+fn after_an_absence(upload: impl FnOnce(&mut Rig)) -> (Rig, TowerStatus) {
+    let mut rig = Rig::with_quotas(2, Quotas { disk_bytes: 40_000, ..Quotas::UNLIMITED });
+    rig.kill(1);
+    upload(&mut rig);
+    rig.start(1);
+    rig.mine(30);
+    let status = rig.nodes[1].tower.as_ref().unwrap().status(rig.now_ms);
+    (rig, status)
+}
+
+fn fill_with_a_grant(rig: &mut Rig) {
+    let grant = ToTower::Grant(Grant { tag: Tag([1; 16]), diary: None, is_renewal: false });
+    rig.tell(0, Input::Link(Event::Frame { connection: RELAY, bytes: codec::encode(&grant) }));
+    fill(rig, 1, 0);
+}
+
+#[test]
+fn a_mate_catches_up_with_every_relays_reserve_past_the_disks_quota() {
+    let (rig, status) = after_an_absence(|rig| _ = [fill(rig, 1, 0), fill(rig, 2, 1)]);
+    assert!(status.is_refilled && status.record_bytes > 40_000);
+    assert_eq!(rig.records(1), rig.records(0));
+}
+
+#[test]
+fn copies_pass_the_disks_quota_by_a_quarter_at_most_and_leave_the_reserve() {
+    let (mut rig, status) = after_an_absence(fill_with_a_grant);
+    assert!((45_000..=50_000).contains(&status.record_bytes));
+    let phone = Uploader::new(Tag([9; 16]), 9, 0, 1);
+    assert!((0..5).all(|state| rig.ask(1, &phone.upload(&[junk(state)])) == Good));
+}
+
+#[test]
+#[should_panic(expected = "the tower has not caught up")]
+fn a_mate_catches_up_with_grants_that_are_over_a_quarter_past_the_disks_quota() {
+    assert!(after_an_absence(fill_with_a_grant).1.is_refilled, "the tower has not caught up");
 }
