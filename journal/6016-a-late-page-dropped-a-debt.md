@@ -6,4 +6,4 @@
 
 **Fix.** A page with a pending payment does not replace the paying state that the wallet has for the same channel.
 
-**Test.** None in the repository yet. On real processes, 9 of 10 payees kept the payment without the fix, and none of 10 with it.
+**Test.** `a_late_page_from_before_a_splice_drops_no_debt`. On real processes, 9 of 10 payees kept the payment without the fix, and none of 10 with it.

@@ -4,4 +4,4 @@
 
 **Fix.** A commitment that confirms after the expiry can have no timely claim, so the token counts at once.
 
-**Test.** None in the repository yet. It was shown on real processes.
+**Test.** `a_restored_payee_takes_a_refund_at_once_if_its_close_came_after_the_expiry`. Journal 7101 has the case that this fix left.

@@ -62,6 +62,12 @@ impl JudgingHandler<'_> {
             got.line == line && timely_claim(got, end.resolution).is_some_and(is_buried)
         });
         buried.iter().for_each(|hash| self.receiving().show_received(hash));
+        let late = self.incoming.select(|got| {
+            (got.line == line && got.stage == IncomingStage::Pending)
+                && matches!(end.resolution.claims.get(&got.face.hash), Some(Fate::Succeeded { .. }))
+                && timely_claim(got, end.resolution).is_none()
+        });
+        self.incoming.note_late_claims(line, late);
         let was_undone = self.channels.line(line).is_some_and(|home| home.was_undone());
         let lost = self.incoming.select(|got| {
             let fate = end.resolution.claims.get(&got.face.hash);

@@ -8,7 +8,7 @@ use crate::borrows::ReceivingHandler;
 use crate::io::Event;
 use crate::parts::payee::Progress;
 use crate::parts::payee::unopened::is_mortal;
-use crate::records::debts::{Debt, awaits_burial};
+use crate::records::debts::{Debt, awaits_burial, is_carried};
 use crate::records::home::Home;
 use crate::records::incoming::{Incoming, IncomingStage, awaits_only_verdict, is_owed_back};
 use crate::records::receipts::Kind;
@@ -55,7 +55,8 @@ impl ReceivingHandler<'_> {
                     self.leave_unproved(&hash);
                 } else if debt == Debt::OwedAtClose
                     || (debt == Debt::Undecided && home.is_some_and(Home::is_restored))
-                    || home.is_some_and(|home| awaits_burial(got, home))
+                    || (home.is_some_and(|home| awaits_burial(got, home))
+                        && !self.incoming.is_claimed_late(got))
                 {
                     // It waits until the wallet has read the close and the diary.
                     return self.link.talk().inquiries.put_off_verdict(hash, verdict);
@@ -140,6 +141,7 @@ impl ReceivingHandler<'_> {
             .incoming
             .get(&hash)
             .is_some_and(|got| got.settled && self.channels.is_open(got.line))
+            && !is_carried(&hash, &self.channels.ended)
         {
             self.link.say(&ToRelay::Repay(hash));
         }

@@ -4,7 +4,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::borrows::RepayingHandler;
-use crate::records::debts::{Debt, is_repaying};
+use crate::records::debts::{Debt, is_carried, is_repaying};
 use crate::records::incoming::{Incoming, is_owed_back};
 
 impl RepayingHandler<'_> {
@@ -69,7 +69,7 @@ impl RepayingHandler<'_> {
             }
             free -= amount;
             // In the channel that paid it, the answer to the verdict has offered all of it already.
-            let is_carried = self.channels.ended.iter().any(|home| home.shown.contains(&hash));
+            let is_carried = is_carried(&hash, &self.channels.ended);
             if amount == 0 {
                 self.incoming.finish(&hash);
             } else if (is_carried || amount < got.face.amount)

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use tallyfern_wire::RelayId;
 
 use crate::borrows::VisitingHandler;
+use crate::records::home::Home;
+use crate::records::incoming::is_owed_back;
 use crate::records::outgoing::OutgoingStage;
 
 impl VisitingHandler<'_> {
@@ -46,6 +48,12 @@ impl VisitingHandler<'_> {
         let sent = self.outgoing.finished().map(|sent| sent.line);
         let lines = sent.chain(self.incoming.finished().map(|got| got.line));
         let ended = lines.filter_map(|it| self.channels.line(it)).filter(|it| !it.is_usable());
+        // A debt may have been handed back in a later channel than the one that paid it.
+        let debts = Vec::from_iter(self.incoming.finished().filter(|got| is_owed_back(got)));
+        let may_have_paid = |home: &&Home| {
+            debts.iter().any(|got| home.is_restored() || home.shown.contains(&got.face.hash))
+        };
+        let ended = ended.chain(self.channels.ended.iter().filter(may_have_paid));
         for relay in ended.map(|home| home.ticket.relay).collect::<BTreeSet<_>>() {
             self.owe_visit(relay);
         }

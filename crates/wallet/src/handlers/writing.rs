@@ -14,6 +14,7 @@ use crate::io::{Event, LinkId, Output};
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
+use crate::records::incoming::is_owed_back;
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
@@ -56,7 +57,12 @@ impl WritingHandler<'_> {
         if !due.is_empty() || self.effects.events().iter().any(is_funded) {
             self.say_bookmark();
         }
-        due.iter().for_each(|message| self.link.say(message));
+        // A restore that reaches no tower learns of a debt only from its relay's backup.
+        let forgets_debt = |message: &ToRelay| match message {
+            ToRelay::VerdictStored(hash) => self.incoming.get(hash).is_some_and(is_owed_back),
+            _ => false,
+        };
+        due.iter().filter(|it| !forgets_debt(it)).for_each(|message| self.link.say(message));
     }
 
     /// A relay that has yet to give its backup must keep the lost phone's.

@@ -2,7 +2,7 @@
 
 use bitcoin::Txid;
 use tallyfern_channel::closing::Standing;
-use tallyfern_wire::Height;
+use tallyfern_wire::{Height, PaymentHash};
 
 use crate::records::home::{Home, Undone};
 use crate::records::incoming::{Incoming, awaits_only_verdict};
@@ -82,4 +82,9 @@ fn is_locked_in(got: &Incoming, home: &Home, commitment: Txid) -> bool {
 pub(crate) fn is_repaying(home: &Home, got: &Incoming) -> bool {
     let mut repaid = home.channel.pending_changes().into_iter().flat_map(|it| &it.repaid);
     repaid.any(|it| it.hash == got.face.hash)
+}
+
+/// Whether an earlier channel has paid it. Only `HandBack` offers such a debt, once its page is stored.
+pub(crate) fn is_carried(hash: &PaymentHash, ended: &[Home]) -> bool {
+    ended.iter().any(|home| home.shown.contains(hash))
 }

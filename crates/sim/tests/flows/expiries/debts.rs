@@ -1,6 +1,7 @@
 //! A payee hands a refunded payment back once, though the channel that paid it has closed (R5).
 
 mod last_states;
+mod late_claims;
 mod unread;
 
 use tallyfern_sim::{Action, Party, Shape, World};

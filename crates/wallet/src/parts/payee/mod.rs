@@ -35,6 +35,8 @@ pub(crate) struct IncomingPayments {
     book: Book<Incoming>,
     /// The debts that have left each ended channel, until the books have seen that.
     carried: BTreeMap<Line, Amount>,
+    /// Pending payments whose locks were taken too late to prove a delivery, by the last look at the chain.
+    late_claims: BTreeSet<(Line, PaymentHash)>,
 }
 
 /// What the wallet learns of a claim. Each stays true once it is.
@@ -156,6 +158,15 @@ impl IncomingPayments {
         let got = self.book.edit(hash).expect("the caller has seen it open");
         *self.carried.entry(got.line).or_default() += got.face.amount;
         (got.line, got.paid_from, got.paid_until) = (line, Some(state), None);
+    }
+
+    pub fn note_late_claims(&mut self, line: Line, hashes: Vec<PaymentHash>) {
+        self.late_claims.retain(|it| it.0 != line && self.book.get(&it.1).is_some());
+        self.late_claims.extend(hashes.into_iter().map(|hash| (line, hash)));
+    }
+
+    pub fn is_claimed_late(&self, got: &Incoming) -> bool {
+        self.late_claims.contains(&(got.line, got.face.hash))
     }
 
     pub fn take_carried(&mut self) -> BTreeMap<Line, Amount> {
