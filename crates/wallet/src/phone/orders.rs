@@ -14,6 +14,9 @@ use crate::records::outgoing::{Outgoing, PayeeMark};
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 pub(super) const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
 
+/// A failed try may have had no page, so a restored wallet can lack this many before one that paid.
+const MOST_LOST_TRIES: u64 = 32;
+
 /// What makes two orders the same.
 pub struct Intent(Kind);
 
@@ -73,13 +76,13 @@ impl Intent {
     }
 
     /// `None` for a line that has failed, and for one after 0.6.2, which has a date of sale.
+    /// A diary drops that date, but no line of 0.6.2 is a refund or has a bill.
     pub(super) fn paid(sent: &Outgoing) -> Option<Self> {
         let (payee, amount, memo) = (sent.payee_mark()?, sent.price(), sent.memo.clone());
-        (!sent.has_failed() && sent.purchase.slip.sold().is_none()).then_some(Self(Kind::Paid {
-            payee,
-            amount,
-            memo,
-        }))
+        let (slip, details) = (&sent.purchase.slip, sent.purchase.slip.details());
+        let is_later =
+            slip.sold().is_some() || details.bill.is_some() || details.refund_of.is_some();
+        (!sent.has_failed() && !is_later).then_some(Self(Kind::Paid { payee, amount, memo }))
     }
 
     pub(super) fn withdrawn(made: &Transfer) -> Option<Self> {
@@ -100,6 +103,13 @@ impl Intent {
     fn as_paid(&self) -> Option<Self> {
         let Kind::Pay { ref payee, amount, ref memo } = self.0 else { return None };
         Some(Self(Kind::Paid { payee: PayeeMark::of_key(payee), amount, memo: memo.clone() }))
+    }
+
+    fn order_id(&self, id: u64) -> OrderId {
+        match self.0 {
+            Kind::Withdraw { .. } => OrderId::Withdrawal(id),
+            _ => OrderId::Payment(id),
+        }
     }
 
     pub fn withdraw(amount: Amount, to: Address) -> Self {
@@ -130,9 +140,7 @@ impl Phone {
     pub fn id_for(&mut self, intent: &Intent) -> Result<OwnId, Error> {
         self.wallet.check_writer()?;
         let noted = self.store.noted(intent)?;
-        let (seed, terms) = (&self.wallet.parts.settings.seed, intent.encode());
-        let id_of =
-            |attempt: u64| own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &terms]));
+        let id_of = |attempt| self.id_of_try(intent, attempt);
         if let Kind::Faucet { .. } = intent.0 {
             let id = noted.unwrap_or_else(|| id_of(0));
             return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
@@ -143,22 +151,31 @@ impl Phone {
                 return Ok(OwnId { id, is_taken: true });
             }
         }
-        let stand_in = match intent.as_paid() {
-            Some(paid) => OrderId::Payment(paid.stand_in()),
-            None => OrderId::Withdrawal(intent.stand_in()),
-        };
+        let is_past = self.store.past_ids()?.finder();
+        let is_past = |id| is_past(intent.order_id(id));
+        let stand_in = intent.as_paid().as_ref().unwrap_or(intent).stand_in();
         let is_forgotten = noted.or(drawn).is_none() && self.is_live(intent, id_of(0))?.is_none();
-        if is_forgotten && self.store.past_ids()?.contains(stand_in) {
-            return Ok(OwnId { id: stand_in.number(), is_taken: true });
+        if is_forgotten && is_past(stand_in) {
+            return Ok(OwnId { id: stand_in, is_taken: true });
         }
-        for attempt in 0_u64.. {
+        let (mut free, mut attempt) = (0, 0);
+        while attempt <= free + MOST_LOST_TRIES {
             let id = id_of(attempt);
+            attempt += 1;
             match self.is_live(intent, id)? {
-                Some(false) => {}
-                is_live => return Ok(OwnId { id, is_taken: is_live.is_some() }),
+                Some(true) => return Ok(OwnId { id, is_taken: true }),
+                Some(false) => free = attempt,
+                // The order is then refused, as with any id whose line has been let go.
+                None if is_past(id) => return Ok(OwnId { id, is_taken: false }),
+                None => {}
             }
         }
-        unreachable!("a wallet has fewer orders than there are attempts")
+        Ok(OwnId { id: id_of(free), is_taken: false })
+    }
+
+    pub(super) fn id_of_try(&self, intent: &Intent, attempt: u64) -> u64 {
+        let seed = &self.wallet.parts.settings.seed;
+        own_id(seed.derive("order id", &[&attempt.to_le_bytes(), &intent.encode()]))
     }
 
     /// `None` if `id` is free. False if its order has other terms, or has ended with its money back.

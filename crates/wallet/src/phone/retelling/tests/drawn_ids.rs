@@ -1,33 +1,81 @@
 //! 0.6.2 drew the id of an order that had none, so only its terms tell an equal order.
 
+use tallyfern_wire::Reference;
+use tallyfern_wire::sale::{Details, Moment, Slip};
+
 use super::*;
 use crate::phone::Intent;
 use crate::records::outgoing::PayeeMark;
+use crate::records::purchase::Purchase;
 
-#[test]
-fn an_equal_order_of_0_6_2_is_known_after_a_restore_from_words_however_old_it_is() {
-    let (mut lost, mut turn, count) = (Rig::new(), Turn::default(), u64::from(WHOLE_LINES) + 1);
-    let invoice = lost.phone.wallet().invoice();
+/// Delivers each of these ids, amounts and purchases to the phone's own invoice.
+fn deliver(lost: &mut Rig, paid: impl IntoIterator<Item = (u64, u64, Option<Box<Purchase>>)>) {
+    let mut turn = Turn::default();
+    let payee = Some(PayeeMark::of(&lost.phone.wallet().invoice().payee));
     let mut sent = crate::parts::payer::OutgoingPayments::default();
-    for number in 0..count {
-        let hash = PaymentHash(sha256(&number.to_be_bytes()));
-        let (id, face) = (123_456_789_012 + number, Face { hash, amount: 1 + number, expiry: 9 });
-        let (payee, stage) =
-            (Some(PayeeMark::of(&invoice.payee)), OutgoingStage::Delivered { decided: 1 });
+    for (number, (id, amount, purchase)) in (0_u64..).zip(paid) {
+        let face = Face { hash: PaymentHash(sha256(&number.to_be_bytes())), amount, expiry: 9 };
+        let stage = OutgoingStage::Delivered { decided: 1 };
         let step =
             Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
-        let begun = Begun::Sent { purchase: None, id, face, fee: 1, memo: String::new(), payee };
+        let begun = Begun::Sent { purchase, id, face, fee: 1, memo: String::new(), payee };
         sent.put(number, begun.sent(Progress { line: 0, is_open: false, step }).unwrap(), false);
     }
     sent.take_writes(&mut turn.payments);
     lost.phone.store_as_it_is(&turn);
+}
+
+fn restored(lost: &Rig, lines: u64) -> Rig {
     let mut writer = Writer::default();
-    writer.retell(Vec::new(), Some(Retelling::of_upgrade(count)));
-    let mut found = restored_from(&kept_pages(writer, &lost, &[0]));
-    let mut is_known =
-        |amount| found.phone.id_for(&Intent::pay(&invoice, amount, "")).unwrap().is_taken;
+    writer.retell(Vec::new(), Some(Retelling::of_upgrade(lines)));
+    restored_from(&kept_pages(writer, lost, &[0]))
+}
+
+fn plain(rig: &Rig, amount: u64) -> Intent {
+    Intent::pay(&rig.phone.wallet().invoice(), amount, "")
+}
+
+#[test]
+fn an_equal_order_of_0_6_2_is_known_after_a_restore_from_words_however_old_it_is() {
+    let (mut lost, count) = (Rig::new(), u64::from(WHOLE_LINES) + 1);
+    deliver(&mut lost, (0..count).map(|it| (123_456_789_012 + it, 1 + it, None)));
+    let mut found = restored(&lost, count);
+    let mut is_known = |amount| found.phone.id_for(&plain(&lost, amount)).unwrap().is_taken;
     assert!(is_known(2) && !is_known(count + 1));
     assert!(is_known(1), "the oldest would be paid again");
+}
+
+fn dated(details: Details) -> Option<Box<Purchase>> {
+    let slip = Slip::new(Moment::of_ms(1_800_000_000_000), details);
+    Some(Purchase { slip, ..Purchase::default() }.into())
+}
+
+fn assert_stops_no_plain_payment_after_a_restore(details: Details) {
+    let mut lost = Rig::new();
+    deliver(&mut lost, [(202_701_090_001, 500, dated(details))]);
+    let first = restored(&lost, 1).phone.id_for(&plain(&lost, 500)).unwrap();
+    assert!(!first.is_taken, "a first payment counts as a repeat");
+}
+
+#[test]
+fn a_restored_refund_is_no_equal_of_a_plain_payment() {
+    let refund_of = Some(Reference([1; 8]));
+    assert_stops_no_plain_payment_after_a_restore(Details { refund_of, ..Details::default() });
+}
+
+#[test]
+#[should_panic(expected = "a first payment counts as a repeat")]
+fn a_restored_order_with_a_chosen_id_of_twelve_digits_is_not_compared() {
+    assert_stops_no_plain_payment_after_a_restore(Details::default());
+}
+
+#[test]
+fn an_equal_order_is_known_though_its_failed_first_try_has_no_line() {
+    let mut rig = Rig::new();
+    let order = plain(&rig, 500);
+    let second_try = rig.phone.id_of_try(&order, 1);
+    deliver(&mut rig, [(second_try, 500, dated(Details::default()))]);
+    assert!(rig.phone.id_for(&order).unwrap().is_taken, "it would be paid again");
 }
 
 /// 0.7.0 told its diary only the id of an order that was older than its last lines.
