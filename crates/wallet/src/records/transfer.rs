@@ -80,8 +80,15 @@ impl Transfer {
     pub fn change(&self) -> i64 {
         match self.status {
             TransferStatus::Cancelled => 0,
+            _ if self.is_unpaid_so_far() => 0,
             _ => self.amount - self.fee.cast_signed(),
         }
+    }
+
+    /// Whether it is a withdrawal that only a deep reorg could still pay. Like one that is cancelled,
+    /// it has no fee, and the wallet has its money.
+    pub(crate) fn is_unpaid_so_far(&self) -> bool {
+        self.status == TransferStatus::Elsewhere && self.to.is_some() && self.fee == 0
     }
 
     pub(crate) fn is_under_way(&self) -> bool {

@@ -1,7 +1,9 @@
 //! Giving the books what a diary tells of transfers, and what the chain shows of them.
 
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend, coin_script, is_commitment, is_exit};
-use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
+use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, is_final};
+use tallyfern_wire::{Height, Tag};
 
 use crate::borrows::RecallingHandler;
 use crate::parts::chain::facts::Facts;
@@ -36,25 +38,34 @@ impl RecallingHandler<'_> {
         for at in (0..self.diary.transfers.in_flight().len()).rev() {
             let open = &self.diary.transfers.in_flight()[at];
             let is_paid = is_paid(open, facts);
-            if !is_paid && !self.is_ruled_out(&open.sources, facts) {
+            if !is_paid && !self.is_ruled_out(&open.sources, facts, BURIED_BLOCKS) {
                 if self.is_past_proof(open, facts) {
                     self.diary.take_in_flight(at);
+                } else if open.spliced.is_none()
+                    && !open.transfer.is_unpaid_so_far()
+                    && self.is_ruled_out(&open.sources, facts, FINALITY_BLOCKS)
+                {
+                    let InFlight { transfer, began_s, .. } = self.diary.note_unpaid(at);
+                    self.prove_transfer(transfer, None, began_s);
                 }
                 continue;
             }
             let InFlight { transfer, began_s, spliced, .. } = self.diary.take_in_flight(at);
             let (status, fee) = match (is_paid, spliced) {
                 (true, Some(_)) => (TransferStatus::ChainFee, transfer.fee),
-                (true, None) => (TransferStatus::Withdrawn, transfer.fee),
+                (true, None) => (TransferStatus::Withdrawn, transfer.fee.max(SPLICE_FEE)),
                 (false, Some(_)) => continue,
                 (false, None) => (TransferStatus::Cancelled, 0),
             };
-            let transfer = Transfer { number: self.numbers.take(), status, fee, ..transfer };
-            self.effects.recall_line(transfer.number, began_s.saturating_mul(1000), &[]);
-            let proof =
-                TransferFact { transfer, closed: spliced, began_s, place: None, spent: None };
-            self.effects.learn_of_transfer(proof);
+            self.prove_transfer(Transfer { status, fee, ..transfer }, spliced, began_s);
         }
+    }
+
+    fn prove_transfer(&mut self, mut transfer: Transfer, closed: Option<Tag>, began_s: u64) {
+        transfer.number = self.numbers.take();
+        self.effects.recall_line(transfer.number, began_s.saturating_mul(1000), &[]);
+        let proof = TransferFact { transfer, closed, began_s, place: None, spent: None };
+        self.effects.learn_of_transfer(proof);
     }
 
     /// All that the restore has done is buried, so no later answer of the chain would say more.
@@ -65,9 +76,9 @@ impl RecallingHandler<'_> {
             && self.unburied.is_empty()
     }
 
-    /// Whether each of them has gone for good to where the lost phone can pay nothing from it.
-    fn is_ruled_out(&self, sources: &[Coin], facts: &Facts) -> bool {
-        let is_buried = |height| facts.tip >= height + BURIED_BLOCKS;
+    /// Whether each of them has gone, `depth` blocks deep, to where the lost phone can pay nothing from it.
+    fn is_ruled_out(&self, sources: &[Coin], facts: &Facts, depth: Height) -> bool {
+        let is_buried = |height| facts.tip >= height + depth;
         let is_out_of_reach = |home: &Home| {
             let ending = home.report().and_then(|it| it.ending);
             !home.is_restored()

@@ -11,7 +11,7 @@ use crate::parts::diary::StoredDiary;
 use crate::parts::diary::entry::{ChannelStage, Entry};
 use crate::parts::diary::reading::RecalledChannel;
 use crate::parts::diary::writer::Haste;
-use crate::records::transfer::Transfer;
+use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A list of so many may lack some, and so cannot prove that its withdrawal is unpaid.
 pub(crate) const MAX_SOURCES: usize = 20;
@@ -109,6 +109,12 @@ impl StoredDiary {
         all.retain(|it| it.funding != new.funding || !it.is_like(&new.transfer, &new.sources));
         all.push(new);
         all.drain(..all.len().saturating_sub(MAX_IN_FLIGHT));
+    }
+
+    pub fn note_unpaid(&mut self, at: usize) -> InFlight {
+        let open = &mut self.edit().transfers.in_flight[at];
+        (open.transfer.status, open.transfer.fee) = (TransferStatus::Elsewhere, 0);
+        open.clone()
     }
 
     pub fn take_in_flight(&mut self, at: usize) -> InFlight {

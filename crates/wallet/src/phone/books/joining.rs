@@ -85,9 +85,9 @@ pub(super) struct Joined {
 fn weight(transfer: &Transfer, began_s: u64) -> impl Ord + use<> {
     let stage = match transfer.status {
         TransferStatus::Withdrawing | TransferStatus::Closing => 0,
-        TransferStatus::Elsewhere => 1,
-        TransferStatus::Cancelled => 2,
-        _ => 3,
+        TransferStatus::Elsewhere => 1 + u8::from(transfer.is_unpaid_so_far()),
+        TransferStatus::Cancelled => 3,
+        _ => 4,
     };
     let bytes = Transfer { number: 0, ..*transfer }.encode();
     (stage, Reverse(began_s), Reverse(transfer.change()), bytes)

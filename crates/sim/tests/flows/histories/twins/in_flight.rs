@@ -123,6 +123,28 @@ fn a_withdrawal_from_plain_coins_is_restored_as_withdrawn_or_cancelled() {
 }
 
 #[test]
+fn a_withdrawal_that_a_restore_has_outrun_changes_nothing_before_it_is_cancelled() {
+    let mut outrun = 0;
+    for (frames, (way, lose)) in (1..12).flat_map(|it| WAYS.map(|way| (it, way))) {
+        let mut world = with_a_channel();
+        world.sleep(PHONE);
+        let before = lines(&world);
+        withdraw(&mut world);
+        world.wake(PHONE);
+        world.cut_after(PHONE, frames);
+        world.run_for(20_000);
+        world.sleep(PHONE);
+        lose(&mut world);
+        if world.ledger().coins(&world.bank_key(PHONE)).is_empty() {
+            let mut after = lines(&world);
+            outrun += after.extract_if(.., |it| *it == (Elsewhere, 0)).count();
+            assert_eq!(after, before, "{frames} frames, {way}");
+        }
+    }
+    assert!(outrun > 0, "no restore has found one under way");
+}
+
+#[test]
 fn a_deposit_is_restored_with_the_fee_of_its_splice_and_no_close() {
     let deposit = |world: &mut World| world.deposit(PHONE, AMOUNT).unwrap();
     lose_at_every_frame(with_a_channel, deposit, |world| {
