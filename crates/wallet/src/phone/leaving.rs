@@ -44,6 +44,7 @@ impl Phone {
     /// coins at its address, and what closes have yet to pay out. Safe to repeat, afterwards too.
     pub fn leave(&mut self, to: Address) -> Result<(), Error> {
         self.wallet.check_writer()?;
+        self.check_disk()?;
         if self.wallet.parts.funds.wish != Some(Wish::Leave { to: to.0 }) {
             let is_idle = matches!(
                 self.wallet.status(),
@@ -63,7 +64,9 @@ impl Phone {
         if self.exit != Some(to) {
             self.set_exit(Some(to))?;
         }
-        self.finish_turn()
+        // The leave stands once the file has its address, so it is the next call that fails.
+        self.untold_failure = self.finish_turn().err().into();
+        Ok(())
     }
 
     /// Undoes [`Self::leave`], but for what the wallet has signed away already.

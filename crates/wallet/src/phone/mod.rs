@@ -28,6 +28,7 @@ mod summary;
 pub(crate) mod tests;
 mod words;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
@@ -105,6 +106,8 @@ pub struct Phone {
     write_failed: bool,
     /// Why the keystore refused the mark of the last turn, which the file has.
     mark_failure: Option<String>,
+    /// Why a turn has failed after its order was stored.
+    untold_failure: Cell<Option<Error>>,
 }
 
 impl Phone {
@@ -218,6 +221,7 @@ impl Phone {
             events,
             write_failed,
             mark_failure: None,
+            untold_failure: Cell::default(),
         };
         phone.recall_hosts();
         phone.judge_older_notes();
@@ -409,6 +413,7 @@ impl Phone {
 
     /// After a failed write, what is in memory must not be acted on or shown.
     fn check_disk(&self) -> Result<(), Error> {
+        self.untold_failure.take().map_or(Ok(()), Err)?;
         if let Some(cause) = &self.mark_failure {
             return Err(Error::Keystore(std::io::Error::other(cause.clone())));
         }

@@ -92,3 +92,23 @@ fn a_command_whose_disk_fails_after_its_order_says_that_the_order_stands() {
     let to = shell.ok("wallet deposit -w bob --offline");
     shell.fails(&format!("wallet withdraw -w alice 5000 {to} --id 7"), 1, "the order is stored");
 }
+
+#[test]
+fn a_leave_that_is_stored_is_not_refused_by_a_failing_keystore_or_disk() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let connection = rusqlite::Connection::open(shell.wallet_file("bob")).unwrap();
+    let fail_after_order = "CREATE TRIGGER full BEFORE INSERT ON parts
+        WHEN NEW.name = 'account' AND EXISTS (SELECT * FROM parts WHERE name = 'exit')
+        BEGIN SELECT RAISE(FAIL, 'no room'); END";
+    connection.execute_batch(fail_after_order).unwrap();
+    let said = shell.feed("wallet leave -w bob --wait 90", "").unwrap_err();
+    assert!(said.contains("the order is stored") && said.contains("no room"), "{said}");
+    connection.execute_batch("DROP TRIGGER full").unwrap();
+    shell.sync_until("bob", |it| it["spendable"] == 0);
+
+    let to = shell.ok("wallet deposit -w alice --offline").parse().unwrap();
+    alice_with_a_full_keystore(&shell).leave(to).expect("it is stored");
+    shell.sync_until("alice", |it| it["spendable"] == 0);
+}
