@@ -63,6 +63,15 @@ fn a_debt_that_has_long_been_in_a_later_channel_is_not_spent_before_a_tower_is_r
 }
 
 #[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_debt_is_not_spent_while_its_towers_and_the_relay_that_paid_it_are_silent() {
+    let mut world = moved_and_told_of_the_refund(|it| matches!(it, ToRelay::HandBack(..)));
+    world.run_for(60_000);
+    world.kill_relay(1);
+    assert!(!keeps_it_by_leaving(world), "it is both refunded and kept");
+}
+
+#[test]
 fn a_debt_that_a_backup_tells_of_before_the_diary_is_handed_back_once() {
     for lost_ms in (0..2000).step_by(200) {
         let mut world = moved_and_told_of_the_refund(|_| false);
