@@ -67,6 +67,8 @@ pub struct Seat {
 impl Seat {
     /// For a call on the phone that waits for the chain, as the wallet does nothing else meanwhile.
     pub const LONGEST_CALL: Duration = Duration::from_secs(5);
+    /// For a cancel's page. A daemon first gives its relay 4 s to carry that.
+    pub const PAGE_WAIT: Duration = Duration::from_secs(8);
 
     pub fn phone(&self) -> &Phone {
         self.phone.as_ref().expect("it is not waiting")
@@ -98,6 +100,11 @@ impl Seat {
             self.phone_mut().go_offline().await;
         }
         Box::new(move |phone| since() > 1 || (since() == 1 && phone.is_up_to_date()))
+    }
+
+    /// As [`Phone::store_pages`]. Tells whether a restore would know all that the wallet has done.
+    pub async fn store_pages(&mut self, budget: Duration) -> bool {
+        self.run_until(budget, drop, |it| it.wallet().is_diary_stored()).await
     }
 
     /// As [`Phone::run_until`], while the daemon does the running.

@@ -122,12 +122,12 @@ impl<'a> Online<'a> {
     /// Tells whether a restore would now know all that the wallet has done. It sends no payment.
     pub async fn store_pages(&mut self, longest: Duration) -> bool {
         let (printer, wait) = (self.printer, longest.min(self.deadline - Instant::now()));
-        let is_stored = |it: &Phone| it.wallet().is_diary_stored();
         match &mut self.phone {
             Held::Alone(phone) => {
-                phone.store_pages(wait, |it| printer.event(it)).await.is_ok() && is_stored(phone)
+                phone.store_pages(wait, |it| printer.event(it)).await.is_ok()
+                    && phone.wallet().is_diary_stored()
             }
-            Held::Shared(seat) => seat.run_until(wait, drop, is_stored).await,
+            Held::Shared(seat) => seat.store_pages(wait).await,
         }
     }
 

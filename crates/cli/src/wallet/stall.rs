@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
-use tallyfern_serve::{Office, batches};
+use tallyfern_serve::{Office, Seat, batches};
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Span};
 use tallyfern_wire::currency::{Currency, shown};
@@ -165,12 +165,19 @@ pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyh
 async fn store_cancellation(online: &mut Online<'_>, id: u64) -> anyhow::Result<()> {
     let store = online.phone.store();
     let is_row = Office::exists(store) && batches::is_row(&Office::open(store)?, id)?;
-    let is_stored = online.store_pages(if is_row { Duration::MAX } else { LAST_PAGE_WAIT }).await;
+    let wait = if online.phone.is_shared() { Seat::PAGE_WAIT } else { LAST_PAGE_WAIT };
+    let is_stored = online.store_pages(if is_row { Duration::MAX } else { wait }).await;
     anyhow::ensure!(
         is_stored || !is_row,
         "the cancel is not finished: this phone will never send the row, but no watchtowers have \
          stored that. A restored wallet would pay it if its batch were repeated. Sync, or repeat this"
     );
+    if !is_stored {
+        online.printer.warn(
+            "No watchtowers have stored the cancel, so only this phone knows of it. Until it has \
+             synced, a restored wallet would take the same order for a new one, and pay it.",
+        );
+    }
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! Lost phones, old copies, and one wallet in two places.
 
+mod cancels;
 pub mod doubts;
 mod faucet;
 mod rivals;

@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{Error, Phone, Store};
+use tokio::time::Instant;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -16,9 +17,9 @@ use super::made;
 use super::paying::payment;
 use crate::desk::Desk;
 use crate::office::Record;
-use crate::payments::{self, Payment};
+use crate::payments::{self, Payment, Status};
 use crate::refusal::Code;
-use crate::seat::SharedPhone;
+use crate::seat::{Seat, SharedPhone};
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::{Office, Refusal, Time, Units};
@@ -56,7 +57,14 @@ async fn cancel_payment(
     let its_key = key.clone();
     alone(&desk, &shared, move |office, phone| Ok(phone.cancel(payments::id(office, &its_key))?))
         .await?;
-    payment(&desk, key, wait).await.map(Json)
+    let deadline = Instant::now() + wait.into();
+    let payment = payment(&desk, key, wait).await?;
+    if payment.status == Status::Cancelled {
+        // A restored daemon pays a key that no page has.
+        let budget = (deadline - Instant::now()).max(Seat::PAGE_WAIT);
+        shared.seat().await.store_pages(budget).await;
+    }
+    Ok(Json(payment))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -1,0 +1,58 @@
+//! What a restore knows of a single payment that was cancelled before any relay had it.
+
+use serde_json::{Value, json};
+
+use super::doubts::restore;
+use crate::business::rig::{Daemon, token};
+use crate::rig::{Rehearsal, Shell};
+
+const NO_TOWERS: &str = "only this phone knows";
+
+/// Gives what `cancel` says on standard error, and Bob's invoice.
+fn cancel_with_no_towers(shell: &Shell) -> (String, String) {
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 700 --id 7 --offline"));
+    shell.ok("deploy stop --force group-0");
+    let output = shell.command("wallet cancel -w alice 7").output().unwrap();
+    assert!(output.status.success());
+    shell.ok("deploy start group-0");
+    (String::from_utf8(output.stderr).unwrap(), bob)
+}
+
+#[test]
+fn a_cancel_that_reaches_no_towers_says_that_a_restore_would_not_know_it() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let (said, _) = cancel_with_no_towers(&shell);
+    assert!(said.contains(NO_TOWERS), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "the cancelled order is paid")]
+fn a_restore_knows_a_cancel_that_reached_no_towers() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let (_, bob) = cancel_with_no_towers(&shell);
+    restore(&shell, "found");
+    let repeat = format!("wallet pay -w found {bob} 700 --id 7 --wait 90");
+    let statuses = crate::rig::eventually(|| {
+        let said = shell.feed(&repeat, "");
+        Some(shell.statuses("found")).filter(|it| !it.is_empty()).ok_or(format!("{said:?}"))
+    });
+    assert_eq!(statuses, ["cancelled"], "the cancelled order is paid");
+}
+
+#[test]
+fn a_daemon_that_is_lost_as_it_answers_a_cancel_has_told_its_towers() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let order = json!({"to": shell.alice_and_bob(), "amount": "700"});
+    let spender = token(&shell, "alice", "a --may spend --daily-limit 9000");
+    shell.ok("deploy stop --force relay-0 relay-1");
+    let daemon = Daemon::start(&shell, "alice");
+    daemon.client(&spender).expect(201, "PUT /v1/payments/a", &order);
+    let cancel = "PUT /v1/payments/a/cancellation?wait=60";
+    assert_eq!(daemon.client(&spender).expect(200, cancel, &Value::Null)["status"], "cancelled");
+    drop(daemon);
+
+    shell.ok("deploy start relay-0 relay-1");
+    restore(&shell, "found");
+    assert_eq!(shell.statuses("found"), ["cancelled"]);
+}
