@@ -20,8 +20,8 @@ impl Relay {
         let (was_ready, old_tip) = (self.is_ready(), self.parts.chain.height());
         self.parts.chain.on_event(&event, self.parts.context.now_ms);
         if let ChainEvent::AtTip { .. } = event {
-            let Parts { chain, loans, recent, utxos, .. } = &mut self.parts;
-            chain.end_outage().inspect(|&blocks| loans.discount_outage(blocks, chain.height()));
+            self.end_outage();
+            let Parts { chain, recent, utxos, .. } = &mut self.parts;
             utxos.set_unfinal(recent.unfinal(chain.height()));
         }
         match event {
@@ -33,6 +33,14 @@ impl Relay {
             ChainEvent::AtTip { .. } | ChainEvent::WasTip | ChainEvent::Lost => {}
         }
         self.parts.chain.after_event();
+    }
+
+    /// A relay that awaits its witnesses turns every phone away, and so is still out (R24).
+    pub(super) fn end_outage(&mut self) {
+        let Parts { chain, loans, rollback, .. } = &mut self.parts;
+        if rollback.waits_since().is_none() {
+            chain.end_outage().inspect(|&blocks| loans.discount_outage(blocks, chain.height()));
+        }
     }
 
     fn on_block(&mut self, block: &Block) {

@@ -52,6 +52,7 @@ impl Relay {
             self.parts.halting().halt("its operator has abandoned it".into());
         }
         self.parts.rollback.take_over(first_term, self.parts.chain.height());
+        self.parts.rollback.waits_since().inspect(|&it| self.parts.chain.note_out_since(it));
     }
 
     fn take_up(&mut self, unfinished: Unfinished) {

@@ -85,6 +85,7 @@ impl Relay {
         else {
             return;
         };
+        self.end_outage();
         // Their commitments have been held back.
         for tag in Vec::from_iter(self.parts.channels.unsettled()) {
             self.parts.closes.resolve_again(tag, &self.parts.channels);

@@ -8,7 +8,7 @@ use tallyfern_wire::channel::{Changes, Lock, Side, Step};
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
-use tallyfern_wire::{PaymentHash, RelayId, StateNumber, Tag};
+use tallyfern_wire::{Height, PaymentHash, RelayId, StateNumber, Tag};
 
 use crate::borrows::TrunkingHandler;
 use crate::effects::Timer;
@@ -193,15 +193,14 @@ impl TrunkingHandler<'_> {
     /// Once a block: closes over locks about to expire, repays debts, and keeps a trunk with room.
     pub fn tend_trunks(&mut self, relay: RelayId) {
         self.closing().close_if_abandoned(relay);
-        let (height, trunks) = (self.chain.height(), self.peers.trunks(relay));
-        let overdue = trunks.iter().filter(|(tag, trunk)| {
+        let overdue = self.peers.trunks(relay).iter().filter(|(tag, trunk)| {
             let states = self.channels.get(tag).into_iter().flat_map(|it| it.channel.live_states());
             let locked = states.flat_map(|live| &live.state.locks).map(|lock| lock.expiry);
             let offered = trunk.offered().filter_map(|hash| self.payments.get(&hash));
-            let first =
-                locked.chain(offered.filter(|it| !it.owes_peer).map(|it| it.face.expiry)).min();
+            let mut expiries =
+                locked.chain(offered.filter(|it| !it.owes_peer).map(|it| it.face.expiry));
             !self.channels.is_published(tag)
-                && first.is_some_and(|expiry| self.settings.margins().trunk_close(expiry) <= height)
+                && expiries.any(|expiry| self.is_overdue(relay, expiry))
         });
         for tag in overdue.map(|(tag, _)| *tag).collect::<Vec<_>>() {
             self.closing().force_close(tag, "a trunk lock is about to expire");
@@ -209,6 +208,16 @@ impl TrunkingHandler<'_> {
         self.recall_locks(relay);
         self.repay_debts(relay);
         self.planning().plan_trunks(relay);
+    }
+
+    /// If the relay was out from a lock's trunk close to its expiry, and the peer runs too, the payment
+    /// is decided and haste meets no deadline. So they get one wait, to end the lock off chain.
+    fn is_overdue(&self, relay: RelayId, expiry: Height) -> bool {
+        let margins = self.settings.margins();
+        let deadline = margins.trunk_close(expiry);
+        let back = self.chain.back_after_missing(deadline);
+        let back = back.filter(|&back| back >= expiry && self.peers.link_to(relay).is_some());
+        back.map_or(deadline, |back| back + margins.grace()) <= self.chain.height()
     }
 
     /// A debt takes its place on one trunk as a lock would, so it cannot be paid on two.

@@ -100,14 +100,21 @@ impl Chain {
         };
     }
 
-    /// At the tip. Gives the blocks that the relay has just been out for.
+    /// Earlier leaders have read the blocks from `height` on, but served nobody.
+    pub fn note_out_since(&mut self, height: Height) {
+        self.outages.begin(height);
+    }
+
+    /// If the relay is at the tip, gives the blocks that it has just been out for.
     pub fn end_outage(&mut self) -> Option<Height> {
+        (!self.is_catching_up()).then_some(())?;
         self.outages.end(self.height())
     }
 
     /// The height at which the relay came back, if its last outage began before `deadline`.
+    /// While it is still out, that is the tip.
     pub fn back_after_missing(&self, deadline: Height) -> Option<Height> {
-        self.outages.last().filter(|it| it.start < deadline).map(|it| it.end)
+        self.outages.last(self.height()).filter(|it| it.start < deadline).map(|it| it.end)
     }
 
     pub fn after_event(&mut self) {

@@ -1,4 +1,4 @@
-//! The blocks in which the relay had no leader or no chain, and so served nobody.
+//! The blocks in which the relay had no leader, no chain or too few witnesses, and so served nobody.
 
 use std::ops::Range;
 
@@ -15,17 +15,22 @@ pub(super) struct Outages {
 
 impl Outages {
     pub fn begin(&mut self, height: Height) {
-        self.since.get_or_insert(height);
+        self.since = Some(self.since.map_or(height, |since| since.min(height)));
     }
 
     /// Gives its length.
     pub fn end(&mut self, tip: Height) -> Option<Height> {
-        let since = self.since.take().filter(|since| since + LEAST_BLOCKS <= tip)?;
-        self.last = Some(since..tip);
-        Some(tip - since)
+        let ended = self.current(tip);
+        self.since = None;
+        Some(tip - self.last.insert(ended?).start)
     }
 
-    pub fn last(&self) -> Option<&Range<Height>> {
-        self.last.as_ref()
+    /// One that has not ended reaches to the `tip`.
+    pub fn last(&self, tip: Height) -> Option<Range<Height>> {
+        self.current(tip).or(self.last.clone())
+    }
+
+    fn current(&self, tip: Height) -> Option<Range<Height>> {
+        self.since.filter(|since| since + LEAST_BLOCKS <= tip).map(|since| since..tip)
     }
 }

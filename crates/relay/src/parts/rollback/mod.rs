@@ -111,6 +111,11 @@ impl Rollback {
         !self.is_old() && !self.witnesses.are_awaited()
     }
 
+    /// If this leader awaits its witnesses, the height up to which the relay last served.
+    pub fn waits_since(&self) -> Option<Height> {
+        self.service.get(&()).filter(|_| self.witnesses.are_awaited()).map(|it| it.started_at)
+    }
+
     fn halt(&self) -> Option<&Halt> {
         self.service.get(&())?.halt.as_ref()
     }

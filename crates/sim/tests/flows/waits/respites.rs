@@ -1,7 +1,7 @@
 //! A relay does not close over a claim that its payee has had no chance to finish.
 
 use tallyfern_sim::cheats::say;
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::ToRelay;
@@ -47,6 +47,92 @@ fn an_awake_payee_in_mid_claim_keeps_its_channel_however_long_its_relay_is_down(
             assert_eq!(closers(&world), [], "{name}, and down for {blocks} blocks");
             world.finish();
         }
+    }
+}
+
+/// The relays restart whole, at each of `restarts` too, and no tower answers them before `until`.
+fn await_witnesses(world: &mut World, relays: &[u16], restarts: &[Height], until: Height) {
+    let towers = Vec::from_iter((0..world.env.shape.towers).map(Party::Tower));
+    world.partition(&[&towers, &Vec::from_iter(relays.iter().map(|&it| Party::Replica(it, 0)))]);
+    for &height in restarts.iter().chain([&until]) {
+        relays.iter().for_each(|&relay| world.kill_relay(relay));
+        relays.iter().for_each(|&relay| world.start_relay(relay));
+        world.run_to_height(height);
+    }
+    world.heal();
+}
+
+#[test]
+fn an_awake_payee_in_mid_claim_keeps_its_channel_while_its_relay_awaits_its_witnesses() {
+    for (relays, restarts_again) in [(1, false), (2, false), (2, true)] {
+        for (name, stage) in [("signed", SIGNED), ("revealed", REVEALED)] {
+            let (mut world, expiry) = in_mid_claim(relays, stage);
+            let cutoff = world.cutoff(expiry);
+            let restarts = Vec::from_iter(restarts_again.then_some(cutoff + 80));
+            await_witnesses(&mut world, &[relays - 1], &restarts, cutoff + 100);
+            world.run_for(90_000);
+            assert_eq!(
+                closers(&world),
+                [],
+                "{name}, {relays} relays, and restarts at {restarts:?}"
+            );
+            world.finish();
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_has_awaited_its_witnesses_still_closes_on_a_payee_that_has_vanished() {
+    let (mut world, expiry) = in_mid_claim(1, BOUND);
+    world.vanish(PAYEE);
+    let back = world.cutoff(expiry) + 100;
+    await_witnesses(&mut world, &[0], &[], back);
+    world.run_to_height(back + world.margins().respite() + 3);
+    assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+    world.finish();
+}
+
+/// The payee has signed the lock's settlement, so it cannot cancel, and its towers open no late reveal.
+#[test]
+#[should_panic(expected = "the payee's channel is closed")]
+fn an_awake_payee_keeps_its_channel_though_no_tower_runs_from_its_reveal_to_its_deadline() {
+    let (mut world, expiry) = in_mid_claim(1, BOUND);
+    let towers = (0..world.env.shape.towers).map(Party::Tower);
+    towers.clone().for_each(|tower| world.kill(tower, Death::Crash));
+    world.run_to_height(world.cutoff(expiry) + 100);
+    towers.for_each(|tower| world.start(tower, Disk::Kept));
+    world.run_for(90_000);
+    assert_eq!(closers(&world), [], "the payee's channel is closed");
+}
+
+#[test]
+fn relays_that_are_both_out_past_an_expiry_keep_their_trunk() {
+    for (name, stage) in [("signed", SIGNED), ("revealed", REVEALED)] {
+        for is_down in [false, true] {
+            let (mut world, expiry) = in_mid_claim(2, stage);
+            if is_down {
+                (0..2).for_each(|relay| world.kill_relay(relay));
+                world.run_to_height(expiry + 10);
+                (0..2).for_each(|relay| world.start_relay(relay));
+            } else {
+                await_witnesses(&mut world, &[0, 1], &[], expiry + 10);
+            }
+            world.run_for(90_000);
+            assert_eq!(closers(&world), [], "{name}, and down: {is_down}");
+            world.finish();
+        }
+    }
+}
+
+/// The payee has gone, so the lock stays. Before the expiry, each block counts for a timeout.
+#[test]
+fn relays_that_have_been_out_close_over_a_lock_at_once_or_after_one_wait() {
+    for (blocks_left, wait) in [(100, 0), (0, Margins::LONG.grace())] {
+        let (mut world, expiry) = in_mid_claim(2, BOUND);
+        world.vanish(PAYEE);
+        await_witnesses(&mut world, &[0, 1], &[], expiry - blocks_left);
+        world.run_to_height(world.height() + wait + 3);
+        assert!(closers(&world).contains(&Party::Replica(0, 0)), "{blocks_left} blocks were left");
     }
 }
 
