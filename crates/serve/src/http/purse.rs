@@ -174,7 +174,8 @@ impl Record for Notes {
 
 /// Pay once from the purse, with or without coverage
 ///
-/// A repeat gives the same code. The key's payment is the whole sale. It needs `spend`.
+/// A repeat gives the same code, or 409 once the sale has failed.
+/// The key's payment is the whole sale. It needs `spend`.
 #[utoipa::path(put, path = "/v1/payments/{key}/notes", tag = "paying", params(Keyed),
     request_body = NewNotes,
     responses(
@@ -219,6 +220,7 @@ fn sell(
         let voucher = voucher(phone.fee_from_purse(&order)?);
         office.transact(|| voucher.admit(office, token, id, None))?;
     } else if phone.wallet().paid_in_notes(id).is_none()
+        && !status(phone)?.has_failed()
         && let Some(first) = office.get(id.to_le_bytes())?
     {
         return Ok(Notes { status: status(phone)?, ..first });

@@ -76,6 +76,20 @@ fn a_sale_in_notes_can_be_repeated_after_it_is_delivered() {
 }
 
 #[test]
+fn a_repeat_of_a_refunded_sale_gives_no_dead_code() {
+    let market = Market::open();
+    market.ok("wallet purse -w alice --keep 500 --step 100 --wait 90");
+    let order = market.scan("wallet invoice -w bob --order A --amount 300");
+    market.ok(&format!("wallet pay -w carol '{order}' --wait 90"));
+    market.sync_until("bob", |it| it["spendable"] == 1_000_300);
+    let ((_daemon, buyer), sale) = (serve(&market, "alice"), json!({"to": order}));
+    buyer.expect(201, "PUT /v1/payments/a/notes", &sale);
+    let _till = serve(&market, "bob");
+    buyer.get_until("/v1/payments/a", |it| it["status"] == "refunded");
+    buyer.expect(409, "PUT /v1/payments/a/notes", &sale);
+}
+
+#[test]
 fn a_code_is_accepted_again_only_under_its_own_key() {
     let market = Market::open();
     let [code, other] = [1, 2].map(|id| json!({"code": buy(&market, id, "50")}));
