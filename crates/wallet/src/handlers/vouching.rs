@@ -79,14 +79,15 @@ impl VouchingHandler<'_> {
         // More would make a backlog late. One then stands for all.
         let is_claiming = (home.channel.pending_changes())
             .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
-        if is_claiming && self.link.slow_round_trip_ms().is_some() && kept.len() > MAX_SLOW_RENEWALS
-        {
-            if !self.incoming.iter().any(is_owed_back) {
-                // The relay keeps only a few for each payment.
-                let carrier = kept[state as usize % kept.len()].hash;
-                self.leave_receipt(Kind::NoRepayment, tag, carrier, state);
-            }
-            return;
+        let repays_nothing = match home.channel.pending_changes() {
+            Some(changes) => changes.repaid.is_empty(),
+            None => !self.incoming.iter().any(is_owed_back),
+        };
+        let is_slow = self.link.slow_round_trip_ms().is_some();
+        if is_claiming && repays_nothing && is_slow && kept.len() > MAX_SLOW_RENEWALS {
+            // The relay keeps only a few for each payment.
+            let carrier = kept[state as usize % kept.len()].hash;
+            return self.leave_receipt(Kind::NoRepayment, tag, carrier, state);
         }
         for face in kept {
             self.leave_receipt(Kind::Claim(face.amount), tag, face.hash, state);

@@ -146,7 +146,6 @@ fn a_late_page_from_before_a_splice_drops_no_debt() {
 }
 
 #[test]
-#[should_panic(expected = "some are not received")]
 fn a_payee_that_owes_a_repayment_and_is_lost_in_mid_backlog_has_received_all() {
     let (phone, relay) = (Party::Phone(PAYEE), Party::Replica(1, 0));
     for lost_ms in [58_000, 52_000, 46_000, 40_000] {
