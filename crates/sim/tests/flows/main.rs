@@ -44,6 +44,7 @@ mod stall;
 mod summons;
 mod takeovers;
 mod trickles;
+mod unlocked;
 mod waits;
 mod waivers;
 

@@ -352,7 +352,7 @@ handler! {
     lends diary_calls, last_height, link, offered_early, unopened, visits, waits;
     reads backup_fetch, chain, diary, directory, funds, link_history, ownership, purses, recovery,
         relays, silences, towers, unburied, wake_token;
-    calls paying, receiving, reorgs;
+    calls heights, paying, receiving, reorgs;
 }
 
 handler! {
@@ -569,6 +569,7 @@ impl Parts {
     speed!(pub);
     standing!(pub);
     closing!(pub);
+    judging!(pub);
     offering!(pub);
     receiving!(pub);
     paying!(pub);

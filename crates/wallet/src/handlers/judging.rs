@@ -9,6 +9,7 @@ use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::borrows::JudgingHandler;
+use crate::records::custody::Role;
 use crate::records::evidence::{ClaimProof, End, HoldProof, timely_claim};
 use crate::records::home::{Home, Line};
 use crate::records::incoming::{Incoming, IncomingStage};
@@ -134,7 +135,7 @@ impl JudgingHandler<'_> {
             }
             Some(ClaimProof::Settled) => self.receiving().on_claim_settled(hash),
             Some(ClaimProof::PaidOut) => self.receiving().on_claim_guarded(hash),
-            Some(ClaimProof::Lost) => self.incoming.on_claim_lost(hash, self.effects),
+            Some(ClaimProof::Lost) => self.on_lock_lost(hash, end.tip),
             Some(ClaimProof::Unproved) if end.is_restored && self.recovery.awaits_diary => {}
             Some(ClaimProof::Unproved) => self.receiving().leave_unproved(hash),
             Some(ClaimProof::Unprovable) => {
@@ -143,6 +144,33 @@ impl JudgingHandler<'_> {
             }
             None => {}
         }
+    }
+
+    fn on_lock_lost(&mut self, hash: &PaymentHash, tip: Height) {
+        let &Incoming { line, face, .. } = self.incoming.get(hash).expect("it was just judged");
+        if tip <= self.directory.margins.last_deadline(face.expiry) && self.incoming.unlock(hash) {
+            // So that no backup brings it back in that lock.
+            if self.channels.is_restored_line(line) {
+                self.channels.note_shown(line, *hash);
+            }
+        } else {
+            self.incoming.on_claim_lost(hash, self.effects);
+        }
+    }
+
+    pub fn end_unlocked_payments(&mut self) {
+        if self.ownership.role == Role::Superseded || self.diary.awaits_groups() {
+            return self.incoming.leave_unlocked();
+        }
+        if !self.incoming.has_unlocked() || self.ownership.is_inert() {
+            return;
+        }
+        // The chain can answer before the relay has told of a restore on another phone.
+        let tip = self.chain.covered_tip().filter(|_| self.channels.usable_home().is_none());
+        let height = self.heights().height().map(|it| it.low).or(tip);
+        let margins = self.directory.margins;
+        self.incoming
+            .lapse_unlocked(|it| height > Some(margins.claim_timeout(it.expiry)), self.effects);
     }
 
     fn lacks_amends(&self, line: Line) -> bool {

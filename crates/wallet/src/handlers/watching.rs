@@ -34,8 +34,9 @@ impl WatchingHandler<'_> {
             || self.channels.is_closing()
             || awaits_coins
             || awaits_deposit
-            // With no channel, no tower says when an accepted payment's time is over.
-            || (self.channels.home.is_none() && !self.accepted.is_empty())
+            // With no channel, no tower says when an awaited payment's time is over.
+            || (self.channels.home.is_none()
+                && (!self.accepted.is_empty() || self.incoming.has_unlocked()))
             || matches!(self.funds.wish, Some(Wish::PayOut(_)))
     }
 

@@ -515,7 +515,8 @@ impl<'a> Page<'a> {
         let wallet = &self.wallet;
         let sent =
             wallet.parts.outgoing.iter().filter(|it| !it.is_unspent_note()).map(Outgoing::change);
-        let open: i64 = sent.chain(wallet.parts.incoming.iter().map(|got| got.change())).sum();
+        let got = wallet.parts.incoming.iter().chain(wallet.parts.incoming.unlocked());
+        let open: i64 = sent.chain(got.map(Incoming::change)).sum();
         wallet.holdings().total().cast_signed() - self.books.sum - open
     }
 

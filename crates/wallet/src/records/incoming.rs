@@ -8,6 +8,7 @@ use tallyfern_wire::{PaymentHash, Preimage, RefundHash, StateNumber, codec, upgr
 
 use crate::invariants::{Broken, holds};
 use crate::records::home::Line;
+use crate::records::joining::NO_LINE;
 
 /// A receipt proves the amount, and names no state.
 pub(crate) const NO_STATE: StateNumber = StateNumber::MAX;
@@ -71,6 +72,11 @@ impl Incoming {
 
     pub(crate) fn is_received(&self) -> bool {
         self.stage == IncomingStage::Received
+    }
+
+    /// Whether its lock has timed out with a nearer payment, so that it waits for another.
+    pub(crate) fn is_unlocked(&self) -> bool {
+        self.stage == IncomingStage::Pending && self.line == NO_LINE
     }
 
     /// The order that it counts towards.

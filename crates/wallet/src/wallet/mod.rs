@@ -104,6 +104,7 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             self.parts.redialling().fall_silent();
         }
+        self.parts.judging().end_unlocked_payments();
         self.parts.accepting().follow_accepted();
         self.parts.purse().tidy_notes();
         let is_unsaved = self.parts.is_unsaved();

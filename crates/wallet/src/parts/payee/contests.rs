@@ -47,7 +47,9 @@ impl Takings {
         (released, mut locked): (Vec<Face>, Vec<Face>),
     ) -> Self {
         let payments = payments.into_iter().filter(|got| got.bill() == Some(bill));
-        let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
+        let mut latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
+        // It may never come again, and must not keep its order from another.
+        latest.retain(|_, got| !got.is_unlocked());
         let begun =
             latest.values().filter(|it| is_collected(it) || it.stage == IncomingStage::Pending);
         let notes = begun.clone().filter(|got| got.slip.details().part_of.is_some());

@@ -1,6 +1,6 @@
 //! What a restore cannot see, or sees too late.
 
-use tallyfern_wallet::Event;
+use tallyfern_wallet::{Event, IncomingStage};
 
 use super::*;
 use crate::{hold, run_until_dropped, shown};
@@ -18,7 +18,6 @@ fn a_relay_that_hides_a_channel_leaves_no_id_free_before_the_close_is_on_chain()
 }
 
 #[test]
-#[should_panic(expected = "it is told as lapsed, and then as received")]
 fn a_payee_that_is_restored_after_one_cutoff_of_its_batch_hears_one_end_of_the_rest() {
     for late in [0, 5, 20, 40] {
         let mut world = world();
@@ -38,6 +37,9 @@ fn a_payee_that_is_restored_after_one_cutoff_of_its_batch_hears_one_end_of_the_r
         };
         let has_both = |it: &Event| matches!(it, Event::Received { hash, .. } if has_lapsed(*hash));
         assert!(!world.events(OWNER).any(has_both), "it is told as lapsed, and then as received");
+        let stages = world.env.phone_stores[OWNER].payments.values().filter_map(|it| it.incoming());
+        let later = Vec::from_iter(stages.filter(|it| it.face.expiry > expiry).map(|it| it.stage));
+        assert_eq!(later, [IncomingStage::Received]);
     }
 }
 
