@@ -445,8 +445,8 @@ handler! {
 
 handler! {
     spending: SpendingHandler;
-    changes chain, channels, funds, patience, unburied;
-    lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
+    changes chain, channels, diary, funds, patience, unburied;
+    lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, recovery, relays, search,
         silences, towers, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;

@@ -120,7 +120,10 @@ impl FollowingHandler<'_> {
                 is_whole = false;
                 continue;
             }
-            self.channels.note_checked(line);
+            // An old file's balance may have been spent in the channel, which only its diary shows.
+            if resolution.ending.is_some() || !self.diary.is_unread() {
+                self.channels.note_checked(line);
+            }
             self.unburied.note_close(line, &resolution.watch, facts);
             self.chain.broadcast(resolution.packages.drain(..));
             self.judging().record_fates(line, &resolution, facts.tip);

@@ -13,6 +13,7 @@ use crate::parts::chain::facts::Facts;
 use crate::records::coins::{OwnCoin, Payout, Wish};
 use crate::records::home::Home;
 use crate::records::orders::FundsError;
+use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A funding that blocks with room have left out for this long is not valid.
 const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
@@ -180,10 +181,20 @@ impl SpendingHandler<'_> {
                 return;
             }
             wish.coins = chosen.len() as u8;
+            let fee = wish.fee(&chosen);
             self.funds.choose_payout_coins(wish, chosen);
+            self.tell_of_leave(wish, fee);
         }
         let package = self.payout_tx(wish).map(|tx| vec![tx]);
         self.chain.broadcast(package);
+    }
+
+    /// A leave has no line until it is paid, and the phone may be lost before that.
+    fn tell_of_leave(&mut self, wish: Payout, fee: Amount) {
+        let Some(tx) = self.payout_tx(wish).filter(|_| wish.amount.is_none()) else { return };
+        let (status, amount) = (TransferStatus::Left, -tx.output[0].value.to_sat().cast_signed());
+        let line = Transfer { number: 0, id: None, status, amount, fee, to: Some(wish.to) };
+        self.diary.tell_leaving(line, OutPoint::new(tx.compute_txid(), 0), self.context.now_ms());
     }
 
     /// Whether a withdrawal that is not signed has enough, once its coins can no longer vanish.

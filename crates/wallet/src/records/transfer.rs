@@ -91,6 +91,11 @@ impl Transfer {
         self.status == TransferStatus::Elsewhere && self.to.is_some() && self.fee == 0
     }
 
+    /// Whether they differ only in their places.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        Self { number: other.number, ..*self } == *other
+    }
+
     pub(crate) fn is_under_way(&self) -> bool {
         matches!(self.status, TransferStatus::Withdrawing | TransferStatus::Closing)
     }

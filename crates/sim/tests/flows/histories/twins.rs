@@ -281,8 +281,20 @@ fn a_withdrawal_from_plain_coins_whose_phone_is_lost_is_withdrawn() {
 }
 
 #[test]
-#[should_panic(expected = "the leave has no line")]
 fn a_leave_from_plain_coins_whose_phone_is_lost_has_its_line() {
     let [restored, twin] = lose_with_plain_coins(|it| it.leave(PHONE).unwrap());
+    assert_eq!(restored, twin, "the leave has no line");
+}
+
+#[test]
+#[should_panic(expected = "the leave has no line")]
+fn a_leave_from_plain_coins_that_reaches_no_tower_has_its_line() {
+    let [restored, twin] = lose_with_plain_coins(|world| {
+        without_towers(world, |world| {
+            world.leave(PHONE).unwrap();
+            world.run_for(5000);
+            world.vanish(PHONE);
+        })
+    });
     assert_eq!(restored, twin, "the leave has no line");
 }

@@ -53,6 +53,9 @@ impl RecallingHandler<'_> {
             let InFlight { transfer, began_s, spliced, .. } = self.diary.take_in_flight(at);
             let (status, fee) = match (is_paid, spliced) {
                 (true, Some(_)) => (TransferStatus::ChainFee, transfer.fee),
+                (true, None) if transfer.status == TransferStatus::Left => {
+                    (transfer.status, transfer.fee)
+                }
                 (true, None) => (TransferStatus::Withdrawn, transfer.fee.max(SPLICE_FEE)),
                 (false, Some(_)) => continue,
                 (false, None) => (TransferStatus::Cancelled, 0),

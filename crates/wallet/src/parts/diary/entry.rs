@@ -62,6 +62,7 @@ pub(crate) enum Subject {
     /// By its payment's number.
     Ticket(u64) = 20,
     Ahead,
+    Leaving(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,6 +90,9 @@ pub(crate) enum Entry {
     Ticket(u64, Box<PaymentTicket>),
     /// Its page is sent before earlier ones, so it does not show that they were stored.
     Ahead,
+    /// The line that a leave from plain coins has if the chain has this output. With the Unix time
+    /// in milliseconds at which it was signed.
+    Leaving(u64, Transfer, OutPoint),
 }
 
 impl Entry {
@@ -102,6 +106,7 @@ impl Entry {
                 | Self::Intake(..)
                 | Self::Ticket(..)
                 | Self::Ahead
+                | Self::Leaving(..)
         )
     }
 
@@ -120,6 +125,7 @@ impl Entry {
             Self::Intake(name, _) => Subject::Intake(name),
             Self::Ticket(number, _) => Subject::Ticket(number),
             Self::Ahead => Subject::Ahead,
+            Self::Leaving(signed_ms, ..) => Subject::Leaving(signed_ms),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

@@ -30,10 +30,10 @@ pub(crate) struct RecalledTransfers {
     has_let_go: bool,
 }
 
-/// A withdrawal, or the fee of a deposit's splice, whose end only the chain can tell.
+/// A withdrawal, a leave or the fee of a deposit's splice, whose end only the chain can tell.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InFlight {
-    /// Of its splice, or null if that is not known. It is paid if the chain has this.
+    /// Of its splice or payout, or null if that is not known. It is paid if the chain has this.
     pub funding: OutPoint,
     /// A fee has the amount that its splice takes in.
     pub transfer: Transfer,
@@ -102,6 +102,10 @@ impl StoredDiary {
         let diary = self.edit();
         diary.transfers.in_flight.retain(|it| !it.is_like(withdrawal, sources));
         diary.writer.tell(Entry::Sources(withdrawal.number, sources.to_vec()), None, Haste::Soon);
+    }
+
+    pub fn tell_leaving(&mut self, line: Transfer, paid: OutPoint, now_ms: u64) {
+        self.edit().writer.tell(Entry::Leaving(now_ms, line, paid), None, Haste::Soon);
     }
 
     pub fn leave_to_chain(&mut self, new: InFlight) {

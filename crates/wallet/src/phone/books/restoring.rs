@@ -7,10 +7,10 @@ use tallyfern_wire::Amount;
 
 use super::joining::{Joined, join};
 use super::{Page, Sight, Topic};
-use crate::Turn;
 use crate::phone::store::EARLIEST_TRUE_MS;
 use crate::records::home::Line;
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
+use crate::{Event, Turn};
 
 /// Older lines may have been let go.
 const RETOLD_MS: u64 = 90 * 86_400_000;
@@ -94,6 +94,12 @@ impl Page<'_> {
     /// Gives what the turn's facts have added to the history's sum.
     pub(super) fn join_facts(&mut self, turn: &mut Turn, stored: &[(u64, Transfer)]) -> i64 {
         let (mut facts, sum_before) = (std::mem::take(&mut turn.transfer_facts), self.books.sum);
+        let is_proved_leave = |it: &mut TransferFact| {
+            it.place.is_none() && it.transfer.status == TransferStatus::Left
+        };
+        for leave in Vec::from_iter(facts.extract_if(.., is_proved_leave)) {
+            self.enter_proved_leave(leave, turn, stored);
+        }
         for proved in facts.iter_mut().filter(|it| it.place.is_none()).map(|it| &mut it.transfer) {
             self.proved_fees += proved.fee;
             // The page of a splice can overtake that of the deposit which it takes in.
@@ -126,6 +132,22 @@ impl Page<'_> {
             self.tell(row, created_ms / 1000);
         }
         self.books.sum - sum_before
+    }
+
+    /// The file may have seen it paid, or may have signed the same transaction since.
+    fn enter_proved_leave(
+        &mut self,
+        TransferFact { transfer: line, began_s, .. }: TransferFact,
+        turn: &Turn,
+        stored: &[(u64, Transfer)],
+    ) {
+        let own = Event::Spliced { fee: line.fee, withdrawn: line.amount.unsigned_abs() };
+        if !turn.events.contains(&own) && !stored.iter().any(|it| it.1.is_like(&line)) {
+            self.proved_fees += line.fee;
+            self.books.sum += line.change();
+            self.written.insert(line.number, line);
+            self.tell(line, began_s);
+        }
     }
 
     /// Gives the line, unless the wallet's own stands.

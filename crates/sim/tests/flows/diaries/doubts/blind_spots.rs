@@ -3,7 +3,7 @@
 use tallyfern_wallet::{Event, IncomingStage};
 
 use super::*;
-use crate::{hold, run_until_dropped, shown};
+use crate::{AMOUNT, hold, run_until_dropped, shown};
 
 #[test]
 #[should_panic(expected = "its id is free")]
@@ -57,4 +57,25 @@ fn a_lying_relay_cannot_free_the_key_of_a_batch_with_no_page() {
     restore_from_an_edited_backup(&mut world, |it| it.channels.clear());
     let is_known = world.env.phone_stores[OWNER].past_ids != Default::default();
     assert!(is_known || !world.wallet(OWNER).doubts().is_empty(), "its key is free");
+}
+
+/// An exit publishes no state, so the chain is the same whether or not the payment was made.
+#[test]
+fn an_exit_leaves_the_id_of_a_payment_with_no_page_in_doubt() {
+    let mut world = world();
+    stall_pages(&mut world);
+    let id = world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
+    [OWNER, OTHER].into_iter().for_each(|phone| stay(&mut world, phone, 3000));
+    assert_eq!(shown!(world, OTHER, Received), 1);
+    world.remove_taps();
+    world.kill_relay(0);
+    restore(&mut world);
+    stay(&mut world, OWNER, 60_000);
+    world.mine(world.wallet(OWNER).exit_height().unwrap() - world.height());
+    stay(&mut world, OWNER, 120_000);
+    world.mine(200);
+    stay(&mut world, OWNER, 120_000);
+    assert!(world.wallet(OWNER).balance().spendable > AMOUNT);
+    assert!(world.env.phone_stores[OWNER].payments.is_empty());
+    assert!(!is_free(&world, (id, AMOUNT)));
 }

@@ -145,6 +145,33 @@ fn a_withdrawal_that_a_restore_has_outrun_changes_nothing_before_it_is_cancelled
 }
 
 #[test]
+fn a_leave_from_plain_coins_has_one_line_however_it_is_restored() {
+    let repeats: Act = |world| {
+        world.env.chain.is_mining = false;
+        restore(world);
+        _ = world.leave(PHONE);
+        world.run_for(5000);
+        world.env.chain.is_mining = true;
+        sync(world);
+    };
+    for is_mining in [false, true] {
+        let story = |lose: Act| {
+            let mut world = with_plain_coins();
+            world.env.chain.is_mining = is_mining;
+            world.leave(PHONE).unwrap();
+            world.run_for(10_000);
+            world.vanish(PHONE);
+            world.env.chain.is_mining = true;
+            lose(&mut world);
+            settle(&mut world)
+        };
+        for (way, lose) in WAYS.into_iter().chain([("and repeated", repeats)]) {
+            assert_eq!(story(lose), story(sync), "{way}, mined before: {is_mining}");
+        }
+    }
+}
+
+#[test]
 fn a_deposit_is_restored_with_the_fee_of_its_splice_and_no_close() {
     let deposit = |world: &mut World| world.deposit(PHONE, AMOUNT).unwrap();
     lose_at_every_frame(with_a_channel, deposit, |world| {
@@ -244,4 +271,29 @@ fn small_notes_that_a_restored_close_loses_are_not_brought_forward() {
     world.run_to_height(world.height() + 300);
     let lines = settle(&mut world);
     assert!(lines.iter().all(|it| it.0 != BroughtForward), "{lines:?}");
+}
+
+/// Another copy has paid nearly all, and the relay is down.
+fn with_an_old_file() -> World {
+    let mut world = with_a_channel();
+    let old = world.image(PHONE).0;
+    world.pay(PHONE, 0, BALANCE - AMOUNT, LONG).unwrap();
+    world.wake(0);
+    sync(&mut world);
+    world.sleep(PHONE);
+    world.kill_relay(world.wallet(PHONE).relay().0);
+    world.run_copy(PHONE, old);
+    world.take_over(PHONE);
+    world
+}
+
+#[test]
+fn an_old_file_names_no_spent_money_before_it_has_read_its_diary() {
+    sync_below(&mut with_an_old_file(), AMOUNT);
+}
+
+#[test]
+#[should_panic(expected = "and shows")]
+fn an_old_file_names_no_spent_money_though_its_towers_are_down_too() {
+    without_towers(&mut with_an_old_file(), |world| sync_below(world, AMOUNT));
 }

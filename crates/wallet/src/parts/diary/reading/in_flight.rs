@@ -39,6 +39,7 @@ impl Reading {
             });
         let lost = splices.clone().filter(|(old, _)| Some(old.volume) != own);
         let mut all = Vec::from_iter(lost.filter_map(|it| self.fee_in_flight(it)));
+        all.extend(self.leaves_in_flight(own));
         for told in self.transfers() {
             let ((volume, number), began_s) = (told.place, told.dating.shown_from_ms() / 1000);
             let from = |sources| InFlight::withdrawal(told.transfer, began_s, sources);
@@ -61,6 +62,17 @@ impl Reading {
             }
         }
         all
+    }
+
+    fn leaves_in_flight(&self, own: Option<u64>) -> impl Iterator<Item = InFlight> {
+        let lines = self.transfers().map(|it| it.transfer);
+        let lines = Vec::from_iter(lines.filter(|it| it.status == TransferStatus::Left));
+        self.kept().filter_map(move |(volume, entry)| {
+            let &Entry::Leaving(signed_ms, line, funding) = entry else { return None };
+            let is_open = Some(volume) != own && !lines.iter().any(|it| it.is_like(&line));
+            let leave = InFlight::withdrawal(line, signed_ms / 1000, Vec::new());
+            is_open.then_some(InFlight { funding, ..leave })
+        })
     }
 
     /// Those that the writers before the wallet's `own` had at the address, if all have told.

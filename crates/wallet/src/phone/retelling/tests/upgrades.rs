@@ -4,17 +4,36 @@ use super::*;
 use crate::parts::diary::Diary;
 use crate::records::doubt::Doubt;
 
-#[test]
-fn a_phone_that_is_lost_at_any_page_of_its_first_sync_leaves_no_paid_id_free() {
-    let (lost, keys) = (rig_that_has_paid(), DiaryKeys::new(&Secret([1; 32])));
+fn upgraded(lost: &Rig) -> Wallet {
     let mut wallet = lost.phone.store().wallet().unwrap();
-    let (parts, mut pages) = (&mut wallet.parts, Vec::new());
+    let parts = &mut wallet.parts;
     let mut account = crate::account::Account::new(parts.relays.relay);
     account.diary = Diary::of_upgrade(PAID);
     parts.replace_account(account);
     let head =
         Head::of(&parts.channels, &parts.funds, &parts.relays, &parts.recovery, &parts.diary);
     parts.diary.tell(Vec::new(), vec![(Entry::Head(head), Some(Print::of(&0)), Haste::Soon)], 0);
+    wallet
+}
+
+#[test]
+#[should_panic(expected = "a sync waits for nothing more")]
+fn a_diary_is_not_stored_while_old_history_is_untold() {
+    let mut wallet = upgraded(&rig_that_has_paid());
+    let diary = &mut wallet.parts.diary;
+    diary.seal_cut(&DiaryKeys::new(&Secret([1; 32])), || [0; 12], usize::MAX);
+    for page in Vec::from_iter(diary.writer.unstored().map(|it| it.id)) {
+        diary.on_stored(page, GROUP, GROUP);
+    }
+    assert!(diary.writer.due_retelling().is_some());
+    assert!(!wallet.is_diary_stored(), "a sync waits for nothing more");
+}
+
+#[test]
+fn a_phone_that_is_lost_at_any_page_of_its_first_sync_leaves_no_paid_id_free() {
+    let (lost, keys) = (rig_that_has_paid(), DiaryKeys::new(&Secret([1; 32])));
+    let mut wallet = upgraded(&lost);
+    let (parts, mut pages) = (&mut wallet.parts, Vec::new());
     let found = loop {
         parts.diary.assure(&parts.directory, PAID);
         parts.diary.seal_cut(&keys, || [0; 12], usize::MAX);
