@@ -86,6 +86,7 @@ impl From<Error> for WalletError {
             | Error::Open(_)
             | Error::IdUnknown(_)
             | Error::NotKnown(_)
+            | Error::BeforeHistory(_)
             | Error::JustStored
             | Error::StuckChannel
             | Error::Close(_) => Self::NotReady,

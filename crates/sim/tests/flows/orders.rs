@@ -170,6 +170,20 @@ fn a_restored_payee_knows_that_its_order_is_paid_though_no_tower_has_its_page() 
 }
 
 #[test]
+#[should_panic(expected = "paid twice")]
+fn a_restored_payee_takes_no_second_payment_though_its_diary_is_lost() {
+    let mut world = world();
+    buy(&mut world, NEAR, AMOUNT);
+    world.wake(TRADER);
+    world.run_for(60_000);
+    world.restore_from_seed(TRADER);
+    world.erase_diary(TRADER);
+    buy(&mut world, FAR, AMOUNT);
+    world.drain();
+    assert_eq!(shown!(world, FAR, Delivered), 0, "paid twice");
+}
+
+#[test]
 fn an_accepted_ticket_wins_over_an_earlier_payment_and_no_other_is_accepted() {
     let mut world = world();
     let bought = [(FAR, AMOUNT), (2, AMOUNT / 2), (NEAR, AMOUNT)];

@@ -41,6 +41,11 @@ pub enum Error {
     IdUnknown(crate::Doubts),
     #[error("this wallet cannot tell whether that order was made, as {0}")]
     NotKnown(crate::Doubts),
+    #[error(
+        "this wallet was restored with no history from before {0}, so it has no statement of \
+         earlier days. Only a backup of the history has those"
+    )]
+    BeforeHistory(String),
     #[error("that order was stored just now; ask again")]
     JustStored,
     #[error("this wallet has had no channel with the number {0}")]

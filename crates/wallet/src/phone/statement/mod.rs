@@ -9,7 +9,7 @@ use serde::Serialize;
 
 pub use self::period::{Period, PeriodError};
 use super::store::Career;
-use super::{Error, HistoryLine, PaymentSummary, Store};
+use super::{Error, HistoryLine, PaymentSummary, Store, TransferStatus};
 use crate::records::revision::Worth;
 
 /// A balance here is [`super::Holdings::total`]. Once a day is over, its figures never change.
@@ -140,6 +140,13 @@ impl Store {
         let mut all = Vec::from_iter(all.filter(|(at_ms, _)| *at_ms >= start_ms));
         all.sort_by_key(|(at_ms, _)| *at_ms);
         let opening = total.cast_signed() - all.iter().map(|(_, it)| it.change()).sum::<i64>();
+        if let Some((at_ms, first)) = all.first()
+            && period.day_of(*at_ms) > last_day
+            && (opening, &first.status) == (0, &TransferStatus::BroughtForward.name())
+            && self.account()?.parts.diary.transfers.has_let_go()
+        {
+            return Err(Error::BeforeHistory(first.day().into()));
+        }
 
         let within = all.into_iter().take_while(|(at_ms, _)| period.day_of(*at_ms) <= last_day);
         let lines = Vec::from_iter(within.scan(opening, |balance, (_, line)| {
