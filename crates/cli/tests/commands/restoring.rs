@@ -2,7 +2,6 @@
 
 mod cancels;
 pub mod doubts;
-mod faucet;
 mod rivals;
 mod transfers;
 

@@ -142,6 +142,7 @@ impl Phone {
         let noted = self.store.noted(intent)?;
         let id_of = |attempt| self.id_of_try(intent, attempt);
         if let Kind::Faucet { .. } = intent.0 {
+            let noted = noted.or(self.store.past_faucet_id(intent)?);
             let id = noted.unwrap_or_else(|| id_of(0));
             return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub enum OrderId {
     Payment(u64),
     Withdrawal(u64),
-    /// A digest of a batch's key, or of its rows.
+    /// A digest of a batch's key, or of its rows. A faucet's order has its id and a digest here too.
     Batch(u64),
 }
 
@@ -78,6 +78,12 @@ impl IdSet {
             let at = ranges.partition_point(|(_, end)| *end <= id.place());
             ranges.get(at).is_some_and(|(start, _)| *start <= id.place())
         }
+    }
+
+    /// The numbers of its ids from `start` up to `end`, which are of one kind.
+    pub(crate) fn between(&self, start: OrderId, end: OrderId) -> impl Iterator<Item = u64> {
+        let within = move |(from, to): (u128, u128)| from.max(start.place())..to.min(end.place());
+        self.ranges().flat_map(within).map(|place| place as u64)
     }
 
     /// Up to `count` of its runs, from the one at `first` on.

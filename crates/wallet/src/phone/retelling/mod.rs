@@ -44,7 +44,8 @@ impl Retelling {
             }
             Self::PastIds { first } => {
                 let count = portion.ids as usize;
-                let ids = store.past_ids()?.part(first, count);
+                let ids =
+                    IdSet::union([&store.past_ids()?, &store.faucet_ids()?]).part(first, count);
                 let rest = (!ids.is_empty()).then_some(Self::PastIds { first: first + count });
                 (entry_of(ids), rest)
             }

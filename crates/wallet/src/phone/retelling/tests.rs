@@ -84,7 +84,10 @@ fn read(pages: &[DiaryPage]) -> Reading {
 }
 
 fn restored_from(pages: &[DiaryPage]) -> Rig {
-    let mut rig = Rig::new();
+    recall_into(Rig::new(), pages)
+}
+
+fn recall_into(mut rig: Rig, pages: &[DiaryPage]) -> Rig {
     let mut wallet = rig.phone.store().wallet().unwrap();
     wallet.handle(0, crate::Input::Online);
     wallet.parts.diary.begin_volume(1);

@@ -5,6 +5,7 @@ use tallyfern_wire::sale::{Details, Moment, Slip};
 
 use super::*;
 use crate::phone::Intent;
+use crate::phone::OwnId;
 use crate::records::outgoing::PayeeMark;
 use crate::records::purchase::Purchase;
 
@@ -91,4 +92,23 @@ fn an_equal_order_of_0_6_2_is_refused_though_a_diary_of_0_7_0_has_only_its_id() 
     let equal = found.phone.id_for(&Intent::pay(&lost.phone.wallet().invoice(), 9, "")).unwrap();
     let doubts = found.phone.store().wallet().unwrap().doubts();
     assert!(equal.is_taken || !doubts.is_empty(), "it would be paid again");
+}
+
+/// 0.7.0 drew the id of a faucet's order that had none, and kept it only in its file.
+#[test]
+fn a_faucets_coin_with_a_drawn_id_is_known_after_a_restore() {
+    let (lost, mut writer) = (Rig::new(), Writer::default());
+    lost.phone.store().note(&Intent::faucet(5000), 123_456_789_012).unwrap();
+    lost.phone.store().note(&Intent::faucet(6000), 123_456_789_013).unwrap();
+    writer.retell_ids();
+    let pages = kept_pages(writer, &lost, &[0]);
+    // The digests take the same words.
+    [123_456_789_012, 123_456_789_013]
+        .iter()
+        .for_each(|&id| lost.phone.store().forget_note(id).unwrap());
+    let mut found = recall_into(lost, &pages);
+    let mut id_for = |amount| found.phone.id_for(&Intent::faucet(amount)).unwrap();
+    assert_eq!(id_for(5000), OwnId { id: 123_456_789_012, is_taken: true });
+    assert_eq!(id_for(6000), OwnId { id: 123_456_789_013, is_taken: true });
+    assert!(!id_for(7000).is_taken);
 }
