@@ -33,6 +33,10 @@ impl RecoveringHandler<'_> {
         let known_at = self.channels.ended.last().map(|_| self.relays.relay);
         self.recovery.begin(known_at);
         self.begin_reading_diary();
+        // An order may have ended with no page, while the file was read-only.
+        if self.numbers.next_number > 0 {
+            self.diary.retell_ids_afresh();
+        }
         self.chain.forget_tip();
         self.redialling().fall_silent();
     }

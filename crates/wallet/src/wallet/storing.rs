@@ -140,6 +140,7 @@ impl Wallet {
     pub fn recover_after(setup: Setup, next_number: u64) -> Self {
         let mut wallet = Self::recover(setup);
         wallet.parts.numbers.start_at(next_number);
+        wallet.parts.diary.retell_ids_afresh();
         wallet
     }
 }

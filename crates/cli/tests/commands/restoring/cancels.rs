@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::doubts::restore;
 use crate::business::rig::{Daemon, token};
-use crate::rig::{Rehearsal, Shell};
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually};
 
 const NO_TOWERS: &str = "only this phone knows";
 
@@ -33,7 +33,7 @@ fn a_restore_knows_a_cancel_that_reached_no_towers() {
     let (_, bob) = cancel_with_no_towers(&shell);
     restore(&shell, "found");
     let repeat = format!("wallet pay -w found {bob} 700 --id 7 --wait 90");
-    let statuses = crate::rig::eventually(|| {
+    let statuses = eventually(|| {
         let said = shell.feed(&repeat, "");
         Some(shell.statuses("found")).filter(|it| !it.is_empty()).ok_or(format!("{said:?}"))
     });
@@ -55,4 +55,36 @@ fn a_daemon_that_is_lost_as_it_answers_a_cancel_has_told_its_towers() {
     shell.ok("deploy start relay-0 relay-1");
     restore(&shell, "found");
     assert_eq!(shell.statuses("found"), ["cancelled"]);
+}
+
+/// `wallet` has order 7 as failed, and has synced since.
+fn assert_a_restore_does_not_pay(shell: &Shell, wallet: &str, bob: &str) {
+    shell.ok(&format!("wallet sync -w {wallet} --wait 90"));
+    restore(shell, "last");
+    let repeat = shell.feed(&format!("wallet pay -w last {bob} 700 --id 7 --wait 90"), "");
+    assert!(repeat.as_ref().is_err_and(|it| it.contains("needs a new id")), "{repeat:?}");
+}
+
+#[test]
+fn a_restore_knows_an_id_that_was_rejected_while_its_file_was_read_only() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 700 --id 7 --offline"));
+    restore(&shell, "spare");
+    eventually(|| {
+        let said = shell.feed("wallet sync -w alice", "");
+        (shell.statuses("alice") == ["rejected"]).then_some(()).ok_or(format!("{said:?}"))
+    });
+    restore(&shell, "alice");
+    assert_a_restore_does_not_pay(&shell, "alice", &bob);
+}
+
+#[test]
+fn a_restore_knows_a_cancel_that_an_earlier_one_had_only_from_a_backup_of_the_history() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let (_, bob) = cancel_with_no_towers(&shell);
+    shell.ok("wallet backup -w alice my.history");
+    restore(&shell, "found --history my.history");
+    assert_a_restore_does_not_pay(&shell, "found", &bob);
 }

@@ -262,6 +262,10 @@ impl StoredDiary {
         self.edit().writer.retell(entries, rest);
     }
 
+    pub fn retell_ids_afresh(&mut self) {
+        self.edit().writer.retell_ids_afresh();
+    }
+
     pub fn turn_chapter(&mut self, height: Height) {
         self.edit().writer.turn_chapter(height);
     }

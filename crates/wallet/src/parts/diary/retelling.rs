@@ -32,6 +32,15 @@ impl Retelling {
         Self::Ids { before, lines_before: before }
     }
 
+    pub fn with_all_ids(self) -> Self {
+        let lines_before = match self {
+            Self::Ids { lines_before, .. } => lines_before,
+            Self::Lines { before, .. } => before,
+            Self::PastIds { .. } => 0,
+        };
+        Self::Ids { before: u64::MAX, lines_before }
+    }
+
     pub fn with_ids_only(self) -> Self {
         match self {
             Self::Ids { before, .. } => Self::Ids { before, lines_before: 0 },

@@ -160,6 +160,11 @@ impl Writer {
         self.retelling.get_or_insert(Retelling::IDS);
     }
 
+    /// One that is under way has passed the newest lines, so it begins again.
+    pub fn retell_ids_afresh(&mut self) {
+        self.retelling = Some(self.retelling.map_or(Retelling::IDS, Retelling::with_all_ids));
+    }
+
     /// Whether an upgrade or a rewriting has yet to tell some ids.
     pub fn has_untold_ids(&self) -> bool {
         matches!(self.retelling, Some(Retelling::Ids { lines_before: 1.., .. }))
