@@ -25,9 +25,13 @@ impl ClaimingHandler<'_> {
         self.gauges.on_greeted(connection, waiting.len());
         // A phone that now has a slower link gets fewer letters the next time.
         let appetite = self.sessions.take_appetite(&phone).at(self.context.now_ms);
+        let drafted = self.sessions[&connection].letters().notes();
         let locked =
             self.sessions[&connection].letters_mut().start_afresh(waiting, appetite, in_claims);
         self.announce_letters(connection);
+        if drafted.iter().all(|it| self.sessions[&connection].shown().has(&it.hash)) {
+            self.keep_drafted_sales(connection, drafted.iter().map(|it| it.hash));
+        }
         for hash in locked.into_hashes() {
             match self.sessions[&connection].shown().has(&hash) {
                 true => self.keep_for_next_claim(connection, (phone, hash)),
@@ -38,13 +42,14 @@ impl ClaimingHandler<'_> {
 
     /// For a letter that has left a draft or a session, and may still have its lock upstream. Near
     /// the cutoff it needs its release, or a new lock (R21): the payee may have slept since before it came.
-    /// A note always does, as its sale is named with that.
+    /// So does a note whose sale is not known, as that is named with the release.
     pub fn keep_for_next_claim(&mut self, connection: ConnectionId, name: impl LetterName) {
-        let shown = self.sessions[&connection].shown();
+        let (session, shown) = (&self.sessions[&connection], self.sessions[&connection].shown());
+        let has_sale = |hash| !session.is_greeted() && session.letters().is_in_a_sale(&hash);
         let is_kept = |it: &&Mail| {
             (it.is_waiting() && it.upstream.is_some() && it.claim.is_none())
                 && (shown.token(&it.letter.face.hash).is_some()
-                    || !it.is_note
+                    || (!it.is_note || has_sale(it.letter.face.hash))
                         && self.chain.is_far_from_cutoff(
                             it.letter.face,
                             self.settings,

@@ -1,10 +1,11 @@
 //! Keeping the notes of a sale together between their releases and their batch.
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Amount, ConnectionId};
+use tallyfern_wire::purse::MAX_PURSE_NOTES;
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash};
 
 use crate::borrows::ClaimingHandler;
-use crate::parts::mail::Upstream;
+use crate::parts::mail::{Mail, Upstream};
 use crate::parts::sessions::Sale;
 use crate::plan::{Size, stake};
 use crate::timing::{RELEASE_OVERDUE_MS, RELEASE_RETRY_MS};
@@ -26,6 +27,46 @@ impl ClaimingHandler<'_> {
         let stalled = letters.sales().filter(|it| !letters.is_moving(it, self.context.now_ms));
         let locked = stalled.flat_map(Sale::notes).copied().filter(|&it| letters.is_ready(it));
         Vec::from_iter(locked).into_iter().for_each(|face| self.unlock_note(connection, face));
+    }
+
+    /// An earlier session's draft had only whole sales, so its notes can go into the greeting's as
+    /// one. A short wake on a narrow link has no time to release them again.
+    pub fn keep_drafted_sales(
+        &mut self,
+        connection: ConnectionId,
+        drafted: impl IntoIterator<Item = PaymentHash>,
+    ) {
+        let session = &mut self.sessions[&connection];
+        if session.is_greeted() {
+            return;
+        }
+        let is_locked = |it: &&Mail| it.is_waiting() && it.upstream.is_some();
+        let letters =
+            drafted.into_iter().map(|it| self.mail.get((session.phone(), it)).filter(is_locked));
+        let Some(letters) = letters.collect::<Option<Vec<_>>>() else { return };
+        let mut notes =
+            Vec::from_iter(letters.iter().filter(|it| it.is_note).map(|it| it.letter.face));
+        // The link may be narrower now, and must carry no more at once than one sale can have.
+        if notes.len() > MAX_PURSE_NOTES {
+            return;
+        }
+        notes.sort_by_key(|it| it.expiry);
+        for sale in notes.chunk_by(|one, other| one.expiry == other.expiry) {
+            session.letters_mut().keep_together(sale.into());
+        }
+    }
+
+    /// From the welcome on, the phone names its sales bit by bit, and a part that had its locks would go alone.
+    pub fn end_drafted_sales(&mut self, connection: ConnectionId) {
+        for face in self.sessions[&connection].letters().notes() {
+            let name = (self.sessions[&connection].phone(), face.hash);
+            let letters = self.sessions[&connection].letters_mut();
+            letters.take_out_of_sale(&face.hash);
+            if letters.is_ready(face) {
+                letters.unready(face.expiry, face.hash);
+                self.mailing().give_back(name);
+            }
+        }
     }
 
     /// Whether no one payment of its amount could be delivered. Its notes then go by themselves, as

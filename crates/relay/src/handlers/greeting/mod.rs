@@ -92,6 +92,7 @@ impl GreetingHandler<'_> {
     pub fn finish_greeting(&mut self, connection: ConnectionId) {
         self.sessions[&connection].put_early_offers_off();
         self.updating().propose_to_phone(connection);
+        self.claiming().end_drafted_sales(connection);
         self.sessions[&connection].note_lack_of_room(
             &self.channels,
             &self.mail,

@@ -74,7 +74,11 @@ impl UpdatingHandler<'_> {
         }
         self.watching().unwatch_claim_deadlines(tag, &changes.claims);
         let phone = self.sessions[&connection].phone();
-        for hash in changes.claims.iter().flat_map(|claim| &claim.hashes) {
+        let drafted = changes.claims.iter().flat_map(|claim| &claim.hashes);
+        if !is_void {
+            self.claiming().keep_drafted_sales(connection, drafted.clone().copied());
+        }
+        for hash in drafted {
             if is_void {
                 self.mailing().retry_release((phone, *hash));
             } else {

@@ -76,6 +76,14 @@ impl Letters {
         self.sales.of(hash).is_some()
     }
 
+    pub fn keep_together(&mut self, notes: Vec<Face>) {
+        self.sales.name(notes, Extent::Whole);
+    }
+
+    pub fn notes(&self) -> Vec<Face> {
+        self.sales().flat_map(Sale::notes).copied().collect()
+    }
+
     /// From here on it is a payment of its own.
     pub fn take_out_of_sale(&mut self, hash: &PaymentHash) {
         self.sales.forget(hash);

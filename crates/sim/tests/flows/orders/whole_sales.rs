@@ -1,6 +1,6 @@
 //! At no moment has a trader claimed a part of a sale, so she may lose coverage at any.
 
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, PurseWish};
 use tallyfern_wire::Amount;
 use tallyfern_wire::phone::ToPhone;
@@ -58,6 +58,16 @@ impl Market {
         (0..110).for_each(|_| _ = self.world.pay(NEAR, TRADER, 9, Expiry::After(900)).unwrap());
         // The buyers submit what the trader has accepted, as that would fill her link.
         [0, 2, NEAR].into_iter().for_each(|it| visit(&mut self.world, it));
+    }
+
+    fn sleep_on_a_draft(&mut self) {
+        self.world.wake(TRADER);
+        run_until_dropped(&mut self.world, |frame| {
+            (frame.from, frame.to) == (Party::Replica(1, 0), Party::Phone(TRADER))
+                && frame.messages().iter().any(|it| matches!(it, ToPhone::Draft(_)))
+        });
+        self.world.vanish(TRADER);
+        self.world.remove_taps();
     }
 
     /// Tells whether all is received in that time.
@@ -129,13 +139,7 @@ fn a_sale_is_claimed_whole_wherever_a_wake_is_cut() {
 fn the_locks_of_an_unsigned_draft_are_not_parted_on_a_narrower_link() {
     for kind in KINDS {
         let mut market = Market::new(Shape::default(), kind, &[0, 2], &[61_237, 24_411]);
-        market.world.wake(TRADER);
-        run_until_dropped(&mut market.world, |frame| {
-            (frame.from, frame.to) == (Party::Replica(1, 0), Party::Phone(TRADER))
-                && frame.messages().iter().any(|it| matches!(it, ToPhone::Draft(_)))
-        });
-        market.world.vanish(TRADER);
-        market.world.remove_taps();
+        market.sleep_on_a_draft();
         market.add_backlog();
         market.world.env.shape.phone_kbit_s = Some(8);
         assert!(market.collects_within(120_000, &format!("{kind:?}")));
@@ -144,7 +148,6 @@ fn the_locks_of_an_unsigned_draft_are_not_parted_on_a_narrower_link() {
 
 #[test]
 fn a_sale_with_a_note_that_is_slow_to_lock_waits_whole_and_holds_nothing_up() {
-    use tallyfern_sim::Action;
     use tallyfern_wire::peer::ToPeer;
 
     let mut market = Market::new(Shape::default(), Kind::Order, &[FAR], &[61_237]);
@@ -193,16 +196,43 @@ fn a_sale_that_no_trunk_could_carry_is_claimed_whole() {
     Market::new(shape, Kind::Accepted, &[FAR], &[PURSE]).collect(30_000, "too large");
 }
 
-#[test]
-#[should_panic = "short wakes collect nothing"]
-fn a_large_sale_is_collected_in_short_wakes_on_a_narrow_link() {
-    let mut market = Market::new(Shape::default(), Kind::Order, &[FAR], &[PURSE]);
+fn collect_a_whole_purse_in_wakes_of(ms: u64, kind: Kind) {
+    let mut market = Market::new(Shape::default(), kind, &[FAR], &[PURSE]);
     (market.world.env.shape.phone_kbit_s, market.world.env.shape.phone_rtt_ms) = (Some(8), 1000);
     let is_paid = (0..20).any(|_| {
-        let is_paid = market.collects_within(12_000, "a short wake");
+        let is_paid = market.collects_within(ms, "a short wake");
         market.world.sleep(TRADER);
         market.world.run_for(2000);
         is_paid
     });
     assert!(is_paid, "short wakes collect nothing");
+}
+
+#[test]
+#[should_panic = "short wakes collect nothing"]
+fn a_large_sale_is_collected_in_short_wakes_on_a_narrow_link() {
+    collect_a_whole_purse_in_wakes_of(12_000, Kind::Order);
+}
+
+#[test]
+fn a_sale_that_one_wake_has_released_is_claimed_in_the_next() {
+    collect_a_whole_purse_in_wakes_of(20_000, Kind::Order);
+    collect_a_whole_purse_in_wakes_of(16_000, Kind::Unasked);
+}
+
+#[test]
+fn the_locks_of_an_unsigned_draft_are_not_parted_if_the_next_greeting_has_no_draft() {
+    for (kind, silent_ms) in KINDS.into_iter().flat_map(|it| [2000, 6000].map(|ms| (it, ms))) {
+        let mut market = Market::new(Shape::default(), kind, &[FAR], &[PURSE]);
+        market.sleep_on_a_draft();
+        market.world.env.shape.phone_kbit_s = Some(8);
+        market.world.tap(move |frame, _| match frame.from {
+            Party::Tower(_) => Action::Delay(silent_ms),
+            _ => Action::Pass,
+        });
+        market.world.wake(TRADER);
+        market.world.run_for(1500);
+        market.world.remove_taps();
+        market.collect(120_000, (kind, silent_ms));
+    }
 }
