@@ -23,3 +23,6 @@ A wallet forgets its letters with each session, and the relay gave back the lock
 In 240 random stories of cut wakes, no sale was claimed in part. Nothing was run on real sockets.
 
 **Left.** One wake must still read and release a whole sale: `a_large_sale_is_collected_in_short_wakes`, whose wakes last 12 s.
+
+Those stories also showed an older bug. The assignment of a whole purse takes 16 s to send, and a trader repeats it after 6 s. With two such sales she was paid after about 150 s, and in five stories not within 200 s.
+Allowing for the upload before a repeat was built and removed: she then redialled four times, and was paid after 172 s. Test: `a_trader_submits_each_large_sale_once_on_a_narrow_link`.

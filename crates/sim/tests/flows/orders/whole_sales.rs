@@ -3,7 +3,7 @@
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, PurseWish};
 use tallyfern_wire::Amount;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use super::{FAR, NEAR, TRADER};
 use crate::{LONG, run_until_dropped, visit};
@@ -235,4 +235,21 @@ fn the_locks_of_an_unsigned_draft_are_not_parted_if_the_next_greeting_has_no_dra
         market.world.remove_taps();
         market.collect(120_000, (kind, silent_ms));
     }
+}
+
+#[test]
+#[should_panic = "her repeats fill the link"]
+fn a_trader_submits_each_large_sale_once_on_a_narrow_link() {
+    let mut market = Market::new(Shape::default(), Kind::Accepted, &[0, 2], &[PURSE]);
+    (market.world.env.shape.phone_kbit_s, market.world.env.shape.phone_rtt_ms) = (Some(8), 1000);
+    let mut submitted = 0;
+    market.world.tap(move |frame, _| {
+        if (frame.from, frame.to) == (Party::Phone(TRADER), Party::Replica(1, 0)) {
+            submitted +=
+                frame.messages().iter().filter(|it| matches!(it, ToRelay::Assign(_))).count();
+        }
+        assert!(submitted <= 2, "her repeats fill the link");
+        Action::Pass
+    });
+    assert!(market.collects_within(200_000, "two sales"));
 }
