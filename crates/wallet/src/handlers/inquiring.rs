@@ -79,14 +79,14 @@ impl InquiringHandler<'_> {
         got.stage == IncomingStage::Pending && self.has_ended_here(got.line) && is_over
     }
 
-    pub fn on_unclaimed(&mut self, hash: &PaymentHash) {
+    pub fn on_unclaimed(&mut self, hash: &PaymentHash, has_all_pages: Option<bool>) {
         let is_unproved = |got| {
             self.awaits_verdict(got)
                 && !(got.delivered && got.settled)
                 && !self.recovery.may_read_of(self.channels.line(got.line))
         };
         if self.incoming.get(hash).is_some_and(is_unproved) {
-            self.receiving().on_claim_denied(hash);
+            self.receiving().on_claim_denied(hash, has_all_pages);
         }
     }
 }

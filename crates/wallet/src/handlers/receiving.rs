@@ -82,12 +82,15 @@ impl ReceivingHandler<'_> {
     }
 
     /// The relay says that it never had the preimage.
-    pub fn on_claim_denied(&mut self, hash: &PaymentHash) {
+    pub fn on_claim_denied(&mut self, hash: &PaymentHash, has_all_pages: Option<bool>) {
         let Some(got) = self.incoming.get(hash) else { return };
+        // It says the same once a lost phone has taken the verdict, but a page tells of that first.
+        let is_forfeited = self.channels.is_forfeited(got.line)
+            || (has_all_pages == Some(true) && self.channels.was_forfeited_by_lost_phone(got));
         if self.channels.is_paid_by_relay(got) {
             // Then it must have had it.
             self.note_progress(hash, Progress::KnownToRelay);
-        } else if self.channels.is_forfeited(got.line) && !got.known_to_relay {
+        } else if is_forfeited && !got.known_to_relay {
             self.incoming.undo_claim(hash);
         }
         self.leave_unproved(hash);

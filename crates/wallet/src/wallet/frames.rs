@@ -77,7 +77,10 @@ impl Wallet {
             ToPhone::Deliveries(all) => self.parts.paying().on_deliveries(all),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => self.parts.receiving().on_revealed(&preimage),
-            ToPhone::Unclaimed(hash) => self.parts.inquiring().on_unclaimed(&hash),
+            ToPhone::Unclaimed(hash) => {
+                let has_all_pages = self.parts.diary.has_all_pages();
+                self.parts.inquiring().on_unclaimed(&hash, has_all_pages)
+            }
             ToPhone::LockedLetter(hash, letter) => {
                 self.parts.unlocking().on_locked_letter(hash, letter.as_deref())
             }

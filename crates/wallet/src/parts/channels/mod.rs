@@ -99,6 +99,15 @@ impl Channels {
         published.is_some_and(|it| it.by == Side::Guest && it.state < home.channel.state().number)
     }
 
+    /// The same for the restored channel of a claim. A penalty or a receipt proves it, and no backup.
+    pub fn was_forfeited_by_lost_phone(&self, got: &Incoming) -> bool {
+        let home = self.line(got.line).filter(|home| home.is_restored());
+        let published = home.and_then(Home::report).and_then(|report| report.ending?.commitment);
+        published.is_some_and(|it| {
+            it.by == Side::Guest && (it.standing == Standing::Revoked || got.has_outlived(it.state))
+        })
+    }
+
     /// No backup then reopens it, and no close takes its hold back.
     pub fn note_shown_by_lost_phone(&mut self, hash: PaymentHash) {
         let restored = self.edit().ended.iter_mut().filter(|home| home.is_restored());
