@@ -6,11 +6,12 @@ use tallyfern_channel::{Channel, State};
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::diary::{DiaryKey, DiaryPage, Excerpt};
 
 use super::Host;
 use super::moves::Move;
-use crate::World;
 use crate::cheats::Job;
+use crate::{Action, Party, World};
 
 const OLDER: ChannelKind = ChannelKind::SoloClaimPhone;
 
@@ -34,13 +35,38 @@ fn age(bytes: &mut Vec<u8>, channel: &Channel, their_key: &SignKey) {
     let splits = older.host.split_digest().zip(older.guest.split_digest());
     let splits = splits.map(|(host, guest)| [host, guest].map(|it| their_key.sign(it)));
     for (old, new) in channel.publishable().their_splits.iter().zip(&splits) {
-        replace(bytes, &[old.host, old.guest], new);
+        [old.host, old.guest].iter().zip(new).for_each(|(old, new)| replace(bytes, old, new));
     }
     channel.exit().into_iter().for_each(|exit| replace(bytes, &Some(exit), &None));
     let signature = their_key.sign(older[side].digest());
     replace(bytes, terms, &older_terms);
-    replace(bytes, state, &older_state);
+    replace(bytes, &(state.number, state.balances), &(state.number, balances));
     replace(bytes, &signed.commitment, &signature);
+}
+
+/// The phone has written the channel into its diary already, so each page is aged as it is read.
+fn age_diary(world: &mut World, phone: usize, channel: Channel, their_key: SignKey) {
+    let root = world.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]);
+    let (key, sealing) = (DiaryKey::new(root.derive("key", &[])), root.derive("pages", &[]));
+    let aged = move |page: &DiaryPage| {
+        let (nonce, sealed) = page.sealed.split_first_chunk()?;
+        let mut plain = sealing.open(*nonce, &[], sealed)?;
+        let length = plain.len();
+        age(&mut plain, &channel, &their_key);
+        plain.resize(length, 0);
+        let sealed = [&nonce[..], &sealing.seal(*nonce, &[], plain)].concat();
+        Some(DiaryPage::new(&key, page.id, page.keep_from, sealed))
+    };
+    world.tap(move |frame, _| {
+        if let (Party::Tower(_), Party::Phone(_)) = (frame.from, frame.to)
+            && let Ok(Excerpt { pages, next }) = codec::decode_padded(&frame.bytes)
+            && !pages.is_empty()
+            && let Some(pages) = pages.iter().map(&aged).collect()
+        {
+            frame.bytes = codec::encode(&Excerpt { pages, next });
+        }
+        Action::Pass
+    });
 }
 
 impl Host {
@@ -65,6 +91,7 @@ impl Host {
         let (mut store, mut own) = (world.image(phone).0, codec::encode(&line.channel));
         age(&mut store.account, &theirs, line.channel.keys().signer());
         age(&mut own, &line.channel, theirs.keys().signer());
+        age_diary(world, phone, theirs, line.channel.keys().signer().clone());
         line.channel = codec::decode(&own).expect("it has the same form");
         line.kept = vec![line.channel.clone()];
         world.env.phone_stores[phone] = store;
