@@ -2,6 +2,7 @@
 
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_wallet::phone::TransferStatus::{Deposited, Penalized};
 use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side};
@@ -505,6 +506,15 @@ fn a_restored_wallet_with_several_purses_gets_its_relays_backup() {
 
 #[test]
 fn notes_that_a_penalty_has_paid_out_are_not_counted_again() {
+    win_a_penalty_with_a_purse(false);
+}
+
+#[test]
+fn notes_that_a_penalty_has_paid_out_are_not_counted_again_after_a_restore() {
+    win_a_penalty_with_a_purse(true);
+}
+
+fn win_a_penalty_with_a_purse(is_restored: bool) {
     let mut world = World::new(Shape::default());
     let revoked = Job::new(&world.hosted_channel(BUYER)).commitment(world.ledger());
     world.keep_purse(BUYER, 300_000, BLOCKS, Some(TRADER)).unwrap();
@@ -519,6 +529,20 @@ fn notes_that_a_penalty_has_paid_out_are_not_counted_again() {
         assert!((BALANCE..=capacity).contains(&holdings.total()), "{holdings:?}");
     }
     assert!(world.wallet(BUYER).holdings().total() > capacity - 5000);
+    if is_restored {
+        world.restore_from_seed(BUYER);
+        world.wake(BUYER);
+    }
+    for blocks in [30, BLOCKS + 200] {
+        world.run_to_height(world.height() + blocks);
+        let lines = world.env.phone_stores[BUYER].transfers.values().filter(|it| it.amount != 0);
+        let lines = Vec::from_iter(lines.map(|it| (it.status, it.amount)));
+        let [(Deposited, _), (Penalized, won)] = lines[..] else { panic!("{lines:?}") };
+        assert!(
+            (capacity - 5000..=capacity).contains(&(BALANCE + won.cast_unsigned())),
+            "{lines:?}"
+        );
+    }
 }
 
 #[test]

@@ -20,7 +20,7 @@ use tallyfern_wire::{Amount, Tag, upgrade};
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::records::coins::Wish;
-use crate::records::home::{Home, Line};
+use crate::records::home::{Home, Line, has_paid_penalty};
 use crate::records::joining::NO_LINE;
 use crate::{CloseReport, Event, Incoming, IncomingStage, Outgoing, ReadOnly, Turn, Wallet};
 
@@ -144,8 +144,12 @@ impl Finished {
 impl CloseSight {
     fn of(wallet: &Wallet, home: &Home) -> Option<Self> {
         let report = home.report()?;
-        let sent =
-            wallet.parts.outgoing.iter().filter(|it| it.line == home.line).map(Outgoing::change);
+        // A penalty that the phone wins pays its notes out, so their refund changes nothing.
+        let is_purse = |it: &&Outgoing| it.is_unspent_note() && report.penalty_suffered == 0;
+        let own = || wallet.parts.outgoing.iter().filter(|it| it.line == home.line);
+        let purse = own().filter(is_purse).filter(|_| !has_paid_penalty(home));
+        let purse: i64 = purse.map(Outgoing::change).sum();
+        let sent = own().filter(|it| !is_purse(it)).map(Outgoing::change);
         // A pending payment is in the balance apart, even once its money has come.
         let is_counted = |it: &&Incoming| it.settled || it.stage == IncomingStage::Received;
         let got = wallet.parts.incoming.iter().filter(|it| it.line == home.line).filter(is_counted);
@@ -155,7 +159,7 @@ impl CloseSight {
         let money = (wallet.paid_by_close(home) + report.chain_fees).max(due);
         Some(Self {
             channel: home.index,
-            worth: money.cast_signed() - open,
+            worth: money.cast_signed() - open - purse,
             is_over: home.is_closed(),
             open,
         })

@@ -1,6 +1,5 @@
 //! What the wallet has and can spend, and where it can open a channel.
 
-use tallyfern_channel::closing::{Ending, Standing};
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -11,7 +10,7 @@ use tallyfern_wire::{Amount, RelayId};
 use crate::borrows::MoneyQuery;
 use crate::records::balance::Balance;
 use crate::records::coins::{OwnCoin, Wish, largest, payout_secret};
-use crate::records::home::{Home, Line, was_cheated, was_freed};
+use crate::records::home::{Home, Line, has_paid_penalty, was_cheated, was_freed};
 use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
@@ -222,16 +221,4 @@ impl<'a> MoneyQuery<'a> {
         self.outgoing.iter().any(|sent| sent.line == line)
             || self.incoming.iter().any(|got| got.line == line)
     }
-}
-
-/// Whether the wallet counts the coin of a penalty or an exit, which has the money of the channel's notes.
-fn has_paid_penalty(home: &Home) -> bool {
-    home.report().filter(|it| it.penalty_taken > 0).is_some_and(|report| {
-        let ending = report.ending.map(|it| it.txid);
-        report.coins.iter().any(|coin| Some(coin.outpoint.txid) != ending || is_exit(report.ending))
-    })
-}
-
-fn is_exit(ending: Option<Ending>) -> bool {
-    ending.and_then(|it| it.commitment).is_some_and(|it| it.standing == Standing::Unanswered)
 }

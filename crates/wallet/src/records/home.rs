@@ -267,6 +267,16 @@ pub(crate) fn was_cheated(home: &Home) -> bool {
     published.is_some_and(|it| it.by == Side::Host && is_forfeit(it.standing))
 }
 
+/// Whether the wallet counts the coin of a penalty or an exit, which has the money of the channel's notes.
+pub(crate) fn has_paid_penalty(home: &Home) -> bool {
+    home.report().filter(|it| it.penalty_taken > 0).is_some_and(|report| {
+        let published = report.ending.and_then(|it| it.commitment);
+        let is_exit = published.is_some_and(|it| it.standing == Standing::Unanswered);
+        let ending = report.ending.map(|it| it.txid);
+        report.coins.iter().any(|coin| Some(coin.outpoint.txid) != ending || is_exit)
+    })
+}
+
 /// Once a reorg has undone a splice, the relay must publish the last state of the old channel,
 /// though that is revoked (R22).
 pub(crate) fn was_freed(home: &Home) -> bool {
