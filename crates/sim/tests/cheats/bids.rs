@@ -204,6 +204,21 @@ fn a_lone_payee_with_time_to_spare_does_not_pay_for_a_flood_that_is_over() {
     }
 }
 
+/// No bid is over 1,024 times the usual fee, so the payee's child confirms only after the flood.
+#[test]
+#[should_panic(expected = "for a bid that could not win")]
+fn a_payee_pays_nothing_in_a_flood_that_outbids_everybody_and_ends_in_time() {
+    let mut stalled = Stalled::new(small_blocks());
+    stalled.publish(Side::Host);
+    stalled.world.mine(1);
+    stalled.world.flood(stalled.timeout - 4 - stalled.world.height(), 5000.0);
+    stalled.world.wake(PAYEE);
+    stalled.pass_to(stalled.timeout);
+    stalled.world.run_for(10_000);
+    let paid = stalled.world.wallet(PAYEE).chain_fees();
+    assert!(paid < 1000, "it has paid {paid} for a bid that could not win");
+}
+
 /// The towers have no coins left for fees.
 #[test]
 fn a_payees_history_shows_the_fee_of_a_late_rung_with_its_close() {

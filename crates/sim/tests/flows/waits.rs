@@ -1,5 +1,6 @@
 //! A payee waits for nothing that cannot come.
 
+mod churn;
 mod moves;
 mod respites;
 
