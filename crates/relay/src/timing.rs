@@ -113,6 +113,8 @@ pub(crate) const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// A tower with no link for this long is down. A new leader has its links by then, and sending all
 /// its phones to the towers directly would swamp them.
 pub(crate) const TOWER_DOWN_MS: u64 = 1000;
+/// A phone renews its channel when it finds its records gone. One that is in use does so by then.
+pub(crate) const LOST_RECORDS_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// How long a phone's request waits for its towers' answers.
 pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
 /// On a busy relay, what no payee waits for goes to a tower no sooner than this after the last frame.

@@ -131,7 +131,8 @@ pub(crate) struct Parts {
 
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
-    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, gauges, paging, indexer
+    chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, gauges, towers,
+    paging, indexer
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -232,7 +233,7 @@ impl Parts {
             amends: Amends::load(state)?,
             servers: Servers::default(),
             peers: Peers::new(settings.id, settings.directory.relays.len()),
-            towers: Towers::new(settings.directory.towers.len(), now_ms),
+            towers: Towers::load(state, settings.directory.towers.len(), now_ms)?,
             rollback: Rollback::load(state)?,
             gauges: Gauges::load(state)?,
             paging: Paging::load(state)?,

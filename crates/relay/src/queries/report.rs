@@ -79,7 +79,9 @@ impl ReportQuery<'_> {
             groups_unreached,
             reaches_no_group,
             groups_emptied: Vec::from_iter(BTreeSet::from_iter(
-                self.towers.short_groups().chain(self.rollback.groups_emptied()),
+                self.towers
+                    .short_groups(&self.settings.directory, self.chain.height())
+                    .chain(self.rollback.groups_emptied()),
             )),
             is_fresh: self.chain.is_fresh(self.context.now_ms),
             phones_online: self.sessions.len() as u64,

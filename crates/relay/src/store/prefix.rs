@@ -13,6 +13,7 @@ pub enum Prefix {
     FirstOwnBreach = b'+',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
+    GroupLosses = b'^',
     Doubts = b'D',
     Editions = b'E',
     ToldRefunds = b'G',

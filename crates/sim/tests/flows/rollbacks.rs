@@ -7,6 +7,7 @@ use tallyfern_chain::ChainEvent;
 use tallyfern_relay::{Input, Relay};
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
+use tallyfern_tower::{MemoryStore, Store};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Side;
@@ -630,28 +631,34 @@ fn towers_that_are_wiped_in_turn_before_they_refill_are_noticed() {
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
-fn with_old_disks_at_all_towers() -> World {
+/// Also gives the first tower's latest disk.
+fn with_old_disks_at_all_towers() -> (World, MemoryStore) {
+    with_old_disks_at_all_towers_after(|_| ())
+}
+
+fn with_old_disks_at_all_towers_after(while_down: fn(&mut World)) -> (World, MemoryStore) {
     let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
     world.run_for(START_MS);
     towers(&world).for_each(|tower| world.snapshot(tower));
     hold(&mut world, 0, 1, SHORT);
     world.run_for(START_MS);
     towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    let latest = world.tower_store(0).backup();
+    while_down(&mut world);
     towers(&world).for_each(|tower| world.start(tower, Disk::Old));
     world.run_for(START_MS);
-    world
+    (world, latest)
 }
 
 #[test]
 fn towers_that_all_get_old_disks_are_noticed() {
-    let world = with_old_disks_at_all_towers();
+    let (world, _) = with_old_disks_at_all_towers();
     assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
 #[test]
-#[should_panic(expected = "a restart has cleared the report")]
 fn towers_that_all_get_old_disks_are_still_reported_after_a_restart() {
-    let mut world = with_old_disks_at_all_towers();
+    let (mut world, _) = with_old_disks_at_all_towers();
     world.kill(Party::Replica(0, 0), Death::Crash);
     world.start(Party::Replica(0, 0), Disk::Kept);
     world.run_for(START_MS);
@@ -660,6 +667,38 @@ fn towers_that_all_get_old_disks_are_still_reported_after_a_restart() {
         [GroupId(0)],
         "a restart has cleared the report"
     );
+}
+
+#[test]
+fn towers_that_all_got_old_disks_are_reported_until_one_has_its_latest_back() {
+    let (mut world, latest) = with_old_disks_at_all_towers();
+    world.kill(Party::Tower(0), Death::Crash);
+    let rows = latest.range(Vec::new()..vec![u8::MAX]).flatten().map(|(key, row)| (key, Some(row)));
+    world.tower_store(0).write(&rows.collect()).unwrap();
+    world.start(Party::Tower(0), Disk::Kept);
+    world.run_for(START_MS);
+    assert_eq!(world.leader_status(0).groups_emptied, []);
+}
+
+#[test]
+fn later_records_do_not_hide_that_all_towers_got_old_disks() {
+    let (mut world, _) = with_old_disks_at_all_towers();
+    for _ in 0..4 {
+        hold(&mut world, 0, 1, SHORT);
+        world.restart_tower(0);
+        world.run_for(START_MS);
+        assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "all is well")]
+fn towers_that_all_get_old_disks_while_their_relay_is_stopped_are_noticed() {
+    let (world, _) = with_old_disks_at_all_towers_after(|world| {
+        world.kill_relay(0);
+        world.start_relay(0);
+    });
+    assert_eq!(world.leader_status(0).groups_emptied, [GroupId(0)], "all is well");
 }
 
 fn stage(world: &World, phone: usize, id: u64) -> OutgoingStage {

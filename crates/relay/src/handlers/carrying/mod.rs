@@ -148,6 +148,14 @@ impl CarryingHandler<'_> {
         if self.on_page_answer(answer.request, tower, answer.attestation) {
             return;
         }
+        let emptied = self.rollback.groups_emptied();
+        self.towers.check_sample(
+            tower,
+            &answer,
+            &self.settings.directory,
+            self.chain.height(),
+            &emptied,
+        );
         let FromTower { request: RequestId { session, number }, attestation, .. } = answer;
         let Some(Answered { tag, group, has_quorum, is_over, preimages }) =
             self.towers.on_answer(tower, answer, &self.settings.directory)

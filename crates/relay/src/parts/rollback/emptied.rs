@@ -4,14 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_replica::StateView;
-use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{GroupId, Height, TowerId};
 
 use crate::store::{LoadError, Prefix, Table, stored};
-
-/// A phone renews its channel when it finds its records gone. One that is in use does so by then.
-const RENEWAL_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+use crate::timing::LOST_RECORDS_BLOCKS;
 
 pub(super) struct Emptied {
     /// A height by which each group was keeping records.
@@ -42,7 +39,7 @@ impl Emptied {
     }
 
     pub fn note_keeping(&mut self, group: GroupId, height: Height) {
-        let is_renewed = |&lost_at: &Height| height.saturating_sub(lost_at) > RENEWAL_BLOCKS;
+        let is_renewed = |&lost_at: &Height| height.saturating_sub(lost_at) > LOST_RECORDS_BLOCKS;
         if self.kept_by.get(&group).is_none() || self.groups.get(&group).is_some_and(is_renewed) {
             self.groups.remove(&group);
             self.kept_by.insert(group, height);

@@ -7,10 +7,11 @@ mod samples;
 
 use std::collections::BTreeMap;
 
+use tallyfern_replica::StateView;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
 use tallyfern_wire::tower::{FromTower, Grant, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Preimage, Tag, TowerId, diary};
+use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diary};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
@@ -20,6 +21,7 @@ use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
 use crate::effects::Effects;
 use crate::parts::silence::{Lateness, Silence};
+use crate::store::{LoadError, stored};
 use crate::timing::TOWER_DOWN_MS;
 
 /// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
@@ -60,16 +62,18 @@ struct TowerRequest {
     good: usize,
 }
 
+stored!(Towers: samples);
+
 impl Towers {
-    pub fn new(count: usize, now_ms: u64) -> Self {
+    pub fn load(state: &StateView, count: usize, now_ms: u64) -> Result<Self, LoadError> {
         let links = (0..count).map(|_| TowerLink::Down { since_ms: now_ms }).collect();
-        Self {
+        Ok(Self {
             links,
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
             grants: Grants::default(),
-            samples: Samples::default(),
-        }
+            samples: Samples::load(state)?,
+        })
     }
 
     fn link(&self, tower: TowerId) -> &TowerLink {
@@ -114,14 +118,37 @@ impl Towers {
     /// Asks `tower` and its mates whether they still have their records.
     pub fn check_group_of(&mut self, tower: TowerId, directory: &Directory) {
         let Some(group) = directory.tower(tower).map(|it| it.group) else { return };
-        if let Some(question) = self.samples.question(group) {
+        for question in self.samples.questions(group) {
             directory.group(group).for_each(|member| self.tell(member.id, &question, Haste::Now));
         }
     }
 
     /// Those whose towers have all been found to lack records.
-    pub fn short_groups(&self) -> impl Iterator<Item = GroupId> {
-        self.samples.short_groups().iter().copied()
+    pub fn short_groups(
+        &self,
+        directory: &Directory,
+        height: Height,
+    ) -> impl Iterator<Item = GroupId> {
+        self.samples.short_groups(height).filter(|&it| !directory.group_status(it).is_retired())
+    }
+
+    /// The `emptied` groups are judged by their towers' greetings instead.
+    pub fn check_sample(
+        &mut self,
+        tower: TowerId,
+        answer: &FromTower,
+        directory: &Directory,
+        height: Height,
+        emptied: &[GroupId],
+    ) {
+        let Some(group) = directory.tower(tower).map(|it| it.group) else { return };
+        match self.requests.get(&(ConnectionId(answer.request.session), answer.request.number)) {
+            Some(request) => self.samples.on_phones_answer(group, request.sample.tag, answer),
+            None => self.samples.on_answer((tower, group), answer, directory, height),
+        }
+        if emptied.contains(&group) {
+            self.samples.forget_loss(group);
+        }
     }
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
@@ -215,7 +242,6 @@ impl Towers {
         if let TowerLink::Up { silence, .. } = self.link_mut(tower) {
             silence.end();
         }
-        self.samples.on_answer(tower, &answer, directory);
         let key = (ConnectionId(answer.request.session), answer.request.number);
         let request = self.requests.get_mut(&key)?;
         let TowerRequest { sample: Sample { tag, .. }, group, .. } = *request;
