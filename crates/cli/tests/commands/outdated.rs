@@ -251,16 +251,26 @@ fn a_fetch_settles_on_one_of_two_settings_that_hosts_have() {
 }
 
 #[test]
-#[should_panic(expected = "no directory can have the changes of both")]
 fn a_fetch_settles_on_one_of_two_groups_with_the_same_number() {
+    assert_one_of_two_places_is_chosen("add-group");
+}
+
+#[test]
+#[should_panic(expected = "no directory can have the changes of both")]
+fn a_fetch_settles_on_one_of_two_relays_with_the_same_number() {
+    assert_one_of_two_places_is_chosen("add-relay");
+}
+
+fn assert_one_of_two_places_is_chosen(command: &str) {
     assert_hosts_that_have_parted_ways_are_brought_together(
         "--key signing.key",
         |shell, data, number| {
             let hosts = shell.read("hosts.txt");
             let mut hosts = Vec::from_iter(hosts.lines().take(3));
             hosts.rotate_left(number as usize);
+            set(shell, data, "max_disk_mib = 77\nmax_relay_mib = 20");
             shell.ok(&format!(
-                "deploy add-group --on {} --key signing.key --data {data}",
+                "deploy {command} --on {} --key signing.key --data {data}",
                 hosts.join(",")
             ));
         },

@@ -5,6 +5,7 @@
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::sha256;
 use tallyfern_wire::directory::{Directory, RelayEntry, RelayStatus};
+use tallyfern_wire::groups::GroupStatus;
 
 use super::State;
 
@@ -38,6 +39,12 @@ impl State {
             ..own
         };
         common.towers.truncate(theirs.towers.len());
+        // No phone has used a group that is not open, so its towers may move with empty disks.
+        for (own, their) in common.towers.iter_mut().zip(&theirs.towers) {
+            if theirs.group_status(their.group) == GroupStatus::Joining {
+                own.address.clone_from(&their.address);
+            }
+        }
         common.group_changes.truncate(theirs.group_changes.len());
         common == theirs
     }
