@@ -1,5 +1,7 @@
 //! A whole network at one moment.
 
+use std::borrow::Cow;
+
 use futures_util::future::join_all;
 use serde::Serialize;
 use tallyfern_wire::currency::Currency;
@@ -8,6 +10,7 @@ use tallyfern_wire::{GroupId, Height, RelayId};
 
 use crate::mates::mark_unreached;
 use crate::quorum::Quorum;
+use crate::server::WRONG_TOKEN;
 use crate::{
     ChainStatus, Diagnosis, Endpoint, LeaderStatus, Outage, Places, RelayStatus, Role, SiteView,
     Status, TowerStatus,
@@ -22,6 +25,8 @@ const REPLICA_DELAY_MS: u64 = 800;
 #[derive(Clone, Debug)]
 pub struct Network {
     pub chain: Vec<(String, Endpoint)>,
+    /// The chain's single node, which runs until the `apply` that follows `replicate-chain`.
+    pub former_chain: Option<(String, Endpoint)>,
     pub relays: Vec<(RelayId, Vec<(String, Endpoint)>)>,
     pub groups: Vec<(GroupId, Vec<(String, Endpoint)>)>,
     pub places: Places,
@@ -100,14 +105,20 @@ impl Network {
     /// Asks every node at once. One that hangs delays it by five seconds.
     pub async fn overview(&self) -> Overview {
         let mut reports = join_all(self.nodes().map(Report::ask)).await;
+        let (mut chain_nodes, mut places) = (self.chain.len(), Cow::Borrowed(&self.places));
+        if let Some(former) = self.ask_former_chain(&reports[..chain_nodes]).await {
+            places = Cow::Owned(places.with_former_chain(&former.node, &reports[..chain_nodes]));
+            reports.splice(..chain_nodes, [former]);
+            chain_nodes = 1;
+        }
         let height = |&place: &usize| reports[place].status.as_ref().map(Status::height);
-        let highest = (0..self.chain.len()).max_by_key(height);
-        let foremost = Quorum(&reports[..self.chain.len()]).leader().or(highest).unwrap_or(0);
+        let highest = (0..chain_nodes).max_by_key(height);
+        let foremost = Quorum(&reports[..chain_nodes]).leader().or(highest).unwrap_or(0);
         let tip = reports[foremost].status.as_ref().map(Status::height);
         let block_ms = reports[foremost].chain().and_then(|chain| chain.block_ms);
         let delay_blocks = block_ms.map_or(0, |ms| (REPLICA_DELAY_MS / ms.max(1)) as Height);
         for report in &mut reports {
-            report.host = self.places.host_of(&report.node).cloned();
+            report.host = places.host_of(&report.node).cloned();
             report.usual_lag_blocks += report.membership().map_or(0, |_| delay_blocks);
             let height = report.status.as_ref().map(Status::height);
             report.lag_blocks = tip.zip(height).map(|(tip, height)| tip.saturating_sub(height));
@@ -115,7 +126,7 @@ impl Network {
         let chain = reports[foremost].clone();
         let mut reports = reports.into_iter();
         let mut next = |count| reports.by_ref().take(count).collect();
-        let chain_replicas: Vec<_> = next(self.chain.len());
+        let chain_replicas: Vec<_> = next(chain_nodes);
         let chain_slack = Quorum(&chain_replicas).slack();
         let groups: Vec<_> = self.groups.iter().map(|(id, it)| (*id, next(it.len()))).collect();
         let relays = self.relays.iter().map(|(id, it)| RelayView::new(*id, next(it.len())));
@@ -127,9 +138,17 @@ impl Network {
         let (sites, diagnosis) = Default::default();
         let mut overview =
             Overview { chain, chain_replicas, chain_slack, groups, relays, sites, diagnosis };
-        overview.sites = self.places.judge_sites(&overview);
-        overview.diagnosis = Diagnosis::of(&overview, &self.places);
+        overview.sites = places.judge_sites(&overview);
+        overview.diagnosis = Diagnosis::of(&overview, &places);
         overview
+    }
+
+    /// It has the first replica's address and another token, so it has refused that one's question.
+    async fn ask_former_chain(&self, replicas: &[Report]) -> Option<Report> {
+        let may_run = replicas.first()?.error.as_ref()?.contains(WRONG_TOKEN)
+            && replicas.iter().all(|it| it.status.is_none());
+        let report = Report::ask(self.former_chain.as_ref().filter(|_| may_run)?).await;
+        report.status.is_some().then_some(report)
     }
 }
 

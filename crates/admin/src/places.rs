@@ -34,6 +34,18 @@ impl Places {
         }
     }
 
+    /// With `former` where the first of the chain's `replicas` is, and with none of them.
+    pub(crate) fn with_former_chain(&self, former: &str, replicas: &[Report]) -> Self {
+        let mut places = self.clone();
+        for nodes in places.hosts.values_mut().chain(places.sites.values_mut()) {
+            nodes.extend(nodes.contains(&replicas[0].node).then(|| former.to_owned()));
+            nodes.retain(|node| replicas.iter().all(|it| it.node != *node));
+        }
+        places.hosts.retain(|_, nodes| !nodes.is_empty());
+        places.sites.retain(|_, nodes| !nodes.is_empty());
+        places
+    }
+
     /// By the nodes' state now: while one site is down, the others are needed.
     pub(crate) fn judge_sites(&self, overview: &Overview) -> Vec<SiteView> {
         self.sites.iter().map(|(name, nodes)| SiteView::new(name, nodes, overview)).collect()

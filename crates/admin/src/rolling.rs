@@ -20,6 +20,7 @@ impl Network {
         let relays = self.relays.iter().filter(|(_, it)| has_it(it) || !groups.is_empty());
         Self {
             chain: self.chain.clone(),
+            former_chain: self.former_chain.clone(),
             relays: relays.cloned().collect(),
             groups,
             places: self.places.clone(),

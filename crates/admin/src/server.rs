@@ -22,6 +22,7 @@ use crate::http::{self, Answer, Handler, Request, answer, text};
 use crate::{Access, Books, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const WRONG_TOKEN: &str = "the token is missing or wrong";
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The `[admin]` table of a node's config.
@@ -137,7 +138,7 @@ fn leave(access: &Access, data_dir: &Path) -> Result<()> {
 impl<S: Source> Handler for Desk<S> {
     async fn answer(&self, request: Request) -> Answer {
         if !self.admits(&request) {
-            let mut refusal = text(StatusCode::UNAUTHORIZED, "the token is missing or wrong");
+            let mut refusal = text(StatusCode::UNAUTHORIZED, WRONG_TOKEN);
             refusal.headers_mut().insert(WWW_AUTHENTICATE, "Bearer".try_into().expect("plain"));
             return refusal;
         }

@@ -10,6 +10,7 @@ use tallyfern_wire::{GroupId, RelayId};
 
 use crate::Folder;
 use crate::Node;
+use crate::deployment::Deployment;
 use crate::plan::Plan;
 
 /// Version 1 has no `places`, and one replica of the chain.
@@ -71,6 +72,7 @@ impl NodeList {
         let names = Node::of_chain(chain.len().min(3) as u8).map(|node| node.to_string());
         Network {
             chain: names.zip(chain.into_iter().map(Endpoint::At)).collect(),
+            former_chain: None,
             relays: self.relays.into_iter().map(named).collect(),
             groups: self.groups.into_iter().map(named).collect(),
             places: self.places,
@@ -79,12 +81,22 @@ impl NodeList {
 }
 
 impl Plan {
+    fn add_former_chain(&self, network: &mut Network) {
+        let node = Node::Chain(None);
+        let tallyfern_admin::Config { listen, token } = self.admin(node);
+        if let (2.., Some(token)) = (network.chain.len(), token) {
+            let access = Access { address: listen.to_string(), token };
+            network.former_chain = Some((node.to_string(), Endpoint::At(access)));
+        }
+    }
+
     /// For nodes that run from `folder`.
     pub fn network_in(&self, folder: &Folder) -> Network {
         let (shape, named) =
             (&self.shape, |node: Node| (node.to_string(), Endpoint::Local(folder.data(node))));
         Network {
             chain: shape.chain_nodes().map(named).collect(),
+            former_chain: None,
             relays: self
                 .running_relays()
                 .map(|id| (id, shape.replicas_of(id).map(named).collect()))
@@ -121,7 +133,12 @@ impl Folder {
     /// Of a deployment, or of a cluster that runs from this folder.
     pub fn network(&self) -> anyhow::Result<Network> {
         if let Some(list) = self.read_node_list()? {
-            return Ok(list.into_network());
+            let mut network = list.into_network();
+            // Those who only look at the nodes have no plan.
+            if let Some(plan) = Deployment::read_plan(&self.0) {
+                plan.add_former_chain(&mut network);
+            }
+            return Ok(network);
         }
         let plan = self.plan().exists().then(|| Plan::read(&self.plan())).with_context(|| {
             format!(

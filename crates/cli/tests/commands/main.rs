@@ -10,6 +10,7 @@ mod damage;
 mod dead_relays;
 mod demo;
 mod deploying;
+mod draining;
 mod features;
 mod fee_rates;
 mod full_disks;

@@ -81,15 +81,23 @@ fn a_receipt_from_before_the_upgrade_outlasts_each_disk_in_turn() {
 }
 
 fn answer_as_release(version: &str, admin: impl ToSocketAddrs) {
-    let listener = TcpListener::bind(admin).unwrap();
     let status = serde_json::json!({
         "version": version, "run": 1, "uptime_ms": 1, "disk": {"free_bytes": 1, "total_bytes": 1},
         "role": "chain", "height": 0, "mempool_txs": 0, "fee_rate": 1,
     });
+    answer_with(admin, move || status.clone());
+}
+
+/// Stands in for a node's admin interface.
+pub fn answer_with(
+    admin: impl ToSocketAddrs,
+    status: impl Fn() -> serde_json::Value + Send + 'static,
+) {
+    let listener = TcpListener::bind(admin).unwrap();
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}").ok();
+            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{}", status()).ok();
         }
     });
 }

@@ -79,8 +79,13 @@ impl Nodes {
             let ids = 3 * group..3 * group + 3;
             (GroupId(group), ids.map(|id| start(format!("tower-{id}"), tower(id))).collect())
         });
-        let network =
-            Network { chain, relays, groups: groups.collect(), places: Default::default() };
+        let network = Network {
+            chain,
+            former_chain: None,
+            relays,
+            groups: groups.collect(),
+            places: Default::default(),
+        };
         Self { running, network, runtime, _data_dir: data_dir }
     }
 

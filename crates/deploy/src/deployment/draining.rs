@@ -15,6 +15,7 @@ use toml::Table;
 use super::files::unit_name;
 use super::running::{OLDEST_MATE, version_before};
 use super::{Operation, rehearsal};
+use crate::folder::SHARED_DIRECTORY;
 use crate::old_cutoffs::check_holds_none;
 use crate::{EarlyPayments, Node};
 
@@ -29,6 +30,28 @@ const DRAINING_DIRECTORY: &str = "directory-draining.toml";
 impl Operation<'_> {
     /// Has every relay reject new payments until its upgrade. Gives how many are still held.
     pub async fn drain_payments(&self, key: &SignKey) -> Result<u64> {
+        let close = |node| {
+            self.close_to_payments(node, key).with_context(|| format!("cannot drain {node}"))
+        };
+        let overview = self.reconfigure_early_replicas(close).await?;
+        Ok(held_by_early_relays(&overview).map(|(_, held)| held).sum())
+    }
+
+    /// The old program cannot do that once this one has written to the deployment's folder.
+    pub async fn call_off_drain(&self) -> Result<()> {
+        let open = |node| {
+            let opened =
+                self.on_host(node, &using_directory(node, SHARED_DIRECTORY), Stdio::null());
+            opened.map(drop).with_context(|| format!("cannot call off the drain of {node}"))
+        };
+        self.reconfigure_early_replicas(open).await.map(drop)
+    }
+
+    /// Restarts them in turn, and waits until each relay has a leader.
+    async fn reconfigure_early_replicas(
+        &self,
+        change: impl Fn(Node) -> Result<()>,
+    ) -> Result<Overview> {
         let network = self.deployment.network();
         let mut replicas = self.deployment.nodes();
         replicas.retain(|node| matches!(node, Node::Replica(..)));
@@ -40,17 +63,14 @@ impl Operation<'_> {
                  their replicas must run for it"
             );
         }
-        for &node in &replicas {
-            self.close_to_payments(node, key).with_context(|| format!("cannot drain {node}"))?;
-        }
+        replicas.iter().copied().try_for_each(change)?;
         let restart = |node| self.control("Restarting", "restart", node);
         network.restart(&replicas, self.patience, restart).await?;
         let leaderless = |overview: &Overview| {
             let relays = overview.relays.iter().filter(|it| it.leader_status().is_none());
             relays.map(|it| format!("{} has no leader", it.id)).collect()
         };
-        let overview = network.wait_until(self.patience, leaderless).await?;
-        Ok(held_by_early_relays(&overview).map(|(_, held)| held).sum())
+        network.wait_until(self.patience, leaderless).await
     }
 
     fn close_to_payments(&self, node: Node, key: &SignKey) -> Result<()> {
@@ -63,11 +83,11 @@ impl Operation<'_> {
         file.write_all(text.as_bytes())?;
         file.rewind()?;
         let script = format!(
-            r#"cd $root; rm -f draining.next
+            "cd $root; rm -f draining.next
             dd of=draining.next conv=excl,fsync; chmod 644 draining.next
             mv -T draining.next {DRAINING_DIRECTORY}; sync .
-            sed -i 's|^directory = .*|directory = "../{DRAINING_DIRECTORY}"|' config/{node}.toml
-            sync config/{node}.toml config"#
+            {}",
+            using_directory(node, &format!("../{DRAINING_DIRECTORY}"))
         );
         self.on_host(node, &script, file.into()).map(drop)
     }
@@ -109,6 +129,14 @@ impl Operation<'_> {
         }
         Ok(true)
     }
+}
+
+/// A script that names `path` in the node's config.
+fn using_directory(node: Node, path: &str) -> String {
+    format!(
+        r#"sed -i 's|^directory = .*|directory = "{path}"|' $root/config/{node}.toml
+        sync $root/config/{node}.toml $root/config"#
+    )
 }
 
 fn is_early(report: &Report) -> bool {

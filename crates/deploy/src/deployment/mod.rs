@@ -173,6 +173,12 @@ impl Deployment {
         dir.join(STATE_FILE).exists()
     }
 
+    /// Takes no lock.
+    pub(crate) fn read_plan(dir: &Path) -> Option<Plan> {
+        let state: State = read_toml(&dir.join(STATE_FILE)).ok()?;
+        state.check().is_ok().then_some(state.plan)
+    }
+
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let deployment = Self::open_even_if_outdated(dir)?;
         deployment.check_against_folder().map(|()| deployment)

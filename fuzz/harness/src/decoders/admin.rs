@@ -102,6 +102,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
             nodes.push((address.clone(), Endpoint::At(Access { address, token: TOKEN })));
         }
         let network = Network {
+            former_chain: None,
             chain: vec![nodes[0].clone(); 3],
             groups: vec![(GroupId(0), vec![nodes[1].clone(); 2])],
             relays: vec![(RelayId(0), vec![nodes[2].clone(); 2])],

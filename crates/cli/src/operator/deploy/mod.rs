@@ -38,7 +38,9 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::CheckHost { root, running_units } => {
             say(block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?)?
         }
-        Command::DrainPayments { key } => say(drain_payments(&open()?, key, options)?)?,
+        Command::DrainPayments { key, call_off } => {
+            say(drain_payments(&open()?, key.as_deref().filter(|_| !call_off), options)?)?
+        }
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
             for setting in deployment.record_settings()? {
@@ -171,9 +173,19 @@ fn operation<'a>(
     })
 }
 
-fn drain_payments(deployment: &Deployment, key: &Key, options: &Options) -> anyhow::Result<String> {
-    let (key, program) = (deployment.signing_key(&key.path)?, local::this_program()?);
-    let held = block_on(operation(deployment, options, &program)?.drain_payments(&key))?;
+/// With no `key`, it calls the drain off.
+fn drain_payments(
+    deployment: &Deployment,
+    key: Option<&Path>,
+    options: &Options,
+) -> anyhow::Result<String> {
+    let program = local::this_program()?;
+    let operation = operation(deployment, options, &program)?;
+    let Some(key) = key else {
+        block_on(operation.call_off_drain())?;
+        return Ok("The relays take payments again.".into());
+    };
+    let held = block_on(operation.drain_payments(&deployment.signing_key(key)?))?;
     Ok(format!(
         "The relays reject new payments, and still hold {}. Upgrade once `status` shows none.",
         count(held, "payment")

@@ -86,8 +86,13 @@ pub enum Command {
     },
     /// Before an upgrade from 0.6.2 or earlier: reject new payments, so that the held ones can end.
     DrainPayments {
-        #[command(flatten)]
-        key: Key,
+        /// The file of the key that signs the directory.
+        #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
+        #[arg(required_unless_present = "call_off")]
+        key: Option<PathBuf>,
+        /// Have the old release take payments again.
+        #[arg(long)]
+        call_off: bool,
     },
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
