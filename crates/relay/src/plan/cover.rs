@@ -19,6 +19,10 @@ const LEFT_PART: Amount = 5;
 const FLOAT_PARTS: [Amount; 2] = [32, 8];
 /// Of a funding, and of the closes and joins that gather its coins.
 const FEES: Amount = 3 * TOP_UP_FEE;
+/// What a usual top-up costs. Each payment whose payee lacks room may take one.
+const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 3;
+/// Many payments can share a top-up, so their fees count for at most this part of the means.
+const TOP_UP_FEES_PART: Amount = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cover {
@@ -31,6 +35,8 @@ pub(crate) struct Cover {
     pub largest_held: Amount,
     /// What the payees of the relay's own phones' payments lack.
     pub room: Amount,
+    /// How many payments that is for.
+    pub roomless: u64,
     /// The most that one peer's letter takes at once.
     pub largest_stake: Amount,
     /// The sum of all peers' letters.
@@ -39,7 +45,8 @@ pub(crate) struct Cover {
 
 impl Cover {
     fn owed(&self) -> Amount {
-        self.held + with_fee(self.room)
+        let top_ups = (self.roomless * USUAL_TOP_UP_FEE).min(self.means / TOP_UP_FEES_PART);
+        self.held + with_fee(self.room) + top_ups
     }
 
     /// The least with which the relay can deliver all that it has saved.

@@ -147,8 +147,8 @@ impl PaymentIndex {
         self.sums.range(first..=last).next().map_or(0, largest_in)
     }
 
-    pub fn room_lacking_at(&self, relay: RelayId) -> Amount {
-        self.sums.get(Sum::RoomLacking(relay)).amount
+    pub fn room_lacking_at(&self, relay: RelayId) -> Tally {
+        self.sums.get(Sum::RoomLacking(relay))
     }
 
     pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {

@@ -162,7 +162,7 @@ impl Payments {
         self.index.in_notes_bound_at(relay)
     }
 
-    pub fn room_lacking_at(&self, own: RelayId) -> Amount {
+    pub fn room_lacking_at(&self, own: RelayId) -> Tally {
         self.index.room_lacking_at(own)
     }
 

@@ -22,6 +22,7 @@ impl PositionQuery<'_> {
         // A relay with still less has trunks with few of its peers.
         let means = all - small.min(all / 2);
         let for_peers: Amount = peers().map(|it| self.unlocked_for(it)).sum();
+        let lacking = self.payments.room_lacking_at(own);
         Cover {
             means,
             pinned: pinned.min(means),
@@ -29,7 +30,8 @@ impl PositionQuery<'_> {
             largest_held: peers()
                 .map(|it| self.payments.largest_held_for(it))
                 .fold(self.payments.largest_note(), Amount::max),
-            room: self.payments.room_lacking_at(own),
+            room: lacking.amount,
+            roomless: lacking.count,
             // No money is kept for a letter that all of it could not deliver.
             largest_stake: self.mail.stakes().find(|&it| it <= means).unwrap_or(0),
             letters: peers().map(|it| self.mail.sum_from(it)).fold(0, Amount::saturating_add),

@@ -1,6 +1,7 @@
 //! A payment is saved just if both relays' money covers it, beside all that they have saved.
 
 mod misjudged;
+mod top_ups;
 
 use tallyfern_sim::{Shape, World};
 use tallyfern_wire::Amount;
@@ -195,22 +196,4 @@ fn a_withdrawal_leaves_a_traders_relay_enough_for_the_notes_that_she_has_accepte
     world.accept_notes(trader, &code).unwrap();
     assert!(withdraw_all(&mut world, 1) > 1_000_000);
     collect(&mut world, trader, 2_000_000);
-}
-
-#[test]
-fn a_payee_that_sleeps_on_its_top_up_strands_no_payment_of_a_full_relay() {
-    let [alice, shop, payer, sleeper] = [0, 1, 3, 5];
-    let mut world = rich_and_poor(10_000_000);
-    assert_eq!(offer(&mut world, alice, shop, &[30_000; 40]), 1_200_000);
-    let halves = Vec::from_iter((10..24).rev().map(|bits| 1 << bits));
-    let held = offer(&mut world, payer, sleeper, &halves);
-    run_blocks(&mut world, 20);
-    let funding = |world: &World| world.wallet(shop).channel().map(|it| it.terms().funding);
-    let old = funding(&world);
-    world.wake(shop);
-    assert!(world.run_until(30_000, |it| funding(it) != old));
-    world.vanish(shop);
-    run_blocks(&mut world, 4);
-    collect(&mut world, sleeper, held);
-    collect(&mut world, shop, 1_200_000);
 }

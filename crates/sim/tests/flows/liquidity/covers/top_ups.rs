@@ -1,0 +1,57 @@
+//! Top-ups leave the money that other saved payments need.
+
+use super::*;
+
+/// Offers ever smaller payments, and gives the sum that is saved.
+fn fill(world: &mut World, payer: usize, payee: usize) -> Amount {
+    offer(world, payer, payee, &Vec::from_iter((10..24).rev().map(|bits| 1 << bits)))
+}
+
+fn vanish_in_a_top_up(world: &mut World, payee: usize) {
+    run_blocks(world, 20);
+    let funding = |world: &World| world.wallet(payee).channel().map(|it| it.terms().funding);
+    let old = funding(world);
+    world.wake(payee);
+    assert!(world.run_until(30_000, |it| funding(it) != old));
+    world.vanish(payee);
+    run_blocks(world, 4);
+}
+
+#[test]
+fn a_payee_that_sleeps_on_its_top_up_strands_no_payment_of_a_full_relay() {
+    let [alice, shop, payer, sleeper] = [0, 1, 3, 5];
+    let mut world = rich_and_poor(10_000_000);
+    assert_eq!(offer(&mut world, alice, shop, &[30_000; 40]), 1_200_000);
+    let held = fill(&mut world, payer, sleeper);
+    vanish_in_a_top_up(&mut world, shop);
+    collect(&mut world, sleeper, held);
+    collect(&mut world, shop, 1_200_000);
+}
+
+#[test]
+#[should_panic(expected = "phone 2 is not paid 700000")]
+fn a_top_up_for_letters_leaves_the_cap_of_a_payment_to_a_peer() {
+    let [alice, shop, bob, payer, sleeper] = [0, 1, 2, 3, 5];
+    let mut world = rich_and_poor(10_000_000);
+    assert_eq!(offer(&mut world, payer, bob, &[700_000]), 700_000);
+    let held = offer(&mut world, payer, sleeper, &[5_000_000]);
+    let letters = offer(&mut world, alice, shop, &[30_000; 90]);
+    vanish_in_a_top_up(&mut world, shop);
+    collect(&mut world, sleeper, held);
+    collect(&mut world, bob, 700_000);
+    collect(&mut world, shop, letters);
+}
+
+#[test]
+fn the_fees_of_many_top_ups_leave_the_stake_of_a_peers_letter() {
+    let [alice, shop, payer] = [0, 1, 3];
+    let mut world = World::new(shape(2, 200, 16_000_000));
+    fund(&mut world, 0, [200_000_000]);
+    run_blocks(&mut world, 20);
+    assert_eq!(offer(&mut world, alice, shop, &[600_000]), 600_000);
+    let wage = |rider| (rider, offer(&mut world, payer, rider, &[70_000]));
+    let mut wages = Vec::from_iter((7..200).step_by(2).map(wage));
+    wages.push((5, fill(&mut world, payer, 5)));
+    wages.into_iter().for_each(|(rider, wage)| collect(&mut world, rider, wage));
+    collect(&mut world, shop, 600_000);
+}
