@@ -236,11 +236,16 @@ impl Plan {
             None if matches!(bid, Bid::Counter | Bid::Last) => return None,
             _ => {}
         }
+        let must_insist = bid == Bid::Lowered
+            && own.is_none_or(|(_, payment)| payment == 0)
+            && self.affordable(peer, Amount::MAX).next().is_some();
         let own = own.map(|(size, _)| size);
         let is_due = bid.insists() && cap <= self.most_cap() && cap < self.at_hand();
         let granted = if is_due { cap } else { (self.free / GRANT_PART).max(SMALL.cap) };
         let granted = granted.max(own.map_or(0, |it| it.cap)).min(largest.cap);
         let granted = cap.min(granted).min(self.at_hand().saturating_sub(1));
+        // The peer would take a still lower cap for insisting, and fund a trunk that helps nobody.
+        (granted == cap || !must_insist).then_some(())?;
         let balance = own.map_or(0, |own| {
             (own.balance + granted.saturating_sub(own.cap)).max(granted + granted / 2 + 1)
         });

@@ -67,7 +67,7 @@ impl PlanningHandler<'_> {
         }
         let haggle = trunks.haggle();
         let counter = match (answer, bid) {
-            (None, Bid::Counter) => plan
+            (None, Bid::Counter | Bid::Lowered) => plan
                 .to_insist_on(relay, haggle.insisted_on())
                 .inspect(|it| haggle.on_insisted(it.cap)),
             (_, Bid::Last | Bid::Repeated) => None,

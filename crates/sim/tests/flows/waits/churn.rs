@@ -38,3 +38,9 @@ fn three_tight_relays_pay_a_backlog_between_them_within_30_seconds() {
         }
     }
 }
+
+/// Each of two relays has a payee waiting for a cap that the other does not offer.
+#[test]
+fn two_tight_relays_do_not_settle_for_ever_on_a_trunk_that_helps_neither() {
+    assert!(longest_wait_ms(3_000_000, 1) < 90_000);
+}
