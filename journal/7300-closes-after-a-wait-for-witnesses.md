@@ -14,8 +14,7 @@ A first version also waited for a peer that was down. That refunded a payment wh
 **Rejected by argument.** Serving the trunk during the wait: old disks would give back a lock whose payee has been paid.
 Asking only the witnesses that had the disks' last edition: they can be just those that went down at the backup.
 
-**The check.** It took a waiting relay for one that was up, and so knew no cause for those closes. It now counts a block as missed if the relay waited, and the simulator
-itself saw over half of the witnesses down, cut off or lying. That holds for trunk closes alone. Five of the seven runs need it; two close no trunk any more.
+**The check.** Two of the seven runs close no trunk any more. The other five still do. An excuse for them in the judge was written and taken out again, as 0.7.0 did not have this wait.
 
 **Cost.** After a wait across a claim's deadline, the close on a payee that has gone comes 30 s later, as does the refund of its draft.
 

@@ -139,11 +139,8 @@ pub struct History {
     pub tips: BTreeMap<u64, Height>,
     /// When any fault was seen to be in force.
     pub disturbed_ms: BTreeSet<u64>,
-    /// The heights at which a relay had heard from too few witnesses since its start, and so could not publish (R24).
+    /// The heights at which a relay had heard from no witness since its start, and so could not publish (R24).
     pub unconfirmed: BTreeSet<(u16, Height)>,
-    /// Those of them in which over half of its witnesses were down, out of its reach or lying.
-    pub unwitnessed: BTreeSet<(u16, Height)>,
-    pub lying_towers: BTreeSet<Party>,
     /// Set it if all the disks of a relay go back in time.
     pub has_old_disks: bool,
     /// The distrusted relays are honest again, so their phones can finish.

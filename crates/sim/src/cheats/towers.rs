@@ -68,7 +68,6 @@ impl World {
     /// `tower` tells `lie` until `remove_taps`.
     pub fn corrupt(&mut self, tower: Party, lie: TowerLie) {
         self.env.trace(tower, format_args!("starts to {lie:?}"));
-        self.env.history.lying_towers.insert(tower);
         let mut liar = Liar { lie, asked: BTreeMap::new() };
         // Always `Pass`, as any other action would count as a disturbance.
         self.tap(move |frame, env| {

@@ -164,9 +164,8 @@ impl World {
             };
             let last_blocks = self.margins().cutoff(sent.face.expiry)
                 ..=self.margins().trunk_close(sent.face.expiry);
-            let had_cause = self.env.had_outage(&relays, last_blocks.clone())
-                || self.env.had_to_await_witnesses(&relays, last_blocks.clone())
-                || history.chain_is_harsh;
+            let had_cause =
+                self.env.had_outage(&relays, last_blocks.clone()) || history.chain_is_harsh;
             relays.iter().all(|relay| ends.contains(relay))
                 && self.env.history.was_released_in_time(sent.face)
                 && *last_blocks.end() <= height

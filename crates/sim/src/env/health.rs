@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bitcoin::{TxIn, Txid};
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
-use tallyfern_wire::{Height, RelayId, Tag};
+use tallyfern_wire::{Height, Tag};
 
 use super::Env;
 use crate::{Party, StoredChannel};
@@ -65,22 +65,7 @@ impl Env {
     pub(crate) fn had_outage(&self, relays: &[u16], heights: RangeInclusive<Height>) -> bool {
         let relays = BTreeSet::from_iter(relays).into_iter();
         let missed = relays.map(|&it| self.history.missed_blocks(it, heights.clone()));
-        self.outlasts_margin(missed.sum())
-    }
-
-    /// The same, of the blocks in which a restarted relay could not have known its disks (R24).
-    pub(crate) fn had_to_await_witnesses(
-        &self,
-        relays: &[u16],
-        heights: RangeInclusive<Height>,
-    ) -> bool {
-        let is_asked =
-            |(relay, at): &&(u16, Height)| relays.contains(relay) && heights.contains(at);
-        self.outlasts_margin(self.history.unwitnessed.iter().filter(is_asked).count())
-    }
-
-    fn outlasts_margin(&self, blocks: usize) -> bool {
-        blocks + 1 >= self.shape.margins.margin() as usize
+        missed.sum::<usize>() + 1 >= self.shape.margins.margin() as usize
     }
 
     pub(super) fn take_pulse(&mut self) {
@@ -120,27 +105,10 @@ impl Env {
     /// This is the relay's own word, so a fault must bear it out.
     pub(crate) fn note_unconfirmed(&mut self, relay: u16, led_since_ms: u64) {
         self.history.unconfirmed.insert((relay, self.height()));
-        if self.lacks_witnesses(relay) {
-            self.history.unwitnessed.insert((relay, self.height()));
-        }
         if self.history.calm_since_ms(self.now_ms).max(led_since_ms) + WITNESS_MS < self.now_ms {
             let relay = Party::Replica(relay, 0);
             self.find(relay, "R24", format_args!("it may not publish, though all witnesses run"));
         }
-    }
-
-    fn lacks_witnesses(&self, relay: u16) -> bool {
-        let Some(me) = self.leader(relay) else { return false };
-        let is_listed = |&it: &u16| it != relay && !self.directory.status(RelayId(it)).has_ended();
-        let peers = (0..self.shape.relays).filter(is_listed).map(|it| self.is_linked(relay, it));
-        let towers = self.directory.running_towers().map(|it| Party::Tower(it.id.0)).map(|it| {
-            self.connection(me, it).is_some()
-                && !self.is_slowed(it, me)
-                && !self.is_slowed(me, it)
-                && !self.history.lying_towers.contains(&it)
-        });
-        let (heard, silent): (Vec<_>, Vec<_>) = peers.chain(towers).partition(|&it| it);
-        silent.len() > heard.len()
     }
 
     pub(crate) fn note_disturbance(&mut self) {
@@ -152,22 +120,7 @@ impl Env {
 mod tests {
     use tallyfern_wire::deadlines::Margins;
 
-    use crate::{Death, Party, Shape, World};
-
-    #[test]
-    fn a_relay_has_to_await_its_witnesses_only_if_over_half_are_silent() {
-        for (dead, had_to) in [(2, false), (3, true)] {
-            let mut world = World::new(Shape { relays: 2, ..Shape::default() });
-            (0..dead).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
-            world.kill_relay(0);
-            world.start_relay(0);
-            let start = world.height() + 2;
-            world.run_to_height(start + 10);
-            assert_eq!(world.env.lacks_witnesses(0), had_to);
-            assert_eq!(world.env.had_to_await_witnesses(&[0], start..=start + 10), had_to);
-            assert!(!world.env.had_to_await_witnesses(&[1], start..=start + 10));
-        }
-    }
+    use crate::{Party, Shape, World};
 
     #[test]
     fn a_cut_is_no_downtime_and_an_outage_must_outlast_the_margin() {
