@@ -20,8 +20,7 @@ use tallyfern_wire::{Amount, Tag, upgrade};
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::records::coins::Wish;
-use crate::records::home::{Home, Line, has_paid_penalty};
-use crate::records::joining::NO_LINE;
+use crate::records::home::{Home, Line, NO_LINE, has_paid_penalty};
 use crate::{CloseReport, Event, Incoming, IncomingStage, Outgoing, ReadOnly, Turn, Wallet};
 
 const BOOKS_VERSION: u8 = 3;

@@ -25,6 +25,8 @@ pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
 /// Names a channel and all its splices: the index of the first.
 pub(crate) type Line = u32;
+/// For a finished payment whose channel this file has never had.
+pub(crate) const NO_LINE: Line = Line::MAX;
 
 /// A channel with its relay.
 #[derive(Clone, Serialize, Deserialize)]

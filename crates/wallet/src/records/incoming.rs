@@ -7,8 +7,7 @@ use tallyfern_wire::sale::{Bill, Slip};
 use tallyfern_wire::{PaymentHash, Preimage, RefundHash, StateNumber, codec, upgrade};
 
 use crate::invariants::{Broken, holds};
-use crate::records::home::Line;
-use crate::records::joining::NO_LINE;
+use crate::records::home::{Line, NO_LINE};
 
 /// A receipt proves the amount, and names no state.
 pub(crate) const NO_STATE: StateNumber = StateNumber::MAX;

@@ -14,9 +14,6 @@ use crate::records::incoming::IncomingStage;
 use crate::records::outgoing::{Origin, Outgoing, OutgoingStage};
 use crate::records::payment::{Direction, Payment};
 
-/// For a finished payment whose channel this file has never had.
-pub(crate) const NO_LINE: Line = Line::MAX;
-
 /// What makes two records those of one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PaymentKey {

@@ -7,8 +7,8 @@ use tallyfern_wire::payment::Face;
 use super::IncomingPayments;
 use crate::effects::Effects;
 use crate::io::Event;
+use crate::records::home::NO_LINE;
 use crate::records::incoming::{Incoming, IncomingStage};
-use crate::records::joining::NO_LINE;
 
 impl IncomingPayments {
     pub fn unlocked(&self) -> impl Iterator<Item = &Incoming> {
