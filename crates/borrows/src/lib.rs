@@ -8,13 +8,13 @@
 //! | `changes mail` | `&mut Mailboxes` | call any of its methods |
 //! | `lends mail` | `Lent<Mailboxes>` | read it, and call handlers that change it |
 //! | `reads mail` | `&Mailboxes` | read it |
-//! | `calls paying` | a method, `self.paying()` | call that handler |
+//! | `calls keep_books` | a method, `self.keep_books()` | call that handler |
 //!
 //! All can read `settings` and `context`, and every handler can add to `effects`.
 //!
 //! A caller must have every part that its callees have, and the compiler names any that it lacks.
 //! An entry can call only entries above it, so no call between handlers can come back round.
-//! For the root to call one as `parts.paying()`, add `paying!(pub)` to `impl Parts` at the table's end.
+//! For the root to call one as `parts.keep_books()`, add `keep_books!(pub)` to `impl Parts` at the table's end.
 //!
 //! The calling crate defines `config::Settings`, `context::Context`, `effects::Effects`, and a macro
 //! `part!` that gives the type of each part.

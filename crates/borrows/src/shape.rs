@@ -39,10 +39,15 @@ pub fn tangled(folder: &str, prefix: &str) -> Vec<String> {
     imports.into_keys().collect()
 }
 
-/// The fields that the handlers in `folder` reach through a callee, as in `self.paying().payments`.
-pub fn fields_of_callees(folder: &str) -> Vec<String> {
-    let code = String::from_iter(source(Path::new(folder)).split_whitespace());
-    let calls = Vec::from_iter(code.split("ing().").skip(1));
+/// The fields that a crate's handlers reach through a callee, as in `self.keep_books().books`.
+pub fn fields_of_callees(src: &str) -> Vec<String> {
+    let without_spaces =
+        |path: &str| String::from_iter(source(&Path::new(src).join(path)).split_whitespace());
+    let (table, code) = (without_spaces("borrows/table.rs"), without_spaces("handlers"));
+    let names = table.split("handler!{").skip(1).filter_map(|entry| entry.split(':').next());
+    let calls = Vec::from_iter(
+        names.flat_map(|name| Vec::from_iter(code.split(&format!(".{name}().")).skip(1))),
+    );
     assert!(calls.len() > 100);
     let field = |rest: &str| {
         let end = rest.find(|it: char| !it.is_alphanumeric() && it != '_').unwrap();

@@ -124,11 +124,11 @@ pub fn fund(parts: &mut Parts, number: u8) -> Tag {
     let ticket = Ticket::new(OWN, &parts.context.identity_key, draft.tag(), phone(number));
     let funded: Funded = draft.fund(commit).unwrap().0;
     let party = Party::Phone { id: phone(number), ticket, index: 0, salt: Default::default() };
-    parts.enrolling().add_channel(party, funded, None)
+    parts.enrol_channel().add_channel(party, funded, None)
 }
 
 pub fn open(parts: &mut Parts, number: u8) -> Tag {
     let tag = fund(parts, number);
-    parts.phasing().enter_phase(tag, Phase::Open);
+    parts.enter_phase().enter_phase(tag, Phase::Open);
     tag
 }

@@ -74,9 +74,11 @@
 //! | A part | `Parts`, and `part!` in `borrows` |
 //! | A handler, or a part that one needs | `borrows/table.rs` |
 //!
-//! A payment passes through the handlers `updating`, `admitting` and `paying` at its payer's relay,
-//! and then `mailing` at its payee's. When the payee wakes, `claiming` asks for it, `releasing` and
-//! `trunking` carry it over, and `revealing` takes the preimage back to the payer's relay.
+//! The handlers lie in folders by subject. A payment passes through `channel/update_channel`,
+//! `pay/admit_offer` and `pay/decide_payment` at its payer's relay, and then `collect/keep_mailbox`
+//! at its payee's. When the payee wakes, `collect/claim_letters` asks for it, `pay/take_release` and
+//! `channel/update_trunk` carry it over, and `collect/take_reveal` takes the preimage back to the
+//! payer's relay, which answers in `pay/give_verdict`.
 
 #[macro_use(handler, query)]
 extern crate tallyfern_borrows;

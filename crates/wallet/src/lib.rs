@@ -75,9 +75,11 @@
 //! | A part | `Parts`, and `part!` in `borrows` |
 //! | A handler, or a part that one needs | `borrows/table.rs` |
 //!
-//! At its payer, a payment passes through the handlers `ordering`, `offering`, `updating` and
-//! `paying`. At its payee, `claiming` takes the letter and judges the lock, `consulting` gives the
-//! towers its record, and `receiving` shows how it ended.
+//! The handlers lie in folders by subject. At its payer, a payment passes through `pay/take_order`,
+//! `pay/offer_payment`, `channel/update_channel` and `pay/end_payment`. At its payee,
+//! `collect/claim_letters` takes the letter and judges the lock, `collect/consult_towers` gives the
+//! towers its record, and `collect/end_claim` shows how it ended. A restore begins in
+//! `restore/recover_channel`.
 
 mod account;
 mod backoff;

@@ -1,4 +1,4 @@
-//! Every query and handler, lowest first. The code of `paying` is in `handlers/paying`, and so on.
+//! Every query and handler, lowest first. A handler has the name of its file under `handlers`.
 
 use super::{Lend, Lent};
 use crate::parts::Parts;
@@ -32,290 +32,290 @@ query! {
 }
 
 handler! {
-    clearing: ClearingHandler;
+    clear_payments: ClearPaymentsHandler;
     changes mail, payments;
     reads channels;
 }
 
 handler! {
-    booking: BookingHandler;
+    keep_books: KeepBooksHandler;
     changes books, mail, payments;
     reads amends, chain, channels, closes, recent, utxos, withdrawals;
-    calls clearing;
+    calls clear_payments;
 }
 
 handler! {
-    withdrawing: WithdrawingHandler;
+    withdraw_funds: WithdrawFundsHandler;
     changes utxos, withdrawals;
     reads amends, chain, channels, loans, mail, payments, peers, recent, rollback;
     calls position;
 }
 
 handler! {
-    wishing: WishingHandler;
+    wish_on_trunk: WishOnTrunkHandler;
     changes peers;
     reads chain, channels, mail, payments, recent;
 }
 
 handler! {
-    paying: PayingHandler;
+    decide_payment: DecidePaymentHandler;
     changes closes, gauges, payments, peers, receipts, sessions;
     reads chain, channels, forwardings, mail, releases, rollback;
 }
 
 handler! {
-    covering: CoveringHandler;
+    keep_cover: KeepCoverHandler;
     changes liquidity, loans, mail, payments, peers;
     reads chain, channels, recent, utxos;
     calls position;
 }
 
 handler! {
-    admitting: AdmittingHandler;
+    admit_offer: AdmitOfferHandler;
     changes liquidity, payments;
     lends loans, mail, peers;
     reads chain, channels, notes, recent, utxos;
-    calls covering, position;
+    calls keep_cover, position;
 }
 
 handler! {
-    backing: BackingHandler;
+    back_notes: BackNotesHandler;
     changes notes, payments, peers, sessions;
     lends liquidity, loans, mail;
     reads chain, channels, recent, utxos;
-    calls covering;
+    calls keep_cover;
 }
 
 handler! {
-    assigning: AssigningHandler;
+    assign_notes: AssignNotesHandler;
     changes notes, peers, sessions;
     lends closes, gauges, payments, receipts;
     reads chain, channels, forwardings, mail, releases, rollback;
-    calls paying;
+    calls decide_payment;
 }
 
 handler! {
-    waking: WakingHandler;
+    wake_payee: WakePayeeHandler;
     changes pace, sessions, wakes;
     reads mail, members;
 }
 
 handler! {
-    mailing: MailingHandler;
+    keep_mailbox: KeepMailboxHandler;
     changes closes, gauges, mail, peers, receipts, sessions;
     lends payments;
     reads chain, channels, forwardings, members, notes, recent, releases, rollback;
-    calls paying, wishing;
+    calls decide_payment, wish_on_trunk;
 }
 
 handler! {
-    releasing: ReleasingHandler;
+    take_release: TakeReleaseHandler;
     changes chain, payments, peers, releases;
     lends closes, gauges, mail, receipts, sessions;
     reads channels, forwardings, members, notes, recent, rollback;
-    calls mailing, paying, wishing;
+    calls decide_payment, keep_mailbox, wish_on_trunk;
 }
 
 handler! {
-    revealing: RevealingHandler;
+    take_reveal: TakeRevealHandler;
     changes closes, liquidity, loans, mail, peers, sessions;
     lends gauges, payments, receipts;
     reads chain, channels, forwardings, members, notes, recent, releases, rollback;
-    calls mailing, wishing;
+    calls keep_mailbox, wish_on_trunk;
 }
 
 handler! {
-    claiming: ClaimingHandler;
+    claim_letters: ClaimLettersHandler;
     changes gauges, liquidity, mail, pace, peers, sessions;
     lends closes, payments, receipts;
     reads chain, channels, forwardings, loans, members, notes, recent, releases, rollback, utxos;
-    calls mailing, room;
+    calls keep_mailbox, room;
 }
 
 handler! {
-    watching: WatchingHandler;
+    watch_claims: WatchClaimsHandler;
     reads channels, mail;
 }
 
 handler! {
-    lending: LendingHandler;
+    count_losses: CountLossesHandler;
     changes loans;
     reads chain, channels, mail, members, payments, peers, recent, utxos;
     calls budget;
 }
 
 handler! {
-    phasing: PhasingHandler;
+    enter_phase: EnterPhaseHandler;
     changes channels, closes, peers, utxos;
     reads chain, mail;
-    calls watching;
+    calls watch_claims;
 }
 
 handler! {
-    closing: ClosingHandler;
+    close_channel: CloseChannelHandler;
     changes channels, closes, loans, sessions;
     lends peers, utxos;
     reads chain, mail, members, payments, recent;
-    calls lending, phasing, wishing;
+    calls count_losses, enter_phase, wish_on_trunk;
 }
 
 handler! {
-    signing: SigningHandler;
+    sign_in_parallel: SignInParallelHandler;
     changes channels, peers, sessions, signatures;
     reads servers;
 }
 
 handler! {
-    updating: UpdatingHandler;
+    update_channel: UpdateChannelHandler;
     changes channels, mail, pace, peers, sessions;
     lends closes, gauges, liquidity, loans, payments, receipts, signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
-    calls admitting, claiming, clearing, closing, mailing, paying, signing, watching;
+    calls admit_offer, claim_letters, clear_payments, close_channel, decide_payment, keep_mailbox, sign_in_parallel, watch_claims;
 }
 
 handler! {
-    parting: PartingHandler;
+    end_session: EndSessionHandler;
     changes gauges, pace, sessions, utxos;
     lends closes, mail, payments, peers, receipts;
     reads chain, channels, forwardings, members, notes, recent, releases, rollback;
-    calls mailing;
+    calls keep_mailbox;
 }
 
 handler! {
-    answering: AnsweringHandler;
+    answer_payer: AnswerPayerHandler;
     changes receipts, sessions;
     reads chain, channels, closes, mail, payments, recent, rollback;
     calls resolution;
 }
 
 handler! {
-    inviting: InvitingHandler;
+    invite_splice: InviteSpliceHandler;
     changes liquidity, sessions;
     reads chain, channels, loans, mail, members, pace, payments, peers, recent, utxos;
     calls room;
 }
 
 handler! {
-    restoring: RestoringHandler;
+    send_backup: SendBackupHandler;
     changes sessions;
     reads channels, forwardings, mail, members, payments, receipts;
 }
 
 handler! {
-    greeting: GreetingHandler;
+    greet_phone: GreetPhoneHandler;
     changes sessions;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts,
         signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
-    calls answering, claiming, inviting, restoring, updating;
+    calls answer_payer, claim_letters, invite_splice, send_backup, update_channel;
 }
 
 handler! {
-    carrying: CarryingHandler;
+    carry_to_towers: CarryToTowersHandler;
     changes channels, rollback, sessions, towers;
     lends closes, gauges, liquidity, loans, mail, payments, peers, receipts;
     reads chain, forwardings, members, notes, recent, releases;
-    calls revealing;
+    calls take_reveal;
 }
 
 handler! {
-    calling: CallingHandler;
+    admit_hello: AdmitHelloHandler;
     changes gauges, members, pace, sessions;
     lends channels, closes, liquidity, loans, mail, payments, peers, receipts, rollback, towers,
         utxos;
     reads chain, forwardings, notes, recent, releases;
-    calls carrying, closing, mailing, parting, phasing;
+    calls carry_to_towers, close_channel, end_session, enter_phase, keep_mailbox;
 }
 
 handler! {
-    staking: StakingHandler;
+    stake_coins: StakeCoinsHandler;
     changes liquidity, seeds, utxos;
     reads chain, channels, loans, mail, members, payments, peers, recent;
     calls budget, position;
 }
 
 handler! {
-    enrolling: EnrollingHandler;
+    enrol_channel: EnrolChannelHandler;
     changes channels, loans, members, utxos;
     lends closes, peers;
     reads chain, mail, recent, sessions;
-    calls phasing;
+    calls enter_phase;
 }
 
 handler! {
-    deleting: DeletingHandler;
+    forget_channel: ForgetChannelHandler;
     changes channels, loans, peers, towers;
     reads recent;
 }
 
 handler! {
-    funding: FundingHandler;
+    follow_funding: FollowFundingHandler;
     changes channels, loans, payments, peers, sessions, utxos;
     lends closes, gauges, mail, pace, receipts, towers;
     reads chain, forwardings, members, notes, recent, releases, rollback;
-    calls closing, deleting, lending, parting, paying, phasing, wishing;
+    calls close_channel, count_losses, decide_payment, end_session, enter_phase, forget_channel, wish_on_trunk;
 }
 
 handler! {
-    opening: OpeningHandler;
+    open_channel: OpenChannelHandler;
     changes members, seeds, sessions, utxos;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts, towers;
     reads chain, forwardings, notes, recent, releases, rollback;
-    calls budget, claiming, closing, enrolling, funding, room, staking;
+    calls budget, claim_letters, close_channel, enrol_channel, follow_funding, room, stake_coins;
 }
 
 handler! {
-    linking: LinkingHandler;
+    link_peer: LinkPeerHandler;
     changes peers, servers;
     reads mail, pace, payments;
 }
 
 handler! {
-    moving: MovingHandler;
+    forward_moved: ForwardMovedHandler;
     changes forwardings, members, peers, sessions;
     lends closes, gauges, payments, receipts;
     reads chain, channels, mail, releases, rollback;
-    calls paying;
+    calls decide_payment;
 }
 
 handler! {
-    tending: TendingHandler;
+    tend_funds: TendFundsHandler;
     changes liquidity, loans, sunset, utxos;
     lends channels, closes, peers, sessions;
     reads chain, mail, members, payments, recent;
-    calls closing, position;
+    calls close_channel, position;
 }
 
 handler! {
-    planning: PlanningHandler;
+    follow_plan: FollowPlanHandler;
     changes liquidity, peers, utxos;
     lends channels, closes, loans, members, seeds, sessions;
     reads chain, mail, payments, recent;
-    calls closing, enrolling, position, staking;
+    calls close_channel, enrol_channel, position, stake_coins;
 }
 
 handler! {
-    abandoning: AbandoningHandler;
+    settle_abandoned: SettleAbandonedHandler;
     changes closes, peers, rollback;
     lends channels, loans, sessions, utxos;
     reads chain, mail, members, payments, recent;
-    calls closing;
+    calls close_channel;
 }
 
 handler! {
-    halting: HaltingHandler;
+    halt_if_old: HaltIfOldHandler;
     changes rollback, utxos;
     lends channels, closes, gauges, loans, mail, pace, payments, peers, receipts, sessions;
     reads chain, forwardings, members, notes, recent, releases;
-    calls closing, parting;
+    calls close_channel, end_session;
 }
 
 handler! {
-    witnessing: WitnessingHandler;
+    check_witnesses: CheckWitnessesHandler;
     changes peers, rollback;
     lends channels, closes, gauges, loans, mail, pace, payments, receipts, sessions, utxos;
     reads chain, forwardings, members, notes, recent, releases, servers;
-    calls abandoning, halting;
+    calls halt_if_old, settle_abandoned;
 }
 
 query! {
@@ -326,107 +326,106 @@ query! {
 }
 
 handler! {
-    bidding: BiddingHandler;
+    bid_for_close: BidForCloseHandler;
     changes closes, utxos;
     reads chain, channels, mail, payments, recent, rollback;
     calls resolution;
 }
 
 handler! {
-    trunking: TrunkingHandler;
+    update_trunk: UpdateTrunkHandler;
     changes channels, closes, payments, peers;
     lends gauges, liquidity, loans, mail, members, receipts, seeds, sessions, signatures, utxos;
     reads chain, forwardings, notes, recent, releases, rollback, servers;
-    calls clearing, closing, mailing, paying, planning, signing, wishing;
+    calls clear_payments, close_channel, decide_payment, follow_plan, keep_mailbox, sign_in_parallel, wish_on_trunk;
 }
 
 handler! {
-    resolving: ResolvingHandler;
+    resolve_close: ResolveCloseHandler;
     changes books, closes, gauges, loans, members, peers, utxos;
     lends channels, liquidity, mail, pace, payments, receipts, seeds, sessions, signatures,
         towers;
     reads amends, chain, forwardings, notes, recent, releases, rollback, servers, withdrawals;
-    calls bidding, booking, closing, deleting, funding, lending, paying, phasing, revealing,
-        trunking, watching;
+    calls bid_for_close, close_channel, count_losses, decide_payment, enter_phase, follow_funding, forget_channel, keep_books, take_reveal, update_trunk, watch_claims;
 }
 
 handler! {
-    amending: AmendingHandler;
+    make_amends: MakeAmendsHandler;
     changes amends, liquidity, recent, utxos;
     reads chain, channels;
 }
 
 handler! {
-    undoing: UndoingHandler;
+    undo_reorg: UndoReorgHandler;
     changes amends, closes, payments, recent, sessions, utxos;
     lends channels, gauges, liquidity, loans, mail, pace, peers, receipts, towers;
     reads chain, forwardings, members, notes, releases, rollback;
-    calls amending, closing, funding;
+    calls close_channel, follow_funding, make_amends;
 }
 
 handler! {
-    refusing: RefusingHandler;
+    refuse_phone: RefusePhoneHandler;
     changes rollback;
     lends channels, closes, gauges, loans, mail, pace, payments, peers, receipts, sessions, utxos;
     reads chain, forwardings, members, notes, recent, releases;
-    calls halting;
+    calls halt_if_old;
 }
 
 handler! {
-    switching: SwitchingHandler;
+    switch_channel: SwitchChannelHandler;
     changes sessions;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts,
         signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
-    calls parting, phasing, updating;
+    calls end_session, enter_phase, update_channel;
 }
 
 /// Those that the root calls.
 impl Parts {
     invariants!(pub);
-    booking!(pub);
-    withdrawing!(pub);
-    wishing!(pub);
-    paying!(pub);
-    covering!(pub);
-    mailing!(pub);
-    releasing!(pub);
-    revealing!(pub);
-    claiming!(pub);
-    phasing!(pub);
-    closing!(pub);
-    signing!(pub);
-    updating!(pub);
-    parting!(pub);
-    answering!(pub);
-    assigning!(pub);
-    backing!(pub);
-    inviting!(pub);
-    greeting!(pub);
-    carrying!(pub);
-    calling!(pub);
-    deleting!(pub);
-    funding!(pub);
-    opening!(pub);
-    linking!(pub);
-    moving!(pub);
-    tending!(pub);
-    planning!(pub);
-    abandoning!(pub);
-    halting!(pub);
-    witnessing!(pub);
+    keep_books!(pub);
+    withdraw_funds!(pub);
+    wish_on_trunk!(pub);
+    decide_payment!(pub);
+    keep_cover!(pub);
+    keep_mailbox!(pub);
+    take_release!(pub);
+    take_reveal!(pub);
+    claim_letters!(pub);
+    enter_phase!(pub);
+    close_channel!(pub);
+    sign_in_parallel!(pub);
+    update_channel!(pub);
+    end_session!(pub);
+    answer_payer!(pub);
+    assign_notes!(pub);
+    back_notes!(pub);
+    invite_splice!(pub);
+    greet_phone!(pub);
+    carry_to_towers!(pub);
+    admit_hello!(pub);
+    forget_channel!(pub);
+    follow_funding!(pub);
+    open_channel!(pub);
+    link_peer!(pub);
+    forward_moved!(pub);
+    tend_funds!(pub);
+    follow_plan!(pub);
+    settle_abandoned!(pub);
+    halt_if_old!(pub);
+    check_witnesses!(pub);
     report!(pub);
-    waking!(pub);
-    bidding!(pub);
-    trunking!(pub);
-    resolving!(pub);
-    undoing!(pub);
-    refusing!(pub);
-    switching!(pub);
+    wake_payee!(pub);
+    bid_for_close!(pub);
+    update_trunk!(pub);
+    resolve_close!(pub);
+    undo_reorg!(pub);
+    refuse_phone!(pub);
+    switch_channel!(pub);
 }
 
 #[cfg(test)]
 impl Parts {
-    admitting!(pub);
-    enrolling!(pub);
+    admit_offer!(pub);
+    enrol_channel!(pub);
 }

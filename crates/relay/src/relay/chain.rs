@@ -46,9 +46,9 @@ impl Relay {
     fn on_block(&mut self, block: &Block) {
         for tx in &block.txs {
             let had = self.parts.utxos.total();
-            self.parts.halting().look_for_lost_records(tx);
+            self.parts.halt_if_old().look_for_lost_records(tx);
             let pays_stray = self.parts.utxos.total() > had;
-            self.parts.closing().hear_summons(tx);
+            self.parts.close_channel().hear_summons(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
                 concerned.extend(self.parts.channels.watchers(input.previous_output));
@@ -58,32 +58,32 @@ impl Relay {
             let (height, payments) = (self.parts.chain.height(), &mut self.parts.payments);
             let delivered = shown_preimages(tx).filter(|&it| payments.sight(it, height)).count();
             self.parts
-                .undoing()
+                .undo_reorg()
                 .note_transaction(tx, pays_stray || delivered > 0 || !concerned.is_empty());
             self.book_movements();
             for tag in concerned {
-                self.parts.funding().on_funding_input_spent(tag, tx);
-                self.parts.closing().on_channel_spend(tag, tx);
+                self.parts.follow_funding().on_funding_input_spent(tag, tx);
+                self.parts.close_channel().on_channel_spend(tag, tx);
             }
         }
-        self.parts.undoing().give_up_beaten();
-        self.parts.undoing().forget_buried();
+        self.parts.undo_reorg().give_up_beaten();
+        self.parts.undo_reorg().forget_buried();
     }
 
     fn book_movements(&mut self) {
         let movements = self.parts.recent.take_movements();
-        self.parts.booking().book_movements(movements);
+        self.parts.keep_books().book_movements(movements);
     }
 
     fn rewind(&mut self, old_tip: Height, to: Cursor) {
         self.parts.recent.rewind(old_tip, to.height, &mut self.parts.utxos);
         self.book_movements();
         for tag in self.parts.channels.unsettled().collect::<Vec<_>>() {
-            self.parts.funding().rewind_funding(tag);
-            self.parts.closing().rewind_close(tag);
+            self.parts.follow_funding().rewind_funding(tag);
+            self.parts.close_channel().rewind_close(tag);
         }
         for hash in self.parts.payments.rewind(to.height) {
-            self.parts.paying().take_up_payment(hash);
+            self.parts.decide_payment().take_up_payment(hash);
         }
     }
 
@@ -103,21 +103,21 @@ impl Relay {
         }
         // A relay that still waits for its witnesses decides on time, and tells nobody yet (R24).
         let (height, is_old) = (self.parts.chain.height(), self.parts.rollback.is_old());
-        self.parts.withdrawing().tend_withdrawal();
+        self.parts.withdraw_funds().tend_withdrawal();
         if self.parts.rollback.is_serving() && self.parts.chain.begin_tending() {
-            self.parts.bidding().keep_fee_coins();
-            self.parts.undoing().tend_undone();
-            self.parts.covering().review_cover();
-            self.parts.planning().plan_funds();
+            self.parts.bid_for_close().keep_fee_coins();
+            self.parts.undo_reorg().tend_undone();
+            self.parts.keep_cover().review_cover();
+            self.parts.follow_plan().plan_funds();
             // Or else a trunk would take the largest coin in each block, and it would never be split.
-            self.parts.tending().tend_coins();
+            self.parts.tend_funds().tend_coins();
             self.parts
                 .settings
                 .other_relays()
-                .for_each(|relay| self.parts.trunking().tend_trunks(relay));
+                .for_each(|relay| self.parts.update_trunk().tend_trunks(relay));
             self.parts.notes.forget_expired(height);
-            self.parts.tending().close_if_retired();
-            self.parts.tending().close_obsolete_channels();
+            self.parts.tend_funds().close_if_retired();
+            self.parts.tend_funds().close_obsolete_channels();
         }
         self.read_cutoffs(height);
         for _ in 0..DEADLINES_PER_TURN {
@@ -125,20 +125,20 @@ impl Relay {
             match due {
                 // R24: what has become of them is in the records that are lost.
                 Due::Claims(_) | Due::Payment(_) | Due::Mail(_) if is_old => {}
-                Due::Claims(tag) => self.parts.updating().on_claim_deadline(tag),
-                Due::Funding(tag) => self.parts.funding().on_funding_due(tag),
+                Due::Claims(tag) => self.parts.update_channel().on_claim_deadline(tag),
+                Due::Funding(tag) => self.parts.follow_funding().on_funding_due(tag),
                 Due::Close(tag) => self.parts.closes.resolve_again(tag, &self.parts.channels),
-                Due::Replaced(tag) if self.parts.undoing().has_recent_splice(&tag) => {
+                Due::Replaced(tag) if self.parts.undo_reorg().has_recent_splice(&tag) => {
                     self.parts.effects.watch((height + BURIED_BLOCKS / 10, due));
                 }
-                Due::Replaced(tag) => self.parts.deleting().on_replaced_due(tag),
-                Due::Payment(hash) => self.parts.paying().on_payment_due(hash),
-                Due::Mail(key) => self.parts.mailing().on_mail_due(key),
+                Due::Replaced(tag) => self.parts.forget_channel().on_replaced_due(tag),
+                Due::Payment(hash) => self.parts.decide_payment().on_payment_due(hash),
+                Due::Mail(key) => self.parts.keep_mailbox().on_mail_due(key),
             }
         }
         for _ in 0..CLOSES_PER_TURN {
             let Some(tag) = self.parts.closes.next_unresolved() else { break };
-            self.parts.resolving().resolve(tag);
+            self.parts.resolve_close().resolve(tag);
         }
         self.parts.effects.has_deadline_by(height) || self.parts.closes.has_unresolved()
     }

@@ -49,18 +49,24 @@ impl Relay {
     pub fn take_over(&mut self, first_term: Option<u64>, chance: Secret) {
         self.parts.seeds = Seeds::new(chance);
         if self.parts.settings.is_abandoned() {
-            self.parts.halting().halt("its operator has abandoned it".into());
+            self.parts.halt_if_old().halt("its operator has abandoned it".into());
         }
         self.parts.rollback.take_over(first_term, self.parts.chain.height());
         self.parts.rollback.waits_since().inspect(|&it| self.parts.chain.note_out_since(it));
     }
 
     fn take_up(&mut self, unfinished: Unfinished) {
-        unfinished.channels.into_iter().for_each(|tag| self.parts.phasing().take_up_channel(tag));
-        unfinished.payments.into_iter().for_each(|hash| self.parts.paying().take_up_payment(hash));
-        unfinished.mail.into_iter().for_each(|key| self.parts.mailing().take_up_mail(key));
+        unfinished
+            .channels
+            .into_iter()
+            .for_each(|tag| self.parts.enter_phase().take_up_channel(tag));
+        unfinished
+            .payments
+            .into_iter()
+            .for_each(|hash| self.parts.decide_payment().take_up_payment(hash));
+        unfinished.mail.into_iter().for_each(|key| self.parts.keep_mailbox().take_up_mail(key));
         for peer in self.parts.settings.other_relays() {
-            self.parts.paying().recall_unproposed_locks(peer);
+            self.parts.decide_payment().recall_unproposed_locks(peer);
         }
         self.parts.wakes.call_payees(self.parts.context.now_ms, &mut self.parts.effects);
     }

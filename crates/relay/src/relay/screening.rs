@@ -14,7 +14,7 @@ impl Relay {
         match &input {
             Input::Accepted { connection, peer, hello }
                 if self.parts.settings.directory.relay_with_key(peer).is_none()
-                    && self.parts.refusing().turn_away(*connection, *peer, hello) =>
+                    && self.parts.refuse_phone().turn_away(*connection, *peer, hello) =>
             {
                 return None;
             }
@@ -23,10 +23,11 @@ impl Relay {
             }
             Input::Frame { connection, bytes } => {
                 if let Some(phone) = self.parts.rollback.take_caller(*connection) {
-                    self.parts.refusing().answer_caller(*connection, phone, bytes);
+                    self.parts.refuse_phone().answer_caller(*connection, phone, bytes);
                     return None;
                 } else if self.parts.rollback.take_greeting(*connection) {
-                    for link in self.parts.witnessing().on_towers_greeting(*connection, bytes) {
+                    for link in self.parts.check_witnesses().on_towers_greeting(*connection, bytes)
+                    {
                         self.hang_up(link);
                     }
                     return None;
@@ -44,11 +45,13 @@ impl Relay {
         message: ToPeer,
     ) -> Result<(), Violation> {
         match message {
-            ToPeer::Witness(edition, secrets) => {
-                self.parts.witnessing().on_peers_greeting((relay, connection), edition, &secrets)
-            }
+            ToPeer::Witness(edition, secrets) => self.parts.check_witnesses().on_peers_greeting(
+                (relay, connection),
+                edition,
+                &secrets,
+            ),
             message if self.parts.rollback.is_old() => {
-                self.parts.abandoning().answer_peer_when_old(relay, message);
+                self.parts.settle_abandoned().answer_peer_when_old(relay, message);
                 Ok(())
             }
             message if !self.parts.rollback.is_serving() => {
@@ -65,7 +68,7 @@ impl Relay {
         }
         self.parts.rollback.on_tip(self.parts.chain.height());
         self.serve_if_due();
-        self.parts.witnessing().hand_out_edition();
+        self.parts.check_witnesses().hand_out_edition();
     }
 
     pub fn awaits_witnesses(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Every query and handler, lowest first. The code of `paying` is in `handlers/paying`, and so on.
+//! Every query and handler, lowest first. A handler has the name of its file under `handlers`.
 
 use tallyfern_borrows::{handler, query};
 
@@ -84,14 +84,14 @@ query! {
 }
 
 handler! {
-    closing: ClosingHandler;
+    close_channel: CloseChannelHandler;
     changes chain, channels, funds, link, outgoing;
     reads ownership, relays, unburied, visits, wake_token;
     calls conversation;
 }
 
 handler! {
-    acknowledging: AcknowledgingHandler;
+    acknowledge_end: AcknowledgeEndHandler;
     changes diary_calls, link, unopened;
     reads channels, directory, funds, incoming, outgoing, relays, silences, towers, unburied,
         visits, wake_token;
@@ -99,7 +99,7 @@ handler! {
 }
 
 handler! {
-    offering: OfferingHandler;
+    offer_payment: OfferPaymentHandler;
     changes last_height, link, offered_early, outgoing, waits;
     reads backup_fetch, chain, channels, diary, directory, funds, incoming, link_history, ownership,
         purses, recovery, relays, silences, towers, unburied, visits, wake_token;
@@ -107,51 +107,51 @@ handler! {
 }
 
 handler! {
-    receiving: ReceivingHandler;
+    end_claim: EndClaimHandler;
     changes incoming, link, waits;
     lends diary_calls, unopened;
     reads channels, directory, funds, outgoing, recovery, relays, silences, towers, unburied,
         visits, wake_token;
-    calls acknowledging, conversation;
+    calls acknowledge_end, conversation;
 }
 
 handler! {
-    repaying: RepayingHandler;
+    repay_debt: RepayDebtHandler;
     changes channels, diary, funds, incoming, link, waits;
     lends diary_calls, unopened;
     reads chain, directory, outgoing, ownership, recovery, relays, silences, towers,
         unburied, visits, wake_token;
-    calls acknowledging, conversation, money;
+    calls acknowledge_end, conversation, money;
 }
 
 handler! {
-    paying: PayingHandler;
+    end_payment: EndPaymentHandler;
     changes link, outgoing, visits;
     lends diary_calls, incoming, last_height, offered_early, unopened, waits;
     reads backup_fetch, chain, channels, diary, directory, funds, link_history, ownership, purses,
         recovery, relays, silences, towers, unburied, wake_token;
-    calls acknowledging, conversation, heights, offering, payments, receiving;
+    calls acknowledge_end, conversation, end_claim, heights, offer_payment, payments;
 }
 
 handler! {
-    abandoning: AbandoningHandler;
+    leave_old_disks: LeaveOldDisksHandler;
     changes link, outgoing, visits;
     lends chain, channels, diary_calls, funds, incoming, last_height, offered_early, unopened,
         waits;
     reads backup_fetch, diary, directory, link_history, ownership, purses, recovery, relays,
         silences, towers, unburied, wake_token;
-    calls closes, closing, conversation, heights, paying, receiving;
+    calls close_channel, closes, conversation, end_claim, end_payment, heights;
 }
 
 handler! {
-    announcing: AnnouncingHandler;
+    announce_move: AnnounceMoveHandler;
     changes link, relays;
     reads channels, funds, unburied, visits, wake_token;
     calls conversation;
 }
 
 handler! {
-    asking: AskingHandler;
+    ask_chain: AskChainHandler;
     changes chain;
     reads channels, diary, directory, funds, incoming, link, outgoing, ownership, recovery, relays,
         unburied;
@@ -159,104 +159,104 @@ handler! {
 }
 
 handler! {
-    learning: LearningHandler;
+    take_directory: TakeDirectoryHandler;
     changes directory, recovery, towers;
     reads chain, channels, funds, incoming, outgoing, ownership, relays;
     calls money;
 }
 
 handler! {
-    refreshing: RefreshingHandler;
+    refresh_directory: RefreshDirectoryHandler;
     changes link;
     lends directory, recovery, towers;
     reads backup_fetch, chain, channels, funds, incoming, last_height, link_history, outgoing,
         ownership, relays, silences, unburied, visits, wake_token;
-    calls learning, payments, speed;
+    calls payments, speed, take_directory;
 }
 
 handler! {
-    suspecting: SuspectingHandler;
+    suspect_close: SuspectCloseHandler;
     changes chain;
     reads channels;
 }
 
 handler! {
-    locating: LocatingHandler;
+    find_directory: FindDirectoryHandler;
     changes directory_lookup, patience;
     lends chain, directory, recovery, towers;
     reads backup_fetch, channels, funds, incoming, link, link_history, outgoing, ownership, relays,
         unburied, visits, wake_token;
-    calls conversation, learning, speed, suspecting;
+    calls conversation, speed, suspect_close, take_directory;
 }
 
 handler! {
-    consulting: ConsultingHandler;
+    consult_towers: ConsultTowersHandler;
     changes link, silences, towers;
     lends chain, directory, directory_lookup, patience, recovery;
     reads backup_fetch, channels, funds, incoming, last_height, link_history, outgoing, ownership,
         relays, unburied, visits, wake_token;
-    calls claims, conversation, heights, locating, payments, speed, suspecting;
+    calls claims, conversation, find_directory, heights, payments, speed, suspect_close;
 }
 
 handler! {
-    attesting: AttestingHandler;
+    count_attestations: CountAttestationsHandler;
     changes channels, diary, silences, towers;
     lends chain, diary_calls, directory, directory_lookup, incoming, last_height, link,
         offered_early, outgoing, patience, recovery, unopened, visits, waits;
     reads backup_fetch, funds, link_history, ownership, purses, relays, unburied, wake_token;
-    calls claims, consulting, heights, learning, paying, receiving, suspecting;
+    calls claims, consult_towers, end_claim, end_payment, heights, suspect_close, take_directory;
 }
 
 handler! {
-    bequeathing: BequeathingHandler;
+    hand_over_wallet: HandOverWalletHandler;
     changes channels, ownership;
     reads directory, link, recovery;
 }
 
 handler! {
-    redialling: RediallingHandler;
+    flush_link: FlushLinkHandler;
     changes backup_fetch, closed_claims, diary_calls, directory_lookup, link, towers;
     reads link_history, recovery, relays;
     calls speed;
 }
 
 handler! {
-    visiting: VisitingHandler;
+    visit_old_relays: VisitOldRelaysHandler;
     changes link, relays, visits;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
     reads channels, directory, funds, incoming, link_history, outgoing, ownership, recovery,
         unburied, unopened, wake_token;
-    calls conversation, redialling, standing;
+    calls conversation, flush_link, standing;
 }
 
 handler! {
-    choosing: ChoosingHandler;
+    choose_relay: ChooseRelayHandler;
     changes patience, recovery, relays, search;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, link, towers, visits;
     reads chain, channels, directory, funds, incoming, link_history, outgoing, ownership, unburied,
         unopened, wake_token;
-    calls conversation, money, redialling, visiting;
+    calls conversation, flush_link, money, visit_old_relays;
 }
 
 handler! {
-    claiming: ClaimingHandler;
+    claim_letters: ClaimLettersHandler;
     changes channels, incoming, link, numbers, towers;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup;
     reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
         unburied, visits, wake_token;
-    calls claims, conversation, heights, redialling, sales;
+    calls claims, conversation, flush_link, heights, sales;
 }
 
 handler! {
-    selling: SellingHandler;
+    sell_once: SellOnceHandler;
     changes accepted, contests, link;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
     reads chain, channels, directory, incoming, link_history, recovery, relays, unopened;
-    calls redialling, speed, takings;
+    calls flush_link, speed, takings;
 }
 
 handler! {
-    noting: NotingHandler;
+    note_changes: NoteChangesHandler;
     changes diary;
     reads backup_fetch, chain, channels, diary_calls, directory, funds, incoming, link, outgoing,
         ownership, recovery, relays, unburied, visits, wake_token;
@@ -264,148 +264,147 @@ handler! {
 }
 
 handler! {
-    scanning: ScanningHandler;
+    scan_coins: ScanCoinsHandler;
     changes chain, channels, funds, recovery;
     reads directory, incoming, outgoing, ownership, relays, unburied;
     calls money;
 }
 
 handler! {
-    yielding: YieldingHandler;
+    yield_to_successor: YieldToSuccessorHandler;
     changes backup_fetch, channels, funds, incoming, outgoing, ownership, recovery, relays,
         unburied;
     lends chain, closed_claims, diary_calls, directory_lookup, link, towers, unopened, waits;
     reads directory, link_history, silences, visits, wake_token;
-    calls closing, receiving, redialling, scanning;
+    calls close_channel, end_claim, flush_link, scan_coins;
 }
 
 handler! {
-    recovering: RecoveringHandler;
+    recover_channel: RecoverChannelHandler;
     changes backup_fetch, chain, channels, diary, funds, link, recovery, relays;
     lends closed_claims, diary_calls, directory, directory_lookup, incoming, outgoing, ownership,
         towers, unburied, unopened, visits, waits;
     reads link_history, numbers, silences, wake_token;
-    calls backups, learning, money, redialling, visiting, yielding;
+    calls backups, flush_link, money, take_directory, visit_old_relays, yield_to_successor;
 }
 
 handler! {
-    restoring: RestoringHandler;
+    take_backup: TakeBackupHandler;
     changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height,
         link, offered_early, ownership, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls claiming, money, offering, payments, recovering, visiting;
+    calls claim_letters, money, offer_payment, payments, recover_channel, visit_old_relays;
 }
 
 handler! {
-    recalling: RecallingHandler;
+    take_diary: TakeDiaryHandler;
     changes chain, channels, diary, funds, incoming, numbers, outgoing, recovery, relays;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, last_height, link,
         offered_early, ownership, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls money, noting, recovering, restoring, visiting;
+    calls money, note_changes, recover_channel, take_backup, visit_old_relays;
 }
 
 handler! {
-    reading: ReadingHandler;
+    read_pages: ReadPagesHandler;
     changes channels, diary, diary_calls, directory_lookup;
     lends backup_fetch, chain, closed_claims, directory, funds, incoming, last_height, link,
         numbers, offered_early, outgoing, ownership, recovery, relays, towers, unburied, unopened,
         visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls closes, learning, recalling, recovering, yielding;
+    calls closes, recover_channel, take_diary, take_directory, yield_to_successor;
 }
 
 handler! {
-    declining: DecliningHandler;
+    decline_repeat: DeclineRepeatHandler;
     changes incoming, link, outgoing;
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, funds, last_height, numbers, offered_early, ownership, recovery, relays,
         towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls acknowledging, claims, reading;
+    calls acknowledge_end, claims, read_pages;
 }
 
 handler! {
-    dialling: DiallingHandler;
+    dial_relay: DialRelayHandler;
     changes attempts, link, reserved_attempts;
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, silences, towers, visits, waits;
     reads channels, diary, funds, incoming, link_history, ownership, purses, unburied, unopened,
         wake_token;
-    calls backups, claims, consulting, conversation, offering, payments, standing, visiting;
+    calls backups, claims, consult_towers, conversation, offer_payment, payments, standing, visit_old_relays;
 }
 
 handler! {
-    fetching: FetchingHandler;
+    fetch_backups: FetchBackupsHandler;
     changes attempts, backup_fetch, backup_starts, recovery, reserved_attempts;
     lends chain, channels, closed_claims, diary, diary_calls, directory, directory_lookup, funds,
         incoming, last_height, link, numbers, offered_early, outgoing, ownership, relays, towers,
         unburied, unopened, visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls backups, conversation, learning, recovering, redialling, restoring, visiting;
+    calls backups, conversation, flush_link, recover_channel, take_backup, take_directory, visit_old_relays;
 }
 
 handler! {
-    judging: JudgingHandler;
+    judge_close: JudgeCloseHandler;
     changes channels, incoming, outgoing;
     lends diary_calls, last_height, link, offered_early, unopened, visits, waits;
     reads backup_fetch, chain, diary, directory, funds, link_history, ownership, purses, recovery,
         relays, silences, towers, unburied, wake_token;
-    calls heights, paying, receiving, reorgs;
+    calls end_claim, end_payment, heights, reorgs;
 }
 
 handler! {
-    guarding: GuardingHandler;
+    guard_claim: GuardClaimHandler;
     changes chain, closed_claims, link;
     lends diary_calls, incoming, unopened, waits;
     reads backup_fetch, channels, directory, funds, link_history, outgoing, recovery, relays,
         silences, towers, unburied, visits, wake_token;
-    calls receiving, speed;
+    calls end_claim, speed;
 }
 
 handler! {
-    unlocking: UnlockingHandler;
+    claim_after_close: ClaimAfterCloseHandler;
     changes chain, channels, link, towers, unopened;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, incoming, numbers, waits;
     reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
         unburied, visits, wake_token;
-    calls claiming, claims, conversation, guarding;
+    calls claim_letters, claims, conversation, guard_claim;
 }
 
 handler! {
-    following: FollowingHandler;
+    follow_close: FollowCloseHandler;
     changes chain, channels, diary, funds, recovery, towers, unburied;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, relays, unopened, visits,
         waits;
     reads accepted, link_history, purses, silences, till, wake_token;
-    calls claims, closes, closing, judging, learning, money, redialling, reorgs, scanning,
-        suspecting, unlocking, visiting, yielding;
+    calls claim_after_close, claims, close_channel, closes, flush_link, judge_close, money, reorgs, scan_coins, suspect_close, take_directory, visit_old_relays, yield_to_successor;
 }
 
 handler! {
-    funding: FundingHandler;
+    move_funds: MoveFundsHandler;
     changes channels, funds, incoming, link, towers, unburied;
     lends backup_fetch, chain, closed_claims, diary_calls, directory, directory_lookup, last_height,
         offered_early, outgoing, patience, recovery, relays, search, silences, unopened, visits,
         waits;
     reads accepted, diary, link_history, ownership, purses, wake_token;
-    calls choosing, closing, consulting, conversation, money, paying, redialling;
+    calls choose_relay, close_channel, consult_towers, conversation, end_payment, flush_link, money;
 }
 
 handler! {
-    inquiring: InquiringHandler;
+    ask_outcomes: AskOutcomesHandler;
     changes chain, link;
     lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
         towers, unopened, waits;
     reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
         unburied, visits, wake_token;
-    calls conversation, receiving, unlocking;
+    calls claim_after_close, conversation, end_claim;
 }
 
 handler! {
-    vouching: VouchingHandler;
+    vouch_for_state: VouchForStateHandler;
     changes diary, incoming, link, outgoing;
     reads chain, channels, directory, funds, last_height, ownership, recovery, relays, silences,
         towers, unburied, visits, wake_token;
@@ -413,67 +412,66 @@ handler! {
 }
 
 handler! {
-    greeting: GreetingHandler;
+    take_welcome: TakeWelcomeHandler;
     changes link, towers;
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         unburied, unopened, visits, waits;
     reads accepted, directory, link_history, purses, silences, till, wake_token;
-    calls closing, conversation, inquiring, offering, paying, suspecting, vouching, yielding;
+    calls ask_outcomes, close_channel, conversation, end_payment, offer_payment, suspect_close, vouch_for_state, yield_to_successor;
 }
 
 handler! {
-    opening: OpeningHandler;
+    open_channel: OpenChannelHandler;
     changes channels, funds, link, patience, unburied;
     lends backup_fetch, chain, closed_claims, diary, diary_calls, directory, directory_lookup,
         incoming, last_height, numbers, offered_early, outgoing, ownership, recovery, relays,
         search, silences, towers, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls asking, choosing, conversation, following, funding, money, payments, redialling, scanning,
-        vouching, yielding;
+    calls ask_chain, choose_relay, conversation, flush_link, follow_close, money, move_funds, payments, scan_coins, vouch_for_state, yield_to_successor;
 }
 
 handler! {
-    rechecking: RecheckingHandler;
+    recheck_blocks: RecheckBlocksHandler;
     changes chain, channels, funds, recovery, unburied;
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, relays, search,
         silences, towers, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls closing, following, funding, reorgs, scanning;
+    calls close_channel, follow_close, move_funds, reorgs, scan_coins;
 }
 
 handler! {
-    spending: SpendingHandler;
+    spend_coins: SpendCoinsHandler;
     changes chain, channels, diary, funds, patience, unburied;
     lends backup_fetch, closed_claims, diary_calls, directory, directory_lookup, incoming,
         last_height, link, numbers, offered_early, outgoing, ownership, recovery, relays, search,
         silences, towers, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls backups, choosing, closing, money, rechecking, redialling, scanning;
+    calls backups, choose_relay, close_channel, flush_link, money, recheck_blocks, scan_coins;
 }
 
 handler! {
-    ordering: OrderingHandler;
+    take_order: TakeOrderHandler;
     changes funds, numbers, outgoing;
     lends backup_fetch, chain, channels, closed_claims, diary, diary_calls, directory,
         directory_lookup, incoming, last_height, link, offered_early, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls money, payments, scanning, spending;
+    calls money, payments, scan_coins, spend_coins;
 }
 
 handler! {
-    overruling: OverrulingHandler;
+    overrule_checks: OverruleChecksHandler;
     changes chain, channels, ownership, purses;
     lends backup_fetch, closed_claims, diary, diary_calls, directory, directory_lookup, funds,
         incoming, link, outgoing, recovery, relays, towers, unburied, unopened, visits, waits;
     reads link_history, numbers, silences, wake_token;
-    calls closing, recovering, yielding;
+    calls close_channel, recover_channel, yield_to_successor;
 }
 
 handler! {
-    presigning: PresigningHandler;
+    presign_update: PresignUpdateHandler;
     changes link;
     reads chain, channels, directory, funds, incoming, last_height, outgoing, ownership, recovery,
         relays, silences, towers, unburied, visits, wake_token;
@@ -481,14 +479,13 @@ handler! {
 }
 
 handler! {
-    updating: UpdatingHandler;
+    update_channel: UpdateChannelHandler;
     changes channels, incoming, link, patience;
     lends backup_fetch, closed_claims, diary, diary_calls, directory_lookup, last_height, numbers,
         offered_early, outgoing, towers, unopened, visits, waits;
     reads accepted, chain, directory, funds, link_history, ownership, purses, recovery, relays,
         silences, till, unburied, wake_token;
-    calls claiming, claims, conversation, heights, offering, paying, receiving, redialling, speed,
-        vouching;
+    calls claim_letters, claims, conversation, end_claim, end_payment, flush_link, heights, offer_payment, speed, vouch_for_state;
 }
 
 query! {
@@ -507,7 +504,7 @@ handler! {
 }
 
 handler! {
-    accepting: AcceptingHandler;
+    accept_proof: AcceptProofHandler;
     changes accepted, till;
     reads chain, channels, diary, directory, funds, incoming, last_height, link, outgoing,
         ownership, recovery, relays, silences, towers, unopened;
@@ -515,14 +512,14 @@ handler! {
 }
 
 handler! {
-    cancelling: CancellingHandler;
+    cancel_payment: CancelPaymentHandler;
     changes outgoing;
     reads channels, funds, link, ownership, relays, unburied, visits, wake_token;
     calls conversation;
 }
 
 handler! {
-    ticketing: TicketingHandler;
+    get_ticket: GetTicketHandler;
     changes link, outgoing;
     reads backup_fetch, chain, channels, directory, funds, incoming, last_height, link_history,
         ownership, recovery, relays, silences, towers, unburied, visits, wake_token;
@@ -530,31 +527,30 @@ handler! {
 }
 
 handler! {
-    waking: WakingHandler;
+    leave_wake_token: LeaveWakeTokenHandler;
     changes link, wake_token;
     reads channels, funds, ownership, relays, unburied, visits;
     calls conversation;
 }
 
 handler! {
-    watching: WatchingHandler;
+    watch_chain: WatchChainHandler;
     changes chain, funds, incoming;
     lends backup_fetch, channels, closed_claims, diary, diary_calls, directory, directory_lookup,
         last_height, link, numbers, offered_early, outgoing, ownership, patience, recovery, relays,
         search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls anchoring, asking, choosing, closes, following, money, offering, opening, recalling,
-        rechecking, recovering, scanning, spending, suspecting;
+    calls anchoring, ask_chain, choose_relay, closes, follow_close, money, offer_payment, open_channel, recheck_blocks, recover_channel, scan_coins, spend_coins, suspect_close, take_diary;
 }
 
 handler! {
-    writing: WritingHandler;
+    write_pages: WritePagesHandler;
     changes diary, diary_calls, link;
     lends backup_fetch, chain, channels, closed_claims, directory, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls backups, conversation, heights, learning, noting, opening, paying, reading, speed;
+    calls backups, conversation, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
 }
 
 /// Those that the root calls.
@@ -568,58 +564,58 @@ impl Parts {
     payments!(pub);
     speed!(pub);
     standing!(pub);
-    closing!(pub);
-    judging!(pub);
-    offering!(pub);
-    receiving!(pub);
-    paying!(pub);
-    abandoning!(pub);
-    announcing!(pub);
-    learning!(pub);
-    refreshing!(pub);
-    repaying!(pub);
-    suspecting!(pub);
-    locating!(pub);
-    consulting!(pub);
-    attesting!(pub);
-    bequeathing!(pub);
-    redialling!(pub);
-    visiting!(pub);
-    choosing!(pub);
-    claiming!(pub);
-    noting!(pub);
-    scanning!(pub);
-    yielding!(pub);
-    recovering!(pub);
-    reading!(pub);
+    close_channel!(pub);
+    judge_close!(pub);
+    offer_payment!(pub);
+    end_claim!(pub);
+    end_payment!(pub);
+    leave_old_disks!(pub);
+    announce_move!(pub);
+    take_directory!(pub);
+    refresh_directory!(pub);
+    repay_debt!(pub);
+    suspect_close!(pub);
+    find_directory!(pub);
+    consult_towers!(pub);
+    count_attestations!(pub);
+    hand_over_wallet!(pub);
+    flush_link!(pub);
+    visit_old_relays!(pub);
+    choose_relay!(pub);
+    claim_letters!(pub);
+    note_changes!(pub);
+    scan_coins!(pub);
+    yield_to_successor!(pub);
+    recover_channel!(pub);
+    read_pages!(pub);
     anchoring!(pub);
-    declining!(pub);
-    selling!(pub);
-    dialling!(pub);
-    fetching!(pub);
-    guarding!(pub);
-    unlocking!(pub);
-    funding!(pub);
-    inquiring!(pub);
-    vouching!(pub);
-    greeting!(pub);
-    opening!(pub);
-    ordering!(pub);
-    overruling!(pub);
-    presigning!(pub);
-    updating!(pub);
-    accepting!(pub);
+    decline_repeat!(pub);
+    sell_once!(pub);
+    dial_relay!(pub);
+    fetch_backups!(pub);
+    guard_claim!(pub);
+    claim_after_close!(pub);
+    move_funds!(pub);
+    ask_outcomes!(pub);
+    vouch_for_state!(pub);
+    take_welcome!(pub);
+    open_channel!(pub);
+    take_order!(pub);
+    overrule_checks!(pub);
+    presign_update!(pub);
+    update_channel!(pub);
+    accept_proof!(pub);
     notes!(pub);
     purse!(pub);
-    cancelling!(pub);
-    ticketing!(pub);
-    waking!(pub);
-    watching!(pub);
-    writing!(pub);
+    cancel_payment!(pub);
+    get_ticket!(pub);
+    leave_wake_token!(pub);
+    watch_chain!(pub);
+    write_pages!(pub);
 }
 
 #[cfg(test)]
 impl Parts {
-    asking!(pub);
-    recalling!(pub);
+    ask_chain!(pub);
+    take_diary!(pub);
 }

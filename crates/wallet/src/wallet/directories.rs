@@ -10,7 +10,7 @@ impl Wallet {
             && self.parts.context.is_online()
             && !self.parts.ownership.is_inert()
         {
-            _ = self.parts.learning().on_directory(signed);
+            _ = self.parts.take_directory().on_directory(signed);
         }
     }
 

@@ -11,10 +11,10 @@ use crate::wallet::Wallet;
 
 impl Wallet {
     pub(super) fn on_diary_frame(&mut self, link: LinkId, bytes: &[u8]) {
-        self.parts.writing().on_courier_frame(link, bytes);
-        self.parts.reading().on_reader_frame(link, bytes);
+        self.parts.write_pages().on_courier_frame(link, bytes);
+        self.parts.read_pages().on_reader_frame(link, bytes);
         self.parts.diary.reading.iter().for_each(|it| self.parts.profile.recall(it.profile()));
-        self.parts.reading().on_later_pages(link, bytes);
+        self.parts.read_pages().on_later_pages(link, bytes);
     }
 
     pub(super) fn on_relay_frame(&mut self, bytes: &[u8]) {
@@ -27,18 +27,18 @@ impl Wallet {
                 .for_each(|link| self.parts.effects.output(Output::Close { link }));
         }
         self.parts.link.on_frame(bytes, now_ms, usual);
-        self.parts.offering().adopt_early_offers();
+        self.parts.offer_payment().adopt_early_offers();
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
         let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));
         self.remember_round_trip();
         if let Err(cause) = outcome {
-            self.parts.redialling().on_violation(cause);
+            self.parts.flush_link().on_violation(cause);
         }
     }
 
     fn hear(&mut self, message: ToPhone) -> Result<(), String> {
         if matches!(message, ToPhone::Step(_) | ToPhone::Draft(_) | ToPhone::Invitation) {
-            self.parts.funding().follow_switch();
+            self.parts.move_funds().follow_switch();
         }
         let (now_ms, is_inert) = (self.parts.context.now_ms(), self.parts.ownership.is_inert());
         let Some(connection) = self.parts.link.connection_mut().filter(|_| !is_inert) else {
@@ -50,7 +50,7 @@ impl Wallet {
         let ends_greeting = matches!(message, ToPhone::Welcome(_));
         self.on_message(message).map_err(|violation| violation.to_string())?;
         if ends_greeting {
-            self.parts.opening().weigh_invitation();
+            self.parts.open_channel().weigh_invitation();
         }
         Ok(())
     }
@@ -66,47 +66,49 @@ impl Wallet {
 
     fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
         match message {
-            ToPhone::Directory(signed) => return self.parts.learning().on_directory(&signed),
-            ToPhone::LaterDirectory => self.parts.refreshing().on_later_directory(),
-            ToPhone::DirectoryDifference(it) => return self.parts.refreshing().on_difference(*it),
+            ToPhone::Directory(signed) => return self.parts.take_directory().on_directory(&signed),
+            ToPhone::LaterDirectory => self.parts.refresh_directory().on_later_directory(),
+            ToPhone::DirectoryDifference(it) => {
+                return self.parts.refresh_directory().on_difference(*it);
+            }
             ToPhone::BackupPart(_) | ToPhone::BackupResumed => {
                 return Err(Violation("a backup that was not asked for"));
             }
-            ToPhone::Welcome(status) => self.parts.greeting().on_welcome(status),
-            ToPhone::Outcome(outcome) => self.parts.paying().on_outcome(outcome),
-            ToPhone::Deliveries(all) => self.parts.paying().on_deliveries(all),
+            ToPhone::Welcome(status) => self.parts.take_welcome().on_welcome(status),
+            ToPhone::Outcome(outcome) => self.parts.end_payment().on_outcome(outcome),
+            ToPhone::Deliveries(all) => self.parts.end_payment().on_deliveries(all),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
-            ToPhone::Revealed(preimage) => self.parts.receiving().on_revealed(&preimage),
+            ToPhone::Revealed(preimage) => self.parts.end_claim().on_revealed(&preimage),
             ToPhone::Unclaimed(hash) => {
                 let has_all_pages = self.parts.diary.has_all_pages();
-                self.parts.inquiring().on_unclaimed(&hash, has_all_pages)
+                self.parts.ask_outcomes().on_unclaimed(&hash, has_all_pages)
             }
             ToPhone::LockedLetter(hash, letter) => {
-                self.parts.unlocking().on_locked_letter(hash, letter.as_deref())
+                self.parts.claim_after_close().on_locked_letter(hash, letter.as_deref())
             }
-            ToPhone::Waivers(given) => self.parts.inquiring().on_waivers(given),
-            ToPhone::TokenStored(hash) => self.parts.paying().on_token_stored(&hash),
-            ToPhone::Forgotten(hash) => self.parts.paying().on_forgotten(&hash),
+            ToPhone::Waivers(given) => self.parts.ask_outcomes().on_waivers(given),
+            ToPhone::TokenStored(hash) => self.parts.end_payment().on_token_stored(&hash),
+            ToPhone::Forgotten(hash) => self.parts.end_payment().on_forgotten(&hash),
             ToPhone::Pong if self.parts.conversation().is_visiting() => {
-                self.parts.visiting().complete_visit()
+                self.parts.visit_old_relays().complete_visit()
             }
             ToPhone::Pong | ToPhone::LongFrame(_) | ToPhone::Busy(_) | ToPhone::ComeBack(_) => {}
             ToPhone::PageAttestation { request, tower, attestation } => {
-                self.parts.writing().on_page_attestation(request, tower, &attestation)
+                self.parts.write_pages().on_page_attestation(request, tower, &attestation)
             }
             ToPhone::PageUncarried(request) => {
                 self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
             }
-            ToPhone::Halted => self.parts.abandoning().on_relay_halted(),
+            ToPhone::Halted => self.parts.leave_old_disks().on_relay_halted(),
             ToPhone::ReportedUnclaimed(by, hash, expiry) => {
-                self.parts.abandoning().on_report(by, hash, expiry)
+                self.parts.leave_old_disks().on_report(by, hash, expiry)
             }
             ToPhone::Superseded(later) => {
-                return self.parts.recovering().on_later_generation(later);
+                return self.parts.recover_channel().on_later_generation(later);
             }
             ToPhone::Stale(last) => {
                 self.parts.attempts.skip(&mut self.parts.reserved_attempts, last);
-                self.parts.redialling().hang_up();
+                self.parts.flush_link().hang_up();
             }
             ToPhone::LookAgain(_) if self.parts.conversation().is_visiting() => {
                 self.parts.link.talk().expect_news()
@@ -117,41 +119,41 @@ impl Wallet {
             // An earlier relay has no say on the current channel.
             _ if self.parts.conversation().is_visiting() => {}
             ToPhone::Features(features) => self.parts.link.talk().on_features(features),
-            ToPhone::WakeTokenStored => self.parts.waking().on_wake_token_stored(),
-            ToPhone::Promise(hash, it) => _ = self.parts.ticketing().on_promise(hash, *it),
+            ToPhone::WakeTokenStored => self.parts.leave_wake_token().on_wake_token_stored(),
+            ToPhone::Promise(hash, it) => _ = self.parts.get_ticket().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),
             ToPhone::Assigned(answer) => self.parts.purse().on_assigned(*answer),
-            ToPhone::Behind => self.parts.abandoning().on_relay_behind(),
+            ToPhone::Behind => self.parts.leave_old_disks().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {
-                self.parts.greeting().on_last_revoked(state, secret)
+                self.parts.take_welcome().on_last_revoked(state, secret)
             }
             ToPhone::Ticket(ticket) => self.parts.link.talk().application.keep_ticket(*ticket),
-            ToPhone::Open(message) => return self.parts.opening().on_open(*message),
-            ToPhone::OpenRefused(reason) => self.parts.opening().on_open_refused(&reason),
+            ToPhone::Open(message) => return self.parts.open_channel().on_open(*message),
+            ToPhone::OpenRefused(reason) => self.parts.open_channel().on_open_refused(&reason),
             ToPhone::Invitation => self.parts.link.talk().application.invite(),
             // Another copy of the wallet has spliced the channel.
             ToPhone::LastSecret(_) if self.parts.channels.next.is_none() => {
-                self.parts.suspecting().suspect_close()
+                self.parts.suspect_close().suspect_close()
             }
             ToPhone::LastSecret(it) => self.parts.link.talk().application.keep_last_secret(it),
             ToPhone::Farewell(payout, signature) => {
-                return self.parts.funding().on_farewell(payout, signature);
+                return self.parts.move_funds().on_farewell(payout, signature);
             }
-            ToPhone::Closing => self.parts.closing().begin_closing(false),
-            ToPhone::Step(step) => return self.parts.updating().on_relays_step(*step),
-            ToPhone::Draft(step) => return self.parts.updating().on_draft(*step),
+            ToPhone::Closing => self.parts.close_channel().begin_closing(false),
+            ToPhone::Step(step) => return self.parts.update_channel().on_relays_step(*step),
+            ToPhone::Draft(step) => return self.parts.update_channel().on_draft(*step),
             ToPhone::HashAhead(state, hash) => {
                 self.parts.link.talk().presigning.on_hash_ahead(state, hash)
             }
-            ToPhone::Saved(state) => self.parts.offering().on_saved(state),
-            ToPhone::Rejected(hash, reason) => self.parts.offering().on_rejected(hash, reason),
+            ToPhone::Saved(state) => self.parts.offer_payment().on_saved(state),
+            ToPhone::Rejected(hash, reason) => self.parts.offer_payment().on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.parts.link.talk().lookups.keep(*record),
             ToPhone::Bucket(bucket, version) => {
                 return self.parts.link.talk().lookups.set_version(bucket, version);
             }
             ToPhone::LookAgain(hash) => drop(self.parts.link.talk().offers.forget(&hash)),
-            ToPhone::MoveStored => self.parts.announcing().on_move_stored(),
-            ToPhone::Letter(letter) => return self.parts.claiming().on_letter(&letter),
+            ToPhone::MoveStored => self.parts.announce_move().on_move_stored(),
+            ToPhone::Letter(letter) => return self.parts.claim_letters().on_letter(&letter),
             ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),
             ToPhone::MakesWay(it) => self.parts.link.talk().inbox.expect_way(it),
             ToPhone::MoreOutcomes(more) => self.parts.link.talk().offers.expect_more_outcomes(more),
@@ -160,7 +162,7 @@ impl Wallet {
                 self.parts.towers.on_group_unreached(request, &self.parts.context)
             }
             ToPhone::Attestation { request, tower, attestation } => {
-                self.parts.attesting().on_attestation(request, tower, &attestation)
+                self.parts.count_attestations().on_attestation(request, tower, &attestation)
             }
         }
         Ok(())
@@ -173,6 +175,6 @@ impl Wallet {
 
     fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         let has_all_pages = self.parts.diary.has_all_pages();
-        self.parts.receiving().on_verdict(hash, verdict, has_all_pages)
+        self.parts.end_claim().on_verdict(hash, verdict, has_all_pages)
     }
 }

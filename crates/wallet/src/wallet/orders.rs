@@ -32,20 +32,20 @@ impl Wallet {
     /// Publishes the current state. The balance then waits out the penalty window, while the wallet
     /// opens a new channel. A channel of 0.2.0 is spliced first, as other copies can revoke in it (R8).
     pub fn close(&mut self) -> Result<(), CloseError> {
-        self.parts.closing().close()
+        self.parts.close_channel().close()
     }
 
     /// The last resort when the relay is gone and the channel is from before 0.7.0, so that it has no
     /// exit: for a copy of a wallet's file, or a channel of 0.2.0. If any other copy has used the
     /// channel since, it is forfeited.
     pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
-        self.parts.overruling().close_unchecked()
+        self.parts.overrule_checks().close_unchecked()
     }
 
     /// Goes on as a wallet restored from these words, with this file's history. The relay closes the
     /// channel, its payout opens the next, and any other phone with the words turns read-only.
     pub fn take_over(&mut self) {
-        self.parts.overruling().take_over()
+        self.parts.overrule_checks().take_over()
     }
 
     /// Tells the diary, after the turn was taken. `closed` is the channel whose close it is.
@@ -79,25 +79,25 @@ impl Wallet {
 
     /// Takes coins of the seed's coin key into the channel, for `SPLICE_FEE`.
     pub fn deposit(&mut self, coins: &[Coin]) -> Result<(), FundsError> {
-        self.parts.ordering().deposit(coins)
+        self.parts.take_order().deposit(coins)
     }
 
     /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`. With no channel it is paid from
     /// the wallet's coins, and needs no relay.
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
-        self.parts.ordering().withdraw(amount, to)
+        self.parts.take_order().withdraw(amount, to)
     }
 
     /// Closes the channel as friends once every payment has ended, and pays the balance to `to`.
     /// With no channel it pays the wallet's coins there, for `SPLICE_FEE`, and opens none.
     pub fn leave(&mut self, to: VerifyKey) -> Result<(), FundsError> {
-        self.parts.ordering().leave(to)
+        self.parts.take_order().leave(to)
     }
 
     /// On the old phone. The splice needs coverage, and `Event::HandedOver` follows. It is safe to
     /// repeat, and another heir can be named until the splice is signed.
     pub fn hand_over(&mut self, heir: Heir) -> Result<(), HandoverError> {
-        self.parts.bequeathing().hand_over(heir)
+        self.parts.hand_over_wallet().hand_over(heir)
     }
 
     /// Call it after `load`, with what the keystore holds, before anything else. A file that
@@ -108,13 +108,13 @@ impl Wallet {
 
     /// It must have been verified. One that is no later changes nothing.
     pub fn take_directory(&mut self, newer: &Directory) -> Result<(), Violation> {
-        self.parts.learning().take_directory(newer)
+        self.parts.take_directory().take_directory(newer)
     }
 
     /// The channel opens with the next coverage, and `Event::Opened` follows. From then on the
     /// wallet keeps a channel open by itself, until `leave`.
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
-        self.parts.opening().open(opening)
+        self.parts.open_channel().open(opening)
     }
 
     /// Puts a payment into the outbox. It needs no coverage.
@@ -125,13 +125,13 @@ impl Wallet {
     /// Puts all of them into the outbox, or none.
     pub fn pay_all(&mut self, orders: Vec<Order>) -> Result<(), PayError> {
         let orders = orders.into_iter().map(|order| self.with_purchase(order, None)).collect();
-        self.parts.ordering().pay_all(orders)
+        self.parts.take_order().pay_all(orders)
     }
 
     /// As [`Self::pay`]. The caller sees to it that no more is given back than was paid.
     pub fn refund(&mut self, order: Order, sale: Reference) -> Result<(), PayError> {
         let refund = self.with_purchase(order, Some(sale));
-        self.parts.ordering().pay_all(vec![refund])
+        self.parts.take_order().pay_all(vec![refund])
     }
 
     pub(super) fn with_purchase(
@@ -155,14 +155,14 @@ impl Wallet {
 
     /// Adds confirmed coins at the address to those that the wallet knows.
     pub fn keep_found_coins(&mut self, coins: Vec<Coin>) {
-        self.parts.scanning().keep_found_coins(coins)
+        self.parts.scan_coins().keep_found_coins(coins)
     }
 
     /// Call it before each `poll`, so that each payment that a restore hears of has one line.
     /// `stored` gives the stored payments with that one's [`Payment::key`], each with the Unix time
     /// at which it began.
     pub fn join_history(&mut self, mut stored: impl FnMut(&Payment) -> Vec<(u64, Payment)>) {
-        self.parts.reading().join_history(&mut stored);
+        self.parts.read_pages().join_history(&mut stored);
     }
 
     /// Call it before each `poll`, after `join_history`, or no payment for an order is ever
@@ -174,7 +174,7 @@ impl Wallet {
         stored: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<(), E> {
         self.parts.context.set_time(now_ms);
-        self.parts.selling().sort_order_payments(stored)
+        self.parts.sell_once().sort_order_payments(stored)
     }
 
     /// An earlier phone can close its channel at any time, and a silent relay does not tell of it.
@@ -187,16 +187,16 @@ impl Wallet {
         indexes: impl IntoIterator<Item = u32>,
         found: Vec<Vec<Coin>>,
     ) {
-        self.parts.scanning().keep_payouts(indexes, found)
+        self.parts.scan_coins().keep_payouts(indexes, found)
     }
 
     pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
-        self.parts.scanning().on_scan(page, found)
+        self.parts.scan_coins().on_scan(page, found)
     }
 
     /// Gives the wallet the feature *wake*. A sync leaves the token with its relay, once that has the
     /// feature on, and with each relay that it moves to.
     pub fn set_wake_token(&mut self, token: WakeToken) -> Result<(), ReadOnly> {
-        self.parts.waking().set_wake_token(token)
+        self.parts.leave_wake_token().set_wake_token(token)
     }
 }

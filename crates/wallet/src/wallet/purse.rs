@@ -81,7 +81,7 @@ impl Wallet {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         self.parts.context.set_time(now_ms);
-        self.parts.accepting().accept_notes(code, least, is_received, towards)
+        self.parts.accept_proof().accept_notes(code, least, is_received, towards)
     }
 
     /// The most that the wallet accepts in open notes between two syncs. It is 0 at first.

@@ -37,7 +37,7 @@ impl Wallet {
     /// `Event::Rejected` follows: in the next turn if the payment has never been offered, and else
     /// under coverage. If its relay has saved it first, it goes on instead.
     pub fn cancel(&mut self, id: u64) -> Result<(), ReadOnly> {
-        self.parts.cancelling().cancel(id)
+        self.parts.cancel_payment().cancel(id)
     }
 
     /// Takes a payment on its ticket, with or without coverage. `least` is the time that must be left
@@ -52,7 +52,7 @@ impl Wallet {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         self.parts.context.set_time(now_ms);
-        self.parts.accepting().accept_ticket(ticket, least, is_received, towards)
+        self.parts.accept_proof().accept_ticket(ticket, least, is_received, towards)
     }
 
     /// Those that have yet to arrive, the most urgent first.

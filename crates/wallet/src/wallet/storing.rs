@@ -44,7 +44,7 @@ impl Wallet {
         parts.load_payments(open_payments);
         // Only earlier releases restored into an open channel.
         if parts.recovery.restore.is_some() && parts.channels.home.is_some() {
-            parts.yielding().forswear_channels();
+            parts.yield_to_successor().forswear_channels();
         }
         Ok(Self { parts })
     }
@@ -132,7 +132,7 @@ impl Wallet {
     /// `Event::Restored` follows. Payments that were still in the lost outbox are gone, unpaid.
     pub fn recover(setup: Setup) -> Self {
         let mut wallet = Self::new(setup, RelayId(0));
-        wallet.parts.recovering().begin_recovery();
+        wallet.parts.recover_channel().begin_recovery();
         wallet
     }
 

@@ -14,7 +14,7 @@ fn a_funding_has_its_coin_and_counts_as_a_loan_until_it_is_abandoned() {
     assert!(
         parts.channels.watchers(coin(1)).eq([tag]) && parts.channels.current(&phone(1)).is_none()
     );
-    parts.funding().abandon(tag);
+    parts.follow_funding().abandon(tag);
     assert!(parts.utxos.idle(coin(1)).is_some() && parts.loans.total() == 0);
     assert_eq!(parts.invariants().check(), Ok(()));
 }
@@ -23,7 +23,7 @@ fn a_funding_has_its_coin_and_counts_as_a_loan_until_it_is_abandoned() {
 fn a_closed_channel_takes_no_update_and_is_resolved_once() {
     let mut parts = parts();
     let (closed, other) = (open(&mut parts, 1), open(&mut parts, 2));
-    parts.closing().force_close(closed, "a test");
+    parts.close_channel().force_close(closed, "a test");
     [closed, other].into_iter().for_each(|tag| parts.closes.resolve_again(tag, &parts.channels));
     assert_eq!([(); 2].map(|()| parts.closes.next_unresolved()), [Some(closed), None]);
     let channels = reloaded(parts).channels;

@@ -26,5 +26,5 @@ fn each_prefix_is_written_by_one_table() {
 
 #[test]
 fn no_handler_reaches_a_part_through_a_callees_field() {
-    assert_eq!(fields_of_callees("src/handlers"), [""; 0]);
+    assert_eq!(fields_of_callees("src"), [""; 0]);
 }

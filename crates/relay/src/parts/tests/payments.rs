@@ -13,8 +13,8 @@ const CHANNEL: Tag = Tag([1; 16]);
 fn holding_one() -> Parts {
     let mut parts = parts();
     parts.utxos.add(coin(1), 10_000_000, None);
-    parts.admitting().admit(phone(1), CHANNEL, offer(1), 1000).unwrap();
-    parts.paying().on_hold_irrevocable(face(1).hash);
+    parts.admit_offer().admit(phone(1), CHANNEL, offer(1), 1000).unwrap();
+    parts.decide_payment().on_hold_irrevocable(face(1).hash);
     parts
 }
 
@@ -23,11 +23,11 @@ fn a_held_payment_is_announced_taken_once_and_known_to_the_next_leader() {
     let mut parts = holding_one();
     assert!(parts.peers.outbox(PEER).has(Errand::Notice { crowded: false }, face(1)));
     assert_eq!(
-        parts.admitting().admit(phone(2), CHANNEL, offer(1), 1000).err(),
+        parts.admit_offer().admit(phone(2), CHANNEL, offer(1), 1000).err(),
         Some(Rejection::Duplicate)
     );
     assert_eq!(
-        parts.admitting().admit(phone(1), CHANNEL, offer(2), 999).err(),
+        parts.admit_offer().admit(phone(1), CHANNEL, offer(2), 999).err(),
         Some(Rejection::Balance)
     );
     let payments = reloaded(parts).payments;
@@ -38,11 +38,11 @@ fn a_held_payment_is_announced_taken_once_and_known_to_the_next_leader() {
 #[test]
 fn a_refunded_payment_stays_until_its_payer_and_its_payees_relay_know() {
     let (mut parts, hash) = (holding_one(), face(1).hash);
-    parts.paying().end_payment(Ending::Refunded(hash));
-    parts.paying().on_hold_gone(hash);
-    parts.paying().on_outcome_stored(phone(1), hash);
+    parts.decide_payment().end_payment(Ending::Refunded(hash));
+    parts.decide_payment().on_hold_gone(hash);
+    parts.decide_payment().on_outcome_stored(phone(1), hash);
     assert!(parts.payments.get(&hash).is_some() && parts.payments.held_for(PEER) == 0);
-    parts.paying().on_refund_taken(PEER, hash);
+    parts.decide_payment().on_refund_taken(PEER, hash);
     assert!(parts.payments.get(&hash).is_none());
     assert_eq!(parts.payments.check(), Ok(()));
     assert_eq!(parts.gauges.totals().refunded.count, 1);
@@ -52,7 +52,7 @@ fn a_refunded_payment_stays_until_its_payer_and_its_payees_relay_know() {
 fn a_payment_that_may_have_been_claimed_is_refunded_only_in_doubt() {
     let (mut parts, hash) = (holding_one(), face(1).hash);
     parts.releases.wait(PEER, face(1), Some(Preimage([1; 32])));
-    parts.paying().end_payment(Ending::Refunded(hash));
+    parts.decide_payment().end_payment(Ending::Refunded(hash));
     assert_eq!(
         parts.payments.get(&hash).unwrap().outcome().unwrap().ending,
         Ending::RefundedInDoubt(hash)

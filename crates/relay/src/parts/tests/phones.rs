@@ -36,8 +36,8 @@ fn a_payee_is_shown_its_own_letters_and_hears_of_one_that_is_withdrawn() {
     parts.sessions.begin(FIRST, session);
     parts.mail.post(letter(phone(1), 1), &secret(1));
     parts.mail.post(letter(phone(2), 2), &secret(1));
-    parts.claiming().show_mailbox(FIRST);
-    parts.mailing().on_withdrawn(PEER, face(1).hash);
+    parts.claim_letters().show_mailbox(FIRST);
+    parts.keep_mailbox().on_withdrawn(PEER, face(1).hash);
     let shown = ToPhone::Letter(Box::new(letter(phone(1), 1).letter));
     assert_eq!(told(&mut parts.sessions[&FIRST]), [shown, ToPhone::LetterWithdrawn(face(1).hash)]);
 }

@@ -106,7 +106,7 @@ fn a_start_waits_for_half_of_the_witnesses_and_then_briefly_for_the_rest() {
 fn a_halt_ends_every_session_and_binds_the_next_leader() {
     let mut parts = parts();
     parts.sessions.begin(LINK, session(LINK, phone(1)));
-    parts.halting().halt("a proof".into());
+    parts.halt_if_old().halt("a proof".into());
     assert_eq!(parts.sessions.len(), 0);
     let mut rollback = reloaded(parts).rollback;
     rollback.take_over(Some(0), 0);

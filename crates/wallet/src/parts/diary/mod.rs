@@ -1,8 +1,8 @@
 //! The diary: sealed pages at the towers, which tell a restored wallet what the lost one knew.
 //!
-//! The handler `noting` turns the wallet's changes into entries, the `writer` makes pages of them, and
+//! The handler `note_changes` turns the wallet's changes into entries, the `writer` makes pages of them, and
 //! the `courier` gets those stored. After a restore the `reader` gathers pages into a `reading`, and
-//! the handler `recalling` takes that into the wallet. See `docs/diary.md`.
+//! the handler `take_diary` takes that into the wallet. See `docs/diary.md`.
 
 pub(crate) mod assurance;
 mod bounds;

@@ -83,7 +83,7 @@ fn the_pause_between_rounds_of_visits_doubles_until_there_is_news() {
 fn the_chain_is_believed_only_if_its_answer_fits_the_question() {
     let mut parts = parts_at(RELAY);
     for (coins, tip) in [(vec![Vec::new()], None), (Vec::new(), Some(9))] {
-        parts.asking().ask_chain(Default::default(), Vec::new(), false);
+        parts.ask_chain().ask_chain(Default::default(), Vec::new(), false);
         let block = Cursor { height: 9, ..Cursor::genesis() };
         let answer = ChainAnswer {
             tip: block,
@@ -103,7 +103,7 @@ fn a_phone_dials_its_relay_once_and_forgets_the_link_with_its_coverage() {
     let mut parts = parts_at(RELAY);
     parts.begin_coverage(false);
     for dials in [1, 0] {
-        parts.dialling().keep_link();
+        parts.dial_relay().keep_link();
         assert_eq!(parts.effects.take_turn().outputs.len(), dials);
         assert!(parts.link.relay_link().is_some());
     }

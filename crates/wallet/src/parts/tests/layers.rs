@@ -24,5 +24,5 @@ fn only_the_driver_imports_from_the_crates_root() {
 
 #[test]
 fn no_handler_reaches_a_part_through_a_callees_field() {
-    assert_eq!(fields_of_callees("src/handlers"), [""; 0]);
+    assert_eq!(fields_of_callees("src"), [""; 0]);
 }

@@ -70,7 +70,7 @@ fn an_order_without_a_channel_changes_nothing() {
     let order =
         Order { id: 1, invoice, amount: 9, memo: String::new(), expiry: Expiry::After(2000) };
     assert_eq!(
-        parts.ordering().pay_all(vec![(order, Default::default())]),
+        parts.take_order().pay_all(vec![(order, Default::default())]),
         Err(PayError::NoChannel)
     );
     assert!(!parts.is_unsaved() && parts.effects.events().is_empty());

@@ -81,7 +81,7 @@ fn a_superseded_wallet_drops_its_orders_and_asks_no_relay() {
     parts.funds.take_wish(Wish::Close);
     parts.funds.want_channel(true);
     parts.recovery.ask_later(RELAYS[1]);
-    parts.yielding().on_superseded("a test says so");
+    parts.yield_to_successor().on_superseded("a test says so");
     assert_eq!(parts.ownership.read_only(), Some(ReadOnly::Superseded));
     assert!(parts.funds.wish.is_none() && !parts.funds.stays && parts.recovery.unasked.is_empty());
 }

@@ -92,7 +92,7 @@ fn recall_into(mut rig: Rig, pages: &[DiaryPage]) -> Rig {
     wallet.handle(0, crate::Input::Online);
     wallet.parts.diary.begin_volume(1);
     wallet.parts.diary.read_on(read(pages).into());
-    wallet.parts.recalling().recall_diary(true, &mut |_| Vec::new());
+    wallet.parts.take_diary().recall_diary(true, &mut |_| Vec::new());
     rig.phone.store_as_it_is(&wallet.take_turn(0));
     rig
 }
@@ -133,9 +133,9 @@ fn the_sum_of_the_history_that_was_let_go_counts_from_before_the_rest() {
         wallet.take_over();
         turn(&mut wallet);
         wallet.parts.diary.read_on(read(&kept_pages(Writer::default(), &lost, &wakes)).into());
-        wallet.parts.recalling().recall_diary(true, &mut |_| Vec::new());
+        wallet.parts.take_diary().recall_diary(true, &mut |_| Vec::new());
         let coin = tallyfern_wire::chain::Coin { outpoint: Default::default(), amount: 7000 };
-        wallet.parts.scanning().keep_payouts([0], vec![vec![coin]]);
+        wallet.parts.scan_coins().keep_payouts([0], vec![vec![coin]]);
         let found = turn(&mut wallet);
         wallet.parts.recovery.finish();
         let (amount, at_ms) = turn(&mut wallet).or(found).unwrap();

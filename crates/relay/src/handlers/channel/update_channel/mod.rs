@@ -1,0 +1,223 @@
+//! Updating a phone's channel: one proposal for all that is waiting, and what its completion means.
+
+mod drafts;
+
+use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
+use tallyfern_channel::{Completed, Violation};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
+use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
+use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
+
+use crate::borrows::UpdateChannelHandler;
+use crate::handlers::pay::admit_offer::Admitted;
+use crate::parts::pace::LAST;
+use crate::parts::payments::{Destination, Offered};
+use crate::parts::sessions::Splice;
+use crate::parts::signatures::Counterparty;
+
+impl UpdateChannelHandler<'_> {
+    pub fn on_offer(&mut self, connection: ConnectionId, offer: Offer) -> Result<(), Violation> {
+        let (bucket, version) = offer.bucket;
+        match version == self.forwardings.version(bucket) {
+            true => self.sessions[&connection].agenda_mut().add_offer(offer),
+            false => self.sessions[&connection].look_up(
+                offer,
+                self.forwardings,
+                self.context.now_ms,
+                self.effects,
+            ),
+        }
+    }
+
+    /// A draft need not wait for the phone's answer to the greeting, its revocation or its reveal.
+    pub fn propose_to_phone(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let is_ready = session.is_ready() || session.agenda().offer_count() > 0;
+        let splice = session.splice();
+        let Some(tag) = session.tag().filter(|_| splice != Splice::Invited) else { return };
+        let Some(channel) = self.channels.open(&tag) else { return };
+        let Some(state) = channel.draft_base() else { return };
+        let (claim_end, is_decided) = match session.agenda().has_cancelled(state.number) {
+            _ if state.claims.is_empty() => (None, true),
+            _ if self.mail.is_revealed(tag, state) => (Some(ClaimEnd::Settled), true),
+            true => (Some(ClaimEnd::Cancelled), true),
+            false => (Some(ClaimEnd::Settled), false),
+        };
+        let may_bind = is_ready && is_decided && channel.pending_changes().is_none();
+        let may_draft = self.sessions[&connection].may_draft(channel, self.context.now_ms);
+        if !may_draft && !may_bind {
+            return;
+        }
+        // What this update frees is left to the next one, so the sums hold in any order.
+        let (mut funds, room) = (state.balances.guest, state.balances.host);
+        let (locks, next_number) = (state.locks.len(), state.number + 1);
+        let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
+        // A cancellation races the payee's deadline. With holds it takes a round trip more unless
+        // the phone has guessed the update, so no claim, offer or repayment rides on it.
+        let is_alone = claim_end == Some(ClaimEnd::Cancelled)
+            && (locks > 0 || session.agenda().offer_count() > 0);
+        let may_claim = !is_alone && (is_decided || self.may_claim_behind(connection, state));
+        if self.sessions[&connection].is_gathering(self.effects) {
+            return;
+        }
+        funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
+        let mut changes = Changes { claim_end, ..Changes::default() };
+        let is_funded = !self.channels.is_unfunded(&tag, self.recent);
+        if is_funded && may_claim && self.sessions[&connection].presence().allows_claims() {
+            changes.claims = self.claim_letters().batch_claims(connection, tag, room);
+        }
+        if !may_bind && changes == Changes::default() {
+            return;
+        }
+        let presigned = self.sessions[&connection].agenda_mut().take_presigned();
+        // A phone guesses no claim locks.
+        let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
+        if splice != Splice::Wanted {
+            if !is_alone {
+                let mailbox = self.mail.mailbox(self.sessions[&connection].phone());
+                changes.repaid = self.sessions[&connection].agenda_mut().take_repayments(
+                    tag,
+                    &mut funds,
+                    self.channels,
+                    mailbox,
+                );
+                if is_funded {
+                    self.admit_offers(connection, tag, funds, &mut changes);
+                }
+            }
+            // Outcomes follow the phone's guess, on a cancellation too.
+            let awake = self.sessions.len();
+            let is_due = changes != Changes::default()
+                || !self.sessions[&connection].may_holds_wait(
+                    room,
+                    awake,
+                    &self.payments,
+                    self.context.now_ms,
+                    self.effects,
+                );
+            if is_due && !self.sessions[&connection].is_greeting_full(&changes) {
+                self.sessions[&connection].agenda_mut().resolve_holds(
+                    tag,
+                    presigned.as_deref(),
+                    &mut changes,
+                    self.channels,
+                    &self.payments,
+                );
+            }
+        }
+        if changes == Changes::default() {
+            self.sessions[&connection].agenda_mut().set_presigned(presigned);
+            return;
+        }
+        self.pace.count_proposal(locks + changes.added.len());
+        // A proposal to a phone that has fallen asleep would stand in the way of its next wake.
+        let is_there = !changes.added.is_empty()
+            || self.sessions[&connection].presence().is_there(self.context.now_ms);
+        if !may_bind || (may_draft && !(is_there && changes.claims.is_empty())) {
+            self.send_draft(connection, tag, changes);
+        } else {
+            let to = Counterparty::Phone(connection, presigned);
+            let planned = self.sign_in_parallel().plan_update(tag, changes, to);
+            planned.expect("every part was checked against the channel's rules");
+        }
+        self.watch_claims().watch_claim_deadline(tag);
+    }
+
+    fn admit_offers(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        mut funds: Amount,
+        changes: &mut Changes,
+    ) {
+        self.sessions[&connection].resume_unanswered_offers(self.effects);
+        let count = self.sessions[&connection].agenda().offer_count().min(MAX_BATCH);
+        if count == 0 || !self.pace.may_start(connection, LAST, count, self.context.now_ms) {
+            return;
+        }
+        let session = &mut self.sessions[&connection];
+        let (phone, offers) = (session.phone(), session.agenda_mut().take_offers(count));
+        let rules = &self.settings.directory.features;
+        let may_pay = rules.let_pay(session.taken().features(), self.chain.height());
+        for offer in offers {
+            let hash = offer.face.hash;
+            // A restored wallet takes a new hold only soon after the state that its label names.
+            let offered_in = codec::decode::<((u32, StateNumber), Vec<u8>)>(&offer.label).ok();
+            let state = self.channels.open(&tag).map_or(0, |channel| channel.state().number);
+            if offered_in.is_some_and(|((_, number), _)| state > number.saturating_add(1)) {
+                self.sessions[&connection].tell(&ToPhone::LookAgain(hash));
+                continue;
+            }
+            let admitted = match self.has_room_for(tag, changes, &offer) {
+                true if !may_pay && self.payments.get(&hash).is_none() => {
+                    Err(Rejection::UpdateNeeded)
+                }
+                true => self.admit_offer().admit(phone, tag, offer, funds),
+                false => Err(Rejection::TooManyHolds),
+            };
+            match admitted {
+                Ok(Admitted::IfAllowed(offer)) => self.inquire(connection, *offer),
+                Ok(Admitted::Hold(hold)) => {
+                    funds -= hold.amount;
+                    changes.added.push(hold);
+                }
+                Err(reason) => self.sessions[&connection].tell(&ToPhone::Rejected(hash, reason)),
+            }
+        }
+    }
+
+    fn inquire(&mut self, connection: ConnectionId, offer: Offered) {
+        if let Destination::Payee(relay, address) = &offer.to {
+            let (notice, held) = (address.notice.clone().into(), self.payments.held_for(*relay));
+            let inquiry = ToPeer::Allow { asker: connection.0, face: offer.face, notice, held };
+            self.peers.tell_wrapped(*relay, inquiry);
+        }
+        self.sessions[&connection].await_answer(offer, self.context.now_ms, self.effects);
+    }
+
+    /// R9: a split that no mempool takes would keep the channel from ever ending.
+    fn has_room_for(&self, tag: Tag, changes: &Changes, offer: &Offered) -> bool {
+        let amount = offer.face.amount.saturating_add(offer.fee);
+        let standing = self.channels.open(&tag).map_or(&[][..], |it| &it.newest_state().locks);
+        let holds = standing.iter().chain(&changes.added).map(|hold| hold.amount);
+        standing.len() + changes.added.len() < MAX_HOLDS
+            && (amount >= SMALL_HOLD || every_split_is_paid(holds.chain([amount])))
+    }
+
+    pub fn on_phone_step(&mut self, connection: ConnectionId, step: Step) -> Result<(), Violation> {
+        let tag = self.sessions[&connection].tag();
+        let Some(tag) = tag.filter(|tag| self.channels.open(tag).is_some()) else { return Ok(()) };
+        let Some(step) = self.screen_signature(connection, tag, step)? else { return Ok(()) };
+        let examined = self.sign_in_parallel().examined(tag, step);
+        let channel = self.channels.update(&tag);
+        // Only a guest takes changes from a step, so what is approved here is the relay's own draft.
+        let progress = channel.take(examined, |_| Ok(()))?;
+        let state = channel.state().number;
+        if progress.reply.is_none() && progress.completed.is_none() {
+            return self.sessions[&connection].count_unpaid_effort();
+        }
+        if let Some(reply) = progress.reply {
+            self.sessions[&connection].tell(&ToPhone::Step(Box::new(reply)));
+        }
+        let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        self.clear_payments().clear_update(tag, &revoked, &changes);
+        changes.resolved().for_each(|hash| self.decide_payment().on_hold_gone(hash));
+        changes.added.iter().for_each(|hold| self.decide_payment().on_hold_irrevocable(hold.hash));
+        if !changes.added.is_empty() {
+            self.sessions[&connection].tell(&ToPhone::Saved(state));
+        }
+        let phone = self.sessions[&connection].phone();
+        for &hash in revoked.claimed_hashes() {
+            self.keep_mailbox().on_claim_gone((phone, hash));
+            self.keep_mailbox().retry_release((phone, hash));
+        }
+        self.watch_claims().unwatch_claim_deadlines(tag, &revoked.claims);
+        for repayment in &changes.repaid {
+            self.sessions[&connection].agenda_mut().on_repaid(&repayment.hash);
+            self.keep_mailbox().on_payee_done((phone, repayment.hash));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
+
+mod grants;
+mod pages;
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
+use tallyfern_wire::phone::{Question, ToPhone, Upload};
+use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, TowerId};
+
+use crate::borrows::CarryToTowersHandler;
+use crate::effects::Timer;
+use crate::parts::channels::Party;
+use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
+use crate::timing::TOWER_REQUEST_MS;
+
+/// What a tower may store for an envelope beyond its body.
+pub(super) const SHELVING_BYTES: u64 = 256;
+
+impl CarryToTowersHandler<'_> {
+    /// Tells whether a quorum may answer.
+    pub fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
+        let Question { request, group, challenge, reserve } = question;
+        self.grant_room(connection, None);
+        let mut choices = [(request, group)].into_iter().chain(reserve);
+        // A claim goes to the group that has given the height.
+        let is_for_claim = choices.clone().any(|(_, group)| !self.is_down(group, true));
+        let Some((request, group)) =
+            choices.find(|&it| !self.turn_down(connection, it, is_for_claim))
+        else {
+            return false;
+        };
+        self.forward(
+            (connection, request),
+            group,
+            (None, Haste::Now),
+            |request, Ticket { tag, uploader, .. }, _| ToTower::Ask {
+                request,
+                tag,
+                uploader,
+                challenge,
+            },
+        )
+    }
+
+    fn is_down(&self, group: GroupId, is_for_claim: bool) -> bool {
+        let directory = &self.settings.directory;
+        let needed =
+            if is_for_claim { directory.claim_quorum(group) } else { directory.quorum(group) };
+        self.towers.lacks(needed, group, directory, self.context.now_ms)
+    }
+
+    /// Tells the phone if the group is down, so that it need not wait.
+    fn turn_down(
+        &mut self,
+        connection: ConnectionId,
+        (request, group): (u32, GroupId),
+        is_for_claim: bool,
+    ) -> bool {
+        let is_down = self.is_down(group, is_for_claim);
+        if is_down {
+            self.sessions[&connection].tell(&ToPhone::Unreached(request));
+        }
+        is_down
+    }
+
+    pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
+        let Upload { request, group, envelope, reveal } = upload;
+        self.grant_room(connection, None);
+        let is_for_claim =
+            reveal.is_some() && self.sessions[&connection].presence().uses_witnesses();
+        if self.turn_down(connection, (request, group), is_for_claim) {
+            return Ok(());
+        }
+        let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
+        require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
+        let Some(source) = self.pay_for_envelope(connection, envelope.body.len()) else {
+            self.sessions[&connection].tell(&ToPhone::Unreached(request));
+            return Ok(());
+        };
+        let haste = if reveal.is_some() { Haste::Now } else { self.haste_of_keeping() };
+        self.forward((connection, request), group, (reveal, haste), |request, ticket, place| {
+            ToTower::Upload {
+                request,
+                ticket: Box::new(ticket),
+                key: envelope.keys[place],
+                body: envelope.body.clone(),
+                is_earned: source == PaidFrom::Earned,
+            }
+        });
+        Ok(())
+    }
+
+    /// For what towers only have to keep. A quiet relay has nothing that it could ride on.
+    fn haste_of_keeping(&self) -> Haste {
+        if self.sessions.are_many() { Haste::Soon } else { Haste::Now }
+    }
+
+    /// A channel has no records before it is funded.
+    fn pay_for_envelope(&mut self, connection: ConnectionId, bytes: usize) -> Option<PaidFrom> {
+        let tag = self.sessions[&connection].tag();
+        // With no channel, nothing is forwarded.
+        let Some((tag, record)) = tag.and_then(|tag| Some((tag, self.channels.get(&tag)?))) else {
+            return Some(PaidFrom::Credit);
+        };
+        record.funding().is_none_or(|funding| funding.is_in_a_block()).then_some(())?;
+        let bytes = bytes as u64 + SHELVING_BYTES;
+        self.towers.allowances_mut().take(
+            (tag, Cargo::Records),
+            &record.channel,
+            bytes,
+            self.context.now_ms,
+        )
+    }
+
+    fn forward(
+        &mut self,
+        (connection, number): (ConnectionId, u32),
+        group: GroupId,
+        (reveal, haste): (Option<GatedReveal>, Haste),
+        message: impl Fn(RequestId, Ticket, usize) -> ToTower,
+    ) -> bool {
+        let record = self.sessions[&connection].tag().and_then(|tag| self.channels.get(&tag));
+        let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
+            return false;
+        };
+        let (id, directory) =
+            (RequestId { session: connection.0, number }, &self.settings.directory);
+        let reached = self.towers.ask(
+            (connection, number),
+            (ticket, group),
+            reveal,
+            (|place| message(id, ticket, place), haste),
+            directory,
+            self.context.now_ms,
+        );
+        if reached > 0 {
+            self.effects.is_due(
+                self.context.now_ms + TOWER_REQUEST_MS,
+                Timer::TowerRequest(connection, number),
+            );
+        }
+        reached > 0 && reached >= directory.quorum(group)
+    }
+
+    pub fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
+        if self.on_page_answer(answer.request, tower, answer.attestation) {
+            return;
+        }
+        let emptied = self.rollback.groups_emptied();
+        self.towers.check_sample(
+            tower,
+            &answer,
+            &self.settings.directory,
+            self.chain.height(),
+            &emptied,
+        );
+        let FromTower { request: RequestId { session, number }, attestation, .. } = answer;
+        let Some(Answered { tag, group, has_quorum, is_over, preimages }) =
+            self.towers.on_answer(tower, answer, &self.settings.directory)
+        else {
+            return;
+        };
+        if attestation.finding == Finding::Good {
+            self.rollback.note_keeping(group, attestation.height.max(self.chain.height()));
+        }
+        let connection = ConnectionId(session);
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            if has_quorum {
+                session.presence_mut().on_towers_answered();
+            }
+            if is_over {
+                session.greet_now();
+            }
+            // An acknowledgement is of no use without its quorum, so they travel together.
+            if is_over || attestation.finding != Finding::Good {
+                self.sessions.touch(connection);
+            }
+        }
+        preimages.inspect(|preimages| self.take_reveal().on_reveal(tag, preimages));
+    }
+}

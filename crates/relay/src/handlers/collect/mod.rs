@@ -1,0 +1,9 @@
+//! The payee's side of a payment: its letter, its claim and its reveal.
+
+mod carry_to_towers;
+mod claim_letters;
+mod forward_moved;
+mod keep_mailbox;
+mod take_reveal;
+mod wake_payee;
+mod watch_claims;

@@ -1,0 +1,46 @@
+//! Calling the phones whose payments wait: by a push if they sleep (the feature *wake*), and by a
+//! summons if their leader fails.
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::ConnectionId;
+use tallyfern_wire::features::Features;
+use tallyfern_wire::phone::{MAX_WAKE_TOKEN_BYTES, ToPhone};
+
+use crate::borrows::WakePayeeHandler;
+
+impl WakePayeeHandler<'_> {
+    pub fn on_token(&mut self, connection: ConnectionId, token: Vec<u8>) -> Result<(), Violation> {
+        require(token.len() <= MAX_WAKE_TOKEN_BYTES, "a wake token is too long")?;
+        let session = &mut self.sessions[&connection];
+        session.count_unpaid_effort()?;
+        if self.settings.features_in_use().contains(Features::WAKE)
+            && self.members.has(&session.phone())
+        {
+            self.wakes.keep_token(session.phone(), token);
+            session.tell_wrapped(&ToPhone::WakeTokenStored);
+        }
+        Ok(())
+    }
+
+    /// At the end of a turn, in which the sessions of `talkers` were looked over.
+    pub fn note_collectors(&mut self, talkers: impl Iterator<Item = ConnectionId>) {
+        self.effects.take_ended_sessions().for_each(|it| self.wakes.set_collecting(it, false));
+        for session in talkers.filter_map(|it| self.sessions.get(&it)) {
+            let has_mail = self.mail.has_any_for(&session.phone());
+            self.wakes.set_collecting(session.taken().token(), has_mail);
+        }
+    }
+
+    pub fn push_due(&mut self) {
+        let (now_ms, in_use) = (self.context.now_ms, self.settings.features_in_use());
+        for payee in self.effects.take_payees() {
+            self.mail.first_expiry(&payee).inspect(|&expiry| self.pace.on_letter(payee, expiry));
+            // A restored wallet has no token yet, and the one that is kept is the lost phone's.
+            if self.members.features(&payee).shared_with(in_use).contains(Features::WAKE) {
+                self.wakes.on_letter(payee, now_ms);
+            }
+        }
+        let still_waits = |payee| self.mail.of(payee).any(|it| it.is_waiting());
+        self.wakes.push_due(now_ms, self.effects, still_waits);
+    }
+}

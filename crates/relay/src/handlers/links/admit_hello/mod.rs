@@ -1,0 +1,124 @@
+//! Which hellos start a session, and when. Each is taken once, by any leader, and only in order
+//! (R26).
+
+mod generations;
+
+use tallyfern_net::takeover_token;
+use tallyfern_wire::forwarding::MAX_LOOKUPS;
+use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, ToPhone};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
+
+use crate::borrows::AdmitHelloHandler;
+use crate::parts::channels::{Party, Phase};
+use crate::parts::members::LastHello;
+use crate::parts::pace::{BEGUN, Call, LAST};
+use crate::parts::sessions::Session;
+
+impl AdmitHelloHandler<'_> {
+    /// The next session to look over in this turn.
+    pub fn next_session(&mut self) -> Option<ConnectionId> {
+        self.pace.end_visit().then_some(())?;
+        self.sessions.next_touched().or_else(|| {
+            let connection = self.pace.call(self.context.now_ms)?;
+            if let Some((phone, hello)) = self.pace.take_caller(connection) {
+                self.let_in(connection, phone, &hello);
+            }
+            Some(connection)
+        })
+    }
+
+    /// The hello is taken at once, unless more urgent work waits. A stranger's costs no record and no
+    /// tower, and is how tools find the leader.
+    pub fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
+        let read = codec::decode_padded::<Hello>(&hello).ok().filter(|_| self.members.has(&phone));
+        let Some(Hello { generation, attempt, channel, .. }) = read else {
+            return self.on_hello(connection, phone, &hello, self.context.now_ms);
+        };
+        let deadline = match self.channels.has_work_under_way(&phone, channel.map(|it| it.0)) {
+            true => BEGUN,
+            false => self.mail.first_expiry(&phone).unwrap_or(LAST),
+        };
+        if self.pace.may_greet(&phone, deadline, self.context.now_ms) {
+            return self.let_in(connection, phone, &hello);
+        }
+        let order = (generation.map(|it| it.number), attempt);
+        let call = Call { connection, hello, order, deadline };
+        self.pace.enter_lobby(phone, call, self.context.now_ms, self.effects);
+    }
+
+    fn let_in(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
+        let woke_ms = self.pace.on_let_in(phone, self.context.now_ms);
+        self.on_hello(connection, phone, hello, woke_ms);
+    }
+
+    fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8], woke_ms: u64) {
+        let Some((hello, taken)) = self.admit_hello(connection, phone, hello) else { return };
+        let older = self.sessions.connection_of(&phone);
+        // Locks that were given back could not be had again at once.
+        let locked =
+            older.map(|old| self.sessions[&old].letters_mut().take_locked()).unwrap_or_default();
+        older.into_iter().for_each(|old| self.end_session().hang_up(old));
+        self.admit_generation(phone, hello.generation);
+        if hello.restore && self.channels.is_opening(&phone, self.chain, self.recent) {
+            locked.into_hashes().for_each(|hash| self.keep_mailbox().give_back((phone, hash)));
+            return self.effects.close_at_once(connection);
+        }
+        let is_theirs = |tag: &Tag| {
+            self.channels.get(tag).is_some_and(
+                |record| matches!(record.party, Party::Phone { id, .. } if id == phone),
+            )
+        };
+        let tag = hello.channel.map(|(tag, _)| tag).filter(is_theirs);
+        if tag.is_some() && tag == self.channels.current(&phone) {
+            self.enter_phase().leave_replaced(phone, Height::MAX);
+        }
+        let record = tag.and_then(|tag| self.channels.get(&tag));
+        let is_gone = record.is_none_or(|it| matches!(it.phase, Phase::Replaced { .. }));
+        let (question, names_gone_channel) = (hello.question, hello.channel.is_some() && is_gone);
+        let session = Session::new(
+            (connection, phone),
+            (hello, taken),
+            (tag, names_gone_channel),
+            locked,
+            self.context.now_ms,
+        );
+        self.sessions.begin(connection, session);
+        self.gauges.on_wake(connection, woke_ms);
+        if !question.is_some_and(|question| self.carry_to_towers().ask_towers(connection, question))
+        {
+            self.sessions[&connection].greet_now();
+        }
+    }
+
+    /// A hello that is turned away displaces nobody, and its answer shows nothing of the mailbox.
+    fn admit_hello(
+        &mut self,
+        connection: ConnectionId,
+        phone: PhoneId,
+        bytes: &[u8],
+    ) -> Option<(Hello, LastHello)> {
+        let hello = codec::decode_padded::<Hello>(bytes)
+            .ok()
+            .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
+        let Some(hello) = hello.filter(|it| self.can_read_its_channels(phone, it.features)) else {
+            self.effects.close_at_once(connection);
+            return None;
+        };
+        let awake = self.sessions.of(&phone);
+        let last = self.members.later_attempt(&phone, &hello, awake.map(Session::taken));
+        let later = self.members.later_generation(
+            &phone,
+            hello.generation,
+            awake.and_then(Session::generation),
+        );
+        let superseded = later.map(ToPhone::Superseded);
+        if let Some(refusal) = superseded.or(last.map(|it| ToPhone::Stale(it.to_le_bytes()))) {
+            self.effects.send(connection, codec::encode(&refusal));
+            self.effects.close(connection);
+            return None;
+        }
+        let taken = LastHello::new(&hello, takeover_token(&phone, bytes));
+        self.members.on_hello_taken(phone, taken);
+        Some((hello, taken))
+    }
+}

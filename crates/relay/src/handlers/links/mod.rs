@@ -1,0 +1,7 @@
+//! The beginning and the end of connections to phones and peers.
+
+mod admit_hello;
+mod end_session;
+mod greet_phone;
+mod link_peer;
+mod refuse_phone;

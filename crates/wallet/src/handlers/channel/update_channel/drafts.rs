@@ -1,0 +1,79 @@
+//! Signing or refusing a draft: an update that the relay signs last (R27).
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::channel::{ClaimEnd, Step};
+use tallyfern_wire::phone::ToRelay;
+
+use crate::borrows::UpdateChannelHandler;
+use crate::parts::link::drafts::Draft;
+use crate::records::home::Claims;
+
+enum Answer {
+    Sign,
+    Refuse,
+    /// The phone's cancellation withdraws it.
+    Ignore,
+    AfterReveal,
+    AfterHeight,
+}
+
+impl UpdateChannelHandler<'_> {
+    pub fn on_draft(&mut self, step: Step) -> Result<(), Violation> {
+        // R10: to refuse it would be to say that the phone has signed nothing with its number.
+        let is_new = self.channels.channel().is_none_or(|it| it.newest_state().number < step.state);
+        require(is_new && step.changes.is_some(), "a draft of a state that was signed")?;
+        let (came_ms, is_in_greeting) = (self.context.now_ms(), !self.link.talk().is_welcomed());
+        self.link.talk().drafts.keep(Draft { step, came_ms, is_in_greeting });
+        Ok(())
+    }
+
+    pub fn answer_draft(&mut self) {
+        let session = self.link.session_mut().filter(|session| session.is_welcomed());
+        let Some(draft) = session.and_then(|session| session.drafts.take()) else { return };
+        let (answer, until_ms) =
+            (self.judge_draft(&draft), draft.came_ms + self.speed().patience_ms(2));
+        match answer {
+            Answer::Ignore => {}
+            Answer::AfterReveal => self.link.talk().drafts.keep(draft),
+            Answer::AfterHeight if !self.effects.is_due(self.context, until_ms) => {
+                self.link.talk().drafts.keep(draft)
+            }
+            Answer::AfterHeight | Answer::Refuse => {
+                // The relay keeps the locks of what is released, and gives the others back.
+                self.claim_letters().release_letters();
+                self.link.say(&ToRelay::Refuse(draft.step.state));
+            }
+            Answer::Sign => {
+                if let Err(violation) = self.on_step(draft.step) {
+                    self.flush_link().on_violation(violation);
+                }
+            }
+        }
+    }
+
+    fn judge_draft(&self, draft: &Draft) -> Answer {
+        let changes = draft.step.changes.as_ref().expect("it was checked as it came");
+        let home = self.conversation().trading_session().and(self.channels.usable_home());
+        let Some(home) = home.filter(|home| self.unburied.may_trade(home)) else {
+            return Answer::Refuse;
+        };
+        let settles = changes.claim_end == Some(ClaimEnd::Settled);
+        // Signing gives nothing away, and `decide_claims` judges the locks again by a fresh height.
+        let is_fair = || {
+            self.heights()
+                .reckoned_height()
+                .is_some_and(|it| self.claims().are_fair(&changes.claims, it.heights))
+        };
+        match (home.claims, self.heights().height()) {
+            (Claims::Refused, _) if settles => Answer::Ignore,
+            (Claims::Untouched, _) if settles => Answer::AfterReveal,
+            _ if changes.claims.is_empty() || is_fair() => Answer::Sign,
+            (_, None) => Answer::AfterHeight,
+            // Its letters may follow the welcome. A signature gives nothing away, and the reveal is judged anew.
+            (_, Some(_)) if draft.is_in_greeting && self.link.may_letters_follow(changes) => {
+                Answer::Sign
+            }
+            (_, Some(_)) => Answer::Refuse,
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Taking a payment on its proof, with no coverage, and following it until it has arrived.
+
+mod notes;
+
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
+use tallyfern_wire::payment::{Face, Note};
+use tallyfern_wire::sale::OrderName;
+use tallyfern_wire::{Height, PaymentHash};
+
+use crate::borrows::AcceptProofHandler;
+use crate::parts::payer::early::LastHeight;
+use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::coins::Wish;
+use crate::records::doubt::Doubt;
+use crate::records::incoming::{Incoming, IncomingStage};
+use crate::records::life::Span;
+use crate::records::repeats::{is_paid, kept_key, paid_key};
+
+/// Six hours, unless the payee chooses.
+const USUAL_LEAST_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 4;
+/// A clock that is merely corrected goes back by less.
+const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+
+impl AcceptProofHandler<'_> {
+    /// `least` is the time that must be left to collect. `is_stored` is as for `Wallet::poll`.
+    pub fn accept_ticket<E: From<AcceptError>>(
+        &mut self,
+        ticket: &PaymentTicket,
+        least: Option<Span>,
+        is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<Accepted, E> {
+        let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
+        let signed = (promise.height(), AcceptError::BeforeRestore);
+        let (mut sale, height) =
+            self.judge(vec![(face, note)], signed, least, is_stored, towards)?;
+        self.effects.emit(self.accepted.add(sale[0].clone(), height));
+        Ok(sale.remove(0))
+    }
+
+    fn check_ticket(&self, ticket: &PaymentTicket) -> Result<ProvedTicket, AcceptError> {
+        let proved = ticket.check(&self.settings.seed, self.directory)?;
+        let ProvedTicket { invoice_relay, promise, .. } = proved;
+        self.check_readiness()?;
+        let own = self.relays.relay;
+        // A payment follows its payee only from a relay that the payee has left.
+        let is_in_reach = match invoice_relay == own {
+            true => promise.payee_relay() == own,
+            false => self.relays.past_relays.contains(&invoice_relay),
+        };
+        match self.directory.status(promise.by()).has_ended() {
+            true => Err(AcceptError::OutOfReach(promise.by())),
+            false if is_in_reach => Ok(proved),
+            false => Err(AcceptError::OutOfReach(promise.payee_relay())),
+        }
+    }
+
+    fn check_readiness(&self) -> Result<(), AcceptError> {
+        self.ownership.check_writer()?;
+        let lacks_history = self.recovery.restore.is_some()
+            || self.diary.doubts(self.recovery.unasked.is_empty()).contains(&Doubt::UnreadTowers);
+        let keeps_channel = self.channels.usable_home().is_some() || self.funds.stays;
+        let is_leaving = matches!(self.funds.wish, Some(Wish::Leave { .. }));
+        if keeps_channel && !is_leaving && !lacks_history {
+            Ok(())
+        } else {
+            Err(AcceptError::NotReady)
+        }
+    }
+
+    /// Gives one sale's payments and the height, if all may be accepted. A relay had signed for them at `signed_at`.
+    pub(super) fn judge<E: From<AcceptError>>(
+        &mut self,
+        sale: Vec<(Face, Note)>,
+        (signed_at, if_before_restore): (Height, AcceptError),
+        least: Option<Span>,
+        mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<(Vec<Accepted>, Height), E> {
+        self.check_readiness()?;
+        for (Face { hash, .. }, _) in &sale {
+            self.check_is_new(hash)?;
+            if is_stored(hash)? || is_stored(&kept_key(hash))? || is_stored(&paid_key(hash))? {
+                return Err(AcceptError::Collected.into());
+            }
+        }
+        self.check_orders(&sale, signed_at, towards)?;
+        // What the lost phone accepted with no coverage, it could tell nobody.
+        if self.recovery.generation > 0 && Some(signed_at) <= self.recovery.restored_at() {
+            return Err(if_before_restore.into());
+        }
+        if !self.accepted.has_room_for(sale.len()) {
+            return Err(AcceptError::TooMany.into());
+        }
+        let height = self.reckon_height(signed_at).ok_or(AcceptError::Clock)?;
+        let timed = sale.into_iter().map(|(face, note)| self.timed(face, note, height, least));
+        Ok((timed.collect::<Result<_, _>>()?, height))
+    }
+
+    fn check_orders<E: From<AcceptError>>(
+        &self,
+        sale: &[(Face, Note)],
+        signed_at: Height,
+        mut towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
+    ) -> Result<(), E> {
+        for bill in sale.iter().filter_map(|(_, note)| note.slip.bill()) {
+            let parts = sale.iter().filter(|(_, note)| note.slip.bill() == Some(bill));
+            if parts.map(|(face, _)| face.amount).fold(0, u64::saturating_add) < bill.amount() {
+                return Err(AcceptError::PartOfOrder.into());
+            }
+            if self.accepted.may_have_declined(signed_at) {
+                return Err(AcceptError::MayBeDeclined.into());
+            }
+            let is_own = |hash| sale.iter().any(|(face, _)| face.hash == hash);
+            self.takings().of(bill, towards(bill.order())?).check_room(is_own)?;
+        }
+        Ok(())
+    }
+
+    fn check_is_new(&self, hash: &PaymentHash) -> Result<(), AcceptError> {
+        if let Some(known) = self.accepted.get(hash) {
+            let ago_ms = self.context.now_ms().saturating_sub(known.accepted_ms);
+            return Err(AcceptError::AcceptedBefore { ago: Span::from_seconds(ago_ms / 1000) });
+        }
+        let is_claimed = self.incoming.get(hash).is_some()
+            || self.incoming.finished().any(|got| got.face.hash == *hash);
+        if is_claimed { Err(AcceptError::Collected) } else { Ok(()) }
+    }
+
+    /// Only the time since a known height counts, so a clock that is steadily wrong does no harm.
+    /// `None` if the clock has gone back, or if a relay's signature shows that it has lost hours.
+    fn reckon_height(&self, signed_at: Height) -> Option<Height> {
+        let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
+        let count_from = |last: LastHeight| {
+            let blocks = last.blocks_since(now_ms.max(last.at_ms), block_ms)?;
+            (last.at_ms <= now_ms + CLOCK_SLACK_MS).then(|| last.height.saturating_add(blocks))
+        };
+        let since_sale = self.accepted.reckoned().map_or(Some(0), count_from)?;
+        let by_clock = count_from((**self.last_height)?)?.max(since_sale);
+        let seen = signed_at.max(self.chain.covered_tip().unwrap_or(0));
+        (signed_at <= by_clock.saturating_add(USUAL_LEAST_BLOCKS)).then(|| by_clock.max(seen))
+    }
+
+    fn timed(
+        &self,
+        face: Face,
+        Note { memo, slip, .. }: Note,
+        height: Height,
+        least: Option<Span>,
+    ) -> Result<Accepted, AcceptError> {
+        let span = |blocks| Span::of_blocks(blocks, self.directory.block_ms);
+        let left = span(self.directory.margins.cutoff(face.expiry).saturating_sub(height));
+        let least = least.unwrap_or(span(USUAL_LEAST_BLOCKS)).max(Span::from_seconds(1));
+        if left < least {
+            return Err(AcceptError::TooLate { left, least });
+        }
+        let accepted_ms = self.context.now_ms();
+        let collect_by_ms = accepted_ms + 1000 * left.seconds();
+        Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms, is_confirmed: true })
+    }
+
+    /// Last in a turn, while it still has the payments that it has finished.
+    pub fn follow_accepted(&mut self) {
+        for (_, got, _) in self.incoming.changes(false) {
+            if got.stage == IncomingStage::Received || is_paid(got) {
+                self.effects.emit_all(self.accepted.end(got.face.hash, Some(got.face)));
+            }
+        }
+        self.accepted.forget_releases(|it| self.incoming.get(&it.hash).is_some());
+        let is_informed = self.ownership.check_writer().is_ok() && !self.diary.is_unread();
+        let height = self.heights().height().map(|it| it.low).or(self.chain.covered_tip());
+        let Some(height) = height.filter(|_| is_informed) else { return };
+        self.accepted.forget_releases(|it| height > it.expiry);
+        // A close may yet bring a claim lock to light, which is paid on chain.
+        let last_chance = |face: Face| match self.channels.is_closing() {
+            true => face.expiry,
+            false => self.directory.margins.last_deadline(face.expiry),
+        };
+        let is_missed =
+            |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
+        for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
+            self.effects.emit_all(self.accepted.miss(face.hash, height, self.context.now_ms()));
+        }
+        if self.heights().height().is_some() {
+            self.accepted.forget_reckoning();
+        }
+    }
+}

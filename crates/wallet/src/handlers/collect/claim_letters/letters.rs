@@ -1,0 +1,69 @@
+//! Taking letters in, and releasing their payments.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::payment::Letter;
+
+use crate::borrows::ClaimLettersHandler;
+use crate::records::home::Claims;
+
+impl ClaimLettersHandler<'_> {
+    pub fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
+        self.link.talk().inbox.require_room()?;
+        match self.incoming.get(&letter.face.hash) {
+            Some(got) if self.channels.is_open(got.line) => {}
+            Some(_) => self.link.talk().inbox.take_early(letter, &self.settings.seed),
+            None => {
+                let seed = self.settings.seed;
+                let refusal = self.link.talk().inbox.take(letter, &seed);
+                refusal.iter().for_each(|refusal| self.link.say(refusal));
+            }
+        }
+        Ok(())
+    }
+
+    fn sort_letters(&mut self) {
+        // One that is for an order gets its ruling in the next turn.
+        if self.link.session().is_some_and(|it| it.inbox.freed(self.incoming).next().is_some()) {
+            self.effects.wake_now(self.context);
+        }
+        let session = self.link.session_mut();
+        let refusals = session.map(|it| it.inbox.sort(self.incoming));
+        refusals.iter().flatten().for_each(|refusal| self.link.say(refusal));
+    }
+
+    pub fn release_letters(&mut self) {
+        self.sort_letters();
+        self.name_sales();
+        self.release_due_letters();
+    }
+
+    fn name_sales(&mut self) {
+        let home = self.conversation().trading_session().and(self.channels.usable_home());
+        let Some(home) = home else { return };
+        let is_cancelled = home.claims == Claims::Refused;
+        let locked = if is_cancelled { &[][..] } else { &home.channel.newest_state().claims };
+        let accepted = self.sales().accepted_sales();
+        let session = self.link.talk();
+        session.inbox.name_sales(accepted, locked).iter().for_each(|it| session.say_wrapped(it));
+    }
+
+    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
+    fn release_due_letters(&mut self) {
+        let is_due =
+            self.conversation().trading_session().is_some_and(|it| it.inbox.has_unreleased());
+        let home = self.channels.usable_home().filter(|home| self.unburied.may_trade(home));
+        let Some(home) = home.filter(|_| is_due && self.heights().reckoned_height().is_some())
+        else {
+            return;
+        };
+        // A letter in a claim lock needs its release only if that is cancelled.
+        let claimed = home.channel.newest_state().claimed_hashes();
+        let claimed: BTreeSet<_> =
+            claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
+        for release in self.link.talk().inbox.release_all_but(&claimed) {
+            self.link.say(&release);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Getting the height from towers, and the phone's records onto them.
+
+mod sending;
+
+use tallyfern_wire::phone::Question;
+
+use crate::borrows::ConsultTowersHandler;
+use crate::parts::towers::heights::Heights;
+use crate::parts::towers::requests::Wait;
+use crate::records::home::Home;
+
+impl ConsultTowersHandler<'_> {
+    /// The question that rides on the hello.
+    pub fn first_question(&mut self) -> Option<Question> {
+        self.channels
+            .usable_home()
+            .filter(|_| !self.conversation().is_visiting() && self.channels.next.is_none())?;
+        let (first, towers) = (self.heights().first_route(), &mut *self.towers);
+        towers.requests.start_session();
+        let route = towers.routing.start_session(first);
+        Some(self.new_question(route, Wait::UntilWelcome))
+    }
+
+    pub fn consult_towers(&mut self) {
+        self.follow_route();
+        self.copy_claim_to_relay();
+        self.copy_penalties_to_relay();
+    }
+
+    /// A claim record that has gone directly takes the relay too, which is one round trip in place
+    /// of four. Nothing waits for that copy, so it gives the relay no hold on the route (R19).
+    fn copy_claim_to_relay(&mut self) {
+        let is_named =
+            self.conversation().trading_session().is_some_and(|session| session.is_named());
+        let Some(errand) = is_named.then(|| self.claims().errand()) else { return };
+        if errand.claim.is_some_and(|state| self.towers.requests.has_only_direct(state)) {
+            let route = self.towers.routing.route().through_relay();
+            self.upload(errand, route, |_, _| Wait::GivenUp);
+        }
+    }
+
+    fn follow_route(&mut self) {
+        self.note_silences();
+        for (number, wait) in self.towers.requests.waits() {
+            if matches!(wait, Wait::Until(at_ms) if self.effects.is_due(self.context, at_ms)) {
+                self.towers.give_up(number, self.context);
+            }
+        }
+        // A spend of the funding ends nothing until it is final, and the channel is then set aside.
+        if self.channels.home.as_ref().is_none_or(Home::is_closed) {
+            return;
+        }
+        let (errand, now_ms) = (self.claims().errand(), self.context.now_ms());
+        let is_upload = errand.is_upload();
+        if !is_upload && (self.channels.next.is_some() || !self.channels.home().is_exposed()) {
+            return;
+        }
+        self.read_chain_if_unheard();
+        self.recheck_silences();
+        let is_urgent = is_upload || self.payments().offer_awaits_height();
+        let time_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
+        let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
+        towers.routing.set_owing(is_upload, now_ms);
+        if towers.requests.awaits(errand) {
+            return;
+        }
+        let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
+        let due_ms = towers.routing.not_before_ms(time_left_ms).max(wanted_ms);
+        let owed_since_ms = towers.routing.owed_since_ms();
+        let patience_ms = self.claims().relays_share_ms(errand).min(self.owed_patience_ms());
+        let is_overdue =
+            owed_since_ms.is_some_and(|ms| self.effects.is_due(self.context, ms + patience_ms));
+        let has_relay =
+            self.link.session().is_some_and(|session| session.is_named()) && !is_overdue;
+        // With the relay out of reach or busy, owed records still go to the towers directly.
+        let link = &self.link;
+        let can_go =
+            has_relay || is_overdue || (is_upload && (link.failures() > 2 || link.is_in_line()));
+        if !can_go || !self.effects.is_due(self.context, due_ms) {
+            return;
+        }
+        let is_claiming =
+            errand.claim.is_some() || !self.channels.home().channel.state().claims.is_empty();
+        if !is_claiming && is_overdue && self.has_called_all_in_vain() {
+            self.find_directory().seek_other_towers();
+        }
+        if is_overdue {
+            self.towers.routing.owe_since(now_ms);
+        }
+        if !has_relay {
+            self.towers.routing.go_direct();
+        }
+        if !is_upload {
+            return self.ask();
+        }
+        let order = self.heights().group_order();
+        self.towers.skip_turned_down(&order, errand);
+        let route = self.towers.routing.route();
+        self.upload(errand, route, |wallet, bytes| wallet.wait_for(route, errand, bytes));
+    }
+
+    /// The chain's height serves until the new channel's towers answer, which saves a top-up a round trip.
+    pub fn switch_towers(&mut self) {
+        let mut height = std::mem::take(&mut self.towers.height);
+        if let Some((tip, asked_ms)) = self.chain.timed_tip() {
+            height.take(Heights { low: tip, high: tip }, asked_ms, self.context.now_ms());
+        }
+        self.towers.forget_towers(self.context, self.effects);
+        self.towers.height.inherit(height);
+    }
+
+    /// A relay that talks, but passes no question on, must not hide that it has published.
+    fn read_chain_if_unheard(&mut self) {
+        let (since_ms, now_ms) = (self.context.online_since_ms(), self.context.now_ms());
+        let overdue_ms = self.towers.height.overdue_ms(since_ms);
+        if self.effects.is_due(self.context, overdue_ms) {
+            self.towers.height.hear_otherwise(now_ms);
+            self.suspect_close().suspect_close();
+        }
+    }
+
+    fn has_called_all_in_vain(&mut self) -> bool {
+        let directory = self.directory.clone();
+        directory.serving_groups().all(|group| self.towers.direct.has_called_in_vain(group))
+    }
+
+    /// With no word from the relay either, it is the phone that has no coverage.
+    fn note_silences(&mut self) {
+        let (now_ms, directory) = (self.context.now_ms(), self.directory.clone());
+        for group in self.towers.direct.take_silent(now_ms, &directory) {
+            if self.link.session().is_some() && !self.silences.is_recent(group, now_ms) {
+                self.silences.edit().add(group, now_ms);
+            }
+        }
+        self.towers
+            .direct
+            .next_verdict_ms()
+            .inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
+    }
+
+    /// Dials the groups that it passes over, once in a coverage. No payment waits for that.
+    fn recheck_silences(&mut self) {
+        if self.link.session().is_none() || self.towers.routing.route().offset() < 2 {
+            return;
+        }
+        let passed_over = self.heights().first_route().offset();
+        for group in self.heights().group_order().into_iter().take(passed_over) {
+            if !self.silences.is_recent(group, self.context.now_ms())
+                && !self.towers.direct.has_called(group)
+            {
+                self.call_group(group);
+            }
+        }
+    }
+}

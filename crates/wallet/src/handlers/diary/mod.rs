@@ -1,0 +1,5 @@
+//! Writing the diary to the towers, and reading it back.
+
+mod note_changes;
+mod read_pages;
+mod write_pages;

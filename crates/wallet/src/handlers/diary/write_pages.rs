@@ -1,0 +1,247 @@
+//! Making pages when they are due, and sending them as the courier says.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::backup::Bookmark;
+use tallyfern_wire::diary::{DiaryPage, DiaryRequest};
+use tallyfern_wire::envelope::Attestation;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
+use tallyfern_wire::{GroupId, TowerId, codec, frame};
+
+use crate::borrows::WritePagesHandler;
+use crate::io::{Event, LinkId, Output};
+use crate::parts::diary::courier::{Errand, Result};
+use crate::parts::towers::route::Route;
+use crate::records::coins::Wish;
+use crate::records::incoming::is_owed_back;
+use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
+
+/// A page holds up what follows it, so on a slow link it takes about a second.
+const SLOW_PAGE_BYTES: usize = 990;
+
+impl WritePagesHandler<'_> {
+    fn diary_groups(&mut self) -> Vec<GroupId> {
+        let directory = self.directory.clone();
+        self.diary_calls.keys(&self.settings.seed).group_order(&directory)
+    }
+
+    pub fn write_diary(&mut self, is_unsaved: bool) {
+        self.send_what_is_due(is_unsaved);
+        // A relay's word that it has more outcomes does not count, as that would cost it nothing.
+        let is_put_off = self.backups().is_reopening_after_restore()
+            || (self.link.slow_round_trip_ms().is_some() && self.backups().is_link_needed());
+        // An honest relay takes the hold at once, so a lying one gains nothing from silent towers.
+        let awaits_relay = || {
+            !self.diary.writer.is_written()
+                && self.backups().keeps_diary()
+                && self.conversation().trading_session().is_some()
+                && self
+                    .outgoing
+                    .iter()
+                    .all(|it| it.delivery().is_none() || self.channels.is_open(it.line))
+        };
+        if !(self.backups().has_pages_to_store() || awaits_relay()) || is_put_off {
+            self.end_payment().show_heard_deliveries();
+        }
+        self.say_last_words();
+    }
+
+    fn say_last_words(&mut self) {
+        if !self.backups().keeps_diary() {
+            return;
+        }
+        let due = self.diary_calls.last_words.take_due(self.link.relay_link(), &self.diary.writer);
+        // A relay keeps nothing for a phone until that has a channel.
+        let is_funded = |it: &Event| matches!(it, Event::Opened | Event::Spliced { .. });
+        if !due.is_empty() || self.effects.events().iter().any(is_funded) {
+            self.say_bookmark();
+        }
+        // A restore that reaches no tower learns of a debt only from its relay's backup.
+        let forgets_debt = |message: &ToRelay| match message {
+            ToRelay::VerdictStored(hash) => self.incoming.get(hash).is_some_and(is_owed_back),
+            _ => false,
+        };
+        due.iter().filter(|it| !forgets_debt(it)).for_each(|message| self.link.say(message));
+    }
+
+    /// A relay that has yet to give its backup must keep the lost phone's.
+    fn say_bookmark(&mut self) {
+        let is_unasked = self.recovery.unasked.contains_key(&self.conversation().dialled_relay());
+        let page = self.diary.writer.stored_through().filter(|_| !is_unasked);
+        if let Some((page, session)) =
+            page.zip(self.link.session_mut().filter(|it| it.is_welcomed()))
+        {
+            session.say_wrapped(&ToRelay::Bookmark(Bookmark::new(&self.settings.seed, page)));
+        }
+    }
+
+    fn send_what_is_due(&mut self, is_unsaved: bool) {
+        if !self.backups().keeps_diary() {
+            return;
+        }
+        let diary = &self.diary;
+        let is_due = |height: &_| diary.reading.is_none() && diary.writer.is_chapter_due(*height);
+        if let Some(height) = self.heights().height().map(|it| it.low).filter(is_due) {
+            self.diary.turn_chapter(height);
+        }
+        self.note_changes().note_in_diary(is_unsaved);
+        let session =
+            self.link.session().filter(|it| it.is_welcomed() && !self.conversation().is_visiting());
+        let (session, now_ms) = (session.and(self.link.relay_link()), self.context.now_ms());
+        let channel = self.channels.home.as_ref().map(|home| home.index);
+        let courier = &mut self.diary_calls.courier;
+        courier.follow_channel(channel);
+        if self.effects.events().iter().any(|it| matches!(it, Event::TowerAck { .. })) {
+            courier.on_towers_heard();
+        }
+        let (until_ms, idle) = (courier.tend(now_ms, session), courier.take_idle_links());
+        until_ms.inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
+        idle.into_iter().for_each(|link| self.effects.output(Output::Close { link }));
+        let writer = &self.diary.writer;
+        if writer.ticket().is_none() {
+            return;
+        }
+        self.diary_calls.courier.follow_work(!writer.is_written());
+        if writer.is_written() {
+            return self.send_notices(session);
+        }
+        // A restore has no session, and a later one must find its generation. A withdrawal from plain
+        // coins waits for its page, and may have no relay.
+        let is_urgent =
+            self.recovery.restore.is_some() || matches!(self.funds.wish, Some(Wish::PayOut(_)));
+        let patience_ms =
+            if is_urgent || self.context.is_for_pages() { 0 } else { SESSION_PATIENCE_MS };
+        let courier = &mut self.diary_calls.courier;
+        let (route, mut due_ms) = (courier.route(), courier.not_before_ms());
+        if session.is_none() && !route.is_direct() {
+            due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
+        }
+        if !self.backups().is_link_needed() && self.effects.is_due(self.context, due_ms) {
+            self.send_pages(route, session);
+        }
+    }
+
+    fn send_pages(&mut self, route: Route, session: Option<LinkId>) {
+        // With no session or channel the link's width is not known, and a relay carries little.
+        // A page may have failed because the link is narrow.
+        let is_slow = self.link.slow_round_trip_ms().is_some()
+            || self.diary_calls.courier.has_failed()
+            || session.is_none()
+            || self.channels.home.is_none();
+        if self.diary.writer.is_cut_due(is_slow) {
+            let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { usize::MAX };
+            let keys = self.diary_calls.keys(&self.settings.seed);
+            self.diary.seal_cut(keys, || self.effects.draw_bytes(), most_bytes);
+        }
+        let (courier, due) = (&self.diary_calls.courier, || self.diary.writer.due_pages(is_slow));
+        let ahead = due().map(|it| it.sealed.len()).sum();
+        let waiting = due().filter(|it| !courier.is_carrying(it));
+        for page in waiting.cloned().collect::<Vec<_>>() {
+            // It stays with the group that it has spilled to, so that its pages lie in few runs.
+            let (mut order, last) = (self.diary_groups(), self.diary.writer.last_group());
+            let start = order.iter().position(|&group| Some(group) == last);
+            order.rotate_left(start.unwrap_or(0));
+            self.send_page(page, (route.group(&order), route), session, Some(ahead));
+        }
+    }
+
+    fn send_notices(&mut self, session: Option<LinkId>) {
+        let courier = &self.diary_calls.courier;
+        let is_due = |group| courier.lacks_notice(group) && self.directory.is_serving(group);
+        let notice = self.diary.writer.notices().find(|it| is_due(it.1));
+        if let Some((page, group)) = notice.filter(|_| session.is_some()) {
+            self.send_page(page.clone(), (group, Route::default()), session, None);
+        }
+    }
+
+    /// `ahead` is the bytes of all the pages that are on their way, or `None` for a notice.
+    fn send_page(
+        &mut self,
+        page: DiaryPage,
+        (group, route): (GroupId, Route),
+        session: Option<LinkId>,
+        ahead: Option<usize>,
+    ) {
+        let through = session.filter(|_| !route.is_direct());
+        // What goes directly may have to dial first, and has a copy for each tower.
+        let (round_trips, copies) = if through.is_some() { (2, 1) } else { (4, 3) };
+        let (is_notice, ahead) = (ahead.is_none(), ahead.unwrap_or(0));
+        let patience_ms =
+            self.speed().patience_ms(round_trips).min(round_trips * MAX_ROUND_TRIP_MS);
+        let until_ms =
+            self.context.now_ms() + patience_ms + self.speed().upload_ms(copies * ahead as u64);
+        self.effects.is_due(self.context, until_ms);
+        let (id, subject, until_ms) = (page.id, page.subject(), Some(until_ms));
+        let findings = BTreeMap::new();
+        let errand =
+            Errand { page: id, subject, group, route, through, is_notice, until_ms, findings };
+        let (now_ms, courier) = (self.context.now_ms(), &mut self.diary_calls.courier);
+        let number = courier.add(errand, now_ms);
+        let upload =
+            self.diary_calls.keys(&self.settings.seed).upload(page, self.directory.group(group));
+        if through.is_some() {
+            return self.link.say(&ToRelay::Page {
+                request: number,
+                group,
+                upload: Box::new(upload),
+            });
+        }
+        let ticket = self.diary.writer.ticket().expect("the caller has seen it");
+        let request = RequestId { session: 0, number };
+        let write = DiaryRequest::Write { request, ticket, is_earned: false, upload };
+        let bytes = codec::encode(&ToTower::Diary(Box::new(write)));
+        for tower in self.directory.clone().group(group) {
+            let link = self.diary_calls.courier.link_to(tower.id).unwrap_or_else(|| {
+                let link = self.read_pages().dial_for_diary(tower);
+                self.diary_calls.courier.on_dial(link, tower.id);
+                link
+            });
+            self.link.share_link(bytes.len() as u64, self.context);
+            self.effects.output(Output::Send { link, bytes: bytes.clone() });
+        }
+    }
+
+    pub fn on_courier_frame(&mut self, link: LinkId, bytes: &[u8]) {
+        match self.diary_calls.courier.on_frame(link) {
+            Some((_, true)) => self.take_directory().on_towers_greeting(bytes),
+            Some((tower, false)) => {
+                for answer in frame::messages::<FromTower>(bytes).unwrap_or_default() {
+                    self.on_page_attestation(answer.request.number, tower, &answer.attestation);
+                }
+            }
+            None => {}
+        }
+    }
+
+    pub fn on_page_attestation(&mut self, number: u32, tower: TowerId, answer: &Attestation) {
+        let (directory, now_ms) = (self.directory.clone(), self.context.now_ms());
+        let errand = self.diary_calls.courier.errand(number).map(|it| (it.group, it.subject));
+        let Some(((group, subject), tower)) = errand.zip(directory.tower(tower)) else { return };
+        let is_genuine = tower.group == group
+            && self
+                .diary_calls
+                .keys(&self.settings.seed)
+                .pair(tower)
+                .is_some_and(|key| key.verifies(&subject, answer));
+        let courier = &mut self.diary_calls.courier;
+        let count = || courier.count(number, (tower.id, answer.finding), (&directory, now_ms));
+        match is_genuine.then(count).flatten() {
+            Some(Result::Stored(page, group)) => {
+                let home = self.diary_groups()[0];
+                self.diary.on_stored(page, group, home);
+                // A splice may pay a withdrawal, of which no backup tells.
+                if self.link.session().is_some_and(|it| it.application.drafted().is_some()) {
+                    self.say_bookmark();
+                }
+                self.open_channel().sign_once_in_diary();
+            }
+            Some(Result::Taken) => {
+                let step = 1 + u64::from(u16::from_le_bytes(self.effects.draw_bytes()));
+                self.diary.begin_volume(self.diary.writer.volume().saturating_add(step));
+                self.diary_calls.end_diary_calls(self.effects);
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Calling off a payment that is not saved, as its user or the outbox's time limit asks.
+
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::sale::{Bill, Moment};
+
+use crate::borrows::CancelPaymentHandler;
+use crate::records::custody::ReadOnly;
+use crate::records::outgoing::Outgoing;
+
+impl CancelPaymentHandler<'_> {
+    pub fn cancel(&mut self, id: u64) -> Result<(), ReadOnly> {
+        self.ownership.check_writer()?;
+        self.outgoing
+            .handle(|it| it.id == id && it.is_queued(), |it| it.call_off(Rejection::Cancelled));
+        Ok(())
+    }
+
+    /// First in a turn, so that no hello offers what has waited too long.
+    pub fn expire_outbox(&mut self) {
+        let now_ms = self.context.now_ms();
+        if self.ownership.check_writer().is_ok() {
+            let has_expired = |bill: &Bill| bill.has_expired(Moment::of_ms(now_ms));
+            let is_due = |it: &Outgoing| {
+                it.is_queued()
+                    && it.handling.is_due(now_ms, it.purchase.slip.bill().is_some_and(has_expired))
+            };
+            self.outgoing.handle(is_due, |it| it.pass_time(now_ms));
+            self.end_called_off();
+        }
+    }
+
+    /// Once an offer may have left, the relay may have proposed its hold, and a proposal stands until
+    /// it is signed. So only a greeting without one ends such a payment here. Otherwise the relay's
+    /// record decides, on the `CallOff` that goes ahead of the phone's signature.
+    fn end_called_off(&mut self) {
+        let Some(home) = self.channels.usable_home() else { return };
+        let session = self.conversation().trading_session().filter(|it| !it.drafts.is_waiting());
+        let is_unproposed = |sent: &Outgoing| {
+            let hash = &sent.face.hash;
+            sent.face.expiry == 0
+                || (session.is_some_and(|it| !it.offers.standing().contains(hash))
+                    && home.channel.newest_state().lock(hash).is_none())
+        };
+        let ended = self.outgoing.select(|sent| {
+            (sent.is_being_called_off() && sent.line == home.line)
+                && self.channels.is_unsigned(sent)
+                && is_unproposed(sent)
+        });
+        for hash in &ended {
+            self.outgoing.show_rejected(hash, Rejection::Cancelled, self.effects);
+        }
+    }
+}

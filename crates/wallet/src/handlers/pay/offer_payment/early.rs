@@ -1,0 +1,90 @@
+//! Offers that ride on the hello, before towers have given the height.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::phone::{EarlyOffer, Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES};
+use tallyfern_wire::{Height, PaymentHash, codec};
+
+use crate::borrows::OfferPaymentHandler;
+use crate::parts::payer::early::LastHeight;
+use crate::parts::payer::lookups::Lookups;
+use crate::records::outgoing::Expiry;
+use crate::timing::HEIGHT_KEPT_MS;
+
+/// The clock may add one part in this many to a payee's time to collect. The relay checks the guess, so only
+/// a wrong clock and a dishonest relay together can stretch a hold, and by no more.
+const LIFE_TO_GUESS: Height = 8;
+/// A newer height is worth a write when a guess from the stored one is this far out.
+const DRIFT_BLOCKS: Height = 2;
+
+impl OfferPaymentHandler<'_> {
+    pub fn remember_height(&mut self) {
+        // A new wallet has read the chain, and may sleep before its towers have answered.
+        let first = self.chain.covered_tip().filter(|_| self.last_height.is_none());
+        let Some(height) = self.heights().height().map(|it| it.low).or(first) else { return };
+        let (at_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
+        let may_pay = |at| self.directory.features.let_pay(self.wake_token.features(), at);
+        let serves = |last: LastHeight| {
+            let guess = last.blocks_since(at_ms, block_ms).map(|it| last.height.saturating_add(it));
+            at_ms < last.at_ms.saturating_add(HEIGHT_KEPT_MS)
+                && may_pay(last.height) == may_pay(height)
+                && guess.is_some_and(|it| it.abs_diff(height) <= DRIFT_BLOCKS)
+        };
+        if !self.last_height.is_some_and(serves) {
+            self.last_height.note(height, at_ms);
+        }
+    }
+
+    /// All that is queued, or nothing: the rest would wait a round trip longer for those that went.
+    pub fn offer_early(&mut self, hello: &mut Hello) {
+        if self.add_early_offers(hello).is_none() {
+            (hello.offers, hello.presigned) = (Vec::new(), None);
+        }
+        let hashes = hello.offers.iter().map(|it| it.offer.face.hash).collect();
+        self.offered_early.replace(hashes);
+    }
+
+    /// The hello's offers stand in the session that it has begun.
+    pub fn adopt_early_offers(&mut self) {
+        let hashes = self.offered_early.replace(Vec::new());
+        hashes.into_iter().for_each(|hash| self.link.talk().offers.make(hash));
+    }
+
+    fn add_early_offers(&mut self, hello: &mut Hello) -> Option<()> {
+        // A hello has a question only if the channel is in use.
+        let home = self.channels.usable_home().filter(|_| hello.question.is_some())?;
+        (home.channel.is_at_rest() && self.funds.wish.is_none() && !self.reorgs().is_unfunded())
+            .then_some(())?;
+        let chosen = self.payments().offerable(home, &BTreeSet::new());
+        (1..=MAX_EARLY_OFFERS).contains(&chosen.len()).then_some(())?;
+        let terms: Option<Vec<_>> = chosen.iter().map(|hash| self.early_terms(hash)).collect();
+        for (&hash, (height, guess)) in chosen.iter().zip(terms?) {
+            let offer = self.make_offer(hash, height, &Lookups::default()).ok()?;
+            hello.offers.push(EarlyOffer { offer, guess });
+        }
+        hello.presigned =
+            self.payments().presigned_with(&chosen.into_iter().collect(), true).map(Box::new);
+        let fits = |hello: &Hello| codec::encode(hello).len() <= MAX_QUICK_HELLO_BYTES;
+        // Without the guess they take a round trip more, but still wait for no claim.
+        if !fits(hello) {
+            hello.presigned = None;
+        }
+        fits(hello).then_some(())
+    }
+
+    /// The height to count the expiry from, and the same if the relay is to check it.
+    fn early_terms(&self, hash: &PaymentHash) -> Option<(Height, Option<Height>)> {
+        let sent = self.outgoing.get(hash)?;
+        let Expiry::After(life) = sent.sealing()?.expiry else { return Some((0, None)) };
+        // The relay may have proposed an earlier offer, so its terms stand until a greeting.
+        let height = if sent.face.expiry > 0 {
+            sent.face.expiry.checked_sub(life)?
+        } else {
+            let last = self.last_height.as_ref()?;
+            let blocks = last.blocks_since(self.context.now_ms(), self.directory.block_ms)?;
+            (blocks <= self.directory.margins.blocks_to_collect(life) / LIFE_TO_GUESS)
+                .then(|| last.height.saturating_add(blocks))?
+        };
+        Some((height, Some(height)))
+    }
+}
