@@ -175,7 +175,7 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
     relay = tomllib.loads(directory.read_text())["directory"]["relays"][0]
     noise = NoiseConnection.from_name(b"Noise_IK_25519_ChaChaPoly_SHA256")
     noise.set_as_initiator()
-    noise.set_prologue(b"TF\7")
+    noise.set_prologue(b"TF\x08")
     noise.set_keypair_from_private_bytes(Keypair.STATIC, secrets.token_bytes(32))
     noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, bytes.fromhex(relay["link_key"]))
     noise.start_handshake()
@@ -202,8 +202,8 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
         hello = dict.fromkeys(TYPES["Hello"][1]) | {"has_signed_next": False, "restore": False}
         hello |= {"attempt": 1, "directory": 0, "lookups": [], "offers": [], "features": 1 << 30}
         hello = enc("Hello", hello) + b"a later field"
-        link.sendall(b"TF\7\1" + prefixed(noise.write_message(hello), 2))
-        assert got.read(4) == b"TF\7\2"
+        link.sendall(b"TF\x08\1" + prefixed(noise.write_message(hello), 2))
+        assert got.read(4) == b"TF\x08\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
         ping = prefixed(b"\x80\0\2\x7f\0" + enc("ToRelay", ("Ping", None)), 4)
         link.sendall(prefixed(noise.encrypt(ping), 2))

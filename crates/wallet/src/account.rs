@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::{Amount, RelayId, codec, upgrade};
+use tallyfern_wire::upgrade::{self, Format, Layout};
+use tallyfern_wire::{Amount, RelayId, codec};
 
 use crate::config::{Settings, Setup};
 use crate::context::Context;
@@ -35,7 +36,12 @@ use crate::records::home::{Home, Line, Next};
 use crate::records::mark::Marks;
 use crate::records::orders::Opening;
 
-pub(crate) const ACCOUNT_VERSION: u8 = 8;
+pub(crate) const ACCOUNT: Format = Format::new(&[
+    (6, Layout::Of062),
+    (7, Layout::Of070),
+    (8, Layout::Of080),
+    (9, Layout::Current),
+]);
 
 /// Defines `Account` for reading and `Parts::encode_account` for writing, so that they cannot differ.
 macro_rules! layout {
@@ -47,7 +53,7 @@ macro_rules! layout {
 
         impl Parts {
             pub fn encode_account(&self) -> Vec<u8> {
-                let mut bytes = codec::encode_versioned(ACCOUNT_VERSION, &());
+                let mut bytes = ACCOUNT.encode(&());
                 $(bytes.extend(codec::encode(&self.$($place).+ as &$Type));)+
                 bytes
             }

@@ -2,9 +2,9 @@
 
 use crate::Amount;
 
-/// Sent in every handshake. Nodes with different versions refuse each other, so it stays as it is,
-/// and the protocol grows by [optional features](crate::features).
-pub const PROTOCOL_VERSION: u8 = 7;
+/// Sent in every handshake. Nodes with different versions refuse each other, so it rises only in a
+/// release that changes messages. Others add [optional features](crate::features).
+pub const PROTOCOL_VERSION: u8 = 8;
 
 /// The largest frame between a phone and a server.
 pub const MAX_PHONE_FRAME_BYTES: usize = 256 * 1024;

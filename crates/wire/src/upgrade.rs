@@ -21,8 +21,9 @@
 //! assert_eq!(codec::decode(&[0, 200]), Ok(coin));
 //! ```
 //!
-//! A field that differs from 0.7.0's uses [`added_since_0_7`] or [`DroppedSince07`] in the same way.
-//! Each format that holds it must then be read with [`decode_raised`].
+//! A field that differs from 0.7.0's uses [`added_since_0_7`] or [`DroppedSince07`] in the same way,
+//! and one that differs from 0.8.0's [`added_since_0_8`] or [`DroppedSince08`]. Each value that
+//! holds it must have a [`Format`] that lists that release's layout.
 //!
 //! The variants that a release has stored must keep their places in their enums.
 
@@ -34,11 +35,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, DecodeError};
 
-/// Oldest first.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Layout {
+/// Which fields a stored value has, by the last release that wrote it so. Oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Layout {
     Of062,
     Of070,
+    Of080,
     Current,
 }
 
@@ -70,23 +72,67 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     Layout::Of062.apply(|| codec::decode(bytes))
 }
 
-/// Reads a value of the `current` version, or of the two before, which must be 0.7.0's and 0.6.2's.
-pub fn decode_raised<T: DeserializeOwned>(current: u8, bytes: &[u8]) -> Result<T, DecodeError> {
-    match bytes {
-        [version, fields @ ..] if *version == current - 2 => decode(fields),
-        [version, fields @ ..] if *version == current - 1 => {
-            Layout::Of070.apply(|| codec::decode(fields))
-        }
-        _ => codec::decode_versioned(current, bytes),
-    }
-}
+/// A kind of stored value: each version that its first byte can have, with the layout of the rest.
+///
+/// A version cannot be raised without naming the layout of the one before:
+///
+/// ```compile_fail
+/// use tallyfern_wire::upgrade::{Format, Layout};
+///
+/// const RECORD: Format = Format::new(&[(1, Layout::Of070), (3, Layout::Current)]);
+/// RECORD.version();
+/// ```
+#[derive(Clone, Copy)]
+pub struct Format(&'static [(u8, Layout)]);
 
-/// Reads a value of the `current` version, which must be 0.7.0's, or of the one before,
-/// which must be 0.6.2's.
-pub fn decode_versioned<T: DeserializeOwned>(current: u8, bytes: &[u8]) -> Result<T, DecodeError> {
-    match bytes {
-        [version, fields @ ..] if *version == current - 1 => decode(fields),
-        _ => codec::decode_versioned(current, bytes),
+impl Format {
+    pub const fn new(versions: &'static [(u8, Layout)]) -> Self {
+        assert!(matches!(versions, [.., (_, Layout::Current)]), "the last version is written");
+        let mut rest = versions;
+        while let [older, later @ ..] = rest
+            && let [newer, ..] = later
+        {
+            assert!(older.0 + 1 == newer.0, "each version needs a layout");
+            assert!((older.1 as u8) < newer.1 as u8, "each version needs a later layout");
+            rest = later;
+        }
+        Self(versions)
+    }
+
+    /// The one that is written.
+    pub const fn version(self) -> u8 {
+        self.0[self.0.len() - 1].0
+    }
+
+    pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
+        codec::encode_versioned(self.version(), value)
+    }
+
+    pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, DecodeError> {
+        let (version, layout) = self.version_of(bytes);
+        layout.apply(|| codec::decode_versioned(version, bytes))
+    }
+
+    /// The value, and the bytes that follow it.
+    pub fn take<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+        let (version, layout) = self.version_of(bytes);
+        layout.apply(|| codec::take_versioned(version, bytes))
+    }
+
+    /// For data that needs more than defaults. An unlisted version counts as the current one.
+    pub fn layout_of(self, bytes: &[u8]) -> Layout {
+        self.version_of(bytes).1
+    }
+
+    /// For tests: the value as an earlier release wrote it, if no field has gone since.
+    pub fn encode_as<T: Serialize + ?Sized>(self, layout: Layout, value: &T) -> Vec<u8> {
+        let (version, _) = self.0.iter().find(|it| it.1 >= layout).expect("the last is current");
+        layout.apply(|| codec::encode_versioned(*version, value))
+    }
+
+    fn version_of(self, bytes: &[u8]) -> (u8, Layout) {
+        let listed = self.0.iter().find(|it| bytes.first() == Some(&it.0));
+        listed.copied().unwrap_or((self.version(), Layout::Current))
     }
 }
 
@@ -149,6 +195,7 @@ macro_rules! changes_since {
 
 changes_since!("0.6.2", Layout::Of062, added, Dropped);
 changes_since!("0.7.0", Layout::Of070, added_since_0_7, DroppedSince07);
+changes_since!("0.8.0", Layout::Of080, added_since_0_8, DroppedSince08);
 
 #[cfg(test)]
 mod tests {
@@ -165,35 +212,52 @@ mod tests {
 
     #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
     struct Changing {
+        #[serde(with = "added_since_0_8")]
+        since_0_8: u8,
         #[serde(with = "added_since_0_7")]
-        newest: u8,
+        since_0_7: u8,
         #[serde(with = "added")]
-        newer: u8,
+        since_0_6: u8,
         gone: DroppedSince07<u8>,
-        #[serde(with = "added")]
-        brief: DroppedSince07<u8>,
+        #[serde(with = "added_since_0_7")]
+        brief: DroppedSince08<u8>,
         old: u8,
     }
 
     #[test]
-    fn a_raised_format_reads_the_layouts_of_both_earlier_releases() {
-        let value = |newest, newer| Changing { newest, newer, old: 7, ..Changing::default() };
-        assert_eq!(decode_raised(3, &[1, 9, 7]), Ok(value(0, 0)));
-        assert_eq!(decode_raised(3, &[2, 5, 9, 9, 7]), Ok(value(0, 5)));
-        assert_eq!(decode_raised(3, &[3, 4, 5, 7]), Ok(value(4, 5)));
-        assert_eq!(codec::encode_versioned(3, &value(4, 5)), [3, 4, 5, 7]);
-        let refusal = DecodeError::Version { found: 4, supported: 3 };
-        assert_eq!(decode_raised::<Changing>(3, &[4, 0]), Err(refusal));
+    fn a_format_reads_each_version_by_its_own_layout() {
+        use Layout::*;
+        const FORMAT: Format = Format::new(&[(1, Of062), (2, Of070), (3, Of080), (4, Current)]);
+        let value = |since_0_8, since_0_7, since_0_6| Changing {
+            since_0_8,
+            since_0_7,
+            since_0_6,
+            old: 7,
+            ..Changing::default()
+        };
+        assert_eq!(FORMAT.decode(&[1, 9, 7]), Ok(value(0, 0, 0)));
+        assert_eq!(FORMAT.decode(&[2, 5, 9, 7]), Ok(value(0, 0, 5)));
+        assert_eq!(FORMAT.decode(&[3, 4, 5, 9, 7]), Ok(value(0, 4, 5)));
+        assert_eq!(FORMAT.take(&[3, 4, 5, 9, 7, 8]), Ok((value(0, 4, 5), &[8][..])));
+        assert_eq!(FORMAT.decode(&[4, 3, 4, 5, 7]), Ok(value(3, 4, 5)));
+        assert_eq!(FORMAT.encode(&value(3, 4, 5)), [4, 3, 4, 5, 7]);
+        let refusal = DecodeError::Version { found: 5, supported: 4 };
+        assert_eq!(FORMAT.decode::<Changing>(&[5, 0]), Err(refusal));
     }
 
     #[test]
     fn a_nested_field_is_absent_only_from_the_version_before() {
+        const FORMAT: Format = Format::new(&[(1, Layout::Of062), (2, Layout::Current)]);
         let value = |new| vec![Inner::Only { new, old: 7 }];
-        assert_eq!(encode_versioned(1, &value(5)), [1, 1, 0, 7]);
-        assert_eq!(decode_versioned(2, &[1, 1, 0, 7]), Ok(value(0)));
-        assert!(decode_versioned::<Vec<Inner>>(2, &[1, 1, 0]).is_err());
-        assert_eq!(decode_versioned(2, &[2, 1, 0, 5, 7]), Ok(value(5)));
-        let refusal = DecodeError::Version { found: 3, supported: 2 };
-        assert_eq!(decode_versioned::<Vec<Inner>>(2, &[3, 0]), Err(refusal));
+        assert_eq!(FORMAT.encode_as(Layout::Of062, &value(5)), [1, 1, 0, 7]);
+        assert_eq!(FORMAT.decode(&[1, 1, 0, 7]), Ok(value(0)));
+        assert!(FORMAT.decode::<Vec<Inner>>(&[1, 1, 0]).is_err());
+        assert_eq!(FORMAT.decode(&[2, 1, 0, 5, 7]), Ok(value(5)));
+    }
+
+    #[test]
+    #[should_panic = "each version needs a later layout"]
+    fn two_versions_cannot_both_be_current() {
+        Format::new(&[(1, Layout::Current), (2, Layout::Current)]);
     }
 }

@@ -5,13 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_replica::{Batch, StateView};
-use tallyfern_wire::{codec, upgrade};
+use tallyfern_wire::codec;
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::prefix::Prefix;
 use super::{AnyTable, LoadError};
 
-/// The first byte of every stored value.
-const RECORD_VERSION: u8 = 3;
+/// Of every stored value.
+const RECORD: Format = Format::new(&[
+    (1, Layout::Of062),
+    (2, Layout::Of070),
+    (3, Layout::Of080),
+    (4, Layout::Current),
+]);
 
 pub(crate) struct Table<K, V> {
     prefix: Prefix,
@@ -99,7 +105,7 @@ pub(crate) fn read_one<V: DeserializeOwned>(
 }
 
 pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
-    Ok(upgrade::decode_raised(RECORD_VERSION, value)?)
+    Ok(RECORD.decode(value)?)
 }
 
 pub(crate) fn write_one(
@@ -110,7 +116,7 @@ pub(crate) fn write_one(
 ) {
     let stored_key = codec::encode_versioned(prefix as u8, key);
     match record {
-        Some(record) => batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record)),
+        Some(record) => batch.put(stored_key, RECORD.encode(record)),
         None => batch.delete(stored_key),
     }
 }

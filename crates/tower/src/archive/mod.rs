@@ -40,12 +40,13 @@ pub(crate) use shelf::Shelf;
 pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
 use tallyfern_wire::diary::DiaryName;
-use tallyfern_wire::{Height, RelayId, Tag, TowerId, codec, upgrade};
+use tallyfern_wire::upgrade::{self, Format, Layout};
+use tallyfern_wire::{Height, RelayId, Tag, TowerId};
 
 use crate::store::{Result, Staged, Store, Writes};
 
 /// It must rise with each new kind of record, as an older tower takes one for no breach.
-const FORMAT_VERSION: u8 = 4;
+const TOTALS: Format = Format::new(&[(3, Layout::Of062), (4, Layout::Of080), (5, Layout::Current)]);
 /// The field that version 2 added to the totals, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
@@ -119,7 +120,7 @@ impl Totals {
         let totals: Self = match store.get(keys::TOTALS)?.as_deref() {
             Some([1, fields @ ..]) => upgrade::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
             Some([2, fields @ ..]) => upgrade::decode(fields)?,
-            Some(bytes) => upgrade::decode_versioned(FORMAT_VERSION, bytes)?,
+            Some(bytes) => TOTALS.decode(bytes)?,
             None => Self::empty(),
         };
         keys::check_shelf_id(totals.next_shelf_id).map(|()| totals)
@@ -260,6 +261,6 @@ impl<S: Store> Archive<S> {
     }
 
     fn stage_totals(&mut self) {
-        self.staged.put(keys::TOTALS.into(), codec::encode_versioned(FORMAT_VERSION, &self.totals));
+        self.staged.put(keys::TOTALS.into(), TOTALS.encode(&self.totals));
     }
 }

@@ -14,16 +14,22 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::Standing;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::SPLICE_FEE;
-use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Tag, upgrade};
+use tallyfern_wire::upgrade::{self, Format, Layout};
+use tallyfern_wire::{Amount, Tag};
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::records::coins::Wish;
 use crate::records::home::{Home, Line, NO_LINE, has_paid_penalty};
 use crate::{CloseReport, Event, Incoming, IncomingStage, Outgoing, ReadOnly, Turn, Wallet};
 
-const BOOKS_VERSION: u8 = 3;
+const BOOKS: Format = Format::new(&[
+    (1, Layout::Of062),
+    (2, Layout::Of070),
+    (3, Layout::Of080),
+    (4, Layout::Current),
+]);
 /// More than a wallet keeps, or a relay's backup has.
 const KEPT_ENDS: usize = 64;
 
@@ -308,11 +314,11 @@ impl Books {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(BOOKS_VERSION, self)
+        BOOKS.encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        upgrade::decode_raised(BOOKS_VERSION, bytes)
+        BOOKS.decode(bytes)
     }
 }
 

@@ -1,14 +1,19 @@
 //! The stored record of one payment, sent or received.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec::{self, DecodeError};
-use tallyfern_wire::upgrade;
+use tallyfern_wire::codec::DecodeError;
+use tallyfern_wire::upgrade::{self, Format, Layout};
 
 use crate::invariants::{Broken, holds};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::Outgoing;
 
-const PAYMENT_VERSION: u8 = 5;
+const PAYMENT: Format = Format::new(&[
+    (3, Layout::Of062),
+    (4, Layout::Of070),
+    (5, Layout::Of080),
+    (6, Layout::Current),
+]);
 /// The field that version 2 added at the end of both directions, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// The one that version 3 added at the end of an incoming payment.
@@ -73,14 +78,14 @@ impl Payment {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(PAYMENT_VERSION, self)
+        PAYMENT.encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes {
             [1, fields @ ..] => Self::decode_version_2(&[fields, &ADDED_SINCE_VERSION_1].concat()),
             [2, fields @ ..] => Self::decode_version_2(fields),
-            _ => upgrade::decode_raised(PAYMENT_VERSION, bytes),
+            _ => PAYMENT.decode(bytes),
         }
     }
 

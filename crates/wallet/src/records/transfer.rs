@@ -1,13 +1,15 @@
 //! The lines of a history that are not payments.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Tag, upgrade};
+use tallyfern_wire::upgrade::{Format, Layout};
+use tallyfern_wire::{Amount, Tag};
 
 use crate::records::address::Address;
 
-const TRANSFER_VERSION: u8 = 2;
+const TRANSFER: Format =
+    Format::new(&[(1, Layout::Of062), (2, Layout::Of080), (3, Layout::Current)]);
 
 /// A wallet's file keeps these, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,10 +120,10 @@ impl Transfer {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(TRANSFER_VERSION, self)
+        TRANSFER.encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        upgrade::decode_versioned(TRANSFER_VERSION, bytes)
+        TRANSFER.decode(bytes)
     }
 }

@@ -5,7 +5,7 @@ mod layouts;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::upgrade;
 
-use crate::account::{ACCOUNT_VERSION, Account};
+use crate::account::{ACCOUNT, Account};
 use crate::parts::diary::Diary;
 
 const FIRST_WITH_DIARY: u8 = 7;
@@ -18,7 +18,7 @@ pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
         [4, fields @ ..] => layouts::decode_version_4(fields)?,
         // It lacks only the newest kind of channel.
         [5, fields @ ..] => upgrade::decode(fields)?,
-        _ => upgrade::decode_raised(ACCOUNT_VERSION, bytes)?,
+        _ => ACCOUNT.decode(bytes)?,
     };
     if bytes[0] < FIRST_WITH_DIARY {
         account.diary = Diary::of_upgrade(account.next_number);
@@ -46,7 +46,7 @@ mod tests {
     #[test]
     fn the_last_release_is_told_that_the_account_is_newer_and_older_ones_still_open() {
         let refusal =
-            codec::decode_versioned::<Account>(7, &parts_at(RelayId(3)).encode_account()).err();
+            codec::decode_versioned::<Account>(8, &parts_at(RelayId(3)).encode_account()).err();
         assert!(matches!(refusal, Some(DecodeError::Version { .. })));
         for version in [5, 6] {
             let bytes = upgrade::encode_versioned(version, &Account::new(RelayId(3)));

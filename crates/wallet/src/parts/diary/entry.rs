@@ -96,20 +96,6 @@ pub(crate) enum Entry {
 }
 
 impl Entry {
-    pub fn is_known_to_0_7(&self) -> bool {
-        !matches!(
-            self,
-            Self::Assurance(_)
-                | Self::Unreadable
-                | Self::Sources(..)
-                | Self::Coins(_)
-                | Self::Intake(..)
-                | Self::Ticket(..)
-                | Self::Ahead
-                | Self::Leaving(..)
-        )
-    }
-
     pub fn subject(&self) -> Subject {
         match *self {
             Self::Head(_) => Subject::Head,

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tallyfern_wire::GroupId;
+use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
 use tallyfern_wire::diary::{
     self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId,
@@ -10,13 +12,13 @@ use tallyfern_wire::diary::{
 };
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::PairKey;
-use tallyfern_wire::{GroupId, codec};
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use crate::parts::diary::entry::Entry;
 
-const PAGE_VERSION: u8 = 1;
+const PAGE: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
-/// What the smallest page holds, beside the version and the lengths of its two lists.
+/// What the smallest page holds, beside the version and the length of its list.
 pub(crate) const FEW_ENTRY_BYTES: usize = MIN_PAGE_BYTES - SEALING_BYTES - 3;
 /// It leaves a byte for [`Entry::Ahead`].
 pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 5;
@@ -75,9 +77,7 @@ impl DiaryKeys {
 
     /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
     pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
-        // 0.7.0 reads the first list, and takes the second for padding.
-        let lists: (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.is_known_to_0_7());
-        let mut plain = codec::encode_versioned(PAGE_VERSION, &lists);
+        let mut plain = PAGE.encode(entries);
         let bytes = (plain.len() + SEALING_BYTES).next_power_of_two().max(MIN_PAGE_BYTES);
         plain.resize(bytes - SEALING_BYTES, 0);
         let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
@@ -88,14 +88,17 @@ impl DiaryKeys {
     pub fn open(&self, page: &DiaryPage) -> Option<Vec<Entry>> {
         let (nonce, sealed) =
             page.sealed.split_first_chunk().filter(|_| page.is_of(&self.name()))?;
-        let mut plain = self.sealing.open(*nonce, &[], sealed)?;
-        // A full page of 0.7.0 has no padding to stand for an empty second list.
-        plain.push(0);
-        Some(match codec::take_versioned::<[Vec<Entry>; 2]>(PAGE_VERSION, &plain) {
-            Ok((lists, _)) if lists.iter().flatten().all(Entry::is_in_bounds) => {
-                lists.into_iter().flatten().collect()
-            }
-            _ => vec![Entry::Unreadable],
-        })
+        let entries = read_entries(self.sealing.open(*nonce, &[], sealed)?);
+        let entries = entries.ok().filter(|it| it.iter().all(Entry::is_in_bounds));
+        Some(entries.unwrap_or_else(|| vec![Entry::Unreadable]))
     }
+}
+
+fn read_entries(mut plain: Vec<u8>) -> Result<Vec<Entry>, DecodeError> {
+    if PAGE.layout_of(&plain) == Layout::Current {
+        return Ok(PAGE.take(&plain)?.0);
+    }
+    // 0.8.0 added a second list. A full page of 0.7.0 has no padding to stand for an empty one.
+    plain.push(0);
+    Ok(PAGE.take::<[Vec<Entry>; 2]>(&plain)?.0.into_iter().flatten().collect())
 }

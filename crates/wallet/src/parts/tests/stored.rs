@@ -1,9 +1,9 @@
 //! The parts that are written as the account.
 
-use tallyfern_wire::{RelayId, codec};
+use tallyfern_wire::RelayId;
 
 use super::parts_at;
-use crate::account::ACCOUNT_VERSION;
+use crate::account::ACCOUNT;
 use crate::records::coins::Wish;
 use crate::records::custody::ReadOnly;
 use crate::records::mark::Mark;
@@ -20,7 +20,7 @@ fn the_parts_write_what_the_account_reads() {
     parts.patience.add(700);
     let bytes = parts.encode_account();
     let account = decode_account(&bytes).unwrap();
-    assert_eq!(codec::encode_versioned(ACCOUNT_VERSION, &account), bytes);
+    assert_eq!(ACCOUNT.encode(&account), bytes);
     let mut heir = parts_at(RELAYS[0]);
     heir.replace_account(account);
     assert_eq!(heir.encode_account(), bytes);

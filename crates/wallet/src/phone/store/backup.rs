@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::sealing::{Cipher, Place};
 use super::{Papers, Store, at};
@@ -18,7 +19,8 @@ pub const MAX_BACKUP_BYTES: u64 = 1 << 30;
 const MAGIC: &[u8] = b"tallyfern history";
 /// The part of a file that has begun with a backup.
 pub(super) const TAKEN: &str = "from backup";
-pub(super) const BACKUP_VERSION: u8 = 1;
+pub(super) const TAKEN_VERSION: u8 = 1;
+const OUTLINE: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const PLACE: Place = Place::Part("history backup");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,7 +55,7 @@ pub struct HistoryBackup {
 
 impl Store {
     pub fn began_with_backup(&self) -> Result<bool, Error> {
-        Ok(self.optional_part::<()>(TAKEN, BACKUP_VERSION)?.is_some())
+        Ok(self.optional_part::<()>(TAKEN, TAKEN_VERSION)?.is_some())
     }
 
     /// Only the wallet's words open it.
@@ -78,7 +80,7 @@ impl Store {
             unfinished,
             profile: wallet.parts.profile.clone(),
         };
-        let plain = [codec::encode_versioned(BACKUP_VERSION, &outline), papers.encode()].concat();
+        let plain = [OUTLINE.encode(&outline), papers.encode()].concat();
         let backup = [MAGIC, &self.cipher.seal(PLACE, &plain)].concat();
         let too_long = || self.error(Problem::Io("its history is too long for a backup".into()));
         (backup.len() as u64 <= MAX_BACKUP_BYTES).then_some(backup).ok_or_else(too_long)
@@ -90,7 +92,7 @@ impl HistoryBackup {
         let sealed = bytes.strip_prefix(MAGIC).ok_or(BackupError::NotABackup)?;
         let plain = Cipher::of(&words.seed()).open(PLACE, sealed).or(Err(BackupError::Sealed))?;
         let read = || {
-            let (outline, papers) = codec::take_versioned(BACKUP_VERSION, &plain)?;
+            let (outline, papers) = OUTLINE.take(&plain)?;
             Ok::<_, DecodeError>(Self { outline, papers: Papers::decode(papers)? })
         };
         let backup = read().or(Err(BackupError::Version))?;

@@ -5,8 +5,8 @@
 
 use rusqlite::{Connection, Params};
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec;
 use tallyfern_wire::sale::{Bill, OrderName};
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::history::page_end;
 use super::sealing::Place;
@@ -18,7 +18,7 @@ use crate::records::payment::Payment;
 pub const SCHEMA: &str = "
     CREATE TABLE bills (place INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE, body BLOB NOT NULL)
     STRICT;";
-const BILL_VERSION: u8 = 1;
+const BILL: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::phone) struct KeptBill {
@@ -36,8 +36,7 @@ impl Store {
 
     fn insert_bill(&self, to: &Connection, kept: &KeptBill) -> Result<bool, Problem> {
         let digest = Topic::Sale(kept.bill.order()).digest(&self.seed);
-        let body =
-            self.cipher.seal(Place::Bill(digest), &codec::encode_versioned(BILL_VERSION, kept));
+        let body = self.cipher.seal(Place::Bill(digest), &BILL.encode(kept));
         let insert = "INSERT OR IGNORE INTO bills (digest, body) VALUES (?, ?)";
         Ok(to.prepare_cached(insert)?.execute((digest, body))? > 0)
     }
@@ -82,7 +81,7 @@ impl Store {
             let rows = query.query_and_then(values, |row| {
                 let (place, digest, stored): (_, _, Vec<u8>) = row.try_into()?;
                 let body = self.cipher.open(Place::Bill(digest), &stored)?;
-                Ok((place, codec::decode_versioned(BILL_VERSION, &body)?))
+                Ok((place, BILL.decode(&body)?))
             })?;
             rows.collect()
         })

@@ -1,14 +1,15 @@
 //! Which restore each event has followed. A restore in place leaves the earlier events in the file.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::{Height, codec};
+use tallyfern_wire::Height;
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::tally::Writing;
 use super::{Store, at};
 use crate::phone::{Error, Problem};
 
 const PART: &str = "eras";
-const ERAS_VERSION: u8 = 1;
+const ERAS: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 /// The events of any older era count as before the first restore, so no number of theirs rises.
 const MAX_ERAS: usize = 1000;
 
@@ -31,7 +32,7 @@ impl Eras {
     }
 
     pub(super) fn put(&self, writing: &Writing) -> Result<(), Problem> {
-        writing.put_part(PART, &codec::encode_versioned(ERAS_VERSION, self))
+        writing.put_part(PART, &ERAS.encode(self))
     }
 }
 
@@ -43,7 +44,7 @@ impl Store {
 
     /// A damaged row must not stop every write.
     fn read_eras(&self) -> Result<Eras, Problem> {
-        match self.read_part(PART, ERAS_VERSION) {
+        match self.read_part(PART, |it| ERAS.decode(it)) {
             Err(Problem::Damaged(_)) => Ok(Eras::default()),
             read => Ok(read?.unwrap_or_default()),
         }

@@ -8,7 +8,7 @@ use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::upgrade;
+use tallyfern_wire::upgrade::{self, Format, Layout};
 
 use super::eras::Eras;
 use super::tally::Writing;
@@ -17,8 +17,12 @@ use crate::phone::older::unnamed_deposits;
 use crate::phone::{Address, Books, Error, Problem};
 use crate::{Event, Heir, IdSet};
 
-const PAPERS_VERSION: u8 = 3;
-const PAPERS_OF_0_7: u8 = 2;
+const PAPERS: Format = Format::new(&[
+    (1, Layout::Of062),
+    (2, Layout::Of070),
+    (3, Layout::Of080),
+    (4, Layout::Current),
+]);
 pub(super) const INHERITED_VERSION: u8 = 1;
 
 type PaymentRow = (i64, Option<i64>, bool, i64, Body);
@@ -58,12 +62,12 @@ pub struct Papers {
 
 impl Papers {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(PAPERS_VERSION, self)
+        PAPERS.encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut papers: Self = upgrade::decode_raised(PAPERS_VERSION, bytes)?;
-        if bytes[0] == PAPERS_OF_0_7 && papers.exit.is_some() {
+        let mut papers: Self = PAPERS.decode(bytes)?;
+        if PAPERS.layout_of(bytes) == Layout::Of070 && papers.exit.is_some() {
             papers.deposits.push(unnamed_deposits());
         }
         Ok(papers)

@@ -1,14 +1,14 @@
 //! Events, kept from the step that caused them until the app has acknowledged them.
 
 use rusqlite::Connection;
-use tallyfern_wire::{codec, upgrade};
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::sealing::{Cipher, Place};
 use super::{Store, at};
 use crate::Event;
 use crate::phone::{Error, Problem};
 
-const EVENT_VERSION: u8 = 2;
+const EVENT: Format = Format::new(&[(1, Layout::Of062), (2, Layout::Of080), (3, Layout::Current)]);
 /// `AUTOINCREMENT` never gives a number out twice. An event replaces the last one of its `topic`.
 pub const SCHEMA: &str = "
     CREATE TABLE events (
@@ -47,7 +47,7 @@ pub(super) fn keep(
     event: &Event,
     now_ms: u64,
 ) -> Result<(), Problem> {
-    let body = cipher.seal(Place::Event, &codec::encode_versioned(EVENT_VERSION, event));
+    let body = cipher.seal(Place::Event, &EVENT.encode(event));
     let insert = "INSERT OR REPLACE INTO events (topic, created_ms, body) VALUES (?, ?, ?)";
     connection.prepare_cached(insert)?.execute((topic(event), now_ms, body))?;
     Ok(())
@@ -77,7 +77,7 @@ impl Store {
             let rows = statement.query_and_then([first], |row| {
                 let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
                 let body = self.cipher.open(Place::Event, &stored)?;
-                let event = upgrade::decode_versioned(EVENT_VERSION, &body)?;
+                let event = EVENT.decode(&body)?;
                 Ok(KeptEvent { number, created_ms, event })
             })?;
             rows.filter(counts).take(limit as usize).collect()

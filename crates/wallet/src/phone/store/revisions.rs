@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use rusqlite::{Connection, OptionalExtension, params};
-use tallyfern_wire::{Amount, codec};
+use tallyfern_wire::Amount;
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::history::page_end;
 use super::sealing::Place;
@@ -22,7 +23,7 @@ pub const SCHEMA: &str = "
         body BLOB NOT NULL
     ) STRICT;
     CREATE INDEX payments_by_time ON payments (created_ms);";
-const REVISION_VERSION: u8 = 1;
+const REVISION: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
 /// The start of 2025. A clock that shows less has been reset, as by a flat battery.
 pub(in crate::phone) const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
@@ -102,7 +103,7 @@ pub(super) fn put(writing: &Writing, revision: &Revision, began_ms: u64) -> Resu
     let (&Revision { number, revised_ms, ref old }, connection) = (revision, writing.connection());
     let stored = connection.prepare_cached(LINES_TIME)?.query_row([number], |row| row.get(0));
     let created_ms: u64 = stored.optional()?.unwrap_or(began_ms);
-    let body = codec::encode_versioned(REVISION_VERSION, &(created_ms, old));
+    let body = REVISION.encode(&(created_ms, old));
     let row = params![number, revised_ms, writing.cipher().seal(Place::Revision(number), &body)];
     connection.prepare_cached("INSERT INTO revisions VALUES (NULL, ?, ?, ?)")?.execute(row)?;
     Ok(())
@@ -196,7 +197,7 @@ impl Store {
                 let (place, number, revised_ms, stored) = row?;
                 let revised_ms = setbacks.revisions_time(place, revised_ms);
                 let body = self.cipher.open(Place::Revision(number), &stored)?;
-                let (created_ms, old) = codec::decode_versioned(REVISION_VERSION, &body)?;
+                let (created_ms, old) = REVISION.decode(&body)?;
                 let career = all.entry(number).or_default();
                 career.set_worth(setbacks.lines_time(number, created_ms), old);
                 // A clock that has gone back must not put a change before what it changes.

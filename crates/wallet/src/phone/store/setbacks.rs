@@ -4,14 +4,14 @@
 //! time at which it was heard dates the chain's first block. A true clock keeps that date steady.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::codec;
+use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::{Store, at};
 use crate::parts::payer::early::LastHeight;
 use crate::phone::Error;
 
 const PART: &str = "setbacks";
-const SETBACKS_VERSION: u8 = 1;
+const SETBACKS: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 /// The latest are kept.
 const MAX_SETBACKS: usize = 1000;
 /// The chain may have stood still for this long between two syncs.
@@ -90,7 +90,7 @@ impl Setbacks {
 
 impl Store {
     pub(super) fn setbacks(&self) -> Result<Setbacks, Error> {
-        Ok(self.optional_part(PART, SETBACKS_VERSION)?.unwrap_or_default())
+        at(&self.path, || Ok(self.read_part(PART, |it| SETBACKS.decode(it))?.unwrap_or_default()))
     }
 
     pub(in crate::phone) fn check_clock(
@@ -101,7 +101,7 @@ impl Store {
         let chain_ms = u64::from(heard.height).saturating_mul(block_ms);
         let (first_block_ms, mut setbacks) =
             (heard.at_ms.saturating_sub(chain_ms), self.setbacks()?);
-        let before = codec::encode_versioned(SETBACKS_VERSION, &setbacks);
+        let before = SETBACKS.encode(&setbacks);
         let is_put_right =
             setbacks.hear(Spell { first_block_ms, from_ms: chain_ms, until_ms: chain_ms });
         if setbacks.odd.is_none() {
@@ -115,7 +115,7 @@ impl Store {
             setbacks.all.push(Setback { to_ms: setbacks.true_ms, line, revision });
             setbacks.all.drain(..setbacks.all.len().saturating_sub(MAX_SETBACKS));
         }
-        match codec::encode_versioned(SETBACKS_VERSION, &setbacks) {
+        match SETBACKS.encode(&setbacks) {
             after if after == before => Ok(()),
             after => self.transact(|it| it.put_part(PART, &after)),
         }

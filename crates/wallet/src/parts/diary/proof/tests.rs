@@ -2,6 +2,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{GroupId, codec};
 
 use super::*;
+use crate::account::ACCOUNT;
 use crate::parts::diary::entry::Entry;
 use crate::parts::diary::keys::DiaryKeys;
 
@@ -21,7 +22,7 @@ fn a_relays_cut_is_a_doubt_only_for_a_channel_that_the_diary_has_open() {
 #[test]
 fn a_restore_by_the_last_release_that_found_no_diary_is_in_doubt() {
     let stored = codec::encode_versioned(7, &[1_u8, 0, 0, 0]);
-    let mut proof: Proof = upgrade::decode_raised(8, &stored).unwrap();
+    let mut proof: Proof = ACCOUNT.decode(&stored).unwrap();
     proof.upgrade(9);
     assert_eq!(proof.doubts(), [Doubt::NoDiary]);
 }
@@ -53,7 +54,7 @@ fn used_words_are_in_doubt_until_a_page_from_before_the_restore_is_found() {
 fn a_gap_that_the_last_release_found_stays_a_doubt_unless_it_was_accepted() {
     for (verdict, is_lost) in [(0_u8, false), (1, true), (2, false)] {
         let stored = codec::encode_versioned(7, &[0, 0, verdict]);
-        let mut proof: Proof = upgrade::decode_raised(8, &stored).unwrap();
+        let mut proof: Proof = ACCOUNT.decode(&stored).unwrap();
         proof.upgrade(9);
         assert_eq!(proof.doubts() == [Doubt::LostPages], is_lost);
     }
