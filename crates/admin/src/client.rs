@@ -10,10 +10,10 @@ use hyper::header::{AUTHORIZATION, HOST};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallyfern_net::names;
 use tallyfern_wire::Reference;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::Secret;
-use tokio::net::TcpStream;
 
 use crate::server::NODE_TIMEOUT;
 use crate::{Books, Status, Trace};
@@ -88,7 +88,7 @@ pub(crate) async fn exchange(
     address: &str,
     request: hyper::Request<Full<Bytes>>,
 ) -> Result<(hyper::StatusCode, Bytes)> {
-    let stream = TokioIo::new(TcpStream::connect(address).await?);
+    let stream = TokioIo::new(names::connect(address).await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let exchange = async move {
         let (head, body) = sender.send_request(request).await?.into_parts();

@@ -45,3 +45,4 @@ pub use socket::Traffic;
 pub use sources::{Holdings, Source};
 pub use standby::{TakeoverToken, takeover_token};
 pub use switchboard::Switchboard;
+pub use udp::BUFFER_BYTES as DATAGRAM_BUFFER_BYTES;

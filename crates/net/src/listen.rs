@@ -10,7 +10,7 @@ use bytes::BytesMut;
 use snow::HandshakeState;
 use socket2::SockRef;
 use tallyfern_wire::crypto::DhPublic;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -54,7 +54,7 @@ pub struct ListenError {
 /// on a machine with no IPv6.
 pub async fn bind(address: &str) -> Result<(TcpListener, SocketAddr), ListenError> {
     let bound = async {
-        let wanted = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let wanted = crate::names::resolve(address).await?[0];
         let (socket, local) = match wanted {
             SocketAddr::V4(_) => (TcpSocket::new_v4()?, wanted),
             SocketAddr::V6(_) => match TcpSocket::new_v6() {

@@ -22,6 +22,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MAX_NAMES: usize = 4096;
 const KEEP_READY_EVERY: Duration = Duration::from_secs(60);
 
+#[allow(clippy::disallowed_methods, reason = "it is the one place that looks names up")]
 static SYSTEM: LazyLock<Names> = LazyLock::new(|| {
     Names::new(|host| Ok((host, 0).to_socket_addrs()?.map(|it| it.ip()).collect()))
 });
@@ -39,7 +40,7 @@ pub async fn connect_by(address: &str, route: Route) -> io::Result<TcpStream> {
 }
 
 /// At least one, with the two families in turn.
-pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     match address.parse() {
         Ok(literal) => Ok(vec![literal]),
         Err(_) => SYSTEM.ask(address)?.addresses().await,

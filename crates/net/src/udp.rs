@@ -15,7 +15,7 @@ use crate::datagram::MAX_DATAGRAM_BYTES;
 use crate::socket::Meter;
 
 /// Asked for, and lowered by the kernel to its own limit.
-const BUFFER_BYTES: usize = 4 << 20;
+pub const BUFFER_BYTES: usize = 4 << 20;
 const READS_A_CALL: usize = 16;
 const SENDS_A_CALL: usize = 64;
 /// Covers a server's beat. A longer wait in the socket must show in the round trip, or the peer would
@@ -59,6 +59,13 @@ impl DatagramSocket {
         system::stamp_arrivals(&socket);
         socket.writable().await?;
         Ok(Self(Arc::new(Bound { socket, meter: meter.clone(), is_given_up: false.into() })))
+    }
+
+    /// Whether the kernel has given less than was asked for. Linux doubles what it gives.
+    pub fn has_small_buffers(&self) -> bool {
+        let options = socket2::SockRef::from(&self.0.socket);
+        let sizes = [options.recv_buffer_size(), options.send_buffer_size()];
+        sizes.into_iter().flatten().any(|bytes| bytes < 2 * BUFFER_BYTES)
     }
 
     /// Never waits. Tells whether it left: if not, it is as good as lost.

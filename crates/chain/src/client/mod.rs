@@ -9,7 +9,7 @@ mod replicas;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bitcoin::{OutPoint, Transaction};
 use serde::de::DeserializeOwned;
@@ -40,8 +40,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const LONGEST_REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 const PROGRESS_BYTES: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The peer's kernel acknowledges bytes within a round trip, however busy the chain is.
+/// The peer's kernel acknowledges `WINDOW_BYTES` within a round trip, however busy the chain is.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(3);
+/// Half of the window that Linux opens by default.
+const WINDOW_BYTES: usize = 32 << 10;
+/// No firewall forgets a link this soon.
+const SURELY_REMEMBERED: Duration = Duration::from_secs(10);
 const PHONE_CONNECT_OVERDUE: Duration = Duration::from_millis(600);
 const MAX_LINKS: usize = 8;
 
@@ -68,7 +72,8 @@ pub struct ChainClient(Arc<Pool>);
 struct Pool {
     replicas: Replicas,
     greeting: Greeting,
-    idle: Mutex<Vec<Line>>,
+    /// Each with the time of its last answer.
+    idle: Mutex<Vec<(Line, Instant)>>,
     links: Semaphore,
     lacks_blocks: AtomicBool,
     /// How long the last answer to a follower took.
@@ -84,10 +89,17 @@ impl Pool {
             .clamp(REQUEST_TIMEOUT, LONGEST_REQUEST_TIMEOUT)
     }
 
-    /// For a link that has been idle, which a firewall may have forgotten. A phone's losses look the same.
-    fn unacknowledged_limit(&self) -> Option<Duration> {
+    /// An idle link for a flight of `bytes`. If a firewall has forgotten it, nothing is acknowledged.
+    /// A phone's losses look the same, and so does a busy chain whose window is full.
+    async fn reuse(&self, bytes: usize) -> io::Result<Option<Line>> {
+        let Some((line, used)) = self.idle.lock().await.pop() else { return Ok(None) };
+        if self.replicas.are_on_radio() {
+            return Ok(Some(line));
+        }
         let limit = Duration::from_millis(2 * self.page_ms.load(Relaxed)).max(UNACKNOWLEDGED_LIMIT);
-        (!self.replicas.are_on_radio()).then_some(limit)
+        let limit = (bytes <= WINDOW_BYTES).then_some(limit);
+        line.end_if_unacknowledged(limit)?;
+        Ok((limit.is_some() || used.elapsed() < SURELY_REMEMBERED).then_some(line))
     }
 }
 
@@ -257,15 +269,13 @@ impl ChainClient {
         let attempt = async {
             let _permit = pool.links.acquire().await;
             loop {
-                let idle = pool.idle.lock().await.pop();
+                let idle = pool.reuse(frames.iter().map(Vec::len).sum()).await?;
                 let reused = idle.is_some();
-                idle.iter()
-                    .try_for_each(|it| it.end_if_unacknowledged(pool.unacknowledged_limit()))?;
                 match pool.replicas.exchange(idle, greeting, flight).await {
                     Ok(answered) => {
                         let mut idle = pool.idle.lock().await;
-                        idle.retain(|line| !answered.outdates(line));
-                        idle.push(answered.line);
+                        idle.retain(|(line, _)| !answered.outdates(line));
+                        idle.push((answered.line, Instant::now()));
                         return Ok(Ok(answered.frames));
                     }
                     // It may have died while idle, as may the others. Every request is safe to repeat.

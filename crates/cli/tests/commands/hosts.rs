@@ -246,3 +246,24 @@ fn after_a_refused_upgrade_start_starts_the_units_that_the_hosts_still_have() {
     let said = String::from_utf8([start.stdout, start.stderr].concat()).unwrap();
     assert!(said.contains("Starting chain on") && said.contains("Starting relay-1.2"), "{said}");
 }
+
+#[test]
+fn a_start_takes_no_disk_that_has_other_files_and_a_hung_host_does_not_keep_the_others_running() {
+    let machines = Machines::plan("--relays 1");
+    machines.deploy("apply");
+    let (disk, unit) = (machines.path(1, "root/data/relay-0.1"), "tallyfern-relay-0.1.service");
+    assert!(machines.run(1, &format!("systemctl stop {unit}")));
+    fs::write(disk.join("customers.db"), "rows").unwrap();
+    fs::set_permissions(&disk, Permissions::from_mode(0o755)).unwrap();
+    assert!(machines.run(1, &format!("systemctl start {unit}")));
+    assert_eq!(disk.metadata().unwrap().mode() & 0o777, 0o755);
+    assert_eq!(disk.join("customers.db").metadata().unwrap().uid(), geteuid().as_raw());
+
+    fs::write(machines.path(0, "hung"), "").unwrap();
+    let cause = format!("{} has not finished a script", machines.names[0]);
+    machines.shell.fails(&Machines::line("stop --force --wait 10"), 1, &cause);
+    fs::remove_file(machines.path(0, "hung")).unwrap();
+    let runs =
+        |host| machines.run(host, &format!("systemctl is-active tallyfern-relay-0.{host}.service"));
+    assert_eq!([0, 1, 2].map(runs), [true, false, false]);
+}

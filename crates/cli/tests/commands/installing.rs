@@ -103,6 +103,7 @@ here=$PWD host=$1
 systemctl() { echo "$host $*" >> "$here/done.log"; [ "$1" != start ] || exit 9; }
 useradd() { :; }
 chown() { :; }
+sh() { eval "$2"; }
 mkdir -p "$host/units"
 eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g; s|/etc/systemd/system|$here/$host/units|")"
 "#;
@@ -163,4 +164,19 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     for file in ["bin/next", "incoming/config/chain.0.toml", "incoming/directory.toml", "config"] {
         assert!(before.contains(&format!("synced {file}\n")), "{file} is not synced: {done}");
     }
+}
+
+/// Running nodes open their files by path.
+#[test]
+fn no_step_of_an_install_closes_the_folder_of_the_disks() {
+    let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    let noting =
+        r#"chmod() { command chmod "$@"; [ ! -d data ] || stat -c %a data >> "$here/modes"; }"#;
+    fs::write(shell.path("remote.sh"), format!("{noting}{REMOTE_SHELL}")).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    for _ in 0..2 {
+        shell.fails("deploy apply --ssh 'sh remote.sh'", 1, "exit status: 9");
+    }
+    assert_eq!(BTreeSet::from_iter(shell.read("modes").lines()), ["755"].into());
 }

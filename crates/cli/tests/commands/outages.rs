@@ -247,3 +247,35 @@ async fn a_broadcast_takes_a_new_link_if_a_firewall_has_forgotten_the_old_one() 
     let answer = client.broadcast(vec![vec![recoin(&coin, &key, &[], 1, 0).unwrap()]]).await;
     assert!(answer.is_ok(), "the broadcast is given up: {answer:?}");
 }
+
+/// The chain reads nothing for a while, so its window fills and its kernel takes no more.
+#[tokio::test]
+async fn a_large_broadcast_keeps_its_link_to_a_chain_that_is_only_busy() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let chain = Server::start(Config::new("127.0.0.1:0", folder.path())).await.unwrap();
+    let (to, door) = (chain.address(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    SockRef::from(&door).set_recv_buffer_size(32 << 10).unwrap();
+    let client = ChainClient::new(door.local_addr().unwrap().to_string());
+    let (key, (pause, paused)) = (Secret([7; 32]).coin_key(), tokio::sync::oneshot::channel());
+    let (resume, resumed) = tokio::sync::oneshot::channel();
+    // It takes one link, and refuses any other.
+    tokio::spawn(async move {
+        let (mut near, _) = door.accept().await.unwrap();
+        drop(door);
+        let mut far = TcpStream::connect(to).await.unwrap();
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
+            _ = paused => resume.send(()).unwrap(),
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+    });
+    let granted = client.faucet(vec![(key.public(), 50_000)]).await.unwrap()[0];
+    let coin = Coin { outpoint: granted.outpoint, amount: granted.amount, key: key.public() };
+    let mut large = recoin(&coin, &key, &[], 1, 0).unwrap();
+    large.input[0].witness.push([0; 20_000]);
+    pause.send(()).unwrap();
+    resumed.await.unwrap();
+    let answer = client.broadcast(vec![vec![large]; 20]).await;
+    assert!(answer.is_ok(), "the link is given up: {answer:?}");
+}

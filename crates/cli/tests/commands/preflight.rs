@@ -122,3 +122,23 @@ fn a_unit_waits_for_its_own_disk_and_may_bind_a_low_port_only_if_it_has_one() {
     assert!(tower.contains("\nRequiresMountsFor=/opt/tallyfern/data/tower-0\n"), "{tower}");
     assert!(tower.contains("\nReadWritePaths=-/opt/tallyfern/data/tower-0\n"), "{tower}");
 }
+
+#[test]
+fn a_disk_with_another_services_files_is_refused() {
+    let (shell, hosts) = network("--first-port 0");
+    let disk = shell.path(&hosts[2]).join("data/tower-2");
+    fs::create_dir_all(disk.join("lost+found")).unwrap();
+    fs::write(disk.join("customers.db"), "rows").unwrap();
+    assert_refused(&shell, &hosts, r#"holds "customers.db", which is no file of a node"#);
+    fs::remove_file(disk.join("customers.db")).unwrap();
+    shell.fails(APPLY, 1, INSTALLED);
+}
+
+#[test]
+fn two_nodes_cannot_share_a_folder() {
+    let (shell, hosts) = network("--first-port 0");
+    let data = shell.path(&hosts[2]).join("data");
+    fs::create_dir_all(data.join("tower-2")).unwrap();
+    symlink("tower-2", data.join("relay-0.2")).unwrap();
+    assert_refused(&shell, &hosts, "are one folder");
+}

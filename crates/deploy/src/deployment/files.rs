@@ -162,7 +162,7 @@ StartLimitIntervalSec=0
 [Service]
 User={user}
 # A disk that was put back has another owner. A node must also start on one that takes no writes.
-ExecStartPre=-+/bin/sh -c 'mkdir -p {disk}; chmod 700 {disk}/; chown -R {user} {disk}/'
+ExecStartPre=-+/bin/sh -c 'mkdir -p {disk}; {root}/bin/tallyfern deploy check-disk {disk} || exit; chmod 700 {disk}/; chown -R {user} {disk}/'
 ExecStart={root}/bin/tallyfern {role} --config {root}/config/{node}.toml --log-format json
 {credential}Restart=always
 RestartSec=1

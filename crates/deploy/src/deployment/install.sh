@@ -18,10 +18,11 @@ mv incoming/deployment.sealed incoming/host-name .
 
 mkdir -p config secrets systemd data chain
 # No node may write `data` itself, or it could plant a link there. Each unit takes its own disk.
-chown root data
-chmod 700 secrets chain data
-find data/ -mindepth 1 -maxdepth 1 -type d -perm /077 -exec chmod 700 {} +
+# Running nodes open their files through it, so it is never closed.
 chmod 755 data
+chown root data
+chmod 700 secrets chain
+find data/ -mindepth 1 -maxdepth 1 -type d -perm /077 -exec chmod 700 {} +
 
 for unit in systemd/*.service; do
     [ -e "$unit" ] && [ ! -e "incoming/$unit" ] || continue

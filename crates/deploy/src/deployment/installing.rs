@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 
 use super::files::{HOST_NAME, unit_name};
-use super::{Deployment, Operation, Shell, rehearsal};
+use super::{Deployment, KernelLimits, Operation, Shell, rehearsal};
 use crate::{EarlyPayments, Node};
 
 impl Operation<'_> {
@@ -35,7 +35,9 @@ impl Operation<'_> {
                 self.program,
                 self.may_move_cutoffs,
             );
-            early.read_printed(&staged.with_context(|| format!("{host} cannot run its nodes"))?)?;
+            let printed = staged.with_context(|| format!("{host} cannot run its nodes"))?;
+            early.read_printed(&printed)?;
+            KernelLimits::read_printed(&printed).advice(host).into_iter().for_each(self.tell);
         }
         early.check_none_is_held(deployment.shape(), super::draining::ADVICE)?;
         // If two names lead to one machine, the later has staged its folder over the earlier's.

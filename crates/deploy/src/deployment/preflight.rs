@@ -13,6 +13,7 @@ use tallyfern_wire::secrets::ServerSecrets;
 
 use super::files::unit_name;
 use super::node_config::NodeConfig;
+use super::own_disk::check_disk;
 use crate::folder::secrets_name;
 use crate::{EarlyPayments, Folder, Node};
 
@@ -29,6 +30,7 @@ pub async fn check_host(
     let mut early = EarlyPayments::default();
     let (folder, mut towers) = (Folder(root.into()), BTreeMap::<u64, Vec<_>>::new());
     reachable(root)?;
+    check_no_disk_is_shared(root)?;
     for entry in fs::read_dir(root.join("incoming/config"))? {
         let path = entry?.path();
         if path.extension().is_none_or(|it| it != "toml") {
@@ -49,6 +51,7 @@ pub async fn check_host(
         }
         check_is_not_planted(&folder.data(node))?;
         let disk = writable(&folder.data(node)).with_context(|| format!("the disk of {node}"))?;
+        check_disk(&folder.data(node))?;
         // Releases before 0.7.0 had no file of secrets.
         if root.join(secrets_name(node)).exists() && folder.data(node).exists() {
             early.note_upgraded(node);
@@ -82,6 +85,19 @@ async fn check_address(address: &str, is_running: bool) -> Result<()> {
         }
         bound => Ok(bound.map(drop)?),
     }
+}
+
+/// Each start would take the folder away from the other node.
+fn check_no_disk_is_shared(root: &Path) -> Result<()> {
+    let disks = fs::read_dir(root.join("data")).into_iter().flatten().flatten().map(|it| it.path());
+    let mut links = BTreeMap::new();
+    for disk in disks.chain([root.join("chain")]) {
+        if let Some(other) = disk.canonicalize().ok().and_then(|it| links.insert(it, disk.clone()))
+        {
+            bail!("{} and {} are one folder", other.display(), disk.display());
+        }
+    }
+    Ok(())
 }
 
 /// A unit gives its node all that its disk leads to. Up to 0.7.0 nodes could make links in `data`.

@@ -84,7 +84,7 @@ impl Operation<'_> {
     ) -> anyhow::Result<Vec<u8>> {
         let (deployment, host) = (self.deployment, self.deployment.host(node));
         let (shell, root) = match deployment.state.hosting.is_rehearsal {
-            true => (&Shell::local(&deployment.host_folder(host)), "."),
+            true => (&Shell::local(&deployment.host_folder(host), self.patience), "."),
             false => (&self.shell, deployment.root()),
         };
         shell.run_for_bytes(host, &format!("set -e; root={root}; {script}"), input)

@@ -1,23 +1,42 @@
 //! Hosts that are reached by a remote shell, and run their nodes under systemd.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use process_control::{ChildExt, Control};
 
 use super::files::{HOST_FOLDERS, HOST_NAME, unit_name};
 use super::outdated::EVIDENCE;
 use crate::Folder;
 use crate::Node;
 
-/// A program and its options. Given a host and a script, it runs the script there as root.
-pub struct Shell(pub Vec<String>);
+/// A login and a few syncs on a busy host can take this long, however short the operator's wait is.
+const LEAST_PATIENCE: Duration = Duration::from_secs(30);
+const SLOWEST_UPLOAD_BYTES_A_SECOND: u64 = 100_000;
+
+/// Given a host and a script, it runs the script there as root.
+pub struct Shell {
+    /// A program and its options.
+    words: Vec<String>,
+    /// For each script.
+    patience: Duration,
+    /// Hosts that have been late once. They are not waited for again.
+    silent: RefCell<BTreeSet<String>>,
+}
 
 impl Shell {
+    pub fn new(words: Vec<String>, patience: Duration) -> Self {
+        Self { words, patience: patience.max(LEAST_PATIENCE), silent: RefCell::default() }
+    }
+
     /// Runs scripts on this machine, in `folder`.
-    pub(super) fn local(folder: &Folder) -> Self {
+    pub(super) fn local(folder: &Folder, patience: Duration) -> Self {
         let words = ["sh", "-c", r#"cd -- "$0" && eval "$2""#, &folder.0.to_string_lossy()];
-        Self(words.map(String::from).into())
+        Self::new(words.map(String::from).into(), patience)
     }
 
     /// Takes `folder` and the program to the host, and checks that its nodes could run there.
@@ -32,11 +51,9 @@ impl Shell {
     ) -> anyhow::Result<String> {
         let binary = std::fs::File::open(program)
             .with_context(|| format!("cannot read {}", program.display()))?;
-        self.run(
-            host,
-            &format!("set -e; mkdir -p {root}/bin; cat > {root}/bin/next"),
-            binary.into(),
-        )?;
+        let upload = Duration::from_secs(binary.metadata()?.len() / SLOWEST_UPLOAD_BYTES_A_SECOND);
+        let script = format!("set -e; mkdir -p {root}/bin; cat > {root}/bin/next");
+        self.run_within(self.patience + upload, host, &script, binary.into())?;
         let mut tar = Command::new("tar");
         tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(HOST_FOLDERS).arg(HOST_NAME);
         let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
@@ -45,6 +62,10 @@ impl Shell {
             include_str!("stage.sh")
         );
         let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
+        if staged.is_err() {
+            // A remote shell that hangs may have left a child that holds the pipe.
+            tar.kill()?;
+        }
         let packed = tar.wait()?;
         let printed = staged?;
         ensure!(packed.success(), "`tar` could not pack {}", folder.0.display());
@@ -107,9 +128,34 @@ impl Shell {
         script: &str,
         input: Stdio,
     ) -> anyhow::Result<Vec<u8>> {
-        let (program, options) = self.0.split_first().context("the remote shell is empty")?;
-        let output = Command::new(program).args(options).args([host, script]).stdin(input).output();
-        let output = output.with_context(|| format!("cannot start `{program}`"))?;
+        self.run_within(self.patience, host, script, input)
+    }
+
+    fn run_within(
+        &self,
+        limit: Duration,
+        host: &str,
+        script: &str,
+        input: Stdio,
+    ) -> anyhow::Result<Vec<u8>> {
+        let (program, options) = self.words.split_first().context("the remote shell is empty")?;
+        ensure!(!self.silent.borrow().contains(host), "{host} has stopped answering");
+        // ssh gives its command to root's login shell, which may be of another kind.
+        let script = format!("sh -c '{}'", script.replace('\'', r"'\''"));
+        let mut command = Command::new(program);
+        command.args(options).args([host, &script]);
+        let child = command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+        let child = child.with_context(|| format!("cannot start `{program}`"))?;
+        let waited =
+            child.controlled_with_output().time_limit(limit).terminate_for_timeout().wait();
+        let Some(output) = waited? else {
+            self.silent.borrow_mut().insert(host.into());
+            bail!(
+                "{host} has not finished a script in {} s. If it is only slow, raise --wait",
+                limit.as_secs()
+            );
+        };
+        let output = output.into_std_lossy();
         let said = String::from_utf8_lossy(&output.stderr);
         ensure!(
             output.status.success(),

@@ -120,7 +120,7 @@ async fn carry(dialler: TcpStream, target: SocketAddr, mut out: Watched, back: W
         _ = out.wait_for(|condition| !condition.cut) => {}
         _ = reading.join_next() => return,
     }
-    let Ok(listener) = TcpStream::connect(target).await else { return };
+    let Ok(listener) = tallyfern_net::names::connect(&target.to_string()).await else { return };
     let (from_listener, to_listener) = split(listener);
     reading.spawn(take_in(from_listener, inbound, back.clone()));
     tokio::join!(hand_on(outbound_due, to_listener, out), hand_on(inbound_due, to_dialler, back));

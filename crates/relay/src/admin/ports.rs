@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use tallyfern_net::names;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +19,11 @@ pub(super) fn watch_ports(addresses: &[String], own: usize) -> watch::Receiver<V
             let mut failures = 0u32;
             while !unreached.is_closed() {
                 sleep(TRY_EVERY).await;
-                let dialled = timeout(DIAL_PATIENCE, TcpStream::connect(&address)).await;
+                // A failed look-up says nothing of the port.
+                if names::resolve(&address).await.is_err() {
+                    continue;
+                }
+                let dialled = timeout(DIAL_PATIENCE, names::connect(&address)).await;
                 failures =
                     if matches!(dialled, Ok(Ok(_))) { 0 } else { failures.saturating_add(1) };
                 unreached.send_modify(|all| {
@@ -43,7 +47,9 @@ mod tests {
             socket.bind((tallyfern_net::own_loopback(), 0).into()).map(|()| socket).unwrap()
         };
         let [own, open, shut] = [bound(), bound(), bound()];
-        let addresses = [&own, &open, &shut].map(|it| it.local_addr().unwrap().to_string());
+        let bound = [&own, &open, &shut].map(|it| it.local_addr().unwrap().to_string());
+        // The resolver refuses an empty label without asking a server.
+        let addresses = [&bound[..], &["no..name:1".into()]].concat();
         let (_open, mut unreached) = (open.listen(64).unwrap(), watch_ports(&addresses, 0));
         assert_eq!(*unreached.wait_for(|it| !it.is_empty()).await.unwrap(), [2]);
         let _opened = shut.listen(64).unwrap();

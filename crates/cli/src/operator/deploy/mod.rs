@@ -12,7 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use options::Options;
 use options::{Command, Init, Key, Nodes};
-use tallyfern_deploy::deployment::{Deployment, Hosting, Machine, Operation, Shell, check_host};
+use tallyfern_deploy::deployment::{
+    Deployment, Hosting, KernelLimits, Machine, Operation, Shell, check_disk, check_host,
+};
 use tallyfern_deploy::{GroupStep, Node, Shape, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::groups::GroupStatus;
@@ -36,8 +38,10 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Fee(fee) => say(fee.run(&mut open()?, options)?)?,
         Command::Withdraw(withdraw) => say(withdraw.run(&mut open()?, options)?)?,
         Command::CheckHost { root, running_units } => {
-            say(block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?)?
+            say(block_on(check_host(root, running_units, options.upgrade.move_cutoffs))?)?;
+            say(KernelLimits::read(Path::new("/proc/sys")))?
         }
+        Command::CheckDisk { disk } => check_disk(disk)?,
         Command::DrainPayments { key, call_off } => {
             say(drain_payments(&open()?, key.as_deref().filter(|_| !call_off), options)?)?
         }
@@ -142,7 +146,8 @@ fn list(deployment: &Deployment) -> String {
 }
 
 fn shell(options: &Options) -> anyhow::Result<Shell> {
-    shlex::split(&options.ssh).map(Shell).context("--ssh has an unclosed quote")
+    let words = shlex::split(&options.ssh).context("--ssh has an unclosed quote")?;
+    Ok(Shell::new(words, Duration::from_secs(options.wait.into())))
 }
 
 fn fetch(options: &Options, key: Option<&Path>) -> anyhow::Result<String> {

@@ -33,9 +33,11 @@ pub struct Options {
     pub data: PathBuf,
     /// Given a host and a script, this command runs the script there as root.
     #[arg(long, global = true, value_name = "COMMAND", env = "TALLYFERN_SSH")]
-    #[arg(default_value = "ssh -l root -o BatchMode=yes -o ConnectTimeout=10")]
+    #[arg(
+        default_value = "ssh -l root -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=10"
+    )]
     pub ssh: String,
-    /// The longest time to wait for one node.
+    /// The longest time to wait for one node, or for one script on a host.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
     pub wait: u32,
     #[command(flatten)]
@@ -97,6 +99,9 @@ pub enum Command {
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
     CheckHost { root: PathBuf, running_units: Vec<String> },
+    /// What a node's unit runs, before it gives the node its disk.
+    #[command(hide = true)]
+    CheckDisk { disk: PathBuf },
     /// Replace the link keys of relays or towers, or the key that signs the directory.
     Rotate(Rotate),
     /// Certify a wallet's name, once you have checked who owns the wallet.
