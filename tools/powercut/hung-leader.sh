@@ -4,7 +4,7 @@
 set -eu
 here=$(cd "$(dirname "$0")" && pwd) work=$(mktemp -d)
 cc -O1 -shared -fPIC -o "$work/shim.so" "$here/shim.c"
-"$1" generate --phones 500 --cycle-s 60 --relays 2 --towers 3 --rate 50 --seconds 70 > "$work/script.jsonl"
+"$1" generate --phones 500 --cycle-s 60 --relays 2 --towers 3 --rate 50 --offline-share 0.1 --seconds 70 > "$work/script.jsonl"
 LD_PRELOAD="$work/shim.so" POWER_LAB="$here/cut.py" "$1" run "$work/script.jsonl" --out "$work/run" > "$work/log" 2>&1 &
 run=$!
 until grep -q '^playing' "$work/log"; do kill -0 $run; sleep 1; done

@@ -5,7 +5,7 @@
 set -eu
 here=$(cd "$(dirname "$0")" && pwd) seconds=${3:-100} work=$(mktemp -d)
 cc -O1 -shared -fPIC -o "$work/shim.so" "$here/shim.c"
-"$1" generate --seed "${2:-0}" --phones 1500 --cycle-s 60 --relays 2 --towers 3 --rate 150 --seconds "$seconds" \
+"$1" generate --seed "${2:-0}" --phones 1500 --cycle-s 60 --relays 2 --towers 3 --rate 150 --offline-share 0.1 --seconds "$seconds" \
     --breach-channels 200 --breach-at-s $((seconds - 8)) | python3 -c '
 import json, random, sys
 world, *events = map(json.loads, sys.stdin)

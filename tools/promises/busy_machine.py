@@ -16,7 +16,7 @@ from pathlib import Path
 
 TRAFFIC = (
     "--seed 5 --phones 30000 --relays 2 --towers 3 --rate 150 --seconds 110 --rtt-ms 300"
-    " --merchant-share 0.1 --expiring-share 0 --held 30000"
+    " --offline-share 0.1 --merchant-share 0.1 --expiring-share 0 --held 30000"
     " --storm-phones 16000 --storm-at-s 10 --storm-s 200"
 )
 RIVALS = 4

@@ -1,6 +1,7 @@
 //! A whole network, on this machine or on several: each node a process of its own, with faults
 //! staged from outside.
 
+mod cores;
 mod funds;
 mod probe;
 mod processes;
@@ -22,6 +23,7 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::Directory;
 use tokio::time::{sleep, timeout};
 
+pub use cores::Cores;
 pub use funds::{Trunk, TrunkFinder};
 pub use processes::Exit;
 pub use tallyfern_deploy::{Folder, Shape};
@@ -276,6 +278,11 @@ impl Cluster {
 
     pub fn delay(&self, from: Node, to: Node, delay: Duration) {
         self.proxies.delay(from, to, delay);
+    }
+
+    /// Holds for the nodes that start later too.
+    pub fn confine(&self, cores: Cores) -> anyhow::Result<()> {
+        self.processes().confine(cores)
     }
 
     /// Of all the processes that have been this node.

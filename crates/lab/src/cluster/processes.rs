@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tallyfern_deploy::process::{command, last_line, remove};
 
-use super::Folder;
 use super::usage::Usage;
+use super::{Cores, Folder};
 use crate::script::{Disk, Node};
 
 /// Leads the nodes' process group, and kills it when its input closes: when this process ends,
@@ -41,6 +41,7 @@ pub(super) struct Processes {
     running: BTreeMap<Node, Process>,
     /// Of each node's processes that have ended.
     used: BTreeMap<Node, Usage>,
+    cores: Option<Cores>,
 }
 
 impl Processes {
@@ -49,7 +50,7 @@ impl Processes {
         guard.args(["-c", GUARD]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let guard = guard.process_group(0).spawn().context("cannot start `sh`")?;
         let (running, used) = Default::default();
-        Ok(Self { program: program.into(), folder, guard, running, used })
+        Ok(Self { program: program.into(), folder, guard, running, used, cores: None })
     }
 
     pub fn is_serving(&self, node: Node) -> bool {
@@ -69,8 +70,15 @@ impl Processes {
         let mut command = command(&self.program, &self.folder, node)?;
         let child = command.process_group(self.guard.id().try_into()?).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
+        let pid = child.id();
         self.running.insert(node, Process { child, paused: false });
+        self.cores.iter().try_for_each(|cores| cores.confine(pid))?;
         Ok(true)
+    }
+
+    pub fn confine(&mut self, cores: Cores) -> anyhow::Result<()> {
+        self.cores = Some(cores);
+        self.running.values().try_for_each(|process| cores.confine(process.child.id()))
     }
 
     /// All get the signal before any is waited for, so that they die together.

@@ -9,8 +9,8 @@ use crate::script::{Disk, Event, Millis, Phone};
 
 /// An ordinary phone is awake for one part in this many: three minutes an hour.
 const CYCLE_PARTS: Millis = 20;
-const MERCHANT_STAY_MS: std::ops::Range<Millis> = 60_000..180_000;
-const MERCHANT_NAP_MS: std::ops::Range<Millis> = 2000..8000;
+const TRADER_STAY_MS: std::ops::Range<Millis> = 60_000..180_000;
+const TRADER_NAP_MS: std::ops::Range<Millis> = 2000..8000;
 /// Phones that were awake before the script began connect over at most this time, not all at once.
 const MAX_RAMP_MS: Millis = 30_000;
 /// Replays and phone faults come this soon after a wake, while there is still work to disturb.
@@ -49,6 +49,8 @@ pub struct Churn<'a> {
     awake_before: Vec<(Phone, Millis)>,
     pub wakers: Vec<Waker>,
     pub storm: Vec<(Phone, Millis)>,
+    /// The same, in order of time.
+    storm_wakes: Vec<(Millis, Phone)>,
 }
 
 impl<'a> Churn<'a> {
@@ -57,7 +59,7 @@ impl<'a> Churn<'a> {
         let cycle_ms = ms(options.cycle_s);
         let phases_ms: Vec<_> =
             (0..options.phones).map(|_| rng.random_range(0..cycle_ms)).collect();
-        let mut ring: Vec<Phone> = (options.merchant_count()..options.phones).collect();
+        let mut ring: Vec<Phone> = (options.trader_count()..options.phones).collect();
         ring.sort_by_key(|&phone| phases_ms[phone as usize]);
         use FaultKind::*;
         let mut churn = Self {
@@ -74,6 +76,7 @@ impl<'a> Churn<'a> {
             awake_before: Vec::new(),
             wakers: Vec::new(),
             storm: Vec::new(),
+            storm_wakes: Vec::new(),
         };
         churn.plan_storm();
         churn.start_in_steady_state();
@@ -83,26 +86,34 @@ impl<'a> Churn<'a> {
     fn plan_storm(&mut self) {
         let options = self.options;
         let from_t = options.storm_at_s.map_or(ms(options.seconds) / 4, ms);
-        let length_ms = ms(options.storm_s).min(ms(options.seconds) - from_t);
+        let end_t = ms(options.seconds);
+        let length_ms = match options.storm_is_cut_off {
+            true => ms(options.storm_s),
+            false => ms(options.storm_s).min(end_t - from_t),
+        };
         let chosen = index::sample(&mut self.rng, self.ring.len(), options.storm_phones as usize);
         for (count, at) in chosen.into_iter().enumerate() {
             let peak_ms = length_ms / 10;
             let span_ms = if count % 2 == 0 { 0..peak_ms } else { peak_ms..length_ms };
             let (phone, t) = (self.ring[at], from_t + self.rng.random_range(span_ms));
             let stay_ms = self.draw_stay_ms();
-            self.agenda.add(t, Step::Wake { phone, stay_ms });
-            self.storm.push((phone, t));
+            if t < end_t {
+                self.agenda.add(t, Step::Wake { phone, stay_ms });
+                self.storm.push((phone, t));
+                self.storm_wakes.push((t, phone));
+            }
         }
         self.storm.sort_unstable();
+        self.storm_wakes.sort_unstable();
     }
 
     fn start_in_steady_state(&mut self) {
-        for phone in 0..self.options.merchant_count() {
-            let stay_ms = self.rng.random_range(MERCHANT_NAP_MS.end..MERCHANT_STAY_MS.end);
+        for phone in 0..self.options.trader_count() {
+            let stay_ms = self.rng.random_range(TRADER_NAP_MS.end..TRADER_STAY_MS.end);
             self.agenda.add(0, Step::Wake { phone, stay_ms });
         }
         let end_t = ms(self.options.seconds);
-        for phone in self.options.merchant_count()..self.options.phones {
+        for phone in self.options.trader_count()..self.options.phones {
             let next_wake_t = self.phases_ms[phone as usize];
             let slept_t = next_wake_t - self.cycle_ms + self.draw_stay_ms();
             if slept_t > 0 {
@@ -152,8 +163,8 @@ impl<'a> Churn<'a> {
         }
     }
 
-    fn is_merchant(&self, phone: Phone) -> bool {
-        phone < self.options.merchant_count()
+    fn is_trader(&self, phone: Phone) -> bool {
+        phone < self.options.trader_count()
     }
 
     fn is_awake(&self, phone: Phone) -> bool {
@@ -162,7 +173,7 @@ impl<'a> Churn<'a> {
 
     fn wake(&mut self, phone: Phone, t: Millis, stay_ms: Millis) -> Event {
         self.places[phone as usize] = Some(self.awake.len() as u32);
-        if !self.is_merchant(phone) {
+        if !self.is_trader(phone) {
             self.awake.push(phone);
         }
         let soon_t = t + self.rng.random_range(0..=stay_ms.min(DISTURB_MS));
@@ -190,9 +201,9 @@ impl<'a> Churn<'a> {
 
     fn sleep(&mut self, phone: Phone, t: Millis) {
         let place = self.places[phone as usize].take().expect("each wake plans one sleep");
-        if self.is_merchant(phone) {
-            let stay_ms = self.rng.random_range(MERCHANT_STAY_MS);
-            let nap_ms = self.rng.random_range(MERCHANT_NAP_MS);
+        if self.is_trader(phone) {
+            let stay_ms = self.rng.random_range(TRADER_STAY_MS);
+            let nap_ms = self.rng.random_range(TRADER_NAP_MS);
             self.agenda.add(t + nap_ms, Step::Wake { phone, stay_ms });
             return;
         }
@@ -203,17 +214,23 @@ impl<'a> Churn<'a> {
     }
 
     pub fn any_ordinary(&self, rng: &mut impl Rng) -> Phone {
-        rng.random_range(self.options.merchant_count()..self.options.phones)
+        rng.random_range(self.options.trader_count()..self.options.phones)
     }
 
     pub fn any_awake(&self, rng: &mut impl Rng) -> Option<Phone> {
         self.awake.choose(rng).copied()
     }
 
-    /// One of the phones that wake in about the next `within_ms`, or else the very next.
-    pub fn any_about_to_wake(&self, within_ms: Millis, rng: &mut impl Rng) -> Phone {
-        let wakes = self.ring.len() as Millis * within_ms / self.cycle_ms;
-        self.turn(self.turns + rng.random_range(0..=wakes as usize)).0
+    /// One of the phones that wake in about `within_ms` from `t`, or else the very next.
+    pub fn any_about_to_wake(&self, t: Millis, within_ms: Millis, rng: &mut impl Rng) -> Phone {
+        let until = |t| self.storm_wakes.partition_point(|&(wake_t, _)| wake_t <= t);
+        let in_storm = &self.storm_wakes[until(t)..until(t + within_ms)];
+        let everyday = (self.ring.len() as Millis * within_ms / self.cycle_ms) as usize;
+        let drawn = rng.random_range(0..=in_storm.len() + everyday);
+        match drawn.checked_sub(in_storm.len()) {
+            Some(ahead) => self.turn(self.turns + ahead).0,
+            None => in_storm[drawn].1,
+        }
     }
 
     pub fn was_awake_before(&self, phone: Phone) -> bool {

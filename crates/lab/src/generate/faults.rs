@@ -33,6 +33,14 @@ pub fn plan(options: &Options, world: &World) -> Agenda<Event> {
             agenda.add(t + down_ms, Event::Start { node: whole(node), disk: Disk::Kept });
         }
     }
+    if let Some(t) = options.lose_site_at_s.map(ms) {
+        let node = Target::Site(0);
+        taken.push(t..t + down_ms + REFILL_MS);
+        // A site that loses its power closes no connection.
+        agenda.add(t, Event::Pause { node });
+        agenda.add(t + down_ms, Event::Kill { node });
+        agenda.add(t + down_ms, Event::Start { node, disk: Disk::Kept });
+    }
 
     use FaultKind::{Kill, Partition, Pause};
     let kinds = options.faults_among(&[Kill, Pause, Partition, FaultKind::Disk]);

@@ -83,6 +83,7 @@ fn world(options: &Options) -> World {
         replicas: options.replicas,
         towers: options.towers,
         site_rtt_ms: options.sites.site_rtt_ms.unwrap_or(0),
+        server_cores: options.server_cores,
         block_ms: options.block_ms,
         penalty_window: options.penalty_window,
         phone_balance: options.phone_balance,

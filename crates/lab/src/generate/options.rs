@@ -25,6 +25,9 @@ pub struct Options {
     pub towers: u16,
     #[command(flatten)]
     pub sites: SiteOptions,
+    /// While the script plays, all servers share this many cores, and the phones have the others.
+    #[arg(long)]
+    pub server_cores: Option<u16>,
     /// Payments a second.
     #[arg(long, default_value_t = 40.0)]
     pub rate: f64,
@@ -60,6 +63,15 @@ pub struct Options {
     /// The share of payments that go to merchants.
     #[arg(long, default_value_t = 0.3, help_heading = "Traffic")]
     pub merchant_share: f64,
+    /// Small payees that are mostly awake, beside the merchants. At most a tenth of the phones.
+    #[arg(long, default_value_t = 0, help_heading = "Traffic")]
+    pub tills: u32,
+    /// The share of payments that go to tills, evenly.
+    #[arg(long, default_value_t = 0.15, help_heading = "Traffic")]
+    pub till_share: f64,
+    /// The share of taps that are made with no coverage, and sent when the payer wakes.
+    #[arg(long, default_value_t = 0.75, help_heading = "Traffic")]
+    pub offline_share: f64,
     /// Amounts are log-normal: one in a hundred is over 30 times this.
     #[arg(long, default_value_t = 200, help_heading = "Traffic")]
     pub median_amount: u32,
@@ -82,6 +94,9 @@ pub struct Options {
     /// How long the storm lasts, unless the script ends first.
     #[arg(long, default_value_t = 600, help_heading = "Storm")]
     pub storm_s: u32,
+    /// The end of the script cuts the storm off, and does not make it shorter and fiercer.
+    #[arg(skip)]
+    pub storm_is_cut_off: bool,
     /// Extra held payments whose payee wakes in the storm within a few blocks of the cutoff.
     #[arg(long, default_value_t = 0, help_heading = "Storm")]
     pub storm_near_cutoff: u32,
@@ -98,6 +113,9 @@ pub struct Options {
     /// Kill a tenth of the leaders and towers at this time, as a failed machine would.
     #[arg(long, help_heading = "Faults")]
     pub kill_machine_at_s: Option<u32>,
+    /// Site 0 falls silent at this time, and later starts again with its disks.
+    #[arg(long, help_heading = "Faults")]
+    pub lose_site_at_s: Option<u32>,
     /// How long a fault lasts: at most this for a random one.
     #[arg(long, default_value_t = 5, help_heading = "Faults")]
     pub down_s: u32,
@@ -157,12 +175,17 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Nine taps in ten are sent at once and singly, which gives servers a steady stream of them.
+    pub(crate) fn mostly_online() -> Self {
+        Self { offline_share: 0.1, ..Self::default() }
+    }
+
     pub(super) fn check(&self) -> Result<(), String> {
         self.link.check()?;
         within("--phones", self.phones, 2..=u32::MAX)?;
         within("--rate", self.rate, 0.0..=1_000_000.0)?;
         within("--median-amount", self.median_amount, 1..=u32::MAX)?;
-        within("--storm-phones", self.storm_phones, 0..=self.phones - self.merchant_count())?;
+        within("--storm-phones", self.storm_phones, 0..=self.phones - self.trader_count())?;
         for (name, seconds) in [
             ("--seconds", self.seconds),
             ("--cycle-s", self.cycle_s),
@@ -173,6 +196,8 @@ impl Options {
         }
         for (name, share) in [
             ("--merchant-share", self.merchant_share),
+            ("--till-share", self.till_share),
+            ("--offline-share", self.offline_share),
             ("--expiring-share", self.expiring_share),
             ("--replay-share", self.replay_share),
             ("--phone-fault-share", self.phone_fault_share),
@@ -184,8 +209,15 @@ impl Options {
             ("--breach-at-s", self.breach_at_s),
             ("--kill-all-at-s", self.kill_all_at_s),
             ("--kill-machine-at-s", self.kill_machine_at_s),
+            ("--lose-site-at-s", self.lose_site_at_s),
         ] {
             within(name, at_s.unwrap_or(0), 0..=self.seconds - 1)?;
+        }
+        if self.tills > 0 && self.merchant_share + self.till_share > 1.0 {
+            return Err("`--merchant-share` and `--till-share` add up to more than 1".into());
+        }
+        if self.lose_site_at_s.is_some() && self.sites.sites.unwrap_or(1) < 2 {
+            return Err("a lost site needs `--sites`, and at least 2".into());
         }
         if self.storm_phones == 0 && (self.storm_near_cutoff > 0 || self.storm_at_s.is_some()) {
             return Err("a storm needs `--storm-phones`".into());
@@ -199,6 +231,15 @@ impl Options {
     /// Merchants are the phones with the lowest numbers, so they spread over the relays.
     pub(crate) fn merchant_count(&self) -> u32 {
         self.merchants.min(self.phones / 10)
+    }
+
+    pub(super) fn till_count(&self) -> u32 {
+        self.tills.min(self.phones / 10)
+    }
+
+    /// The merchants, and after them the tills. All other phones are ordinary.
+    pub(crate) fn trader_count(&self) -> u32 {
+        self.merchant_count() + self.till_count()
     }
 
     /// Those of `kinds` that were asked for.

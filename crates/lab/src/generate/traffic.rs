@@ -18,8 +18,7 @@ use crate::script::{Millis, Pay, PaymentId, Phone, RunHeight, World};
 const AMOUNT_SIGMA: f64 = 1.5;
 /// No payment takes more than one part in this many of what is left, so that money lasts.
 const MAX_PART: Amount = 8;
-const PAYS_AWAKE_SHARE: f64 = 0.9;
-/// The other payers tap at most about this long before they get coverage.
+/// A payer with no coverage taps at most about this long before it wakes.
 const TAP_AHEAD_MS: Millis = 10_000;
 /// An expiring payment's blocks from locking to cutoff.
 const SHORT_HOLD_BLOCKS: std::ops::RangeInclusive<u32> = 5..=12;
@@ -33,28 +32,38 @@ fn with_fee(amount: Amount) -> Amount {
 }
 
 /// In each region the first merchant is the busiest, the second half as busy, and so on.
-fn merchant_weights(options: &Options) -> impl Iterator<Item = f64> {
-    (1..=options.merchant_count()).map(|rank| 1.0 / f64::from(rank.div_ceil(options.regions)))
+fn merchant_shares(options: &Options) -> impl Iterator<Item = f64> {
+    let ranks = 1..=options.merchant_count();
+    let weights = ranks.map(|rank| 1.0 / f64::from(rank.div_ceil(options.regions)));
+    let sum: f64 = weights.clone().sum();
+    weights.map(move |weight| options.merchant_share * weight / sum)
 }
 
-fn merchant_share(options: &Options) -> f64 {
-    if options.merchant_count() == 0 { 0.0 } else { options.merchant_share }
+/// By phone, its share of the payments.
+fn trader_shares(options: &Options) -> impl Iterator<Item = f64> {
+    let tills = options.till_count();
+    let each_till = options.till_share / f64::from(tills);
+    merchant_shares(options).chain(std::iter::repeat_n(each_till, tills as usize))
+}
+
+fn all_traders_share(options: &Options) -> f64 {
+    trader_shares(options).sum::<f64>().clamp(0.0, 1.0)
 }
 
 /// Twice what the busiest payee can expect.
 pub fn room_needed(options: &Options) -> Amount {
     let mean_amount = f64::from(options.median_amount) * (AMOUNT_SIGMA.powi(2) / 2.0).exp();
     let seconds = f64::from(options.seconds);
-    let merchant =
-        seconds * merchant_share(options) / merchant_weights(options).sum::<f64>().max(1.0);
+    let trader = seconds * trader_shares(options).fold(0.0, f64::max);
     let ordinary = (seconds + f64::from(options.cycle_s)) / f64::from(options.phones);
-    (2.0 * options.rate * merchant.max(ordinary) * mean_amount) as Amount
+    (2.0 * options.rate * trader.max(ordinary) * mean_amount) as Amount
 }
 
 pub struct Traffic<'a> {
     options: &'a Options,
     rng: ChaCha8Rng,
-    merchants: Option<WeightedIndex<f64>>,
+    traders: Option<WeightedIndex<f64>>,
+    traders_share: f64,
     /// By phone. Neither is ever given back, as the script cannot know when a payment lands.
     spendable: Vec<Amount>,
     room: Vec<Amount>,
@@ -67,7 +76,8 @@ impl<'a> Traffic<'a> {
         let mut traffic = Self {
             options,
             rng: random(options, Stream::Traffic),
-            merchants: WeightedIndex::new(merchant_weights(options)).ok(),
+            traders: WeightedIndex::new(trader_shares(options)).ok(),
+            traders_share: all_traders_share(options),
             spendable: vec![world.phone_balance; world.phones as usize],
             room: vec![world.phone_inbound; world.phones as usize],
             last_id: 0,
@@ -90,8 +100,8 @@ impl<'a> Traffic<'a> {
     ) -> io::Result<()> {
         let options = self.options;
         let asleep_ms = || churn.wakers.iter().map(|waker| waker.asleep_ms);
-        let per_phone_ms = options.rate / 1000.0 * (1.0 - merchant_share(options))
-            / f64::from(options.phones - options.merchant_count());
+        let per_phone_ms = options.rate / 1000.0 * (1.0 - self.traders_share)
+            / f64::from(options.phones - options.trader_count());
         let waiting = (per_phone_ms * asleep_ms().sum::<Millis>() as f64) as u64;
         let wakers = WeightedIndex::new(asleep_ms()).ok();
         for count in 0..options.held.unwrap_or(waiting) {
@@ -105,7 +115,7 @@ impl<'a> Traffic<'a> {
             emit(self.pay(to, |rng| churn.any_ordinary(rng)))?;
         }
         for _ in 0..options.storm_near_cutoff {
-            let &(to, wake_t) = churn.storm.choose(&mut self.rng).expect("the storm has phones");
+            let Some(&(to, wake_t)) = churn.storm.choose(&mut self.rng) else { break };
             let offset = self.rng.random_range(-NEAR_CUTOFF_BLOCKS..=NEAR_CUTOFF_BLOCKS);
             let cutoff = (wake_t / options.block_ms as Millis + offset).max(NEAR_CUTOFF_BLOCKS);
             let expires_at = Some(cutoff + RunHeight::from(Margins::LONG.cutoff_blocks()));
@@ -125,16 +135,17 @@ impl<'a> Traffic<'a> {
             expiry = Some(blocks + Margins::LONG.cutoff_blocks());
             let until_t = t + Millis::from(blocks + 1) * self.options.block_ms as Millis;
             self.payee(churn, |phone| churn.sleeps_through(phone, t, until_t))
-        } else if let Some(merchants) = &self.merchants
-            && self.rng.random_bool(self.options.merchant_share)
+        } else if let Some(traders) = &self.traders
+            && self.rng.random_bool(self.traders_share)
         {
-            self.rng.sample(merchants) as Phone
+            self.rng.sample(traders) as Phone
         } else {
             churn.any_ordinary(&mut self.rng)
         };
+        let online_share = 1.0 - self.options.offline_share;
         let payer = |rng: &mut ChaCha8Rng| match churn.any_awake(rng) {
-            Some(phone) if rng.random_bool(PAYS_AWAKE_SHARE) => phone,
-            _ => churn.any_about_to_wake(TAP_AHEAD_MS, rng),
+            Some(phone) if rng.random_bool(online_share) => phone,
+            _ => churn.any_about_to_wake(t, TAP_AHEAD_MS, rng),
         };
         Some(Pay { expiry, ..self.pay(to, payer) })
     }

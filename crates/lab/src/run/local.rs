@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::folder::Accepted;
 use super::outline::Outline;
-use super::{folder, say};
+use super::{Cue, folder, say};
 use crate::audit::Audit;
 use crate::cluster::{Cluster, Shape};
 use crate::fleet::Muster;
@@ -90,20 +90,21 @@ async fn start(
         say(format_args!("{} phones are awake at once: {processes} processes", outline.most_awake));
     }
     let muster = Muster::listen(out, cluster.shape(), "127.0.0.1:0").await?;
-    let mut fleet = JoinSet::new();
+    let (mut fleet, mut fleet_pids) = (JoinSet::new(), Vec::new());
     for _ in 0..processes.get() {
         let mut command = Command::new(program);
         command.args(["remote", "fleet", "--run", &muster.address.to_string(), "--threads"]);
         command.arg(threads.div_ceil(processes.get()).to_string()).arg("--").arg(out);
         let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn();
         let mut child = child.with_context(|| format!("cannot start {}", program.display()))?;
+        fleet_pids.extend(child.id());
         fleet.spawn(async move { child.wait().await });
     }
     let crew = tokio::select! {
         crew = muster.gather(processes, outline.links) => crew?,
         _ = fleet.join_next() => bail!("a fleet process ended before it joined the run"),
     };
-    let verdict = super::conduct(accepted, cluster, crew, began, None).await?;
+    let verdict = super::conduct(accepted, cluster, crew, began, Cue::Here { fleet_pids }).await?;
     fleet.join_all().await;
     Ok(verdict)
 }

@@ -1,6 +1,7 @@
 //! `tallyfern run`: set a cluster up, play a script on it, drain, and audit. See `docs/lab.md`.
 
 mod causes;
+mod cue;
 mod drain;
 mod faults;
 mod folder;
@@ -19,7 +20,6 @@ mod watch;
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -27,8 +27,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep_until;
 
+use self::cue::Cue;
 use self::faults::Faults;
 use self::folder::Accepted;
 pub(crate) use self::local::run_and_keep_audit;
@@ -39,12 +40,11 @@ use crate::cluster::Cluster;
 use crate::fleet::{Crew, Recorder, packets};
 use crate::history::{self, Event, Writer};
 use crate::report::{Measured, Report};
-use crate::script::{self, Checked, Reader, World};
+use crate::script::{self, Reader, World};
 
 const MAX_WAITING_EVENTS: usize = 16 * 1024;
 /// For every fleet process to hear of the start, and read its first events.
 const START_NOTICE: Duration = Duration::from_millis(100);
-const GATE_POLL_PAUSE: Duration = Duration::from_millis(20);
 
 /// What all the parts of a run share.
 struct Run {
@@ -64,14 +64,13 @@ impl Run {
     }
 }
 
-/// From a cluster with no money to the report. The set-up `began` before, with its files. The
-/// script waits until the `gate` exists.
+/// From a cluster with no money to the report. The set-up `began` before, with its files.
 async fn conduct(
     script: &Accepted,
     cluster: Cluster,
     fleet: Crew,
     began: Instant,
-    gate: Option<&Path>,
+    cue: Cue<'_>,
 ) -> anyhow::Result<(Report, Audit)> {
     let history = cluster.folder().0.join(history::FILE_NAME);
     let recorder = Writer::create(&history).and_then(Recorder::new);
@@ -81,7 +80,7 @@ async fn conduct(
     let played = async {
         let phones = run.cluster.unless_a_node_exits(setup::set_up(&run, &script.outline)).await?;
         let measured = tokio::select! {
-            measured = perform(&run, &script.checked, gate) => measured?,
+            measured = perform(&run, script, cue) => measured?,
             Err(error) = watch::watch(&run, phones, &script.outline) => return Err(error),
             Err(error) = faults::mind_crashes(&run) => return Err(error),
         };
@@ -101,7 +100,8 @@ async fn conduct(
 }
 
 /// From the held payments to the balances.
-async fn perform(run: &Run, checked: &Checked, gate: Option<&Path>) -> anyhow::Result<Measured> {
+async fn perform(run: &Run, script: &Accepted, cue: Cue<'_>) -> anyhow::Result<Measured> {
+    let checked = &script.checked;
     let mut lines = Reader::open(&run.cluster.folder().0.join(script::FILE_NAME))?;
     if checked.held_at_start > 0 {
         say(format_args!("saving {} held payments", checked.held_at_start));
@@ -120,12 +120,7 @@ async fn perform(run: &Run, checked: &Checked, gate: Option<&Path>) -> anyhow::R
     let (set_up_s, events) =
         (run.began.elapsed().as_secs(), checked.events - checked.held_at_start);
     say(format_args!("the set-up took {set_up_s} s"));
-    if let Some(gate) = gate {
-        say(format_args!("waiting for {}", gate.display()));
-        while !gate.try_exists().with_context(|| format!("cannot look for {}", gate.display()))? {
-            sleep(GATE_POLL_PAUSE).await;
-        }
-    }
+    cue.begin(run, &script.outline).await?;
     say(format_args!("playing {events} events over {} s", checked.end_ms / 1000));
     let (meter, start) = (Meter::start(run).await?, Instant::now() + START_NOTICE);
     run.recorder.start(start);
@@ -137,6 +132,7 @@ async fn perform(run: &Run, checked: &Checked, gate: Option<&Path>) -> anyhow::R
         heists::carry_out(run, heists),
     )?;
 
+    cue.end(run, &script.outline)?;
     let draining = Instant::now();
     run.cluster.wait_for_chain().await?;
     if let Err(error) = run.cluster.wait_until_serving().await {

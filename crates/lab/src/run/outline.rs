@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
+use crate::cluster::Cores;
 use crate::fleet::Needs;
 use crate::script::{Disk, Event, LineError, Link, Links, Node, Reader, Target, World};
 
@@ -15,6 +16,8 @@ pub(super) struct Outline {
     pub deepest_reorg: u32,
     pub most_awake: usize,
     pub silent_sleeps: usize,
+    /// The servers' and the phones', if the world keeps them apart.
+    pub cores: Option<(Cores, Cores)>,
 }
 
 impl Outline {
@@ -38,6 +41,13 @@ impl Outline {
                 &Vec::from_iter((0..world.sites).map(|it| vec![Target::Site(it)])),
                 world,
             );
+        }
+        if let Some(count) = world.server_cores {
+            if is_remote {
+                return Err(reader.error("`server_cores` is for a run on one machine"));
+            }
+            let cores = Cores::own().and_then(|own| own.split(count));
+            outline.cores = Some(cores.map_err(|error| reader.error(error.to_string()))?);
         }
         outline.links = chosen.unwrap_or_default();
         outline.note_link(&reader, Some(reader.world().link()), is_remote)?;

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use super::faults::MAX_RESTARTS;
 use super::local::fill_towers;
-use super::{folder, say};
+use super::{Cue, folder, say};
 use crate::cluster::{Cluster, Shape};
 use crate::fleet::Muster;
 use crate::history;
@@ -99,5 +99,5 @@ pub async fn run(
     let muster = Muster::listen(dir, cluster.shape(), listen).await?;
     say(format_args!("waiting for {processes} fleet processes at {}", muster.address));
     let crew = muster.gather(processes, accepted.outline.links).await?;
-    Ok(super::conduct(&accepted, cluster, crew, Instant::now(), gate).await?.0)
+    Ok(super::conduct(&accepted, cluster, crew, Instant::now(), Cue::Remote { gate }).await?.0)
 }

@@ -42,7 +42,7 @@ pub(super) fn traffic(
         seconds,
         rtt_ms: RTT_MS,
         cycle_s: 120,
-        ..generate::Options::default()
+        ..generate::Options::mostly_online()
     }
 }
 

@@ -14,6 +14,7 @@ const RATE: f64 = 3000.0;
 /// The phones that are awake at the start have all connected by then.
 const STORM_AT_S: u32 = 40;
 const STORM_S: u32 = 600;
+const TILLS: u32 = 5000;
 /// What one tower stores in a day, at any scale.
 const TOWER_DAY_RECORDS: u64 = 5_000_000;
 const PAID_MS: u32 = 4 * RTT_MS + 250;
@@ -70,6 +71,11 @@ fn traffic(options: &Options) -> generate::Options {
 
 pub(super) fn headline(options: &Options) -> anyhow::Result<Scenario> {
     scenario(traffic(options), None, REPLICA_MB)
+}
+
+pub(super) fn small_tills(options: &Options) -> anyhow::Result<Scenario> {
+    let tills = options.scaled(TILLS);
+    scenario(generate::Options { tills, ..traffic(options) }, None, REPLICA_MB)
 }
 
 pub(super) fn large_relays(options: &Options) -> anyhow::Result<Scenario> {

@@ -55,7 +55,7 @@ pub(super) fn lossy(options: &Options) -> anyhow::Result<Scenario> {
         cycle_s: 600,
         merchants: MERCHANTS_ON_EACH_KIND * Kind::ALL.len() as u32,
         rtt_ms: RTT_MS,
-        ..generate::Options::default()
+        ..generate::Options::mostly_online()
     };
     // Each wake draws a long round trip, which only the far phones keep.
     (traffic.link.far_share, traffic.link.links) = (Some(1.0), Some(Links::Packets));

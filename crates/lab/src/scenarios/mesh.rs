@@ -33,7 +33,7 @@ pub(super) fn many_relays(options: &Options) -> anyhow::Result<Scenario> {
         tower_history: options.tower_history.unwrap_or(0),
         sites: options.sites,
         link: options.link,
-        ..generate::Options::default()
+        ..generate::Options::mostly_online()
     };
     Scenario::new(Script::Generated(Box::new(traffic.clone())), move |evidence| {
         let (report, merchants) = (evidence.report, traffic.merchant_count());

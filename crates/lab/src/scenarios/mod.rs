@@ -14,6 +14,7 @@ mod mesh;
 mod outage;
 mod saturation;
 mod sites;
+mod squeezed;
 mod storm;
 
 use std::fmt;
@@ -47,7 +48,13 @@ const VERSION: u8 = 1;
 pub enum Name {
     /// 2 million phones pay 3,000 times a second, in a storm, while a machine fails.
     Headline,
-    /// The same storm at two relays of 400,000 phones and a million held payments each.
+    /// The same, and 5,000 small tills take 15% of the payments.
+    SmallTills,
+    /// A tenth of that network, with its servers on four cores, loses a site in the storm.
+    Squeezed,
+    /// The same, but the storm's first minute comes in 8 s.
+    Stampede,
+    /// The headline's storm at two relays of 400,000 phones and a million held payments each.
     LargeRelays,
     /// 100 relays carry 12,000 payments a second between 300,000 phones, with no storm or fault.
     ManyRelays,
@@ -225,11 +232,18 @@ impl Options {
             || self.sites != generate::SiteOptions::default()
             || self.link != generate::LinkOptions::default();
         ensure!(
-            !is_tuned || matches!(self.name, Name::Headline | Name::LargeRelays | Name::ManyRelays),
-            "only `headline`, `large-relays` and `many-relays` take --load, --seconds, --tower-history, --no-kill and the options of sites and links"
+            !is_tuned
+                || matches!(
+                    self.name,
+                    Name::Headline | Name::SmallTills | Name::LargeRelays | Name::ManyRelays
+                ),
+            "only `headline`, `small-tills`, `large-relays` and `many-relays` take --load, --seconds, --tower-history, --no-kill and the options of sites and links"
         );
         match self.name {
             Name::Headline => headline::headline(self),
+            Name::SmallTills => headline::small_tills(self),
+            Name::Squeezed => squeezed::storm(self),
+            Name::Stampede => squeezed::stampede(self),
             Name::LargeRelays => headline::large_relays(self),
             Name::ManyRelays => mesh::many_relays(self),
             Name::Lossy => lossy::lossy(self),

@@ -45,6 +45,9 @@ pub struct World {
     /// The round trip between any two sites.
     #[serde(default)]
     pub site_rtt_ms: u32,
+    /// The cores that all servers share in scripted time. `None` means any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub server_cores: Option<u16>,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -80,6 +83,7 @@ impl World {
             chain_replicas: 1,
             sites: 1,
             site_rtt_ms: 0,
+            server_cores: None,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 1800,
@@ -153,6 +157,7 @@ impl World {
             chain_replicas: keys.optional("chain_replicas")?.unwrap_or(usual.chain_replicas),
             sites: usual.sites,
             site_rtt_ms: keys.optional("site_rtt_ms")?.unwrap_or(usual.site_rtt_ms),
+            server_cores: keys.optional("server_cores")?,
             block_ms: keys.optional("block_ms")?.unwrap_or(usual.block_ms),
             block_txs: keys.optional("block_txs")?.unwrap_or(usual.block_txs),
             penalty_window: keys.optional("penalty_window")?.unwrap_or(usual.penalty_window),
@@ -182,6 +187,7 @@ impl World {
         within("towers", self.towers, 1..=MAX_TOWERS)?;
         within("sites", self.sites, 1..=u8::MAX)?;
         within("site_rtt_ms", self.site_rtt_ms, 0..=MAX_DELAY_MS)?;
+        within("server_cores", self.server_cores.unwrap_or(1), 1..=u16::MAX)?;
         within("block_ms", self.block_ms, 1..=MAX_DELAY_MS.into())?;
         within("block_txs", self.block_txs, 1..=u32::MAX)?;
         let windows = MIN_CLAIM_WINDOW_BLOCKS..=u16::MAX.into();

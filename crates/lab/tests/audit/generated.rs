@@ -80,7 +80,7 @@ fn a_minute_delivers_about_as_fast_as_it_is_paid() {
     }
     assert!((23_000..25_000).contains(&taps), "{taps}");
     assert!((20_000..28_000).contains(&delivered), "{delivered}");
-    assert!(taps_awake > taps * 8 / 10 && taps_awake < taps, "{taps_awake}");
+    assert!((23..28).contains(&(taps_awake * 100 / taps)), "{taps_awake}");
     assert!((400..600).contains(&awake.iter().filter(|&&awake| awake).count()));
     assert!((350..650).contains(&pays(&lines).filter(|(_, pay)| pay.expiry.is_some()).count()));
 }
@@ -112,6 +112,31 @@ fn a_storm_wakes_half_of_its_phones_in_its_first_tenth() {
     );
     assert_eq!(pays(&lines).filter(|(t, _)| *t < 0).count(), 1300);
     assert_eq!(pays(&lines).filter(|(_, pay)| pay.expires_at.is_some()).count(), 300);
+}
+
+#[test]
+fn the_phones_of_a_storm_wake_with_payments_to_send() {
+    let (world, lines) = script(&Options { storm_phones: 4000, storm_at_s: Some(20), ..minute() });
+    let (mut has_tapped, mut with_outbox) = (vec![false; world.phones as usize], 0);
+    for line in lines.iter().filter(|line| line.t >= 0) {
+        match line.event {
+            Event::Pay(pay) => has_tapped[pay.from as usize] = true,
+            Event::Wake { phone, .. } => with_outbox += u32::from(has_tapped[phone as usize]),
+            _ => {}
+        }
+    }
+    assert!(with_outbox > 3000, "{with_outbox}");
+}
+
+#[test]
+fn tills_share_their_part_evenly_and_take_nothing_from_the_merchants() {
+    let (_, lines) = script(&Options { tills: 1000, expiring_share: 0.0, ..minute() });
+    let payees = Vec::from_iter(pays(&lines).filter(|(t, _)| *t >= 0).map(|(_, pay)| pay.to));
+    let per_mille = |phones: std::ops::Range<u32>| {
+        payees.iter().filter(|&payee| phones.contains(payee)).count() * 1000 / payees.len()
+    };
+    assert!((95..110).contains(&per_mille(0..1)) && (290..310).contains(&per_mille(0..10)));
+    assert!([10..510, 510..1010].into_iter().all(|half| (68..82).contains(&per_mille(half))));
 }
 
 #[test]
@@ -157,6 +182,8 @@ fn extreme_options_give_a_sound_script_or_a_clear_refusal() {
         (Options { phones: 1, ..tiny.clone() }, "--phones"),
         (Options { rate: f64::NAN, ..tiny.clone() }, "--rate"),
         (Options { kill_all_at_s: Some(1), ..tiny.clone() }, "--kill-all-at-s"),
+        (Options { lose_site_at_s: Some(0), ..tiny.clone() }, "--sites"),
+        (Options { tills: 1, till_share: 0.8, ..tiny.clone() }, "--till-share"),
         (Options { relays: 0, ..tiny.clone() }, "relays"),
     ] {
         let mut out = Vec::new();
