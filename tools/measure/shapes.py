@@ -5,14 +5,13 @@ Phones that never wake are folded into a small pool, so that the set-up takes se
 """
 
 import argparse
-import json
-import random
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from fold import folded
+
 SECONDS = 45
-PHONE_KEYS = ("phone", "from", "to")
 
 
 @dataclass(frozen=True)
@@ -49,19 +48,8 @@ def main() -> None:
         f" --seed {args.seed} {shape.more}"
     )
     lines = subprocess.check_output([args.program.resolve(), "generate", *options.split()])
-    first, *events = map(json.loads, lines.splitlines())
-
-    wakers = sorted({event["phone"] for event in events if event["op"] == "wake"})
-    numbers = {phone: number for number, phone in enumerate(wakers)}
-    held = sum(event["t"] < 0 for event in events)
-    pool = range(len(wakers), len(wakers) + max(100, held // 3))
-    first["world"]["phones"] = pool.stop
-    draw = random.Random(args.seed)
-    print(json.dumps(first))
-    for event in events:
-        sleepers = zip(PHONE_KEYS, draw.sample(pool, len(PHONE_KEYS)), strict=True)
-        folded = {key: numbers.get(event[key], other) for key, other in sleepers if key in event}
-        print(json.dumps(event | folded))
+    for line in folded(lines.decode().splitlines):
+        print(line)
 
 
 if __name__ == "__main__":
