@@ -6,8 +6,8 @@
 set -euo pipefail
 
 case ${3-} in
-stopped) hosts=127.70.1 ;;
-power-cut) hosts=127.70.2 ;;
+stopped) hosts=127.70.3 sites=3 ;;
+power-cut) hosts=127.70.4 sites=4 ;;
 *) echo "usage: $0 PROGRAM NAME stopped|power-cut" >&2 && exit 2 ;;
 esac
 program=$(realpath "$1") here=$(realpath "$(dirname "$0")") scratch=$(mktemp -d)
@@ -36,13 +36,13 @@ retry() {
 }
 
 # These ports are below those that the system hands out, so the tests can use them as they are.
-printf '%s\n' "$hosts".{2,3,4} >hosts.txt
+seq -f "$hosts.%g" 2 $((sites + 1)) >hosts.txt
 "$program" deploy init hosts.txt --key signing.key --rehearsal --first-port 17000 \
     --block-ms 200 --penalty-window 600 --currency KES:2
 python3 "$powercut/cut.py" tallyfern-data
 "${watched[@]}" deploy apply
 mkdir codes shown
-for home in buyer:0 trader:1 firm:0 worker:1 lost:0; do
+for home in buyer:0 trader:1 firm:0 worker:1 lost:0 hoarder:1; do
     name=${home%:*}
     wallet new "$name" --relay "${home#*:}" >/dev/null
     wallet invoice "$name" >"codes/$name"
@@ -76,6 +76,12 @@ wallet purse buyer --keep 2000 --for "$(cat codes/trader)" --lasting 2d
 pay buyer trader 140 --from-purse --id 4 | grep -o 'tallynotes1[a-z0-9]*' >codes/bound-notes
 wallet accept trader "$(cat codes/bound-notes)"
 
+# So many notes that their channel is spliced into the prepaid kind.
+wallet purse hoarder --keep 20000 --lasting 2d
+wallet purse hoarder --keep 20000 --for "$(cat codes/trader)" --lasting 2d
+wallet purse hoarder --keep 20000 --for "$(cat codes/worker)" --lasting 2d
+wallet sync hoarder
+
 # An office with a token, a key, a batch and a cursor. Its payments are held.
 wallet token firm add shop --may read,receive,spend --daily-limit 100000 >./token
 "${watched[@]}" wallet serve --wallet firm --listen "$hosts.2:17420" >/dev/null &
@@ -88,7 +94,7 @@ wallet pay-batch firm wages.csv --batch week-1
 api GET events | grep -o '"number":[0-9]*' | tail -n 1 | cut -d: -f2 >cursor
 api PUT consumers/till "{\"after\": $(cat cursor)}"
 
-for name in buyer trader firm worker; do
+for name in buyer trader firm worker hoarder; do
     { wallet balance $name --json && wallet history $name --json --limit 999; } >shown/$name
 done
 "$program" books --json >./books

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use serde_json::{Value, json};
+use tallyfern_wire::channel::ChannelKind;
 
 use super::{assert_wallets_show_the_same, extract, renew_marks};
 use crate::business::rig::Daemon;
@@ -108,4 +109,26 @@ fn a_market_that_0_7_0_stopped_goes_on() {
 #[test]
 fn a_market_that_lost_power_under_0_7_0_goes_on() {
     the_market_goes_on("0.7.0-power-cut");
+}
+
+#[test]
+fn a_market_that_0_8_0_stopped_goes_on() {
+    the_market_goes_on("0.8.0-stopped");
+}
+
+/// It has a group of four, with witnesses.
+#[test]
+fn a_market_that_lost_power_under_0_8_0_goes_on() {
+    the_market_goes_on("0.8.0-power-cut");
+}
+
+#[test]
+fn a_prepaid_channel_of_0_8_0_gives_its_notes_back_and_pays() {
+    let shell = &Market::unpack("0.8.0-power-cut").shell;
+    assert_eq!(shell.channel("hoarder").terms().kind, ChannelKind::PrepaidPhone);
+    shell.ok("deploy apply");
+    shell.ok("wallet purse -w hoarder --keep 0 --wait 90");
+    shell.ok(&format!("wallet pay -w hoarder {} 777 --wait 90", code(shell, "buyer")));
+    shell.sync_until("buyer", |_| shell.payments("buyer").iter().any(|it| it["amount"] == 777));
+    shell.sync_until("hoarder", |_| shell.statuses("hoarder").iter().any(|it| it == "delivered"));
 }
