@@ -18,7 +18,7 @@ OVERTIME = {"short": 0, "long": 30}  # From there to the payee's deadline.
 BUDGET = 12_000  # A claim lock holds this, and its payments.
 DEFAULTS = {
     "relays": 4,
-    "towers": 6,
+    "towers": 8,
     "block_ms": 2000,
     "block_txs": 2000,
     "penalty_window": 1800,
@@ -112,9 +112,10 @@ class FleetJudge:
             )
             if "chain" in down:
                 outages["chain"].append((fault["t"], until, "the chain was down"))
+            size = 3 if self.world["towers"] % 4 else 4
             if any(
-                sum(f"tower-{n}" in down for n in range(first, first + 3)) > 1
-                for first in range(0, self.world["towers"], 3)
+                sum(f"tower-{n}" in down for n in range(first, first + size)) > 1
+                for first in range(0, self.world["towers"], size)
             ):
                 outages["towers"].append((fault["t"], until, "towers were down"))
             for relay in (f"relay-{n}" for n in range(self.world["relays"])):

@@ -72,7 +72,7 @@ impl Default for World {
             relays,
             replicas: 3,
             chain_replicas: 1,
-            towers: 6,
+            towers: 8,
             penalty_window: 1800,
             margins: Margins::Short,
             phone_balance,

@@ -30,7 +30,7 @@ pub struct Options {
 enum Command {
     /// Show each group's stage, and what keeps it from the next.
     List,
-    /// Add a group of three towers. No phone uses it until it is opened.
+    /// Add a group of four towers. No phone uses it until it is opened.
     Add {
         /// For a cluster on several machines, once for each tower.
         #[arg(long, value_name = "HOST:PORT", value_parser = place)]

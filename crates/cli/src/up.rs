@@ -15,6 +15,7 @@ use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::currency::Currency;
+use tallyfern_wire::directory::WITNESSED_GROUP_TOWERS;
 
 use crate::operator::dashboard;
 use crate::terminal::{count, say, shell_word, warn};
@@ -60,7 +61,7 @@ pub struct Wishes {
     /// Processes for each relay, 1 or 3 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// Watchtowers [default: 4 if `deploy` has four sites, and otherwise 3]
+    /// Watchtowers [default: 4, or 5 if `deploy` has only three sites]
     #[arg(long)]
     towers: Option<u16>,
     /// Time between blocks [default: 2000]
@@ -84,7 +85,7 @@ impl Wishes {
         let world = World {
             relays: self.relays.unwrap_or(2),
             replicas: self.replicas.unwrap_or(3),
-            towers: self.towers.unwrap_or(3),
+            towers: self.towers.unwrap_or(WITNESSED_GROUP_TOWERS),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             penalty_window: self.penalty_window.unwrap_or(usual.penalty_window),
             ..usual

@@ -10,6 +10,7 @@ use crate::Node;
 use crate::Shape;
 use crate::lineup::Lineup;
 use crate::plan::Addresses;
+use crate::spread::LEAST_SITES;
 
 #[derive(Default)]
 pub struct Hosts {
@@ -77,22 +78,27 @@ impl Hosts {
         self.names.iter().filter(is_apart).min_by_key(|name| load(name))
     }
 
-    /// The host of each replica and tower. A relay's replicas, and a group's towers, fail apart.
+    /// The host of each replica and tower. A relay's replicas fail apart.
     fn deal(&self, shape: &Shape) -> anyhow::Result<BTreeMap<Node, String>> {
         let relays = shape.relay_ids().map(|relay| Vec::from_iter(shape.replicas_of(relay)));
         let groups = shape.group_ids().map(|group| Vec::from_iter(shape.towers_of(group)));
         let families = Vec::from_iter(relays.chain(groups));
-        let needed = families.iter().map(Vec::len).max().unwrap_or(0);
+        let needed = families.iter().map(Vec::len).max().unwrap_or(0).min(LEAST_SITES);
         let places = if self.sites.is_empty() { "hosts" } else { "sites" };
         let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
-        let mut relays = Vec::new();
-        for family in families {
+        let (mut relays, mut groups) = (Vec::new(), Vec::<Vec<String>>::new());
+        for (place, family) in families.iter().enumerate() {
             let is_relay = matches!(family[..], [Node::Replica(..), ..]);
+            // A phone's second group is the next one, and the last group's is the first.
+            let first = groups.first().filter(|_| place + 1 == families.len());
+            let partners = Vec::from_iter(groups.last().into_iter().chain(first).cloned());
             let mut hosts = Vec::new();
-            for _ in &family {
+            for _ in family {
                 let load = |name: &str| loads.get(name).copied().unwrap_or(0);
-                let rivals = if is_relay { &relays[..] } else { &[] };
-                let host = Lineup { hosts: self, relays: rivals }.choose(&hosts, load);
+                let host = match is_relay {
+                    true => Lineup { hosts: self, relays: &relays }.choose(&hosts, load),
+                    false => self.choose_for_tower(&hosts, &partners, load),
+                };
                 let host = host.with_context(|| {
                     format!(
                         "{needed} {places} are needed to keep a relay's replicas and a group's \
@@ -102,8 +108,8 @@ impl Hosts {
                 *loads.entry(host).or_default() += 1;
                 hosts.push(host.clone());
             }
-            relays.extend(is_relay.then(|| hosts.clone()));
-            dealt.extend(family.into_iter().zip(hosts));
+            dealt.extend(family.iter().copied().zip(hosts.clone()));
+            if is_relay { &mut relays } else { &mut groups }.push(hosts);
         }
         // The first hosts that fail apart, so the operator chooses them by their order.
         let mut hosts = vec![self.chain.as_ref().unwrap_or(&self.names[0]).clone()];
@@ -168,7 +174,7 @@ mod tests {
                 assert!(taken.insert((family, at.host)), "{node} on {count} hosts");
             }
         }
-        assert!(hosts(3).place(&shape).err().unwrap().to_string().contains("4 hosts are needed"));
+        assert!(hosts(2).place(&shape).err().unwrap().to_string().contains("3 hosts are needed"));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod plan;
 pub mod process;
 mod roster;
 mod shape;
+mod spread;
 
 pub use folder::{CHAIN_DIR, Folder};
 pub use groups::GroupStep;

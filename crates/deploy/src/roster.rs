@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
 use tallyfern_net::Reservations;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::directory::{RelayStatus, WITNESSED_GROUP_TOWERS};
 use tallyfern_wire::features::{FeatureRules, Features};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::{GroupId, RelayId};
@@ -16,7 +16,7 @@ use tallyfern_wire::{GroupId, RelayId};
 use crate::Node;
 use crate::deployment::Deployment;
 use crate::plan::{Addresses, Plan};
-use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
+use crate::shape::{MAX_RELAYS, check_count};
 use crate::{Folder, GroupStep, Hosts};
 
 /// A relay goes through these in order. It can be abandoned at any time, and need never be.
@@ -227,14 +227,14 @@ impl Roster {
         match self.plan.host(self.plan.shape.first_node()) {
             None => ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out"),
             Some(_) => ensure!(
-                places.len() == usize::from(GROUP_TOWERS),
-                "give --at HOST:PORT for each of the group's {GROUP_TOWERS} towers"
+                places.len() == usize::from(WITNESSED_GROUP_TOWERS),
+                "give --at HOST:PORT for each of the group's {WITNESSED_GROUP_TOWERS} towers"
             ),
         }
         let own_host =
             Hosts::loopback_of(&self.plan.public(self.plan.shape.first_node()).ip().to_string());
         let ((group, towers), mut ports) =
-            (self.plan.add_group(GROUP_TOWERS)?, Reservations::default());
+            (self.plan.add_group(WITNESSED_GROUP_TOWERS)?, Reservations::default());
         let nodes = Vec::from_iter(towers.into_iter().map(Node::Tower));
         for (place, &node) in nodes.iter().enumerate() {
             let (host, public) = match places.get(place) {

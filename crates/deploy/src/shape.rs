@@ -6,6 +6,7 @@ use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::currency::Currency;
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::directory::WITNESSED_GROUP_TOWERS;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::rotation::Server;
@@ -15,7 +16,7 @@ use crate::Node;
 
 pub const MAX_RELAYS: u16 = 1000;
 pub const MAX_TOWERS: u16 = 3000;
-pub(crate) const GROUP_TOWERS: u16 = 3;
+const SMALL_GROUP_TOWERS: u16 = 3;
 /// Enough for four trunks of the largest size.
 pub const PLENTY_FOR_A_PEER: Amount = 400_000_000_000;
 
@@ -46,7 +47,8 @@ pub struct Shape {
     pub assured_room: Option<Amount>,
     /// Every key of the cluster comes from it.
     pub secret: Secret,
-    /// Each tower's group, where towers can be added. If empty, their numbers decide.
+    /// Each tower's group. It is empty in a cluster from before 0.9.0, and in a test's world whose
+    /// towers make no groups of four.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tower_groups: Vec<GroupId>,
 }
@@ -91,11 +93,21 @@ impl Shape {
         (0..self.replicas).map(move |replica| Node::Replica(relay, replica))
     }
 
-    /// Towers 0 to 2 are group 0, and so on. The one or two left over join the first groups.
+    /// Groups of four in the towers' order, after one of five for each tower that is left over.
+    /// `None` for 1 to 3, 6, 7 and 11 towers.
+    pub fn witnessed_groups(towers: u16) -> Option<Vec<GroupId>> {
+        let (groups, fives) = (towers / WITNESSED_GROUP_TOWERS, towers % WITNESSED_GROUP_TOWERS);
+        let size = |group| usize::from(WITNESSED_GROUP_TOWERS) + usize::from(group < fives);
+        let members =
+            (0..groups).flat_map(|group| std::iter::repeat_n(GroupId(group), size(group)));
+        (fives <= groups).then(|| members.collect())
+    }
+
+    /// With no `tower_groups`, towers 0 to 2 are group 0, and so on. The one or two left over join the first groups.
     pub fn group_of(&self, tower: TowerId) -> GroupId {
-        let groups = (self.towers / GROUP_TOWERS).max(1);
-        let left_over = tower.0.checked_sub(groups * GROUP_TOWERS);
-        let usual = GroupId(left_over.map_or(tower.0 / GROUP_TOWERS, |place| place % groups));
+        let groups = (self.towers / SMALL_GROUP_TOWERS).max(1);
+        let left_over = tower.0.checked_sub(groups * SMALL_GROUP_TOWERS);
+        let usual = GroupId(left_over.map_or(tower.0 / SMALL_GROUP_TOWERS, |place| place % groups));
         self.tower_groups.get(usize::from(tower.0)).copied().unwrap_or(usual)
     }
 
@@ -217,7 +229,19 @@ mod tests {
     }
 
     #[test]
-    fn towers_form_groups_of_three_and_the_remainder_is_spread() {
+    fn new_groups_have_four_or_five_towers() {
+        for towers in 1..100 {
+            let Some(groups) = Shape::witnessed_groups(towers) else {
+                assert!([1, 2, 3, 6, 7, 11].contains(&towers));
+                continue;
+            };
+            assert_eq!(groups.len(), usize::from(towers));
+            assert!(groups.chunk_by(|a, b| a == b).all(|it| (4..=5).contains(&it.len())));
+        }
+    }
+
+    #[test]
+    fn unlisted_towers_form_groups_of_three_and_the_remainder_is_spread() {
         assert_eq!(group_sizes(1), [1]);
         assert_eq!(group_sizes(2), [2]);
         assert_eq!(group_sizes(5), [5]);

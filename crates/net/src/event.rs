@@ -41,7 +41,10 @@ pub enum CloseCause {
     NoAddress,
     #[error("the peer is not accepting connections")]
     NotAccepting,
-    #[error("the peer speaks protocol version {theirs}, and this program version {ours}")]
+    #[error(
+        "{} needs an update: the peer speaks protocol version {theirs}, and this program version {ours}",
+        if theirs > ours { "this program" } else { "the peer" }
+    )]
     VersionMismatch { ours: u8, theirs: u8 },
     #[error("the peer does not hold the expected key")]
     WrongKey,

@@ -278,8 +278,7 @@ impl Directory {
 
     /// Whether a claim in this group outlasts a colluding tower and a dead one at once (R15).
     pub fn has_witnesses(&self, group: GroupId) -> bool {
-        self.features.on.contains(Features::WITNESSES)
-            && self.group(group).count() >= WITNESSED_GROUP_TOWERS.into()
+        self.group(group).count() >= WITNESSED_GROUP_TOWERS.into()
     }
 
     /// The acknowledgements that a claim record needs.

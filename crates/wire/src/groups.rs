@@ -91,6 +91,15 @@ impl Directory {
         order
     }
 
+    /// Whether these two can be the first in some channel's order, now or once they are opened.
+    pub fn may_share_channels(&self, one: GroupId, other: GroupId) -> bool {
+        let founders = self.founding_groups();
+        let is_in_ring = one.max(other).0 < founders
+            && (0..founders).all(|group| self.is_serving(GroupId(group)));
+        let follows = |a: GroupId, b: GroupId| (a.0 + 1) % founders == b.0;
+        one != other && (!is_in_ring || follows(one, other) || follows(other, one))
+    }
+
     /// Where a channel's new records go, and those of a group that retires.
     pub fn home_group(&self, tag: &Tag) -> GroupId {
         self.group_order(tag)[0]

@@ -31,6 +31,7 @@ pub enum Fault {
     RelayTooLarge,
     NoPushes,
     NoSlack,
+    SmallGroup,
     OutOfDate,
     WithoutChain,
 }
@@ -170,6 +171,10 @@ impl Fault {
             Self::NoSlack => (
                 "One more failure among these would stop their payments.",
                 "Restart no other node of these. Bring back the node or link that is missing.",
+            ),
+            Self::SmallGroup => (
+                "A relay that has one of its towers on its side can steal while a second is down.",
+                "Run `tallyfern deploy add-tower GROUP --key ~/signing.key` for each, and then `tallyfern deploy apply`.",
             ),
             Self::OutOfDate => (
                 "Some nodes, or this folder, have not had the latest change.",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::directory::RelayStatus as Listing;
+use tallyfern_wire::directory::{RelayStatus as Listing, WITNESSED_GROUP_TOWERS};
 
 use super::{Diagnosis, Fault};
 use crate::quorum::Quorum;
@@ -260,7 +260,10 @@ fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
     let or_chain = |fault| if lacks_chain { Fault::WithoutChain } else { fault };
     let has_no_slack = group.slack == 0 && group.towers.len() > 2;
     let has_missed = towers().any(|tower| tower.breaches.missed.count > 0);
+    // On one machine all towers fail together, however many they are.
+    let is_small = found.is_deployed && group.towers.len() < WITNESSED_GROUP_TOWERS.into();
     let checks = [
+        (is_small, Fault::SmallGroup, "has fewer than four towers"),
         (group.slack < 0, or_chain(Fault::GroupDown), "cannot give phones a quorum"),
         (has_no_slack, or_chain(Fault::NoSlack), "has no slack: restart no other tower"),
         (has_missed, Fault::MissedPenalty, "has missed a penalty"),

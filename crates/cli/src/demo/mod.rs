@@ -60,7 +60,7 @@ pub fn run(stay: bool) -> anyhow::Result<ExitCode> {
 }
 
 async fn tell(dir: &Path) -> anyhow::Result<(Dashboard, Cluster)> {
-    let world = World { relays: 2, replicas: 3, towers: 3, block_ms: BLOCK_MS, ..World::new(1) };
+    let world = World { relays: 2, replicas: 3, towers: 4, block_ms: BLOCK_MS, ..World::new(1) };
     let shape = Shape { secret: Secret::random(), ..Shape::from(&world) };
     let narrator = Narrator::new();
     say(format_args!("Starting a cluster in {}", dir.display()))?;

@@ -31,7 +31,7 @@ fn the_dashboard_of_a_demo_that_stays_shows_its_payments_and_its_penalty() {
     let link = demo.dashboard_link();
     demo.read_until("until Ctrl-C");
     // Two payments and six notes are delivered.
-    wait_for_page(&link, &[">2 of 2<", ">3 of 3<", ">1 of 1<", ">penalized<", ">8 in "]);
+    wait_for_page(&link, &[">2 of 2<", ">4 of 4<", ">1 of 1<", ">penalized<", ">8 in "]);
     let nodes = demo.children();
     assert!(demo.stop(Signal::INT).success());
     assert_all_end(&nodes);

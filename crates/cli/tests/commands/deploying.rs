@@ -155,7 +155,7 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
     phones.pay_during(|| {
         let leader = format!("relay-1.{}", status(&shell)["relays"][1]["leader"]);
         let output = shell.ok("deploy restart");
-        assert_eq!((restarted(&output).len(), *restarted(&output).last().unwrap()), (12, &*leader));
+        assert_eq!((restarted(&output).len(), *restarted(&output).last().unwrap()), (13, &*leader));
 
         eventually(|| shell.feed("deploy stop relay-0.1", ""));
         shell.fails("deploy stop relay-0.0", 1, "relay-0.1 does not answer");
@@ -178,12 +178,13 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         shell.ok("deploy apply");
 
         shell.ok(&format!("deploy host {}", shell.host(6)));
+        shell.ok(&format!("deploy host {}", shell.host(7)));
         eventually(|| {
             shell
                 .feed(&format!("deploy move-tower tower-2 {} --key signing.key", shell.host(6)), "")
         });
         shell.fails(
-            &format!("deploy move-tower tower-1 {} --key signing.key", shell.host(3)),
+            &format!("deploy move-tower tower-1 {} --key signing.key", shell.host(7)),
             1,
             "cannot be spared",
         );
@@ -205,7 +206,7 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         let towers = status["groups"][0]["towers"].as_array().unwrap();
         let records: BTreeSet<_> =
             towers.iter().map(|it| it["status"]["records"].as_u64()).collect();
-        let is_copied = towers.len() == 4 && records.len() == 1 && records.first() > Some(&Some(0));
+        let is_copied = towers.len() == 5 && records.len() == 1 && records.first() > Some(&Some(0));
         if is_copied { shell.feed("status", "") } else { Err(status.to_string()) }
     });
 }

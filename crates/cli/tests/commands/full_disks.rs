@@ -59,7 +59,7 @@ fn a_rekey_that_fails_has_kept_the_old_key_or_says_that_it_has_not() {
 }
 
 /// A tower refuses records with under 512 MiB free.
-const APPLY_TO_FULL_TOWERS: &str = r#"for disk in "$PWD"/tallyfern-data/hosts/*/data/tower-[012]; do
+const APPLY_TO_FULL_TOWERS: &str = r#"for disk in "$PWD"/tallyfern-data/hosts/*/data/tower-[0-3]; do
     (cd "$disk" && mount -t tmpfs -o size=400m tmpfs "$disk" && cp -a . "$disk") || exit
 done
 "$0" deploy apply group-0 --wait 0"#;
@@ -78,7 +78,7 @@ fn apply_publishes_the_directory_beside_a_full_group_once_every_node_has_it() {
     assert!(!is_published());
     eventually(|| {
         let said = shell.feed("deploy apply --wait 1", "").unwrap_err();
-        let is_done = said.matches("its disk is full").count() == 3 && is_published();
+        let is_done = said.matches("its disk is full").count() == 4 && is_published();
         if is_done { Ok(said) } else { Err(said) }
     });
 }
@@ -91,7 +91,7 @@ fn the_towers_of_a_full_group_are_restarted_one_at_a_time() {
         r#"{APPLY_TO_FULL_TOWERS}
         for _ in $(seq 900); do
             said=$("$0" status | grep -e 'its disk is full' -e 'tower-.* tip')
-            [ "$(echo "$said" | grep -c full)" = 3 ] && [ "$(echo "$said" | wc -l)" = 3 ] && break
+            [ "$(echo "$said" | grep -c full)" = 4 ] && [ "$(echo "$said" | wc -l)" = 4 ] && break
             sleep .1
         done
         "$0" deploy restart group-0 && "$0" status"#
@@ -100,6 +100,6 @@ fn the_towers_of_a_full_group_are_restarted_one_at_a_time() {
     command.args(["--map-root-user", "--mount", "sh", "-c", &script]);
     let output = command.arg(env!("CARGO_BIN_EXE_tallyfern")).output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
-    assert_eq!(said.matches("Restarting tower-").count(), 3, "{output:?}");
-    assert_eq!(said.matches("its disk is full").count(), 3, "{output:?}");
+    assert_eq!(said.matches("Restarting tower-").count(), 4, "{output:?}");
+    assert_eq!(said.matches("its disk is full").count(), 4, "{output:?}");
 }

@@ -37,9 +37,7 @@ impl Machines {
         let hosts = Hosts::new();
         let machines = Self::new([2, 3, 4].map(|it| hosts.get(it)), None);
         fs::write(machines.shell.path("hosts.txt"), machines.names.join("\n")).unwrap();
-        machines.deploy(&format!(
-            "init hosts.txt --towers 3 --key signing.key --first-port 0 {options}"
-        ));
+        machines.deploy(&format!("init hosts.txt --key signing.key --first-port 0 {options}"));
         machines
     }
 
@@ -106,7 +104,13 @@ impl Machines {
         shell.sync_until("bob", |it| it["spendable"] == total);
         shell.sync_until("alice", |it| it["sending"] == 0);
         assert!(shell.statuses("alice").iter().all(|it| it == "delivered"));
-        eventually(|| shell.feed("status", ""));
+        eventually(|| {
+            let status = crate::deploying::status(shell);
+            // An earlier release's network has yet to grow its group.
+            let is_small = status["groups"][0]["towers"].as_array().unwrap().len() < 4;
+            let due = Vec::from_iter(is_small.then_some("group-0 has fewer than four towers"));
+            (status["problems"] == serde_json::json!(due)).then_some(()).ok_or(status.to_string())
+        });
     }
 }
 

@@ -29,7 +29,7 @@ fn values_of(key: &str, path: &Path) -> Vec<String> {
 fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), HOSTS).unwrap();
-    let list = shell.ok("deploy init hosts.txt --key signing.key --relays 3 --towers 6");
+    let list = shell.ok("deploy init hosts.txt --key signing.key --relays 3 --towers 8");
     assert!(list.contains("a.example:7000") && list.contains("10.0.0.2:"), "{list}");
     shell.ok("deploy init hosts.txt --key other.key --data other");
     let folder = shell.path("tallyfern-data");
@@ -47,7 +47,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
             seeds.into_iter().chain(files_in(&host).iter().flat_map(|it| values_of("token", it))),
         );
     }
-    assert_eq!(secrets.len(), 1 + (3 + 6) + (3 + 9 + 6));
+    assert_eq!(secrets.len(), 1 + (3 + 8) + (3 + 9 + 8));
     let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
     assert!(is_private(&folder) && is_private(&shell.path("signing.key")));
     for path in files_in(&folder) {
@@ -62,14 +62,14 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         ("init hosts.txt --key new.key", "is in use"),
         ("init hosts.txt --key signing.key --data new", "never replaced"),
         ("init hosts.txt --key new/signing.key --data new", "outside new"),
-        ("init hosts.txt --key new.key --data new --towers 5", "5 hosts are needed"),
+        ("init hosts.txt --key new.key --data new --towers 6", "groups of four or five"),
         ("init hosts.txt --key new.key --data new --rehearsal", "which a.example is not"),
         ("init hosts.txt --key new.key --data new --root /usr", "a folder of its own"),
         ("init hosts.txt --key new.key --data new --root /home/pay", "is in /home, where"),
         ("init hosts.txt --key new.key --data new --root /var/tmp/pay", "is in /var/tmp, where"),
         ("init hosts.txt --key new.key --data new --first-port 65520", "past 65535"),
         ("init signing.key --key new.key --data new", "line 1"),
-        ("init hosts.txt --key new.key --data new --towers 2", "3 or more"),
+        ("init hosts.txt --key new.key --data new --towers 3", "groups of four or five"),
         ("init hosts.txt --key nowhere/new.key --data new", "no folder for nowhere/new.key"),
         ("host 10.0.0.400", "not a host's name"),
         ("add-relay --key hosts.txt", "the file that `deploy init` made"),
@@ -115,7 +115,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     let (host, on_host) = (&hosts[2], |name: &str| shell.path(&hosts[2]).join(name));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 77").unwrap();
     let apply = |names: &str| {
         shell.fails(&format!("deploy apply {names} --ssh 'sh remote.sh'"), 1, "exit status: 9")
@@ -129,7 +129,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
 
     // Units do not name their network, so a second one under another root must leave them alone.
     let unit = fs::read(on_host("units/tallyfern-tower-0.service")).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key b.key --data b --root /opt/tallyfern/b --first-port 0");
+    shell.ok("deploy init hosts.txt --key b.key --data b --root /opt/tallyfern/b --first-port 0");
     for line in ["apply", "stop --force"] {
         let line = format!("deploy {line} {host} --data b --ssh 'sh remote.sh'");
         shell.fails(&line, 1, "of another network");
@@ -156,7 +156,7 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     let noting = r#"sync() { echo "synced $*" >> "$here/done.log"; }"#;
     fs::write(shell.path("remote.sh"), format!("{noting}{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     shell.fails("deploy apply chain --ssh 'sh remote.sh'", 1, "exit status: 9");
     let done = shell.read("done.log");
     assert!(done.contains("start tallyfern-chain"), "{done}");

@@ -236,7 +236,7 @@ fn a_relay_whose_witnesses_have_all_lost_their_disks_waits_for_its_operators_wor
     }
     shell.ok(&format!("wallet pay -w alice {} 2500 --wait 90", shell.invoice("bob")));
     shell.ok("deploy stop relay-0 group-0 --force");
-    for tower in 0..3 {
+    for tower in 0..4 {
         std::fs::remove_dir_all(on_some_host(&shell, &format!("data/tower-{tower}"))).unwrap();
     }
     // One that comes back with an old disk does not count.

@@ -58,7 +58,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     let (shell, hosts) = (Shell::new(), [0, 1, 2, 3].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     // As 0.2.0 wrote it.
     let text = shell.read(STATE).replacen("version = 4", "version = 1", 1);
     let lines = Vec::from_iter(
@@ -109,7 +109,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     // Hosts that 0.2.0 installed have only their directory to show.
     hosts.iter().for_each(|it| fs::remove_file(shell.path(it).join("deployment.sealed")).unwrap());
     is_refused(theirs, "has directory 2");
-    shell.ok("deploy init hosts.txt --towers 3 --key other.key --data other --first-port 0");
+    shell.ok("deploy init hosts.txt --key other.key --data other --first-port 0");
     is_refused("other", "belongs to another network");
 }
 
@@ -118,7 +118,7 @@ fn with_a_later_setting(earlier: &str) -> Shell {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     set(&shell, "tallyfern-data", earlier);
     copy(&shell, "tallyfern-data", "theirs");
     set(&shell, "tallyfern-data", "max_disk_mib = 77");
@@ -252,22 +252,21 @@ fn a_fetch_settles_on_one_of_two_settings_that_hosts_have() {
 
 #[test]
 fn a_fetch_settles_on_one_of_two_groups_with_the_same_number() {
-    assert_one_of_two_places_is_chosen("add-group");
+    assert_one_of_two_places_is_chosen("add-group", 4);
 }
 
 #[test]
 #[should_panic(expected = "no directory can have the changes of both")]
 fn a_fetch_settles_on_one_of_two_relays_with_the_same_number() {
-    assert_one_of_two_places_is_chosen("add-relay");
+    assert_one_of_two_places_is_chosen("add-relay", 3);
 }
 
-fn assert_one_of_two_places_is_chosen(command: &str) {
+fn assert_one_of_two_places_is_chosen(command: &str, nodes: usize) {
     assert_hosts_that_have_parted_ways_are_brought_together(
         "--key signing.key",
         |shell, data, number| {
             let hosts = shell.read("hosts.txt");
-            let mut hosts = Vec::from_iter(hosts.lines().take(3));
-            hosts.rotate_left(number as usize);
+            let hosts = Vec::from_iter(hosts.lines().cycle().skip(number as usize).take(nodes));
             set(shell, data, "max_disk_mib = 77\nmax_relay_mib = 20");
             shell.ok(&format!(
                 "deploy {command} --on {} --key signing.key --data {data}",

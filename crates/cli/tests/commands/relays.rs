@@ -122,7 +122,7 @@ async fn a_clusters_only_group_of_towers_is_replaced_while_payments_flow() {
         eventually(|| {
             let said = shell.command("status --json").output().unwrap().stdout;
             let said = String::from_utf8_lossy(&said).into_owned();
-            if said.matches(r#""is_joining":true"#).count() == 3 { Ok(()) } else { Err(said) }
+            if said.matches(r#""is_joining":true"#).count() == 4 { Ok(()) } else { Err(said) }
         });
         for step in ["open 1", "retire 0", "remove 0"] {
             eventually(|| shell.feed(&format!("groups {step}"), ""));
@@ -132,9 +132,9 @@ async fn a_clusters_only_group_of_towers_is_replaced_while_payments_flow() {
     assert_eq!(shell.ok("groups list"), "group-0   retired\ngroup-1   serving\n");
     up.stop(Signal::INT);
 
-    let up = shell.up("--towers 3");
+    let up = shell.up("--towers 4");
     let is_tower = |&process: &i32| command_line(process).contains("tower-");
-    assert_eq!(up.children().into_iter().filter(is_tower).count(), 3);
+    assert_eq!(up.children().into_iter().filter(is_tower).count(), 4);
     let paid = shell.payments("alice").len() as u64;
     shell.sync_until("bob", |it| it["spendable"] == 1_000_000 + 10 * paid);
     assert_eq!(shell.force_closes().await, 0);

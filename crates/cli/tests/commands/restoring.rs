@@ -272,7 +272,7 @@ async fn a_restore_whose_towers_have_lost_its_history_pays_no_old_id_until_it_is
     shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
     shell.sync_until("alice", |it| it["sending"] == 0);
     assert!(up.stop(rustix::process::Signal::TERM).success());
-    for tower in 0..3 {
+    for tower in 0..4 {
         std::fs::remove_dir_all(shell.path(&format!("tallyfern-data/data/tower-{tower}"))).unwrap();
     }
     let _up = shell.up("");

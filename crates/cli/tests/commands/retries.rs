@@ -139,7 +139,7 @@ fn a_restore_that_has_not_heard_its_towers_takes_no_order_for_a_new_one() {
     shell.ok("wallet sync -w alice --wait 90");
     let words = shell.ok("wallet words -w alice");
 
-    shell.ok("deploy stop tower-0 tower-1 tower-2 --force");
+    shell.ok("deploy stop group-0 --force");
     eventually(|| {
         let said = shell.feed("wallet restore -w found --wait 10", &words).unwrap_err();
         if shell.balance("found")["on_chain"] != 0 { Ok(()) } else { Err(said) }

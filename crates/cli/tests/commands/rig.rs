@@ -364,12 +364,14 @@ impl Rehearsal {
 
     /// With no node running yet.
     pub fn plan(options: &str) -> Self {
+        Self::plan_on(&[2, 3, 4, 5], options)
+    }
+
+    pub fn plan_on(hosts: &[u8], options: &str) -> Self {
         let shell = Self(Shell::new(), Hosts::new());
-        std::fs::write(shell.path("hosts.txt"), [2, 3, 4, 5].map(|it| shell.host(it)).join("\n"))
-            .unwrap();
-        let towers = if options.contains("--towers") { "" } else { "--towers 3" };
-        shell
-            .ok(&format!("deploy init hosts.txt {towers} --key signing.key --rehearsal {options}"));
+        let hosts = Vec::from_iter(hosts.iter().map(|&it| shell.host(it)));
+        std::fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+        shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));
         shell
     }
 }

@@ -20,12 +20,12 @@ fn assert_families_are_apart(shell: &Shell) {
     for node in deployment.nodes() {
         let family = deployment.shape().family_of(node);
         let sites = BTreeSet::from_iter(family.iter().map(|&it| deployment.site(it).unwrap()));
-        assert_eq!(sites.len(), family.len(), "{node}");
+        assert!(sites.len() >= family.len().min(3), "{node}");
     }
 }
 
 #[test]
-fn no_command_gives_a_site_two_of_a_family() {
+fn no_command_gives_a_site_two_of_a_family_while_another_has_none() {
     let shell = Shell::new();
     for (hosts, cause) in [
         (nine_hosts().replace("site=C", "site=b"), "3 sites are needed"),
@@ -38,7 +38,7 @@ fn no_command_gives_a_site_two_of_a_family() {
         (nine_hosts() + "a site=b", "a site cannot be called a,"),
     ] {
         fs::write(shell.path("hosts.txt"), hosts).unwrap();
-        shell.fails("deploy init hosts.txt --towers 3 --key signing.key", 1, cause);
+        shell.fails("deploy init hosts.txt --key signing.key", 1, cause);
     }
     fs::write(shell.path("hosts.txt"), nine_hosts()).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --relays 6 --towers 9");
@@ -46,18 +46,18 @@ fn no_command_gives_a_site_two_of_a_family() {
     let line = |command: &str| format!("deploy {command} --key signing.key");
     shell.ok(&line("add-group"));
     for (command, cause) in [
-        ("add-group --on a1.example,b1.example,a2.example", "site a would have two nodes"),
-        ("add-tower 0", "every site has a node of group-0"),
-        ("add-tower 0 --on c2.example", "site c would have two nodes of group-0"),
+        ("add-group --on a1.example,b1.example,a2.example,c1.example", "site a would have two"),
+        ("add-group --on a1.example,b1.example,c1.example", "name 4 or 5 hosts"),
+        ("add-tower 0", "group-0 has 5 towers"),
         ("move-tower 0 b2.example", "site b would have two nodes of group-0"),
     ] {
         shell.fails(&line(command), 1, cause);
     }
     shell.ok("deploy host d1.example 10.0.0.4");
-    shell.fails(&line("add-tower 0"), 1, "d1.example has no site");
+    shell.fails(&line("add-tower 1"), 1, "d1.example has no site");
     shell.ok("deploy host d1.example --site d");
     shell.ok("deploy host a1.example 10.0.0.1");
-    assert!(shell.ok(&line("add-tower 0")).contains("on d1.example"));
+    assert!(shell.ok(&line("add-tower 1")).contains("on d1.example"));
     assert!(shell.ok("deploy list").contains("10.0.0.4:"), "it has lost its private address");
     assert_families_are_apart(&shell);
 }
@@ -78,12 +78,13 @@ fn await_needs(shell: &Shell, expected: Value) {
     });
 }
 
-/// The relay is on the first three hosts, and the towers on the last and the first two.
+/// The relay is on the first three hosts, and a tower on each.
 fn rehearsal_in(sites: [&str; 4]) -> Rehearsal {
     let shell = Rehearsal::plan("--block-ms 200 --relays 1");
     for (number, site) in (2..).zip(sites) {
         shell.ok(&format!("deploy host {} --site {site}", shell.host(number)));
     }
+    shell.ok("deploy add-tower 0 --key signing.key");
     shell
 }
 
@@ -94,7 +95,7 @@ fn status_names_what_an_older_deployment_has_put_into_one_site() {
     await_needs(&shell, json!({"a": [], "b": ["chain", "relay-0"], "c": []}));
     let page = eventually(|| shell.feed("status", ""));
     assert!(
-        page.contains("no: chain, relay-0 would stop") && page.contains("1 of 1    yes"),
+        page.contains("no: chain, relay-0 would stop") && page.contains("2 of 2    yes"),
         "{page}"
     );
 }
@@ -126,10 +127,10 @@ fn a_lost_site_is_rebuilt_towers_first_and_can_then_be_done_without() {
     shell.ok("deploy stop b");
     shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
 
-    // A tower may move within its site, and to no other.
+    // A tower may move within its site, and to none that has two.
     shell.ok("deploy start b");
-    let line = |host| format!("deploy move-tower 0 {} --key signing.key", shell.host(host));
-    shell.fails(&line(5), 1, "would have two nodes of group-0");
-    eventually(|| shell.feed(&line(4), ""));
+    let line = |tower| format!("deploy move-tower {tower} {} --key signing.key", shell.host(4));
+    shell.fails(&line(1), 1, "would have two nodes of group-0");
+    eventually(|| shell.feed(&line(0), ""));
     assert_families_are_apart(&shell);
 }

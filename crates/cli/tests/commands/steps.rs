@@ -69,7 +69,7 @@ fn a_host_is_not_forgotten_while_a_tower_that_has_moved_still_runs_there() {
         let host = format!(" {}:", host_of(&shell, it));
         list.lines().filter(|line| line.contains(&host)).count() == 1
     };
-    let tower = ["tower-0", "tower-1", "tower-2"].into_iter().find(is_alone).unwrap();
+    let tower = ["tower-0", "tower-1", "tower-2", "tower-3"].into_iter().find(is_alone).unwrap();
     let (old, process) = (host_of(&shell, tower), process_of(&shell, tower));
     shell.ok(&format!("deploy host {}", shell.host(6)));
     let line = format!("deploy move-tower {tower} {} --key signing.key", shell.host(6));
@@ -106,7 +106,7 @@ fn a_relay_is_removed_only_without_coins_and_is_then_stopped_with_everything() {
 fn a_step_that_fails_over_the_settings_has_changed_nothing() {
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), "a.example\nb.example\nc.example\n").unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key");
+    shell.ok("deploy init hosts.txt --key signing.key");
     let plan = shell.read("tallyfern-data/deployment.toml");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[relay]\nmax_rooom = 5\n").unwrap();
     for step in ["add-relay", "add-group", "drain relay-0"] {
@@ -120,7 +120,7 @@ fn with_a_spare_host() -> (Shell, String) {
     let (shell, [hosts @ .., spare]) = (Shell::new(), [(); 4].map(|()| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     shell.ok(&format!("deploy host {spare}"));
     (shell, spare)
 }
@@ -140,7 +140,7 @@ fn another_networks_host_that_was_added_by_mistake_is_left_alone_and_can_be_forg
     let (shell, spare) = with_a_spare_host();
     fs::write(shell.path("hosts.txt"), format!("{spare}\n{}\n{}", own_loopback(), own_loopback()))
         .unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key b.key --data b --first-port 0");
+    shell.ok("deploy init hosts.txt --key b.key --data b --first-port 0");
     shell.fails(
         &format!("deploy apply {spare} --data b --ssh 'sh remote.sh'"),
         1,
@@ -168,7 +168,7 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     };
     let (code, said) = ask("status");
     assert!(code == Some(1) && said.contains("knows relay-1"), "{said}");
-    assert!(said.contains("knows tower-3") && !said.contains("knows tower-2"), "{said}");
+    assert!(said.contains("knows tower-4") && !said.contains("knows tower-3"), "{said}");
     let (code, said) = ask("payment 0123456789abcdef");
     assert!(code == Some(2) && !said.contains("has been stopped"), "{said}");
 }
@@ -256,7 +256,7 @@ fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
     let shell = crate::rig::Shell::new();
     let hosts = [0, 1, 2].map(|_| tallyfern_net::own_loopback().to_string());
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
-    shell.ok("deploy init hosts.txt --towers 3 --key signing.key --rehearsal --relays 1");
+    shell.ok("deploy init hosts.txt --key signing.key --rehearsal --relays 1");
     let config = |host| shell.path(&format!("tallyfern-data/hosts/{host}/config/tower-0.toml"));
     let config = hosts.iter().map(config).find(|it| it.exists()).unwrap();
     let config: tallyfern_tower::Config = tallyfern_wire::config::read_toml(&config).unwrap();
@@ -272,28 +272,28 @@ fn no_relay_is_added_whose_share_of_the_towers_is_in_use() {
 
 #[test]
 fn a_relay_is_added_while_one_tower_is_down_and_its_mates_have_restarted() {
-    after_two_of_three_towers_start(|_| ()).ok("deploy add-relay --key signing.key");
+    after_all_but_one_tower_start(|_| ()).ok("deploy add-relay --key signing.key");
 }
 
 #[test]
 fn no_relay_is_added_while_one_tower_is_down_and_a_mate_has_an_empty_disk() {
-    let shell = after_two_of_three_towers_start(|shell| {
+    let shell = after_all_but_one_tower_start(|shell| {
         fs::remove_dir_all(crate::old_disks::on_some_host(shell, "data/tower-1")).unwrap()
     });
     shell.fails("deploy add-relay --key signing.key", 1, "has heard from all its mates");
 }
 
-fn after_two_of_three_towers_start(while_stopped: impl FnOnce(&Rehearsal)) -> Rehearsal {
+fn after_all_but_one_tower_start(while_stopped: impl FnOnce(&Rehearsal)) -> Rehearsal {
     let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
     shell.ok("deploy stop --force group-0");
     while_stopped(&shell);
-    for tower in ["tower-0", "tower-1"] {
-        // It starts the tower, and waits in vain until that has heard from the third.
+    for tower in ["tower-0", "tower-1", "tower-2"] {
+        // It starts the tower, and waits in vain until that has heard from the fourth.
         shell.feed(&format!("deploy start {tower} --wait 1"), "").ok();
     }
     eventually(|| {
         let status = shell.feed("status --json", "").unwrap_or_else(|said| said);
-        if status.matches("is_refilled").count() == 2 { Ok(()) } else { Err(status) }
+        if status.matches("is_refilled").count() == 3 { Ok(()) } else { Err(status) }
     });
     shell
 }

@@ -103,13 +103,16 @@ pub fn answer_with(
 }
 
 #[test]
-fn no_host_is_upgraded_alone_while_a_replica_of_0_7_0_runs_on_another() {
+fn no_host_is_upgraded_and_no_node_restarted_while_a_replica_of_0_8_0_runs() {
     let machines = Machines::plan("--block-ms 300");
     let config = format!("tallyfern-data/hosts/{}/config/relay-0.1.toml", machines.names[1]);
     let admin = tallyfern_relay::Config::read(machines.shell.path(&config)).unwrap().admin;
-    answer_as_release("0.7.0", admin.listen);
-    let alone = Machines::line(&format!("apply {}", machines.names[0]));
-    machines.shell.fails(&alone, 1, "relay-0.1 runs 0.7.0");
+    answer_as_release("0.8.0", admin.listen);
+    for line in [&format!("apply {}", machines.names[0]), "apply", "restart"] {
+        for words in ["relay-0.1 runs 0.8.0", "Run `tallyfern deploy stop --force`"] {
+            machines.shell.fails(&Machines::line(line), 1, words);
+        }
+    }
     assert!(!machines.path(0, "root/bin/tallyfern").exists());
 }
 
@@ -169,13 +172,13 @@ fn a_top_up_that_old_disks_lack_is_not_booked_as_a_fee() {
 }
 
 #[test]
-fn apply_and_status_say_that_a_restart_is_due_while_a_node_of_0_7_0_runs() {
+fn apply_and_status_say_that_a_restart_is_due_while_a_node_of_another_release_runs() {
     let machines = Machines::plan("--block-ms 300");
     let config = format!("tallyfern-data/hosts/{}/config/tower-0.toml", machines.names[0]);
     let admin = tallyfern_tower::Config::read(machines.shell.path(&config)).unwrap().admin;
     machines.deploy("apply chain");
-    answer_as_release("0.7.0", admin.listen);
-    assert!(machines.deploy("apply chain.1").contains("Some nodes still run 0.7.0"));
+    answer_as_release("0.9.99", admin.listen);
+    assert!(machines.deploy("apply chain.1").contains("Some nodes still run 0.9.99"));
     assert!(machines.shell.feed("status", "").unwrap_err().contains("different releases"));
 }
 

@@ -2,18 +2,16 @@
 
 use anyhow::{Context, ensure};
 use tallyfern_admin::{Overview, Report};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::{Secret, SignKey};
-use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS, WITNESSED_GROUP_TOWERS};
 use tallyfern_wire::groups::GroupStatus;
-use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{Deployment, Machine, Shell};
 use crate::Node;
 use crate::lineup::Lineup;
 use crate::plan::Addresses;
-use crate::roster::Change;
-use crate::shape::{GROUP_TOWERS, MAX_RELAYS, check_count};
-use crate::{GroupStep, Hosts, Stage};
+use crate::shape::{MAX_RELAYS, check_count};
+use crate::{Hosts, Stage};
 
 impl Deployment {
     /// Adds a host, or gives one a new private address or site. A known host keeps its site if
@@ -132,101 +130,6 @@ impl Deployment {
         self.save(Some(key))
     }
 
-    /// No phone uses it until it is opened.
-    pub fn add_group(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<GroupId> {
-        let sizes = self.shape().group_ids().map(|group| self.shape().towers_of(group).count());
-        let (least, safe) = (usize::from(GROUP_TOWERS), usize::from(WITNESSED_GROUP_TOWERS));
-        let usual = sizes.max().unwrap_or(0).clamp(least, safe);
-        let towers = if wanted.is_empty() { usual } else { wanted.len() };
-        ensure!(
-            (least..=MAX_GROUP_TOWERS).contains(&towers),
-            "name {least} to {MAX_GROUP_TOWERS} hosts, or none"
-        );
-        let mut hosts = Vec::new();
-        for place in 0..towers {
-            hosts.push(self.choose_host(wanted.get(place), &hosts, &[], "the new group")?);
-        }
-        let (group, towers) = self.state.plan.add_group(towers as u16)?;
-        for (tower, host) in towers.into_iter().zip(hosts) {
-            self.insert(Node::Tower(tower), &host)?;
-        }
-        self.save(Some(key)).map(|()| group)
-    }
-
-    /// Safe to repeat.
-    pub async fn step_group(
-        &mut self,
-        group: GroupId,
-        step: GroupStep,
-        key: &SignKey,
-    ) -> anyhow::Result<()> {
-        let change = step.check(group, &self.directory(), &self.network()).await?;
-        self.state.plan.changes.extend(change.map(Change::Group));
-        self.save(Some(key))
-    }
-
-    pub fn add_tower(
-        &mut self,
-        group: GroupId,
-        wanted: Option<&String>,
-        key: &SignKey,
-    ) -> anyhow::Result<TowerId> {
-        let (tower, mates) = (TowerId(self.shape().towers), self.hosts_of(group));
-        ensure!(!mates.is_empty(), "there is no {group}; `deploy add-group` adds one");
-        self.check_staying(group)?;
-        ensure!(
-            mates.len() < MAX_GROUP_TOWERS,
-            "{group} has {MAX_GROUP_TOWERS} towers, which is the most"
-        );
-        let host = self.choose_host(wanted, &mates, &[], group)?;
-        self.state.plan.shape.towers += 1;
-        self.state.plan.shape.tower_groups.push(group);
-        self.insert(Node::Tower(tower), &host)?;
-        self.state.tower_changes += 1;
-        self.save(Some(key)).map(|()| tower)
-    }
-
-    /// A replica cannot move: a sleeping phone would not find it when it leads.
-    pub async fn move_tower(
-        &mut self,
-        tower: TowerId,
-        wanted: &String,
-        key: &SignKey,
-    ) -> anyhow::Result<()> {
-        ensure!(tower.0 < self.shape().towers, "there is no {tower}");
-        let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
-        self.check_staying(group)?;
-        let mut mates = self.hosts_of(group);
-        // It may move within its site, but not to the host that it is on.
-        mates.retain(|it| it != self.host(node) || *it == Hosts::plain_name(wanted.trim()));
-        let host = self.choose_host(Some(wanted), &mates, &[], group)?;
-        // It starts empty, so its mates must have everything. One that has just moved does not.
-        self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
-        self.check_mates_have_moved(tower).await?;
-        let at = self.state.plan.addresses_mut(node);
-        (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
-        self.state.settle(node)?;
-        self.state.tower_changes += 1;
-        self.save(Some(key))
-    }
-
-    /// Through a tunnel, a mate whose move is yet to be applied still answers from its old host.
-    async fn check_mates_have_moved(&self, tower: TowerId) -> anyhow::Result<()> {
-        let (overview, planned) = (self.network().overview().await, self.directory());
-        for mate in planned.group(self.shape().group_of(tower)).filter(|it| it.id != tower) {
-            let report = overview.report(&mate.id.to_string());
-            let serial = report.and_then(|it| it.status.as_ref()?.directory_serial());
-            let running =
-                serial.and_then(|it| Directory::read(&self.signed_path_of(it), None).ok());
-            ensure!(
-                running.is_some_and(|it| it.tower(mate.id) == Some(mate)),
-                "{} has yet to move; run `deploy apply` first",
-                mate.id
-            );
-        }
-        Ok(())
-    }
-
     /// False if it is there already.
     pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
         self.state.plan.check_step(relay, stage)
@@ -245,18 +148,8 @@ impl Deployment {
         self.save(key)
     }
 
-    fn check_staying(&self, group: GroupId) -> anyhow::Result<()> {
-        let status = self.state.plan.group_status(group);
-        ensure!(status < GroupStatus::Retiring, "{group} is {}", status.name());
-        Ok(())
-    }
-
-    fn hosts_of(&self, group: GroupId) -> Vec<String> {
-        self.shape().towers_of(group).map(|node| self.host(node).into()).collect()
-    }
-
     /// By default, the one with the fewest nodes whose site has none of `family` yet.
-    /// `relays` is for a [`Lineup`], and empty for a tower.
+    /// `relays` is for a [`Lineup`], and empty for the chain.
     fn choose_host(
         &self,
         wanted: Option<&String>,
@@ -290,7 +183,7 @@ impl Deployment {
     }
 
     /// For a node that the shape has just got.
-    fn insert(&mut self, node: Node, host: &str) -> anyhow::Result<()> {
+    pub(super) fn insert(&mut self, node: Node, host: &str) -> anyhow::Result<()> {
         let public = Hosts::listen_on(host, self.state.next_port(host)?);
         let at = Addresses {
             host: Some(host.into()),

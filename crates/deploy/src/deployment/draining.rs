@@ -13,7 +13,7 @@ use tallyfern_wire::directory::SignedDirectory;
 use toml::Table;
 
 use super::files::unit_name;
-use super::running::{OLDEST_MATE, version_before};
+use super::running::version_before;
 use super::{Operation, rehearsal};
 use crate::folder::SHARED_DIRECTORY;
 use crate::old_cutoffs::check_holds_none;
@@ -140,7 +140,7 @@ fn using_directory(node: Node, path: &str) -> String {
 }
 
 fn is_early(report: &Report) -> bool {
-    version_before(report, OLDEST_MATE).is_some()
+    version_before(report, [0, 7]).is_some()
 }
 
 fn held_by_early_relays(overview: &Overview) -> impl Iterator<Item = (String, u64)> {

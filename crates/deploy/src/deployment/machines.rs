@@ -13,7 +13,6 @@ use super::{Hosting, State};
 use crate::Hosts;
 use crate::Node;
 use crate::plan::Addresses;
-use crate::shape::GROUP_TOWERS;
 
 const MAX_SITE_BYTES: usize = 32;
 
@@ -114,15 +113,10 @@ impl Hosting {
         }
     }
 
-    /// Whether four towers can fail apart.
-    pub(super) fn has_room_for_witnesses(&self) -> bool {
-        let sites = self.machines.iter().map(|it| it.site.as_ref().unwrap_or(&it.name));
-        std::collections::BTreeSet::from_iter(sites).len() >= WITNESSED_GROUP_TOWERS.into()
-    }
-
-    /// For an operator who has named no number. A site with two of four towers could not be lost.
+    /// For an operator who has named no number. A lone group of four could not lose a site with two.
     pub fn usual_towers(&self) -> u16 {
-        if self.has_room_for_witnesses() { WITNESSED_GROUP_TOWERS } else { GROUP_TOWERS }
+        WITNESSED_GROUP_TOWERS
+            + u16::from(self.hosts().site_count() < WITNESSED_GROUP_TOWERS.into())
     }
 
     pub(super) fn check(&self) -> anyhow::Result<()> {

@@ -25,6 +25,7 @@ mod rotation;
 mod running;
 mod sealed;
 mod settings;
+mod towers;
 
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -41,11 +42,11 @@ pub use running::Operation;
 pub use sealed::PlanCopy;
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
+use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
-use tallyfern_wire::directory::{Directory, WITNESSED_GROUP_TOWERS};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::features::FeatureRules;
-use tallyfern_wire::{GroupId, RelayId};
 
 use self::money::MoneyOrders;
 use self::rotation::NewKeys;
@@ -132,20 +133,17 @@ impl Deployment {
         hosting.check()?;
         preflight::check_is_usable(hosting.root.as_ref()).context("--root")?;
         shape.check()?;
-        ensure!(shape.towers >= 3, "--towers must be 3 or more, so that one can be restarted");
+        let tower_groups = Shape::witnessed_groups(shape.towers).context(
+            "--towers must make groups of four or five, as 4, 5, 8, 9, 10 and any number from 12 \
+             on do. In a group of three, a relay and one tower can steal while a second is down",
+        )?;
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
         ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
         key_file::check_place(key_path, dir)?;
         hosting.check_sites_are_known()?;
-        let is_in_fours =
-            shape.towers.is_multiple_of(WITNESSED_GROUP_TOWERS) && hosting.has_room_for_witnesses();
-        let tower_groups = shape.tower_ids().map(|tower| match is_in_fours {
-            true => GroupId(tower.0 / WITNESSED_GROUP_TOWERS),
-            false => shape.group_of(tower),
-        });
         let shape = Shape {
             secret: Secret::random(),
-            tower_groups: tower_groups.collect(),
+            tower_groups,
             assured_room: None,
             chain_replicas: shape.replicas,
             ..shape
@@ -166,6 +164,11 @@ impl Deployment {
             plan,
         };
         state.plan.shape.nodes().into_iter().try_for_each(|node| state.settle(node))?;
+        ensure!(
+            state.spread().exposed().next().is_none(),
+            "on three sites, a lone group of four towers would stop with the site that has two; \
+             give --towers 5 or 8, or add a fourth site"
+        );
 
         key_file::write(key_path, seed)?;
         make_folder(dir)?;

@@ -9,6 +9,7 @@ use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
+use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 
 use super::files::unit_name;
 use super::{Deployment, Machine, Shell, rehearsal};
@@ -16,9 +17,7 @@ use crate::{Folder, Node, Stage};
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// The first release that speaks this one's protocols.
-pub(super) const OLDEST_MATE: [u32; 2] = [0, 7];
-/// The first release whose replicas can follow a leader of this one.
-const OLDEST_FOLLOWER: [u32; 2] = [0, 8];
+const OLDEST_MATE: [u32; 2] = [0, 9];
 /// A node's first start makes one of these in its data folder. The second is an older chain's.
 const STORE_FILES: [&str; 2] = ["version", "ledger/version"];
 
@@ -133,7 +132,7 @@ impl Operation<'_> {
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
         let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
         // An old release cannot read the files that this one writes.
-        self.check_no_old_release_runs(&hosts).await?;
+        self.check_no_old_release_runs().await?;
         deployment.write_files()?;
         self.check_not_outdated(hosts.iter().copied()).await?;
         deployment.check_for_new_hosts(&hosts, &self.shell)?;
@@ -141,29 +140,17 @@ impl Operation<'_> {
         self.check_chains_disk(nodes).await?;
         self.install(&hosts)?;
         // A host may have rebooted before its turn.
-        self.check_no_old_release_runs(&hosts).await
+        self.check_no_old_release_runs().await
     }
 
     /// It could not be restarted in turn, and the chain would pass deadlines while its relay is down.
-    async fn check_no_old_release_runs(&self, upgraded: &[&str]) -> anyhow::Result<()> {
+    async fn check_no_old_release_runs(&self) -> anyhow::Result<()> {
         let overview = self.deployment.network().overview().await;
         for report in overview.reports() {
             if let (node, Some(version)) = (&report.node, version_before(report, OLDEST_MATE)) {
                 anyhow::bail!(
                     "{node} runs {version}, which cannot work beside this release. No node was \
-                     started. Run `tallyfern deploy stop --force`, and then repeat this command"
-                );
-            }
-        }
-        for node in self.deployment.nodes() {
-            if matches!(node, Node::Replica(..))
-                && !upgraded.contains(&self.deployment.host(node))
-                && let Some(report) = overview.report(&node.to_string())
-                && let Some(version) = version_before(report, OLDEST_FOLLOWER)
-            {
-                anyhow::bail!(
-                    "{node} runs {version}, and would stop once an upgraded replica leads. No node \
-                     was started. Run `tallyfern deploy apply` for all hosts, and then `restart`"
+                     started. Run `tallyfern deploy stop --force`, and then `tallyfern deploy apply`"
                 );
             }
         }
@@ -198,6 +185,10 @@ impl Operation<'_> {
     }
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        // A real host starts the release that it has, and a rehearsal starts this one.
+        if self.deployment.state.hosting.is_rehearsal {
+            self.check_no_old_release_runs().await?;
+        }
         self.check_not_outdated(self.hosts_of(nodes)).await?;
         self.check_chains_disk(nodes).await?;
         if nodes == self.deployment.nodes() && self.has_only_former_chain()? {
@@ -235,8 +226,9 @@ impl Operation<'_> {
         if !is_forced {
             for (place, &node) in nodes.iter().enumerate() {
                 let family = self.deployment.shape().family_of(node);
-                let is_needed =
-                    family.len() < 3 || nodes[..place].iter().any(|it| family.contains(it));
+                let spare = if family.len() == MAX_GROUP_TOWERS { 2 } else { 1 };
+                let gone = nodes[..place].iter().filter(|it| family.contains(it)).count();
+                let is_needed = family.len() < 3 || gone >= spare;
                 anyhow::ensure!(
                     !is_needed,
                     "payments would stop without {node}; add --force to stop it all the same"
@@ -270,6 +262,7 @@ impl Operation<'_> {
 
     /// One at a time, each only while all others of its relay or group are sound.
     pub async fn restart(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.check_no_old_release_runs().await?;
         self.check_not_outdated(self.hosts_of(nodes)).await?;
         self.check_chains_disk(nodes).await?;
         self.roll(nodes).await

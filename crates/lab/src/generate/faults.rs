@@ -56,7 +56,7 @@ pub fn plan(options: &Options, world: &World) -> Agenda<Event> {
         let is_copied = match node {
             Target::Chain => false,
             Target::ChainLeader => true,
-            Target::Node(Node::Tower(_)) => world.towers.is_multiple_of(3),
+            Target::Node(Node::Tower(_)) => world.towers >= 3,
             _ => world.replicas > 1,
         };
         let mut disk = Disk::Kept;

@@ -21,7 +21,7 @@ pub struct Options {
     /// Processes for each relay: 1 or 3.
     #[arg(long, default_value_t = 3)]
     pub replicas: u8,
-    #[arg(long, default_value_t = 6)]
+    #[arg(long, default_value_t = 8)]
     pub towers: u16,
     #[command(flatten)]
     pub sites: SiteOptions,

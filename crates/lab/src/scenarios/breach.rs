@@ -88,7 +88,7 @@ pub(super) fn mass(options: &Options, count: u32, hardship: Hardship) -> anyhow:
         }
         Spread => blocks += floor,
         TwoTowersDead => {
-            towers.filter(|(place, _)| place % 3 > 0).for_each(|(_, it)| draft.kill(t - 500, it));
+            towers.filter(|(place, _)| place % 4 > 1).for_each(|(_, it)| draft.kill(t - 500, it));
         }
         TowersLate => {
             for (_, tower) in towers {

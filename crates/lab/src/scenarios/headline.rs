@@ -47,7 +47,7 @@ fn traffic(options: &Options) -> generate::Options {
         seed: options.seed,
         phones: options.scaled(2_000_000),
         relays,
-        towers: relays.div_ceil(2) * 3,
+        towers: crate::script::World::towers_for(relays.div_ceil(2), options.sites.sites),
         rate: RATE * size * load,
         // Wakes keep pace with payments, so that batches and mailboxes keep their sizes.
         cycle_s: (3600.0 / load).round() as u32,
@@ -81,7 +81,7 @@ pub(super) fn small_tills(options: &Options) -> anyhow::Result<Scenario> {
 pub(super) fn large_relays(options: &Options) -> anyhow::Result<Scenario> {
     let (scale, load) = (LARGE_SCALE * options.scale, LARGE_LOAD * options.load.unwrap_or(1.0));
     let traffic = traffic(&Options { scale, load: Some(load), ..*options });
-    let traffic = generate::Options { relays: 2, towers: 6, ..traffic };
+    let traffic = generate::Options { relays: 2, towers: 8, ..traffic };
     scenario(traffic, Some(LARGE_FAILOVER_MS), LARGE_REPLICA_MB)
 }
 

@@ -23,7 +23,7 @@ pub(super) fn many_relays(options: &Options) -> anyhow::Result<Scenario> {
         seed: options.seed,
         phones: options.scaled(RELAY_PHONES * u32::from(relays)),
         relays,
-        towers: relays.div_ceil(2) * 3,
+        towers: crate::script::World::towers_for(relays.div_ceil(2), options.sites.sites),
         rate: RELAY_RATE * f64::from(relays) * options.scale * load,
         cycle_s: (CYCLE_S / load).round() as u32,
         merchants: relays.div_ceil(2).into(),

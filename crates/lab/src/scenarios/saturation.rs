@@ -13,7 +13,7 @@ const TARGET_US: u32 = 1400;
 
 pub(super) fn saturation(options: &Options) -> anyhow::Result<Scenario> {
     let usual = traffic(options, PHONES, RATE, 30);
-    let traffic = generate::Options { relays: 2, towers: 3, cycle_s: CYCLE_S, ..usual };
+    let traffic = generate::Options { relays: 2, towers: 4, cycle_s: CYCLE_S, ..usual };
     Scenario::new(Draft::busy(&traffic)?, move |evidence| {
         let mut figures = vec![Figure::new("payments offered a second", traffic.rate)];
         figures.extend(server_costs(evidence));

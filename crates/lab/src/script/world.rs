@@ -79,7 +79,7 @@ impl World {
             phones,
             relays: 4,
             replicas: 3,
-            towers: 6,
+            towers: 8,
             chain_replicas: 1,
             sites: 1,
             site_rtt_ms: 0,
@@ -108,10 +108,21 @@ impl World {
     pub fn site_of(&self, node: Node) -> u8 {
         let place = match node {
             Node::Chain(replica) => replica.unwrap_or(0).into(),
-            Node::Tower(tower) => tower.0,
+            Node::Tower(tower) => tower.0 + u16::from(self.is_in_shifted_group(tower.0)),
             Node::Replica(relay, replica) => relay.0 + u16::from(replica),
         };
         (place % u16::from(self.sites)) as u8
+    }
+
+    /// On three sites each group of four has two towers in one, and the next group in the next.
+    /// The last group's phones spill to the first, so those two must not share that site either.
+    fn is_in_shifted_group(&self, tower: u16) -> bool {
+        self.sites == 3 && self.towers > 4 && self.towers % 12 == 4 && tower >= self.towers - 4
+    }
+
+    /// Groups of four, but for a lone one on three sites, which could not lose the site with two.
+    pub fn towers_for(groups: u16, sites: Option<u8>) -> u16 {
+        if (groups, sites) == (1, Some(3)) { 5 } else { 4 * groups }
     }
 
     /// One way, and with no fault.
@@ -257,7 +268,7 @@ impl From<&World> for Shape {
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             assured_room: Some(world.phone_inbound),
             secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
-            tower_groups: Vec::new(),
+            tower_groups: Shape::witnessed_groups(world.towers).unwrap_or_default(),
         }
     }
 }

@@ -6,7 +6,6 @@ use tallyfern_channel::records::state_number;
 use tallyfern_tower::{Store, ToMate};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
-use tallyfern_wire::features::Features;
 use tallyfern_wire::gate::{GatedClaim, is_gated};
 use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, codec};
@@ -51,10 +50,9 @@ impl Env {
         let Some(towers) = self.wiretap.envelopes.acknowledged.get(&(tag, state, true)) else {
             return false;
         };
-        let is_on = self.directory.features.on.contains(Features::WITNESSES);
         (0..self.directory.group_count()).any(|group| {
             let mates = || self.directory.group(GroupId(group)).map(|it| Party::Tower(it.id.0));
-            let witnesses = usize::from(is_on && mates().count() >= WITNESSED_TOWERS);
+            let witnesses = usize::from(mates().count() >= WITNESSED_TOWERS);
             mates().filter(|it| towers.contains(it)).count() >= QUORUM + witnesses
         })
     }

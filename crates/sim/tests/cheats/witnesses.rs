@@ -17,9 +17,17 @@ fn four() -> Shape {
     Shape { towers: 4, ..shape(1) }
 }
 
+fn five() -> Shape {
+    Shape { towers: 5, ..shape(1) }
+}
+
 /// The relay gives the upload to so many towers, and the payee is never seen again.
 fn plot(towers: u16) -> Plot {
-    let mut plot = Plot::within(World::new(four()), towers);
+    plot_in(four(), towers)
+}
+
+fn plot_in(shape: Shape, towers: u16) -> Plot {
+    let mut plot = Plot::within(World::new(shape), towers);
     plot.world.vanish(PAYEE);
     plot
 }
@@ -216,14 +224,32 @@ fn a_tower_that_returns_with_the_key_after_the_window_lets_nobody_steal() {
     come_back_at(11, true);
 }
 
-/// The relay has the preimage, and the third honest tower has never seen the record.
-#[test]
-fn two_holders_that_both_return_in_the_last_third_still_claim() {
-    let mut plot = plot(3);
+/// The relay has the preimage, and the other honest towers have never seen the record.
+fn two_holders_return_in_the_last_third(shape: Shape) {
+    let mut plot = plot_in(shape, 3);
     HONEST[..2].iter().for_each(|&tower| plot.world.kill(tower, Death::Crash));
     plot.publish_and_pass(7);
     HONEST[..2].iter().for_each(|&tower| plot.world.start(tower, Disk::Kept));
     plot.assert_end(true);
+}
+
+#[test]
+fn two_holders_that_both_return_in_the_last_third_still_claim() {
+    two_holders_return_in_the_last_third(four());
+}
+
+#[test]
+fn two_holders_of_five_that_both_return_in_the_last_third_still_claim() {
+    two_holders_return_in_the_last_third(five());
+}
+
+#[test]
+fn a_colluder_in_a_group_of_five_takes_nothing_whichever_tower_stops_as_it_gets_the_key() {
+    for victim in HONEST {
+        let mut plot = plot_in(five(), 2);
+        assert!(plot.pester(true, 60, victim));
+        plot.assert_end(true);
+    }
 }
 
 fn return_as_another_stops(tenths: Height) {

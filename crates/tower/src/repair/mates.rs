@@ -45,7 +45,7 @@ impl Mates {
         let (directory, mates) = (&settings.directory, settings.mates().map(|mate| mate.id));
         let retires = directory.group_status(settings.group()) >= GroupStatus::Retiring;
         Self {
-            witnesses: Witnesses::new(directory, retires),
+            witnesses: Witnesses::new(directory, settings.group(), retires),
             parting: retires.then(|| Parting::new(directory, mates)),
             ..Self::default()
         }

@@ -91,11 +91,10 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         wishes.key.path.display(),
         deployment.directory().authority,
     ))?;
-    let directory = deployment.directory();
-    if !directory.group_ids().all(|group| directory.has_witnesses(group)) {
+    if deployment.has_doubled_site() {
         say(
-            "In a group of three towers, a relay that has one on its side can steal while a second is\n\
-             down. Before the network holds money, give each group a fourth with `deploy add-tower`.",
+            "Some site has two towers of a group. While that site is down, a relay that has one of the\n\
+             other towers on its side can steal. A site for each tower of a group ends that risk.",
         )?;
     }
     if is_closed {
@@ -261,8 +260,9 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         }
         Command::AddTower { group, on, key } => {
             let key = deployment.signing_key(&key.path)?;
-            let tower = deployment.add_tower(GroupId(*group), on.as_ref(), &key)?;
-            format!("Added {tower} on {}.", deployment.host(Node::Tower(tower)))
+            let towers = deployment.add_towers(GroupId(*group), on.as_ref(), &key)?;
+            let placed = |&it| format!("{it} on {}", deployment.host(Node::Tower(it)));
+            format!("Added {}.", Vec::from_iter(towers.iter().map(placed)).join(" and "))
         }
         Command::AddGroup { on, key } => {
             let group = deployment.add_group(on, &deployment.signing_key(&key.path)?)?;

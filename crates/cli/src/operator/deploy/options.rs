@@ -151,7 +151,7 @@ pub enum Command {
         #[command(flatten)]
         key: Key,
     },
-    /// Add a tower to a group, which can have five.
+    /// Add a tower to a group, which can have five. It gets two if four would depend on one site.
     AddTower {
         /// Such as group-0.
         #[arg(value_parser = arguments::group)]
@@ -162,7 +162,7 @@ pub enum Command {
         #[command(flatten)]
         key: Key,
     },
-    /// Add a group of towers: four, or three if no group has more. No phone uses it until it is opened.
+    /// Add a group of towers: four, or five if four would depend on one site. No phone uses it until it is opened.
     AddGroup {
         /// Its towers' hosts, separated by commas [default: those with the fewest nodes]
         #[arg(long, value_name = "HOSTS", value_delimiter = ',')]

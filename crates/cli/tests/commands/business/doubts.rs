@@ -35,7 +35,7 @@ fn rows_that_the_towers_have_lost_are_unknown_and_only_their_own_grant_frees_the
     shell.sync_until("bob", |it| it["spendable"] == 1_000_500);
     shell.sync_until("alice", |it| it["sending"] == 0);
     assert!(up.stop(rustix::process::Signal::TERM).success());
-    for tower in 0..3 {
+    for tower in 0..4 {
         std::fs::remove_dir_all(shell.path(&format!("tallyfern-data/data/tower-{tower}"))).unwrap();
     }
     let _up = shell.up("");

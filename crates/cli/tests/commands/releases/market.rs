@@ -132,3 +132,19 @@ fn a_prepaid_channel_of_0_8_0_gives_its_notes_back_and_pays() {
     shell.sync_until("buyer", |_| shell.payments("buyer").iter().any(|it| it["amount"] == 777));
     shell.sync_until("hoarder", |_| shell.statuses("hoarder").iter().any(|it| it == "delivered"));
 }
+
+#[test]
+fn status_fails_until_a_group_of_three_has_grown_and_then_no_site_is_needed() {
+    let shell = &Market::unpack("0.8.0-stopped").shell;
+    shell.ok("deploy apply");
+    let said = shell.feed("status", "").unwrap_err();
+    assert!(said.contains("group-0 has fewer than four towers"), "{said}");
+    let said = shell.ok("deploy add-tower group-0 --key signing.key");
+    assert!(said.contains("tower-3") && said.contains("tower-4"), "{said}");
+    shell.ok("deploy apply");
+    eventually(|| shell.feed("status", ""));
+    let hosts = shell.read("hosts.txt");
+    eventually(|| shell.feed(&format!("deploy stop {}", hosts.lines().next().unwrap()), ""));
+    the_trader_collects_all_that_she_accepted(shell);
+    the_lost_phones_ids_come_back_from_its_diary(shell);
+}

@@ -77,7 +77,7 @@ fn a_wallet_writes_its_history_again_once_its_group_is_removed() {
     for step in ["add-group", "open-group 1", "retire-group 0", "remove-group 0"] {
         if step.starts_with("retire") {
             shell.ok("deploy stop --force group-0");
-            (0..3).for_each(|tower| wipe(&shell, &format!("tower-{tower}")));
+            (0..4).for_each(|tower| wipe(&shell, &format!("tower-{tower}")));
             shell.ok("deploy start group-0");
         }
         eventually(|| shell.feed(&format!("deploy {step} --key signing.key"), ""));

@@ -38,10 +38,6 @@ impl Presence {
         self.features.contains(Features::WAIVERS)
     }
 
-    pub fn uses_witnesses(&self) -> bool {
-        self.features.contains(Features::WITNESSES)
-    }
-
     pub fn on_heard(&mut self, now_ms: u64) {
         self.heard_ms = now_ms;
     }

@@ -31,7 +31,6 @@ fn control_a_group_of_four_with_witnesses_lets_no_colluder_steal() {
 }
 
 #[test]
-#[should_panic(expected = "the relay has stolen 200201")]
 fn a_group_of_four_lets_no_colluder_steal_without_the_feature() {
     assert_not_robbed(parted(Shape { features_off: Features::WITNESSES, ..four() }));
 }

@@ -68,9 +68,7 @@ impl CarryToTowersHandler<'_> {
     pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
         let Upload { request, group, envelope, reveal } = upload;
         self.grant_room(connection, None);
-        let is_for_claim =
-            reveal.is_some() && self.sessions[&connection].presence().uses_witnesses();
-        if self.turn_down(connection, (request, group), is_for_claim) {
+        if self.turn_down(connection, (request, group), reveal.is_some()) {
             return Ok(());
         }
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
