@@ -68,7 +68,7 @@ pub enum SyncOutcome {
 impl From<Obstacle> for SyncOutcome {
     fn from(obstacle: Obstacle) -> Self {
         let holdup = match obstacle {
-            Obstacle::Towers | Obstacle::Withdrawal => Holdup::Towers,
+            Obstacle::Towers | Obstacle::Withdrawal | Obstacle::Unread => Holdup::Towers,
             Obstacle::Uncollected(_) | Obstacle::Locked(_) => Holdup::Uncollected,
             Obstacle::Channel => Holdup::Channel,
             Obstacle::Unanswered(_) => Holdup::Restore,

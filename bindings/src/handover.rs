@@ -40,8 +40,9 @@ impl Wallet {
 
     /// Restores a read-only wallet in its own file, which keeps its history. The next syncs close
     /// the channel and open another, and every other copy turns read-only. A wallet that is not
-    /// read-only is left as it is.
+    /// read-only keeps its channel. Its next sync asks the towers whether another phone has been
+    /// restored since, and if so it turns read-only.
     fn take_over(&self) -> Result<(), WalletError> {
-        self.change(|phone| phone.wallet().read_only().map_or(Ok(()), |_| phone.take_over()))
+        self.change(|phone| phone.restore_again())
     }
 }

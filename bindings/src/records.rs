@@ -65,6 +65,9 @@ struct Holdings {
     /// Locked in notes that are not known to be spent. It is a part of the total.
     #[uniffi(default = 0)]
     purse: u64,
+    /// A restore has yet to learn what the old channel is worth, and the sums leave that out.
+    #[uniffi(default = false)]
+    incomplete: bool,
 }
 
 #[uniffi::remote(Enum)]

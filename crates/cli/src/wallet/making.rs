@@ -154,6 +154,25 @@ pub fn read_file(file: &Path, most_bytes: u64) -> anyhow::Result<Vec<u8>> {
     read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
 }
 
+/// A file can still be writable though another phone has its money, if its relay was out just then.
+async fn take_over_from_later_restore(online: &mut Online<'_>) -> anyhow::Result<()> {
+    let is_outrun = |phone: &Phone| phone.wallet().read_only().is_some();
+    let knows = |phone: &Phone| is_outrun(phone) || !phone.wallet().may_have_later_restore();
+    if knows(&online.phone) {
+        return Ok(());
+    }
+    ensure!(
+        online.until(Needs::Chain, knows).await?.is_ok(),
+        "the restore is not finished: too few watchtowers answer to tell whether another phone has \
+         had these words since. Run `restore` again"
+    );
+    if is_outrun(&online.phone) {
+        online.printer.line(&Line::Custody(Custody::Restoring));
+        online.phone.take_over()?;
+    }
+    Ok(())
+}
+
 pub async fn restore(
     common: &Common,
     history: Option<&Path>,
@@ -187,6 +206,7 @@ pub async fn restore(
     if let Some(directory) = later {
         online.phone.take_directory(&directory)?;
     }
+    take_over_from_later_restore(&mut online).await?;
     online
         .ask_chain(async |phone| phone.find_coins().await)
         .await

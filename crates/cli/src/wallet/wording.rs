@@ -153,6 +153,9 @@ fn write_balance(
     for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
         write!(f, "; {} {meaning}", money(amount))?;
     }
+    if holdings.incomplete {
+        f.write_str(". This is incomplete: what the old channel had is not known yet")?;
+    }
     if let Some(height) = holdings.exit_height {
         write!(
             f,

@@ -124,6 +124,23 @@ async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_publishes_nothing() {
     shell.sync_until("bob2", |it| worth(&shell, "bob2", it) == 1_000_000);
 }
 
+#[test]
+fn restore_takes_a_writable_file_back_from_a_phone_that_no_relay_has_heard_of() {
+    let shell = Rehearsal::start("--replicas 1 --block-ms 100 --penalty-window 600");
+    shell.alice_and_bob();
+    let words = shell.ok("wallet words -w alice");
+    let restore = |name: &str| shell.feed(&format!("wallet restore -w {name} --wait 90"), &words);
+    assert!(!restore("alice").unwrap().contains("A restore closes"), "no other phone has it");
+
+    shell.ok("deploy stop relay-0 --force");
+    restore("second").unwrap_err();
+    shell.ok("deploy start");
+    let said = restore("alice").unwrap();
+    assert!(said.contains("A restore closes"), "{said}");
+    shell.sync_until("alice", |it| worth(&shell, "alice", it) == 1_000_000);
+    shell.fails("wallet sync -w second --wait 90", 1, "restored on another phone");
+}
+
 #[tokio::test]
 async fn an_unchecked_close_leaves_a_sound_channel_open() {
     let shell = Shell::new();

@@ -132,6 +132,8 @@ pub struct Balance {
     on_chain: Units,
     /// `spendable + purse + pending + closing + on_chain`
     total: Units,
+    /// A restore has yet to learn what the old channel is worth, and the sums leave that out.
+    incomplete: bool,
 }
 
 impl Balance {
@@ -150,6 +152,7 @@ impl Balance {
             closing: Units(it.closing),
             on_chain: Units(it.on_chain),
             total: Units(it.total()),
+            incomplete: it.incomplete,
         }
     }
 }

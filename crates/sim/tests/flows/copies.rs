@@ -1,6 +1,7 @@
 //! Old copies of a wallet, and two copies at once.
 
 mod abandoned;
+mod unheard;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -1,6 +1,7 @@
 //! Several payments for one order.
 
 mod breaches;
+mod restored;
 mod whole_sales;
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};

@@ -251,7 +251,7 @@ handler! {
     sell_once: SellOnceHandler;
     changes accepted, contests, link;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
-    reads chain, channels, directory, incoming, link_history, recovery, relays, unopened;
+    reads chain, channels, diary, directory, incoming, link_history, recovery, relays, unopened;
     calls flush_link, speed, takings;
 }
 

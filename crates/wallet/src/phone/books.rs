@@ -121,6 +121,8 @@ struct CloseSight {
 struct Finished {
     /// What those of each channel have added to the history's sum.
     by_line: BTreeMap<Line, i64>,
+    /// The claims of each channel that have ended with their money and no verdict.
+    unproved: BTreeMap<Line, i64>,
     is_left_to_others: bool,
     /// A restore has learnt more of some.
     is_corrected: bool,
@@ -133,9 +135,16 @@ impl Finished {
         for (line, change) in new.chain(turn.replaced.iter().map(|it| (it.line(), -it.change()))) {
             *by_line.entry(line).or_default() += change;
         }
+        let mut unproved = BTreeMap::new();
+        for got in all().filter(|it| !it.is_open()).filter_map(|it| it.incoming()) {
+            if got.stage == IncomingStage::Elsewhere && got.settled {
+                *unproved.entry(got.line).or_default() += got.face.amount.cast_signed();
+            }
+        }
         let is_recalled = all().any(|it| turn.recalled_ms.contains_key(&it.number));
         Self {
             by_line,
+            unproved,
             is_left_to_others: all().any(|it| it.status() == PaymentStatus::Elsewhere),
             is_corrected: is_recalled || !turn.replaced.is_empty(),
         }
@@ -558,6 +567,8 @@ impl<'a> Page<'a> {
             };
             let finished = payments.in_line(line);
             let mut gain = close.worth - seen.worth - finished;
+            // The phone in use may hand these back, so they are no gain of an old copy's close.
+            gain -= payments.unproved.get(&line).filter(|_| now.is_old_copy).unwrap_or(&0);
             if self.books.open.contains_key(&Topic::Penalty(line)) {
                 let refunded = (close.open + finished - seen.open).max(0);
                 self.write(Some(Topic::Penalty(line)), |it| it.amount -= refunded);

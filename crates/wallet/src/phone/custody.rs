@@ -58,11 +58,13 @@ impl Phone {
 
     /// For a user who asks for a restore of this file, perhaps not for the first time. One that is
     /// unfinished goes on, and no longer gives way to those that other phones have made meanwhile.
+    /// A writable file looks for a later restore. If it then turns read-only, call this again.
     pub fn restore_again(&mut self) -> Result<(), Error> {
         if self.wallet.read_only().is_some() {
             return self.take_over();
         }
         self.wallet.parts.recovery.redate_restore(self.clock.unix_ms());
+        self.wallet.look_for_later_restore();
         self.finish_turn()
     }
 

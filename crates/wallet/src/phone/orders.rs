@@ -152,8 +152,8 @@ impl Phone {
                 return Ok(OwnId { id, is_taken: true });
             }
         }
-        let is_past = self.store.past_ids()?.finder();
-        let is_past = |id| is_past(intent.order_id(id));
+        let is_told = self.store.past_ids()?.finder();
+        let is_past = |id| is_told(intent.order_id(id));
         let stand_in = intent.as_paid().as_ref().unwrap_or(intent).stand_in();
         let is_forgotten = noted.or(drawn).is_none() && self.is_live(intent, id_of(0))?.is_none();
         if is_forgotten && is_past(stand_in) {
@@ -166,6 +166,7 @@ impl Phone {
             match self.is_live(intent, id)? {
                 Some(true) => return Ok(OwnId { id, is_taken: true }),
                 Some(false) => free = attempt,
+                None if is_told(OrderId::Failed(id)) => free = attempt,
                 // The order is then refused, as with any id whose line has been let go.
                 None if is_past(id) => return Ok(OwnId { id, is_taken: false }),
                 None => {}

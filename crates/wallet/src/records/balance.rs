@@ -8,6 +8,8 @@ use crate::records::status::Status;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Holdings {
     pub status: Status,
+    /// A restore has yet to learn what the old channel is worth, and the sums leave that out.
+    pub incomplete: bool,
     pub spendable: Amount,
     pub sending: Amount,
     pub pending: Amount,

@@ -54,11 +54,12 @@ impl Debt {
     }
 
     /// No phone repays in a later channel before towers have a page that says so. `has_all_pages` is
-    /// `None` while some server that could tell is silent.
+    /// `None` while some server that could tell is silent, and may yet bring the proof.
     pub fn by_diary(self, has_all_pages: Option<bool>) -> Self {
         match (self, has_all_pages) {
             (Self::OwedAtClose, Some(true)) => Self::Owed,
             (Self::OwedAtClose, Some(false)) => Self::Unprovable,
+            (Self::Unprovable, None) => Self::Undecided,
             _ => self,
         }
     }

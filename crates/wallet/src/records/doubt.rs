@@ -22,6 +22,8 @@ pub enum Doubt {
     ReadOnly,
     /// The words have had a channel, and no page is from before the restore that learnt so.
     NoDiary,
+    /// Only the state that it publishes shows whether its backup has left a payment out.
+    Unclosed(RelayId),
 }
 
 impl fmt::Display for Doubt {
@@ -40,6 +42,7 @@ impl fmt::Display for Doubt {
             }
             Self::ReadOnly => f.write_str("this file is read-only, and another may have paid"),
             Self::NoDiary => f.write_str("the lost phone left no history at the towers"),
+            Self::Unclosed(relay) => write!(f, "{relay} has yet to close the lost phone's channel"),
         }
     }
 }

@@ -59,7 +59,7 @@ pub(crate) struct Home {
     pub places: upgrade::Dropped<BTreeMap<GroupId, StateNumber>>,
     #[serde(with = "upgrade::added")]
     pub cover: Cover,
-    /// A restore has yet to ask the chain about it, and it may have paid out long ago.
+    /// A restore has yet to learn what it is worth. It may have been spent, or paid out long ago.
     #[serde(with = "upgrade::added_since_0_7")]
     pub is_unchecked: bool,
     /// The phone has waived its published claim locks, and must never open them (R25).

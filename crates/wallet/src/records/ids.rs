@@ -9,11 +9,13 @@ pub enum OrderId {
     Withdrawal(u64),
     /// A digest of a batch's key, or of its rows. A faucet's order has its id and a digest here too.
     Batch(u64),
+    /// The order with this id has ended with its money back, so an equal one is new.
+    Failed(u64),
 }
 
 impl OrderId {
     pub fn number(self) -> u64 {
-        let (Self::Payment(id) | Self::Withdrawal(id) | Self::Batch(id)) = self;
+        let (Self::Payment(id) | Self::Withdrawal(id) | Self::Batch(id) | Self::Failed(id)) = self;
         id
     }
 
@@ -23,6 +25,7 @@ impl OrderId {
             Self::Payment(_) => 0,
             Self::Withdrawal(_) => 1,
             Self::Batch(_) => 2,
+            Self::Failed(_) => 3,
         };
         kind << u64::BITS | u128::from(self.number())
     }

@@ -64,6 +64,15 @@ impl Payment {
         }
     }
 
+    /// A splice starts again at state 0, with all that the old channel had settled or returned.
+    pub(crate) fn count_states_afresh(&mut self) {
+        match &mut self.direction {
+            Direction::Outgoing(sent) => sent.back_from = sent.back_from.map(|_| 0),
+            Direction::Incoming(got) if got.settled => got.paid_from = Some(0),
+            Direction::Incoming(_) => {}
+        }
+    }
+
     pub(crate) fn reach(&self) -> Reach {
         match &self.direction {
             Direction::Outgoing(sent) => match sent.stage {

@@ -69,4 +69,9 @@ pub enum Obstacle {
     Unanswered(RelayId),
     #[error("a withdrawal waits until the watchtowers store its id, and too few of them do")]
     Withdrawal,
+    #[error(
+        "payments for this wallet's orders wait until the watchtowers have shown it which orders \
+         were paid before its restore, and it cannot reach them"
+    )]
+    Unread,
 }

@@ -8,7 +8,7 @@ use crate::wallet::Wallet;
 impl Wallet {
     /// All that may keep the wallet from telling whether some order is new.
     pub fn doubts(&self) -> Doubts {
-        self.parts.diary.doubts(false).into_iter().chain(self.doubt_of_notes(None)).collect()
+        self.doubts_of_restore(false).iter().chain(self.doubt_of_notes(None)).collect()
     }
 
     /// For an id that the history lacks. With none, the id has never been used.
@@ -17,14 +17,23 @@ impl Wallet {
             AskedId::Payment(_, price) => (self.doubts_of_history(), self.doubt_of_notes(price)),
             AskedId::Refund(_) | AskedId::Row(_) => (self.doubts_of_history(), None),
             // One from plain coins passes no relay, so no bookmark covers it.
-            AskedId::Withdrawal(_) => (Doubts::from_iter(self.parts.diary.doubts(false)), None),
+            AskedId::Withdrawal(_) => (self.doubts_of_restore(false), None),
         };
         history.iter().chain(notes).chain(self.read_only().map(|_| Doubt::ReadOnly)).collect()
     }
 
     /// Why the history may lack a payment that has passed through a channel.
     pub fn doubts_of_history(&self) -> Doubts {
-        Doubts::from_iter(self.parts.diary.doubts(self.parts.recovery.unasked.is_empty()))
+        self.doubts_of_restore(self.parts.recovery.unasked.is_empty())
+    }
+
+    fn doubts_of_restore(&self, has_all_backups: bool) -> Doubts {
+        let doubts = self.parts.diary.doubts(has_all_backups);
+        let unclosed = self.parts.channels.homes().filter(|it| it.is_restored() && it.is_stuck());
+        let answered = unclosed
+            .map(|home| home.ticket.relay)
+            .filter(|&relay| !doubts.contains(&Doubt::SilentRelay(relay)));
+        answered.map(Doubt::Unclosed).chain(doubts.iter().copied()).collect()
     }
 
     /// For a batch whose `count` rows have just been queued. A restored wallet then knows these

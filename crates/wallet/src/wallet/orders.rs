@@ -48,6 +48,12 @@ impl Wallet {
         self.parts.overrule_checks().take_over()
     }
 
+    /// Has the next coverage ask the towers whether the words have been restored since. If so, the
+    /// wallet turns [`ReadOnly::Superseded`].
+    pub fn look_for_later_restore(&mut self) {
+        self.parts.diary.look_for_later_restore()
+    }
+
     /// Tells the diary, after the turn was taken. `closed` is the channel whose close it is.
     /// Those of a restore wait for its volume. Tells whether the diary takes it.
     pub(crate) fn note_transfer(

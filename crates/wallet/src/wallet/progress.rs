@@ -6,6 +6,7 @@ use crate::parts::link::session::Session;
 use crate::records::coins::Wish;
 use crate::records::doubt::Doubt;
 use crate::records::home::Custody;
+use crate::records::incoming::is_owed_back;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -17,6 +18,11 @@ impl Wallet {
                 .recovery
                 .unasked_relays()
                 .any(|relay| !self.parts.backup_starts.of(relay).is_empty())
+    }
+
+    /// Whether too few towers have answered [`Self::look_for_later_restore`].
+    pub fn may_have_later_restore(&self) -> bool {
+        self.parts.diary.reading.as_ref().is_some_and(|it| it.skips_volumes())
     }
 
     /// Whether staying online takes the wallet from its silent relay to another.
@@ -120,8 +126,9 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             return true;
         }
+        let is_read_only = self.parts.ownership.read_only().is_some();
         self.parts.outgoing.len() == 0
-            && self.parts.incoming.len() == 0
+            && self.parts.incoming.iter().all(|got| is_read_only && is_owed_back(got))
             && self.parts.funds.wish.is_none()
             && !self.parts.channels.is_closing()
             && !self.parts.backups().awaits_backups()

@@ -15,6 +15,7 @@ use crate::parts::profile::Profile;
 use crate::records::address::Address;
 use crate::records::balance::{Balance, Holdings};
 use crate::records::custody::ReadOnly;
+use crate::records::doubt::Doubt;
 use crate::records::home::{Custody, Home, is_candidate};
 use crate::records::orders::CloseError;
 use crate::records::outgoing::OutgoingStage;
@@ -163,6 +164,9 @@ impl Wallet {
         if lacks_height || !self.parts.channels.usable_home()?.owed.is_empty() {
             return Some(Obstacle::Towers);
         }
+        if session.inbox.has_bids() && self.doubts_of_history().has(Doubt::UnreadTowers) {
+            return Some(Obstacle::Unread);
+        }
         (letters > 0).then_some(Obstacle::Uncollected(letters))
     }
 
@@ -236,6 +240,7 @@ impl Wallet {
         let stuck = stuck.min(closing);
         let holdings = Holdings {
             status,
+            incomplete: self.is_balance_incomplete(),
             spendable,
             sending,
             pending,
@@ -249,6 +254,14 @@ impl Wallet {
             exit_height: self.parts.channels.exit_height(),
         };
         (holdings, if self.parts.ownership.read_only().is_some() { 0 } else { apart })
+    }
+
+    fn is_balance_incomplete(&self) -> bool {
+        let has_no_word = self.parts.diary.awaits_groups()
+            && self.parts.backups().awaits_backups()
+            && !self.parts.channels.ended.iter().any(Home::is_restored);
+        self.parts.ownership.read_only().is_none()
+            && (has_no_word || self.parts.channels.homes().any(|home| home.is_unchecked))
     }
 
     pub(crate) fn paid_by_close(&self, home: &Home) -> Amount {

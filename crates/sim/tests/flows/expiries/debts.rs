@@ -2,6 +2,7 @@
 
 mod last_states;
 mod late_claims;
+mod other_phones;
 mod unread;
 
 use tallyfern_sim::{Action, Party, Shape, World};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
-use tallyfern_wallet::{Expiry, Span};
+use tallyfern_wallet::{Event, Expiry, Span};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -116,4 +116,33 @@ fn a_restored_copy_learns_of_a_delivery_wherever_the_phones_last_two_wakes_were_
         world.take_over(0);
         world.finish();
     }
+}
+
+#[test]
+fn a_payee_that_has_moved_hears_of_a_payment_that_waits_for_its_payers_relay() {
+    let mut world = World::new(Shape { phones: 2, relays: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(2000));
+    (0..2).for_each(|relay| world.kill_relay(relay));
+    world.close(1).unwrap();
+    world.wake(1);
+    world.run_for(240_000);
+    assert_eq!(world.wallet(1).relay().0, 2);
+    world.sleep(1);
+    world.start_relay(1);
+    world.run_for(20_000);
+    let is_told_in_a_sync = |world: &mut World| {
+        let is_it = |it: &&Event| matches!(it, Event::Delayed(it) if it.contains("are waiting"));
+        world.restart_phone(1);
+        let before = world.events(1).filter(is_it).count();
+        world.wake(1);
+        assert!(world.run_until(30_000, |it| it.wallet(1).is_up_to_date()), "its sync fails");
+        world.events(1).filter(is_it).count() > before
+    };
+    assert!(is_told_in_a_sync(&mut world) && is_told_in_a_sync(&mut world), "it says nothing");
+    world.sleep(1);
+    world.start_relay(0);
+    world.run_for(20_000);
+    assert!(!is_told_in_a_sync(&mut world));
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.finish();
 }

@@ -122,8 +122,9 @@ impl FollowCloseHandler<'_> {
                 is_whole = false;
                 continue;
             }
-            // An old file's balance may have been spent in the channel, which only its diary shows.
-            if resolution.ending.is_some() || !self.diary.is_unread() {
+            // An old file's balance may have been spent in the channel, which the chain does not show.
+            let is_told = |home: &Home| home.has_had_backup || self.diary.has_told_of(home);
+            if resolution.ending.is_some() || self.channels.line(line).is_some_and(is_told) {
                 self.channels.note_checked(line);
             }
             self.unburied.note_close(line, &resolution.watch, facts);

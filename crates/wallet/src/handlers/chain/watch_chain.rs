@@ -134,9 +134,7 @@ impl WatchChainHandler<'_> {
         };
         let is_taken =
             |own: &OwnCoin| facts.final_spend(&own.coin.outpoint).is_some_and(is_foreign);
-        if self.money().lacks_channel()
-            && self.funds.coins.iter().any(|own| own.channel.is_some() && is_taken(own))
-        {
+        if self.funds.coins.iter().any(|own| own.channel.is_some() && is_taken(own)) {
             self.recover_channel().on_payout_taken();
         }
         if self.funds.coins.iter().any(is_spent) {

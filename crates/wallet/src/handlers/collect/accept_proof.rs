@@ -12,7 +12,6 @@ use crate::borrows::AcceptProofHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
 use crate::records::coins::Wish;
-use crate::records::doubt::Doubt;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::life::Span;
 use crate::records::repeats::{is_paid, kept_key, paid_key};
@@ -59,7 +58,7 @@ impl AcceptProofHandler<'_> {
     fn check_readiness(&self) -> Result<(), AcceptError> {
         self.ownership.check_writer()?;
         let lacks_history = self.recovery.restore.is_some()
-            || self.diary.doubts(self.recovery.unasked.is_empty()).contains(&Doubt::UnreadTowers);
+            || self.diary.is_history_unread(self.recovery.unasked.is_empty());
         let keeps_channel = self.channels.usable_home().is_some() || self.funds.stays;
         let is_leaving = matches!(self.funds.wish, Some(Wish::Leave { .. }));
         if keeps_channel && !is_leaving && !lacks_history {

@@ -160,8 +160,9 @@ impl EndClaimHandler<'_> {
             let is_overdue = height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS);
             // Only releases before 0.5.0 have claimed such a letter.
             let never_expires = !is_mortal(got.face, height);
-            let is_unread = is_owed_back(got)
-                && self.channels.debt(got, self.recovery.restored_at()) == Debt::OwedAtClose;
+            let debt = || self.channels.debt(got, self.recovery.restored_at());
+            let is_unread =
+                is_owed_back(got) && matches!(debt(), Debt::OwedAtClose | Debt::Unprovable);
             (awaits_only_verdict(got) || is_unread)
                 && (is_overdue || never_expires)
                 && !self.channels.line(got.line).is_some_and(is_paying_out)

@@ -25,7 +25,12 @@ impl SellOnceHandler<'_> {
             let unstored = unstored.remove(&bill).into_iter().flatten();
             let takings =
                 self.takings().of(&bill, stored(bill.order())?.into_iter().chain(unstored));
-            let ruled = self.contests.rule(&takings, bids, unshown);
+            let mut ruled = self.contests.rule(&takings, bids, unshown);
+            // A relay can carry a claim to towers that the phone cannot read, and that know the order paid.
+            if self.diary.is_history_unread(self.recovery.unasked.is_empty()) {
+                let taken = ruled.iter_mut().filter(|it| it.1 == Ruling::Take);
+                taken.for_each(|it| it.1 = Ruling::Wait);
+            }
             let is_contested = ruled.iter().any(|(_, ruling)| *ruling == Ruling::Wait);
             for (Bid { face, sale, headway }, ruling) in ruled {
                 // Its payer may have sealed another slip into the letter than into the proof.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tallyfern_wire::RelayId;
 
 use crate::borrows::VisitOldRelaysHandler;
+use crate::io::Event;
 use crate::records::home::Home;
 use crate::records::incoming::is_owed_back;
 use crate::records::outgoing::OutgoingStage;
@@ -101,6 +102,9 @@ impl VisitOldRelaysHandler<'_> {
         // A visit is too short to wait for a page, so another follows.
         if !self.diary_calls.last_words.is_empty() {
             self.relays.owe_visit(relay);
+        } else if self.visits.has_letters_here() {
+            // The visit stays owed, so later wakes ask again, until its tries are spent.
+            self.tell_of_letters_behind(relay);
         } else if !self.link.talk().expects_news() && self.relays.owed_visits.contains_key(&relay) {
             self.relays.on_visited(relay);
         }
@@ -108,6 +112,16 @@ impl VisitOldRelaysHandler<'_> {
             self.visits.expect_more_news();
         }
         self.end_visit();
+    }
+
+    /// No sync waits for them, or any payer could make each one fail until its payment's cutoff.
+    fn tell_of_letters_behind(&mut self, relay: RelayId) {
+        if self.channels.home.is_some() && self.visits.name_once(relay) {
+            self.effects.emit(Event::Delayed(format!(
+                "payments for this wallet are waiting at {relay}, which it has left. They come once \
+                 their payers' relays have heard of the move, or go back at their cutoff"
+            )));
+        }
     }
 
     pub fn end_visit(&mut self) {

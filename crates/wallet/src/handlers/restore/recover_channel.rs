@@ -54,10 +54,14 @@ impl RecoverChannelHandler<'_> {
         Ok(())
     }
 
-    /// Ends a restore that its user has left for another, whose phone must stay the one in use.
-    /// Gives `false` while only the chain can tell.
+    /// The phone of a later restore must stay the one in use, though no relay may have heard of it.
+    /// Gives `false` while only the chain can tell whether an unfinished restore is the earlier.
     pub fn give_way_to_later_restore(&mut self) -> bool {
         let read = self.diary.reading.as_ref().map_or(0, |it| it.last_volume());
+        if self.recovery.restore.is_none() && read > self.diary.writer.volume() {
+            self.yield_to_successor()
+                .on_superseded("its words have been restored on another phone");
+        }
         let last = read.max(self.recovery.generation);
         let restore = self.recovery.restore.as_ref().filter(|_| last > self.diary.writer.volume());
         let Some(restore) = restore else { return true };
@@ -233,8 +237,12 @@ impl RecoverChannelHandler<'_> {
     }
 
     /// Another phone has made its next channel of what the last one paid out, so a relay has hidden
-    /// one of the two from the other.
+    /// one of the two from the other, or was out.
     pub fn on_payout_taken(&mut self) {
+        // With a channel the wallet spends payouts itself, so only a later volume proves it.
+        if !self.money().lacks_channel() {
+            return self.diary.look_for_later_restore();
+        }
         if self.channels.ended.iter().all(Home::is_restored) {
             return self.take_directory().ask_every_relay();
         }

@@ -3,6 +3,7 @@
 use crate::borrows::YieldToSuccessorHandler;
 use crate::io::Event;
 use crate::records::custody::Role;
+use crate::records::incoming::is_owed_back;
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
 impl YieldToSuccessorHandler<'_> {
@@ -71,7 +72,8 @@ impl YieldToSuccessorHandler<'_> {
         }
     }
 
-    /// Once its channels have paid out, a superseded wallet has nothing more to learn.
+    /// Once its channels have paid out, a superseded wallet has nothing more to learn. Its debts stay
+    /// open, as a restore of this file would take a finished one for repaid.
     pub fn leave_news_to_successor(&mut self) {
         if self.ownership.role == Role::Superseded && !self.channels.is_closing() {
             self.outgoing
@@ -79,7 +81,7 @@ impl YieldToSuccessorHandler<'_> {
                 .iter()
                 .for_each(|hash| self.outgoing.leave_to_other_copy(hash, self.effects));
             self.incoming
-                .select(|_| true)
+                .select(|got| !is_owed_back(got))
                 .iter()
                 .for_each(|hash| self.end_claim().leave_unproved(hash));
         }

@@ -55,6 +55,11 @@ impl Diary {
         self.reading.as_ref().is_some_and(|it| !it.is_for_close())
     }
 
+    /// Whether a restore has taken in the towers' word on this channel.
+    pub fn has_told_of(&self, home: &Home) -> bool {
+        !self.awaits_groups() || self.proof.has_state_of(&home.ticket.tag)
+    }
+
     /// Whether a restore has read pages that the wallet has yet to take in.
     pub fn has_unrecalled_pages(&self) -> bool {
         let reading = self.reading.as_ref().filter(|it| !it.is_for_close());
@@ -76,6 +81,11 @@ impl Diary {
         // A phone that wrote no page has lost none.
         doubts.retain(|&it| it != Doubt::NoDiary);
         (doubts.is_empty() || doubts.contains(&Doubt::LostPages)).then_some(doubts.is_empty())
+    }
+
+    /// Whether silent towers may know of a payment that the wallet lacks. See [`Self::doubts`].
+    pub fn is_history_unread(&self, has_all_backups: bool) -> bool {
+        self.awaits_groups() && self.doubts(has_all_backups).contains(&Doubt::UnreadTowers)
     }
 
     /// With `has_all_backups`, the relays' bookmarks stand in for the groups that are silent.

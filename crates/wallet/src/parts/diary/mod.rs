@@ -91,9 +91,12 @@ impl Diary {
         self.possible_homes.iter()
     }
 
-    /// Whether two towers have what a restore needs to get this channel's money.
+    /// Whether two towers have what a restore needs to get this channel's money. A splice publishes
+    /// no state, so only a page can then prove the claims that have ended in the channel before it.
     pub fn has_channel(&self, home: &Home) -> bool {
+        let is_splice = home.line != home.index;
         self.writer.has_stored_channel((home.line, home.index))
+            && !(is_splice && self.writer.has_unstored_claims())
     }
 
     /// How many entries about channels two towers have yet to get.
@@ -203,7 +206,20 @@ impl StoredDiary {
     }
 
     pub fn read_for_close(&mut self) {
-        self.edit().reading.get_or_insert_with(|| Box::new(Reading::for_close()));
+        self.widened_reading();
+    }
+
+    /// Any other reading shows a later restore too.
+    pub fn look_for_later_restore(&mut self) {
+        let volume = self.writer.volume();
+        self.edit().reading.get_or_insert_with(|| Reading::after(volume).into());
+    }
+
+    /// The reading that is under way, or a new one. It wants the pages of every volume.
+    fn widened_reading(&mut self) -> &mut Reading {
+        let reading = &mut self.edit().reading;
+        reading.take_if(|it| it.skips_volumes());
+        reading.get_or_insert_with(|| Reading::for_close().into())
     }
 
     /// Goes on from where the lost phone stopped.
@@ -230,8 +246,7 @@ impl StoredDiary {
 
     /// The old phone may have written more before its relay heard of the restore.
     pub fn read_again(&mut self, directory: &Directory) {
-        let reading = self.edit().reading.get_or_insert_with(|| Reading::for_close().into());
-        reading.read_all(directory);
+        self.widened_reading().read_all(directory);
     }
 
     pub fn take_reading(&mut self) -> Option<Box<Reading>> {

@@ -134,6 +134,10 @@ impl Proof {
             && told.is_some_and(|it| it.state < StateNumber::MAX)
     }
 
+    pub fn has_state_of(&self, channel: &Tag) -> bool {
+        self.told.as_ref().is_some_and(|it| it.contains_key(channel))
+    }
+
     pub fn has_awaited(&self, relay: RelayId) -> bool {
         self.evidence.own.silent.contains(&relay)
     }

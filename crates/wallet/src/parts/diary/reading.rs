@@ -45,7 +45,8 @@ pub(crate) struct Reading {
     /// `None` until the wallet has taken in anything.
     recalled: Option<upgrade::DroppedSince07<BTreeSet<Place>>>,
     has_recalled_ids: upgrade::DroppedSince07<bool>,
-    /// The restore has all the rest, and looks only for a state that the lost phone has published since.
+    /// The wallet has all the rest. It looks only for a state that the lost phone has published
+    /// since, or for a later restore.
     is_for_close: bool,
     /// How many groups had been removed when `towers` answered.
     #[serde(with = "upgrade::added_since_0_7")]
@@ -70,6 +71,17 @@ pub(crate) struct RecalledChannel<'a> {
 impl Reading {
     pub fn for_close() -> Self {
         Self { recalled: Some(Default::default()), is_for_close: true, ..Self::default() }
+    }
+
+    /// It wants only the pages of the restores that came after `volume`.
+    pub fn after(volume: u64) -> Self {
+        let keep_from = PageId { volume: volume.saturating_add(1), number: 0 };
+        Self { keep_from, ..Self::for_close() }
+    }
+
+    /// Whether it leaves out pages that no page has let go.
+    pub fn skips_volumes(&self) -> bool {
+        self.keep_from > self.pages.last().unwrap_or_default()
     }
 
     pub fn is_for_close(&self) -> bool {

@@ -282,6 +282,12 @@ impl Writer {
         sealed.chain(self.first_unwritten_payment()).all(|first| first > last)
     }
 
+    /// Whether towers lack the end of a claim that has finished.
+    pub fn has_unstored_claims(&self) -> bool {
+        let is_claim = |it: &Entry| matches!(it, Entry::Payment(.., Begun::Claimed { .. }));
+        self.finished.iter().any(|(_, [begun, _])| is_claim(begun))
+    }
+
     pub fn note_trail(&mut self) {
         self.has_trail = true;
     }

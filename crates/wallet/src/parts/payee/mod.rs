@@ -146,8 +146,9 @@ impl IncomingPayments {
     }
 
     /// Takes back a lapse of this turn, with which the payment has finished. Tells whether it did.
+    /// One whose money had come is no lock's timeout: a refund token has proved it.
     pub fn doubt_lapse(&mut self, hash: &PaymentHash) -> bool {
-        let is_it = |got: &&mut Incoming| got.face.hash == *hash;
+        let is_it = |got: &&mut Incoming| got.face.hash == *hash && !got.settled;
         let lapsed = self.book.edit_finished().find(is_it);
         lapsed.map(|got| got.stage = IncomingStage::Elsewhere).is_some()
     }

@@ -26,6 +26,10 @@ pub(crate) struct Visits {
     revisit: Revisit,
     /// An earlier relay holds payments for the wallet. That counts after a leave in mid-move.
     has_letters_behind: bool,
+    /// The relay that is being visited has said so.
+    has_letters_here: bool,
+    /// Those of which the user has been told that.
+    named: BTreeSet<RelayId>,
     has_heard_of_halt: bool,
 }
 
@@ -59,6 +63,7 @@ impl Visits {
 
     pub fn end_current(&mut self) {
         self.planned.pop_first();
+        self.has_letters_here = false;
     }
 
     pub fn put_all_off(&mut self) {
@@ -89,6 +94,16 @@ impl Visits {
 
     pub fn note_letters_behind(&mut self, has_any: bool) {
         self.has_letters_behind |= has_any;
+        self.has_letters_here = has_any;
+    }
+
+    pub fn has_letters_here(&self) -> bool {
+        self.has_letters_here
+    }
+
+    /// Tells whether the user has yet to hear of this relay's letters.
+    pub fn name_once(&mut self, relay: RelayId) -> bool {
+        self.named.insert(relay)
     }
 
     pub fn has_letters_behind(&self) -> bool {

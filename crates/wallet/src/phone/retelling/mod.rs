@@ -8,7 +8,7 @@ use crate::parts::diary::retelling::{Portion, Retelling};
 use crate::parts::diary::suspects::SuspectNotes;
 use crate::phone;
 use crate::phone::orders::OWN_IDS;
-use crate::phone::{Books, Error, HistoryLine, Intent, Store};
+use crate::phone::{Books, Error, HistoryLine, Intent, Store, TransferStatus};
 use crate::records::ids::{IdSet, OrderId};
 use crate::wallet::Wallet;
 
@@ -25,12 +25,12 @@ impl Retelling {
         Ok(match self {
             Self::Ids { before, lines_before } => {
                 let (mut lines, mut next) = finished_lines(store, before, portion.ids)?;
-                if lines.iter().any(|it| stand_in(it).is_some()) {
+                if lines.iter().any(|it| second_id(it).is_some()) {
                     (lines, next) = finished_lines(store, before, portion.ids / 2)?;
                 }
                 let whole = Self::Lines { before: lines_before, left: WHOLE_LINES };
                 let rest = next.map_or(whole, |before| Self::Ids { before, lines_before });
-                let ids = lines.iter().flat_map(|it| [id_of(it), stand_in(it)]);
+                let ids = lines.iter().flat_map(|it| [id_of(it), second_id(it)]);
                 let mut entries = entry_of(ids.flatten().collect());
                 entries.extend(lines.into_iter().filter(is_suspect_note).flat_map(entries_of));
                 (entries, Some(rest))
@@ -103,9 +103,24 @@ fn id_of(line: &HistoryLine) -> Option<OrderId> {
     }
 }
 
+/// What an equal order needs to know of one that came with no id.
+fn second_id(line: &HistoryLine) -> Option<OrderId> {
+    let id = id_of(line).map(OrderId::number).filter(|it| OWN_IDS.contains(it))?;
+    if has_failed(line) { Some(OrderId::Failed(id)) } else { stand_in(line) }
+}
+
+fn has_failed(line: &HistoryLine) -> bool {
+    match line {
+        // The other notes of its sale may have been delivered.
+        HistoryLine::Payment(it) => {
+            it.payment.outgoing().is_some_and(|sent| sent.has_failed() && !sent.is_note())
+        }
+        HistoryLine::Transfer { transfer, .. } => transfer.status == TransferStatus::Cancelled,
+    }
+}
+
 /// 0.6.2 drew the id of an order that had none, so that id does not tell an equal order.
 fn stand_in(line: &HistoryLine) -> Option<OrderId> {
-    id_of(line).filter(|it| OWN_IDS.contains(&it.number()))?;
     let id = |terms: Intent| terms.stand_in();
     Some(match line {
         HistoryLine::Payment(it) => OrderId::Payment(id(Intent::paid(it.payment.outgoing()?)?)),

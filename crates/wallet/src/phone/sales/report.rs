@@ -29,7 +29,7 @@ pub enum OrderState {
     Late,
     /// All that was paid has been given back, or is on its way back.
     Refunded,
-    /// No payment is known, but a restore may have missed one.
+    /// No full payment is known, but one has ended with no proof, or a restore may have missed one.
     Unknown,
 }
 
@@ -66,7 +66,7 @@ impl OrderReport {
         accepted: Option<&Accepted>,
         now_ms: u64,
     ) -> Self {
-        use PaymentStatus::{Delivered, Overdue, Pending, Queued, Received, Saved};
+        use PaymentStatus::{Delivered, Elsewhere, Overdue, Pending, Queued, Received, Saved};
 
         let is_declined =
             lines.iter().any(|it| it.payment.outgoing().is_some_and(Outgoing::is_declined));
@@ -92,6 +92,9 @@ impl OrderReport {
         let is_sent = payments
             .iter()
             .any(|it| it.sale.order.is_some() && matches!(it.status, Queued | Saved | Overdue));
+        // The wallet may count it, and decline other payments for the order.
+        let is_unproved =
+            payments.iter().any(|it| it.sale.order.is_some() && it.status == Elsewhere);
         let state = match paid.checked_sub(bill.amount()) {
             Some(_) if refunded >= paid => OrderState::Refunded,
             Some(_) if is_late => OrderState::Late,
@@ -100,6 +103,7 @@ impl OrderReport {
             None if accepted.is_some_and(|it| it.is_confirmed) => OrderState::Accepted,
             None if accepted.is_some() => OrderState::Funded,
             None if is_sent => OrderState::Sent,
+            None if is_unproved => OrderState::Unknown,
             None if is_declined => OrderState::Declined,
             None if pending == 0 && bill.has_expired(Moment::of_ms(now_ms)) => OrderState::Expired,
             None if paid > 0 => OrderState::Underpaid,
@@ -117,7 +121,7 @@ mod tests {
     use super::OrderState::*;
     use super::*;
     use crate::phone::tests::turn;
-    use crate::records::incoming::IncomingStage::{self, Lapsed, Pending, Received};
+    use crate::records::incoming::IncomingStage::{self, Elsewhere, Lapsed, Pending, Received};
     use crate::records::payment::Direction;
 
     /// Of an order for 100 that expires at 50 s. Each payment has its amount, stage and second.
@@ -140,6 +144,13 @@ mod tests {
         assert_eq!(state(9, &[(100, Lapsed, 1), (100, Pending, 2)]), Unpaid);
         assert_eq!(state(9, &[(60, Received, 1), (40, Lapsed, 2)]), Underpaid);
         assert_eq!(state(9, &[(5, Received, 1); 20]), Paid);
+    }
+
+    #[test]
+    fn a_claim_that_has_ended_with_no_proof_leaves_it_unknown() {
+        assert_eq!(state(9, &[(100, Elsewhere, 1)]), Unknown);
+        assert_eq!(state(99, &[(60, Received, 1), (40, Elsewhere, 2)]), Unknown);
+        assert_eq!(state(9, &[(100, Elsewhere, 1), (100, Received, 2)]), Paid);
     }
 
     #[test]

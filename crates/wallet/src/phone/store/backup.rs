@@ -62,7 +62,7 @@ impl Store {
     pub fn backup(&self) -> Result<Vec<u8>, Error> {
         let _one_moment = at(&self.path, || Ok(self.connection.unchecked_transaction()?))?;
         let wallet = at(&self.path, || self.read_wallet())?;
-        if wallet.parts.diary.reading.is_some() || wallet.parts.recovery.restore.is_some() {
+        if wallet.parts.diary.awaits_groups() || wallet.parts.recovery.restore.is_some() {
             return Err(BackupError::Restoring.into());
         }
         let mut unfinished: BTreeSet<_> =

@@ -6,7 +6,6 @@ use super::*;
 use crate::{AMOUNT, hold, run_until_dropped, shown};
 
 #[test]
-#[should_panic(expected = "its id is free")]
 fn a_relay_that_hides_a_channel_leaves_no_id_free_before_the_close_is_on_chain() {
     let mut world = world();
     pay(&mut world);
@@ -44,7 +43,6 @@ fn a_payee_that_is_restored_after_one_cutoff_of_its_batch_hears_one_end_of_the_r
 }
 
 #[test]
-#[should_panic(expected = "its key is free")]
 fn a_lying_relay_cannot_free_the_key_of_a_batch_with_no_page() {
     let mut world = world();
     pay(&mut world);

@@ -293,7 +293,13 @@ fn an_old_file_names_no_spent_money_before_it_has_read_its_diary() {
 }
 
 #[test]
-#[should_panic(expected = "and shows")]
 fn an_old_file_names_no_spent_money_though_its_towers_are_down_too() {
-    without_towers(&mut with_an_old_file(), |world| sync_below(world, AMOUNT));
+    let mut world = with_an_old_file();
+    without_towers(&mut world, |world| {
+        sync_below(world, AMOUNT);
+        assert!(world.wallet(PHONE).holdings().incomplete);
+    });
+    sync_below(&mut world, AMOUNT);
+    let holdings = world.wallet(PHONE).holdings();
+    assert!(holdings.total() > 0 && !holdings.incomplete, "{holdings:?}");
 }

@@ -127,11 +127,17 @@ impl TakeDiaryHandler<'_> {
     ) {
         let (mut history, mut transfers) = (self.history(stored), reading.transfers().peekable());
         let (is_broken_off, mut ids) = (reading.is_broken_off(&self.directory), Vec::new());
-        for (place, told) in reading.payments_before(own) {
+        for (place, mut told) in reading.payments_before(own) {
             while let Some(transfer) = transfers.next_if(|it| it.place < place) {
                 self.recall_transfer(transfer);
             }
             let home = lines.get(&(told.volume, told.payment.line())).copied();
+            // A state's number counts only in its own channel, which may have been spliced since.
+            let followed = home.and_then(|it| self.channels.line(it.0)).map(|it| it.index);
+            let counted = reading.funded_index(told.volume, told.payment.line());
+            if counted.is_some() && counted < followed {
+                told.payment.count_states_afresh();
+            }
             // An unread page may have its end. If not, its relay's backup has it.
             let is_undecided = matches!(told.payment.reach(), Reach::Offered | Reach::Locked);
             if is_undecided && !is_whole && (is_broken_off || home.is_none()) {

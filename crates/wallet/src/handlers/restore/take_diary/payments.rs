@@ -216,12 +216,13 @@ impl TakeDiaryHandler<'_> {
             match &told.direction {
                 Direction::Outgoing(sent) => self.outgoing.rejoin(&hash, line, sent.back_from),
                 Direction::Incoming(got) => {
-                    // The page may count the states of the channel before a splice.
-                    let is_proved = own.line() == line && got.stage == IncomingStage::Pending;
-                    let proved = own.incoming().and_then(|it| it.paying_state());
-                    let paid_from = proved.filter(|_| is_proved).or(got.paid_from);
+                    // Each state that either of them proves has the money.
+                    let proved = own.incoming().filter(|it| it.line == line);
+                    let proved = proved.and_then(|it| it.paying_state());
+                    let paid_from = proved.into_iter().chain(got.paid_from).min();
                     self.incoming.rejoin(&hash, line, paid_from);
-                    got.paid_until.inspect(|&state| self.incoming.note_kept(&hash, state));
+                    let kept = proved.into_iter().chain(got.paid_until).max();
+                    kept.inspect(|&state| self.incoming.note_kept(&hash, state));
                 }
             }
         }
@@ -336,12 +337,14 @@ fn settle_in(told: &mut Payment, home: Option<(Line, StateNumber)>) {
         return told.move_to(NO_LINE);
     };
     told.move_to(line);
-    if let Direction::Incoming(got) = &mut told.direction
-        && got.stage == IncomingStage::Pending
-    {
+    let Direction::Incoming(got) = &mut told.direction else { return };
+    if got.stage == IncomingStage::Pending {
         // The page with that state would have told of a repayment.
         got.paid_until = got.settled.then_some(state);
         // A later one may have been dropped, so the channel's end must prove the money afresh.
         got.guarded = false;
+    } else if is_owed_back(got) {
+        // A debt names each state that has not handed it back.
+        got.paid_until = got.paying_state().map(|named| named.min(state));
     }
 }

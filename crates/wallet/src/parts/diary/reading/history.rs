@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use tallyfern_wire::Tag;
 
 use super::{Place, Reading};
-use crate::parts::diary::entry::{Entry, Subject};
+use crate::parts::diary::entry::{ChannelStage, Entry, Subject};
 use crate::records::home::Line;
 use crate::records::joining::Reach;
 use crate::records::payment::Payment;
@@ -82,6 +82,15 @@ impl Reading {
     fn names_line(&self, volume: u64, line: Line) -> bool {
         let at = |index| (volume, Subject::Channel((line, index)));
         self.entries.range(at(0)..=at(u32::MAX)).next().is_some()
+    }
+
+    /// The channel in which a volume's writer last counted the states of that line.
+    pub fn funded_index(&self, volume: u64, line: Line) -> Option<u32> {
+        let at = |index| (volume, Subject::Standing((line, index)));
+        self.entries.range(at(0)..=at(u32::MAX)).rev().find_map(|(_, (_, entry))| match entry {
+            Entry::Standing((_, index), it) if it.stage == ChannelStage::Funded => Some(*index),
+            _ => None,
+        })
     }
 
     /// Oldest first, each with its place. Several entries that tell of one are joined. The wallet's

@@ -1,6 +1,7 @@
 //! 0.6.2 drew the id of an order that had none, so only its terms tell an equal order.
 
 use tallyfern_wire::Reference;
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::sale::{Details, Moment, Slip};
 
 use super::*;
@@ -11,12 +12,19 @@ use crate::records::purchase::Purchase;
 
 /// Delivers each of these ids, amounts and purchases to the phone's own invoice.
 fn deliver(lost: &mut Rig, paid: impl IntoIterator<Item = (u64, u64, Option<Box<Purchase>>)>) {
+    end_as(OutgoingStage::Delivered { decided: 1 }, lost, paid);
+}
+
+fn end_as(
+    stage: OutgoingStage,
+    lost: &mut Rig,
+    paid: impl IntoIterator<Item = (u64, u64, Option<Box<Purchase>>)>,
+) {
     let mut turn = Turn::default();
     let payee = Some(PayeeMark::of(&lost.phone.wallet().invoice().payee));
     let mut sent = crate::parts::payer::OutgoingPayments::default();
     for (number, (id, amount, purchase)) in (0_u64..).zip(paid) {
         let face = Face { hash: PaymentHash(sha256(&number.to_be_bytes())), amount, expiry: 9 };
-        let stage = OutgoingStage::Delivered { decided: 1 };
         let step =
             Step::Sent { stage, outcome: None, returned_after: None, safe: false, back_from: None };
         let begun = Begun::Sent { purchase, id, face, fee: 1, memo: String::new(), payee };
@@ -77,6 +85,20 @@ fn an_equal_order_is_known_though_its_failed_first_try_has_no_line() {
     let second_try = rig.phone.id_of_try(&order, 1);
     deliver(&mut rig, [(second_try, 500, dated(Details::default()))]);
     assert!(rig.phone.id_for(&order).unwrap().is_taken, "it would be paid again");
+}
+
+#[test]
+fn an_equal_order_whose_line_is_gone_is_new_only_if_the_diary_says_that_it_failed() {
+    let cancelled = OutgoingStage::Rejected(Rejection::Cancelled);
+    for (stage, next_try) in [(cancelled, 1), (OutgoingStage::Elsewhere, 0)] {
+        let (mut lost, mut found, mut writer) = (Rig::new(), Rig::new(), Writer::default());
+        let order = plain(&lost, 500);
+        let [first, next] = [0, next_try].map(|it| found.phone.id_of_try(&order, it));
+        end_as(stage, &mut lost, [(first, 500, dated(Details::default()))]);
+        writer.retell_ids();
+        found = recall_into(found, &kept_pages(writer, &lost, &[0]));
+        assert_eq!(found.phone.id_for(&order).unwrap().id, next);
+    }
 }
 
 /// 0.7.0 told its diary only the id of an order that was older than its last lines.

@@ -1,0 +1,77 @@
+//! A trader is restored with less than her lost phone knew of an order.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tallyfern_wallet::IncomingStage;
+use tallyfern_wallet::phone::Obstacle;
+
+use super::*;
+
+#[test]
+fn a_trader_whose_diary_is_unread_collects_nothing_for_an_order() {
+    let mut world = world();
+    buy(&mut world, FAR, AMOUNT);
+    world.wake(TRADER);
+    world.run_for(20_000);
+    world.sleep(TRADER);
+    buy_for_longer(&mut world);
+    world.pay(2, TRADER, 7, LONG).unwrap();
+    visit(&mut world, 2);
+    world.restore_from_seed(TRADER);
+    world.partition(&[&[Party::Phone(TRADER)], &[0, 1, 2].map(Party::Tower)]);
+    world.wake(TRADER);
+    world.run_for(90_000);
+    let received = |world: &World| {
+        let amount = |it: &Event| if let Event::Received { amount, .. } = it { *amount } else { 0 };
+        world.events(TRADER).map(amount).sum::<Amount>()
+    };
+    assert_eq!(received(&world), AMOUNT + 7, "only the payment for no order is collected");
+    assert_eq!(world.wallet(TRADER).obstacle(), Some(Obstacle::Unread));
+    world.heal();
+    world.run_for(60_000);
+    assert_declined(&mut world, NEAR);
+    world.finish();
+}
+
+#[test]
+fn a_payment_that_was_received_before_a_splice_is_restored() {
+    for lag_ms in (0..3000).step_by(250) {
+        let mut world = world();
+        visit(&mut world, TRADER);
+        buy(&mut world, FAR, AMOUNT);
+        // The claim's last receipt and its pages are lost, and the splice's page overtakes those.
+        let (phone, lost) = (Party::Phone(TRADER), Rc::new(RefCell::new(BTreeSet::new())));
+        let is_losing = Rc::new(Cell::new(true));
+        let loses = is_losing.clone();
+        world.partition(&[&[phone], &[0, 1, 2].map(Party::Tower)]);
+        world.rewrite((phone, Party::Replica(1, 0)), move |all| {
+            all.retain(|it| {
+                let ToRelay::Page { upload, .. } = it else {
+                    return !matches!(it, ToRelay::Receipt(..));
+                };
+                lost.borrow_mut().extend(loses.get().then_some(upload.page.id));
+                !lost.borrow().contains(&upload.page.id)
+            })
+        });
+        world.wake(TRADER);
+        assert!(world.run_until(10_000, |it| shown!(it, TRADER, Received) == 1));
+        world.run_for(lag_ms);
+        is_losing.set(false);
+        world.deposit(TRADER, AMOUNT).unwrap();
+        world.run_for(60_000);
+        world.vanish(TRADER);
+        // The relay forgets the spliced channel.
+        world.mine(200);
+        world.run_for(20_000);
+        world.remove_taps();
+        world.heal();
+        world.restore_from_seed(TRADER);
+        world.wake(TRADER);
+        world.run_for(60_000);
+        let lines = world.env.phone_stores[TRADER].payments.values();
+        let stages = Vec::from_iter(lines.filter_map(|it| Some(it.incoming()?.stage)));
+        assert_eq!(stages, [IncomingStage::Received], "after {lag_ms} ms");
+    }
+}
