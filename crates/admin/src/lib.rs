@@ -23,6 +23,8 @@ mod search;
 mod server;
 mod settling;
 mod status;
+mod usage;
+mod waits;
 
 pub use books::{Books, DAY_SECONDS, Day, Flows, Holdings, Money};
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
@@ -44,3 +46,5 @@ pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
     Role, Status, Tally, TowerStatus, Waiting,
 };
+pub use usage::Usage;
+pub use waits::{Culprit, Holdup, Holdups, Load, Slowest, Traffic, Wait};

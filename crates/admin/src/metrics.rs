@@ -8,8 +8,8 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use crate::{
-    Breaches, ChainStatus, Latencies, LeaderStatus, Membership, RelayStatus, Role, Status, Tally,
-    TowerStatus,
+    Breaches, ChainStatus, Holdup, Latencies, LeaderStatus, Membership, RelayStatus, Role, Status,
+    Tally, TowerStatus, Traffic,
 };
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -39,7 +39,12 @@ impl Collector for Status {
             ("disk_free_bytes", "On the data folder's file system.", self.disk.free_bytes),
             ("disk_size_bytes", "Of the data folder's file system.", self.disk.total_bytes),
             ("damaged_stores", "Set aside, and not yet deleted.", self.damaged_stores as u64),
+            ("memory_bytes", "What its process has in memory.", self.usage.memory_bytes),
         ])?;
+        page.metric("fsync_seconds", "What a synced write takes now.", MetricType::Gauge)?
+            .encode_gauge(&seconds(self.fsync_ms))?;
+        page.metric("cpu_seconds", "Of its process.", MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, f64>(&seconds(self.usage.cpu_ms), None)?;
         page.gauge_if(
             "directory_serial",
             "The directory that it runs on.",
@@ -139,6 +144,8 @@ impl Page<'_> {
             ("payments_waiting", "What those phones lack.", leader.phones_waiting.payments),
             ("own_breaches", "Its own old states on chain.", own.count()),
         ])?;
+        let spare = leader.load.map(|it| it.spare_percent());
+        self.gauge_if("spare_percent", "Of its logic's thread or its cores, if less.", spare)?;
         let unreached = leader.groups_unreached.iter().map(|group| (group, 1));
         self.gauges_by("group", ("group_unreached", "1 if it reaches no quorum."), unreached)?;
         let emptied = leader.groups_emptied.iter().map(|group| (group, 1));
@@ -182,18 +189,39 @@ impl Page<'_> {
             self.metric(name, help, MetricType::Counter)?
                 .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
         }
-        let waits = &leader.wake_to_paid;
-        let bounds =
-            Latencies::BOUNDS_MS.map(|ms| ms as f64 / 1000.0).into_iter().chain([f64::INFINITY]);
-        let buckets: Vec<_> = bounds.zip(waits.counts).collect();
         let help = "From a phone's hello until all that waited for it is decided.";
-        self.metric("wake_to_paid_seconds", help, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(
-                waits.sum_ms as f64 / 1000.0,
-                waits.count(),
-                &buckets,
-                None,
-            )
+        self.histogram("wake_to_paid_seconds", help, &leader.wake_to_paid)?;
+        self.traffic(&leader.traffic)
+    }
+
+    fn traffic(&mut self, Traffic { paid, saved }: &Traffic) -> fmt::Result {
+        let help = "The payments whose waits to be paid are in `wait_seconds`.";
+        self.metric("payments_timed", help, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&paid.latencies().count(), None)?;
+        let help = "From the payer's hello, or a later offer, until `saved` leaves.";
+        self.histogram("pay_to_saved_seconds", help, saved.latencies())?;
+        let help = "Both waits' sums, by step and by the relay or group that was waited for.";
+        let mut metric = self.metric("wait_seconds", help, MetricType::Counter)?;
+        for (name, wait) in [("paid", paid), ("saved", saved)] {
+            for (holdup, ms) in wait.holdups().iter() {
+                let on = match holdup {
+                    Holdup::Trunk(relay) => relay.to_string(),
+                    Holdup::Towers(Some(group)) => group.to_string(),
+                    _ => String::new(),
+                };
+                let labels = [("wait", name), ("step", holdup.step()), ("on", &on)];
+                let mut series = metric.encode_family(&labels)?;
+                series.encode_counter::<NoLabelSet, _, f64>(&seconds(ms), None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, waits: &Latencies) -> fmt::Result {
+        let bounds = Latencies::BOUNDS_MS.map(seconds).into_iter().chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(waits.counts).collect();
+        let mut metric = self.metric(name, help, MetricType::Histogram)?;
+        metric.encode_histogram::<NoLabelSet>(seconds(waits.sum_ms), waits.count(), &buckets, None)
     }
 
     fn breaches(&mut self, breaches: &Breaches) -> fmt::Result {
@@ -249,4 +277,8 @@ impl Page<'_> {
         self.gauges_by(label, count, tallies.clone().map(|(key, it)| (key, it.count)))?;
         self.gauges_by(label, amount, tallies.map(|(key, it)| (key, it.amount)))
     }
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1000.0
 }

@@ -192,9 +192,10 @@ impl<S: Source> Desk<S> {
             let stats = fs4::statvfs(&folder)?;
             let disk =
                 Disk { free_bytes: stats.available_space(), total_bytes: stats.total_space() };
-            Ok((disk, tallyfern_disk::aside::count(&folder)))
+            Ok((disk, tallyfern_disk::aside::count(&folder), crate::Usage::own()))
         });
-        let (disk, damaged_stores) = disk.await?.context("cannot look at the data folder")?;
+        let (disk, damaged_stores, usage) =
+            disk.await?.context("cannot look at the data folder")?;
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
             features: self.source.features(),
@@ -203,6 +204,8 @@ impl<S: Source> Desk<S> {
             disk,
             damaged_stores,
             fsyncs: tallyfern_disk::syncs(),
+            fsync_ms: tallyfern_disk::sync_time().as_millis() as u64,
+            usage,
             role: self.source.status().await?,
         })
     }

@@ -10,10 +10,11 @@ use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId, directory};
 
-use crate::{Breaches, Latencies, Membership};
+use crate::{Breaches, Latencies, Load, Membership, Traffic, Usage};
 
 /// At two seconds a block: ten minutes, an hour, six hours, a day, and all the rest.
 pub const EXPIRY_BANDS: [Height; 5] = [300, 1800, 10_800, DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS];
+const SLOW_FSYNC_MS: u64 = 200;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -32,6 +33,11 @@ pub struct Status {
     /// The synced writes of a replica or a tower since it started.
     #[serde(default)]
     pub fsyncs: u64,
+    /// What one of those takes now.
+    #[serde(default)]
+    pub fsync_ms: u64,
+    #[serde(default)]
+    pub usage: Usage,
     #[serde(flatten)]
     pub role: Role,
 }
@@ -219,6 +225,15 @@ pub struct LeaderStatus {
     pub wake_to_paid: Latencies,
     /// Phones that left, or were cut off, before that.
     pub wakes_unpaid: u64,
+    /// Each payment's wait, divided into steps.
+    #[serde(default)]
+    pub traffic: Traffic,
+    /// The same for the last minute or so.
+    #[serde(default)]
+    pub recent_traffic: Traffic,
+    /// `None` where the system does not tell.
+    #[serde(default)]
+    pub load: Option<Load>,
     pub liquidity: Liquidity,
     pub peers: Vec<Peer>,
     /// Those that should run, by its directory.
@@ -364,6 +379,11 @@ pub struct Remains {
 }
 
 impl Status {
+    /// A payment waits for about ten fsyncs in a row.
+    pub fn has_slow_disk(&self) -> bool {
+        self.fsync_ms >= SLOW_FSYNC_MS
+    }
+
     /// Whether the node's version is older than `release`.
     pub fn is_before(&self, release: [u32; 2]) -> bool {
         self.version.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release)

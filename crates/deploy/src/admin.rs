@@ -90,6 +90,13 @@ impl Plan {
         }
     }
 
+    /// For a node that runs from `folder`, on this machine unless it has an admin port of its own.
+    pub fn endpoint(&self, folder: &Folder, node: Node) -> Endpoint {
+        let tallyfern_admin::Config { listen, token } = self.admin(node);
+        let at = |token| Endpoint::At(Access { address: self.reach(node, listen), token });
+        token.map_or_else(|| Endpoint::Local(folder.data(node)), at)
+    }
+
     /// For nodes that run from `folder`.
     pub fn network_in(&self, folder: &Folder) -> Network {
         let (shape, named) =

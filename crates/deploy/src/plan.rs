@@ -65,6 +65,21 @@ impl Plan {
         Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new(), chain_key: None })
     }
 
+    /// Lets a run on several machines ask each node for its status. Its chain keeps the control port.
+    pub fn with_admin_ports(mut self, hosts: &Hosts) -> anyhow::Result<Self> {
+        let mut held = Reservations::default();
+        for (place, node) in self.shape.nodes().into_iter().enumerate() {
+            let host = self.host(node).context("the plan is for one machine")?;
+            let port = match (hosts.first_port, self.ports().max()) {
+                (1.., Some(last)) => last.checked_add(1).context("the ports run past 65535")?,
+                _ => self.free_port_on(Hosts::loopback_of(host), &mut held)?,
+            };
+            let (admin, control) = (Some(Hosts::listen_on(host, port)), self.control(node));
+            (self.addresses[place].admin, self.addresses[place].control) = (admin, control);
+        }
+        Ok(self)
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let plan: Self = read_toml(path)?;
         plan.check().with_context(|| path.display().to_string()).map(|()| plan)
@@ -105,8 +120,10 @@ impl Plan {
     }
 
     pub fn ports(&self) -> impl Iterator<Item = u16> {
-        let addresses =
-            self.addresses.iter().flat_map(|at| [Some(at.public), at.private, at.admin]);
+        let addresses = self
+            .addresses
+            .iter()
+            .flat_map(|at| [Some(at.public), at.private, at.control, at.admin]);
         addresses.flatten().map(|address| address.port())
     }
 
@@ -141,7 +158,7 @@ impl Plan {
     pub fn control(&self, node: Node) -> Option<SocketAddr> {
         let at = self.addresses_of(node);
         if node == Node::Chain(None) {
-            at.private.filter(|_| at.admin.is_none())
+            at.control.or(at.private.filter(|_| at.admin.is_none()))
         } else {
             at.control
         }
@@ -151,7 +168,7 @@ impl Plan {
         self.control(node).map(|at| self.reach(node, at))
     }
 
-    fn reach(&self, node: Node, at: SocketAddr) -> String {
+    pub(crate) fn reach(&self, node: Node, at: SocketAddr) -> String {
         let name = self.host(node).filter(|_| at.ip().is_unspecified());
         name.map_or_else(|| at.to_string(), |host| Hosts::reach(host, at.port()))
     }

@@ -31,7 +31,7 @@ pub use opening::{prepare_store, sparing_journals};
 pub use remains::Remains;
 pub use scrub::Scrub;
 pub use store::LoggedStore;
-pub use syncs::syncs;
+pub use syncs::{sync_time, syncs};
 pub use tables::Tables;
 pub use view::{Pairs, View, overlay};
 

@@ -46,6 +46,7 @@ mod rotating;
 mod scenarios;
 mod scripts;
 mod sites;
+mod slow_disks;
 mod steps;
 mod summons;
 mod support;

@@ -63,6 +63,11 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
     let report = machines.read_json("run/report.json");
     assert_eq!((&report["payments"], &report["chain_checked"]), (&3.into(), &true.into()));
     assert_eq!((&report["breaches"], &report["penalized"]), (&2.into(), &2.into()));
+    assert!(report["cpu_s"]["relay"].as_f64() > Some(0.0), "{report}");
+    for host in &hosts[..2] {
+        let used = |key| report["servers"]["hosts"][host][key].as_f64();
+        assert!(used("memory_mb") > Some(0.0) && used("packets_per_s") > Some(0.0), "{report}");
+    }
     let killed = r#""op":"kill","nodes":["chain.2","tower-2","relay-0.2"]"#;
     assert!(machines.read("run/history.jsonl").contains(killed));
     machines.fails("remote run run --listen 127.0.0.1:0 --fleets 1", 2, "plan afresh");

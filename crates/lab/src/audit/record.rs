@@ -16,6 +16,9 @@ use super::{Kind, Violations};
 use crate::history::{self, Balance, Channel, Event, Fault, FaultOp, Publisher};
 use crate::script::{self, Link, Millis, Node, PaymentId, Phone, RunHeight, World};
 
+/// A reason can have a number in it.
+const MAX_REASONS: usize = 32;
+
 /// The 30 s promise is for links at least this good.
 const MAX_RTT_MS: u32 = 3000;
 const MIN_KBIT_S: u32 = 8;
@@ -144,6 +147,8 @@ pub struct Record {
     pub penalized: BTreeMap<CloseId, Vec<Penalized>>,
     /// When each payer heard of its refund, and the height at which its relay decided it.
     pub refunds: HashMap<PaymentId, (Millis, RunHeight)>,
+    /// By reason, for the first few reasons.
+    pub rejections: BTreeMap<String, u64>,
     pub kills: Vec<(Millis, Node)>,
     pub coverage: Coverage,
     pub clock: Clock,
@@ -180,6 +185,7 @@ impl Record {
             published: BTreeMap::new(),
             penalized: BTreeMap::new(),
             refunds: HashMap::new(),
+            rejections: BTreeMap::new(),
             kills: Vec::new(),
             coverage: Coverage::default(),
             clock: Clock::default(),
@@ -300,7 +306,12 @@ impl Record {
             Event::Online { phone } => unsorted.edges.push(Edge { phone, online: true, at }),
             Event::Offline { phone } => unsorted.edges.push(Edge { phone, online: false, at }),
             Event::Opened { phone, relay } => self.spells(phone).openings.push((at, relay)),
-            Event::Rejected { id, .. } => self.add_outcome(id, Outcome::Rejected, found),
+            Event::Rejected { id, reason } => {
+                if self.rejections.len() < MAX_REASONS || self.rejections.contains_key(&reason) {
+                    *self.rejections.entry(reason).or_default() += 1;
+                }
+                self.add_outcome(id, Outcome::Rejected, found);
+            }
             Event::Saved { id, expiry, cutoff, fee } => {
                 let saved = Saved { t: at.t, fee, expiry: narrow(expiry), cutoff: narrow(cutoff) };
                 self.add_saved(id, saved, found);

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tallyfern_admin::Network;
+use tallyfern_admin::{Endpoint, Network};
 use tallyfern_chain::{ChainClient, ChainControl};
 use tallyfern_deploy::{Hosts, Plan};
 use tallyfern_net::Reservations;
@@ -100,7 +100,7 @@ impl Cluster {
         shape: Shape,
         hosts: &Hosts,
     ) -> anyhow::Result<Vec<(Node, String)>> {
-        let plan = Plan::for_hosts(shape, hosts)?;
+        let plan = Plan::for_hosts(shape, hosts)?.with_admin_ports(hosts)?;
         Folder(dir.into()).write(&plan, &plan.directory(), |_, to| to.into())?;
         Self::placement(dir)
     }
@@ -161,6 +161,15 @@ impl Cluster {
 
     pub fn network(&self) -> Network {
         self.plan.network_in(&self.folder)
+    }
+
+    pub fn endpoint(&self, node: Node) -> Endpoint {
+        self.plan.endpoint(&self.folder, node)
+    }
+
+    /// `None` on one machine.
+    pub fn host_of(&self, node: Node) -> Option<&str> {
+        self.plan.host(node)
     }
 
     pub fn control(&self) -> ChainControl {

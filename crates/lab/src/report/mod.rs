@@ -3,6 +3,7 @@
 mod costs;
 mod page;
 mod percentiles;
+mod servers;
 mod timeline;
 mod waits;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use costs::{Costs, DiskWrites};
 pub use percentiles::Percentiles;
+pub use servers::{HostUsage, Servers, SlowestStep, Steps};
 pub use timeline::Timeline;
 pub use waits::Waits;
 use waits::{Wait, waits_to_paid, waits_to_saved};
@@ -29,6 +31,7 @@ pub const PAGE_NAME: &str = "report.html";
 /// The folder of the page's plots, each an SVG file.
 pub const PLOTS_NAME: &str = "plots";
 const VERSION: u8 = 1;
+const MAX_LINK_LAG_MS: f64 = 3.0;
 
 /// A sum over all the processes of each role.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,8 @@ pub struct Measured {
     pub peak_rss_mb: ByRole,
     #[serde(default)]
     pub disk_writes: DiskWrites,
+    #[serde(default)]
+    pub servers: Servers,
     /// Each stored copy counts.
     pub tower_updates: u64,
     pub tower_disk_bytes: u64,
@@ -77,6 +82,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wake_to_paid_round_trips: Option<Percentiles>,
     pub pay_to_saved_ms: Percentiles,
+    /// By reason.
+    pub rejections: BTreeMap<String, u64>,
     pub waits_by_link: BTreeMap<String, Waits>,
     #[serde(flatten)]
     pub chain_use: ChainUse,
@@ -129,6 +136,23 @@ impl Report {
         write_file(&dir.join(PAGE_NAME), &page::render(self, title, figures))
     }
 
+    /// What held payments up or turned them down, each with its heading.
+    fn findings(&self) -> Vec<(&'static str, String)> {
+        let rejected = |(reason, count): (&String, _)| {
+            ("rejected", format!("{count}: {}", reason.replace(char::is_control, " ")))
+        };
+        let rejections = self.rejections.iter().map(rejected);
+        self.measured.servers.lines().into_iter().chain(rejections).collect()
+    }
+
+    /// Why the waits cannot be trusted, if they cannot.
+    fn caveat(&self) -> Option<String> {
+        let lag_ms = self.measured.extra.get("link_lag_ms")?.get("p99")?.as_f64()?;
+        (lag_ms > MAX_LINK_LAG_MS).then(|| {
+            format!("The waits are overstated, as the lab's links lagged (p99 {lag_ms:.0} ms).")
+        })
+    }
+
     pub fn new(audit: &Audit, measured: &Measured) -> Self {
         let record = &audit.record;
         let scripted_s = record.drain_t as f64 / 1000.0;
@@ -156,6 +180,7 @@ impl Report {
             wake_to_paid_round_trips: (rtt_ms > 0)
                 .then(|| wake_to_paid_ms.in_units_of(rtt_ms.into())),
             pay_to_saved_ms: Percentiles::of(waits_to_saved(record).map(|wait| wait.ms as f64)),
+            rejections: record.rejections.clone(),
             waits_by_link: Waits::by_link(record),
             chain_use: audit.chain_use,
             relay_capital_per_1000: per_1000(audit.chain_use.relay_capital),
@@ -188,6 +213,9 @@ impl fmt::Display for Report {
         for (kind, waits) in self.waits_by_link.iter().filter(|_| self.waits_by_link.len() > 1) {
             writeln!(f, "wake to paid  ms: {} ({kind})", waits.wake_to_paid_ms)?;
         }
+        for (heading, text) in self.findings() {
+            writeln!(f, "{heading:<14}{text}")?;
+        }
         let extra = |key: &str| measured.extra.get(key)?.as_u64();
         if let [Some(all), Some(lost), Some(bytes)] =
             ["phone_packets", "phone_packets_lost", "phone_ip_bytes_per_wake"].map(extra)
@@ -197,6 +225,7 @@ impl fmt::Display for Report {
         let Self { relay_capital_per_1000: capital, chain_txs_per_1000: txs, .. } = self;
         writeln!(f, "per 1,000     {capital:.0} of relay capital, {txs:.1} chain transactions")?;
         writeln!(f, "script lag    ms: {}", measured.script_lag_ms)?;
+        self.caveat().iter().try_for_each(|caveat| writeln!(f, "              {caveat}"))?;
         writeln!(f, "CPU           s: {}", measured.cpu_s)?;
         self.per_payment.iter().try_for_each(|costs| writeln!(f, "a payment     {costs}"))?;
         writeln!(f, "peak memory   MB: {}", measured.peak_rss_mb)?;

@@ -28,6 +28,7 @@ pub(super) fn render(report: &Report, title: &str, figures: &[Figure]) -> String
     let body = html! { main {
         (banner(title, tone, &verdict, shape))
         (tiles(report))
+        @if let Some(caveat) = report.caveat() { p.(Tone::Warning) { (caveat) } }
         @if report.violations > 0 {
             section { h2 { "Violations" } pre { (report.violations_by_kind.to_string()) } }
         }
@@ -39,6 +40,7 @@ pub(super) fn render(report: &Report, title: &str, figures: &[Figure]) -> String
             @if !report.chain_checked { " The audit had no chain data to compare with." }
         }
         .pair { (waits(report)) (costs(report)) }
+        (findings(report))
         (faults(report))
     } };
     document(title, html! {}, body)
@@ -111,6 +113,14 @@ fn costs(report: &Report) -> Markup {
         } }
     };
     html! { section { h2 { "Costs" } (table(&["", "CPU, s", "peak memory, MB"], rows)) } }
+}
+
+fn findings(report: &Report) -> Markup {
+    let lines = report.findings();
+    html! { @if !lines.is_empty() { section {
+        h2 { "What payments waited for" }
+        @for (heading, text) in lines { p { strong { (heading) } ": " (text) } }
+    } } }
 }
 
 fn faults(report: &Report) -> Markup {

@@ -1,5 +1,6 @@
 //! What a run costs.
 
+use std::convert::Infallible;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Run;
+use super::inquiry::Inquiry;
 use crate::cluster::{Cluster, Usage};
 use crate::report::{ByRole, DiskWrites, Measured, Percentiles};
 use crate::script::Node;
@@ -20,8 +22,9 @@ const STATS_AGE: Duration = Duration::from_millis(600);
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const SECTOR_BYTES: u64 = 512;
 
-/// CPU time, peak memory and writes from one moment on.
+/// CPU time, peak memory, writes and the servers' own figures, from one moment on.
 pub(super) struct Meter {
+    inquiry: Inquiry,
     cpu_before_s: ByRole,
     written_before: Written,
 }
@@ -29,34 +32,49 @@ pub(super) struct Meter {
 impl Meter {
     pub async fn start(run: &Run) -> anyhow::Result<Self> {
         let written_before = Written::so_far(run).await;
+        let inquiry = Inquiry::start(&run.cluster).await;
         run.cluster.forget_peaks();
         let fleet = run.fleet.usage(true).await?;
-        Ok(Self {
-            cpu_before_s: by_role(&run.cluster, &fleet, |usage| usage.cpu_s),
-            written_before,
-        })
+        let cpu_before_s = by_role(&nodes_usage(run, &inquiry), &fleet, |usage| usage.cpu_s);
+        Ok(Self { inquiry, cpu_before_s, written_before })
     }
 
-    pub async fn stop(self, run: &Run) -> anyhow::Result<Measured> {
-        let (cluster, fleet) = (&run.cluster, &run.fleet.usage(false).await?);
-        let (now, before) = (by_role(cluster, fleet, |usage| usage.cpu_s), self.cpu_before_s);
+    pub async fn keep_asking(&mut self, run: &Run) -> Infallible {
+        self.inquiry.keep_asking(&run.cluster).await
+    }
+
+    pub async fn stop(mut self, run: &Run) -> anyhow::Result<Measured> {
+        let fleet = &run.fleet.usage(false).await?;
+        if run.is_remote() {
+            self.inquiry.ask(&run.cluster).await;
+        }
+        let nodes = &nodes_usage(run, &self.inquiry);
+        let (now, before) = (by_role(nodes, fleet, |usage| usage.cpu_s), self.cpu_before_s);
         let cpu_s = ByRole {
             relay: rounded(now.relay - before.relay),
             tower: rounded(now.tower - before.tower),
             chain: rounded(now.chain - before.chain),
             phones: rounded(now.phones - before.phones),
         };
-        let peak_rss_mb = by_role(cluster, fleet, |usage| usage.peak_rss_mb.round());
+        let peak_rss_mb = by_role(nodes, fleet, |usage| usage.peak_rss_mb.round());
         let disk_writes = Written::so_far(run).await.since(&self.written_before);
-        let mut measured = Measured { cpu_s, peak_rss_mb, disk_writes, ..Measured::default() };
         if !run.is_remote() {
-            let shape = cluster.shape();
-            let replicas = shape.relay_ids().flat_map(|relay| shape.replicas_of(relay));
-            let largest = replicas.map(|node| cluster.usage(node).peak_rss_mb).fold(0.0, f64::max);
-            measured.extra.insert("largest_replica_mb".into(), largest.round().into());
+            // Only now, as a paused node delays this, and CPU time would go on.
+            self.inquiry.ask(&run.cluster).await;
         }
+        let servers = self.inquiry.servers(&run.cluster);
+        let mut measured =
+            Measured { cpu_s, peak_rss_mb, disk_writes, servers, ..Measured::default() };
+        let replicas = nodes.iter().filter(|(node, _)| matches!(node, Node::Replica(..)));
+        let largest = replicas.map(|(_, usage)| usage.peak_rss_mb).fold(0.0, f64::max);
+        measured.extra.insert("largest_replica_mb".into(), largest.round().into());
         Ok(measured)
     }
+}
+
+fn nodes_usage(run: &Run, inquiry: &Inquiry) -> Vec<(Node, Usage)> {
+    let usage = |node| if run.is_remote() { inquiry.usage(node) } else { run.cluster.usage(node) };
+    run.cluster.shape().nodes().into_iter().map(|node| (node, usage(node))).collect()
 }
 
 /// The counters behind [`DiskWrites`].
@@ -112,14 +130,14 @@ async fn fsyncs(cluster: &Cluster) -> Option<(u64, Vec<u32>)> {
     Some((statuses.iter().map(|it| it.fsyncs).sum(), runs))
 }
 
-fn by_role(cluster: &Cluster, fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRole {
+fn by_role(nodes: &[(Node, Usage)], fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRole {
     let mut sums = ByRole { phones: fleet.iter().copied().map(figure).sum(), ..ByRole::default() };
-    for node in cluster.shape().nodes() {
+    for &(node, usage) in nodes {
         *match node {
             Node::Chain(_) => &mut sums.chain,
             Node::Tower(_) => &mut sums.tower,
             Node::Replica(..) => &mut sums.relay,
-        } += figure(cluster.usage(node));
+        } += figure(usage);
     }
     sums
 }

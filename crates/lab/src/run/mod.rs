@@ -6,6 +6,7 @@ mod drain;
 mod faults;
 mod folder;
 mod heists;
+mod inquiry;
 mod local;
 mod measure;
 mod outline;
@@ -146,7 +147,7 @@ async fn perform(run: &Run, script: &Accepted, cue: Cue<'_>) -> anyhow::Result<M
     measured.phone_bytes = run.fleet.tally().await?.bytes - bytes_before;
     measured.extra.insert("set_up_s".into(), set_up_s.into());
     measured.extra.insert("drain_s".into(), draining.elapsed().as_secs().into());
-    measured.extra.insert("nodes_measured".into(), (!run.is_remote()).into());
+    measured.extra.insert("nodes_measured".into(), (measured.cpu_s.relay > 0.0).into());
     if !run.is_remote() {
         causes::record(run)?;
         measured.extra.insert("crashes".into(), run.crashes.load(Relaxed).into());
@@ -158,7 +159,7 @@ async fn perform(run: &Run, script: &Accepted, cue: Cue<'_>) -> anyhow::Result<M
 /// Covers the scripted time, and then lifts the faults.
 async fn stage_and_measure(
     run: &Run,
-    meter: Meter,
+    mut meter: Meter,
     start: Instant,
     events: mpsc::Receiver<(Instant, script::Event)>,
 ) -> anyhow::Result<Measured> {
@@ -168,7 +169,10 @@ async fn stage_and_measure(
         run.cluster.control().set_block_ms(Some(run.world.block_ms)).await?;
         faults.stage(events).await
     };
-    tokio::try_join!(run.fleet.play(start), stage)?;
+    tokio::select! {
+        played = async { tokio::try_join!(run.fleet.play(start), stage) } => played?,
+        never = meter.keep_asking(run) => match never {},
+    };
     // The tally waits its turn behind the phones' last events.
     let tally = run.fleet.tally().await?;
     run.recorder.record(Event::Drain);

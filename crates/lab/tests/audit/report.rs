@@ -91,6 +91,20 @@ fn the_plots_show_each_wait_and_payment_where_it_ended_and_mark_the_faults() {
 }
 
 #[test]
+fn the_page_lists_rejections_and_says_when_the_lab_has_lengthened_the_waits() {
+    let dir = tempfile::tempdir().unwrap();
+    Run::clean().save_in(dir.path());
+    for (lag_ms, is_overstated) in [(3, false), (4, true)] {
+        let extra = [("link_lag_ms".to_owned(), json!({"p99": lag_ms}))].into();
+        let report = report::write(dir.path(), &Measured { extra, ..Measured::default() }).unwrap();
+        let page = std::fs::read_to_string(dir.path().join("report.html")).unwrap();
+        assert_eq!(page.contains("waits are overstated"), is_overstated);
+        assert_eq!(report.to_string().contains("waits are overstated"), is_overstated);
+        assert!(page.contains(report.rejections.keys().next().unwrap()));
+    }
+}
+
+#[test]
 fn percentiles_go_by_nearest_rank() {
     let Percentiles { p50, p99, p999, max, .. } = Percentiles::of((1..=2000).rev().map(f64::from));
     assert_eq!([p50, p99, p999, max], [1000.0, 1980.0, 1998.0, 2000.0]);

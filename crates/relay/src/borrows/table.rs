@@ -167,8 +167,8 @@ handler! {
 
 handler! {
     update_channel: UpdateChannelHandler;
-    changes channels, mail, pace, peers, sessions;
-    lends closes, gauges, liquidity, loans, payments, receipts, signatures, utxos;
+    changes channels, gauges, mail, pace, peers, sessions;
+    lends closes, liquidity, loans, payments, receipts, signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls admit_offer, claim_letters, clear_payments, close_channel, decide_payment, keep_mailbox, sign_in_parallel, watch_claims;
 }
@@ -203,8 +203,8 @@ handler! {
 
 handler! {
     greet_phone: GreetPhoneHandler;
-    changes sessions;
-    lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts,
+    changes gauges, sessions;
+    lends channels, closes, liquidity, loans, mail, pace, payments, peers, receipts,
         signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
     calls answer_payer, claim_letters, invite_splice, send_backup, update_channel;
@@ -326,6 +326,12 @@ query! {
 }
 
 handler! {
+    time_waits: TimeWaitsHandler;
+    changes gauges;
+    reads channels, mail, pace, payments, sessions, towers;
+}
+
+handler! {
     bid_for_close: BidForCloseHandler;
     changes closes, utxos;
     reads chain, channels, mail, payments, recent, rollback;
@@ -415,6 +421,7 @@ impl Parts {
     halt_if_old!(pub);
     check_witnesses!(pub);
     report!(pub);
+    time_waits!(pub);
     wake_payee!(pub);
     bid_for_close!(pub);
     update_trunk!(pub);

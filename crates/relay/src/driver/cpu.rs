@@ -1,14 +1,19 @@
 //! How much CPU this process could have, and whether its logic waits for a core. Linux tells both.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId::ProcessCPUTime, clock_gettime};
+use tallyfern_admin::Load;
+use tokio::sync::watch;
 
 /// The kernel counts idle time in hundredths of a second.
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
+/// The load is that over so many samples.
+const LOAD_SAMPLES: usize = 10;
 /// Of all time, the share for which a starved thread could run and does not.
 const STARVED_SHARE: f64 = 0.2;
 /// A leader has no use for more.
@@ -23,8 +28,11 @@ pub(super) struct Cpu {
 
 pub(super) struct CpuMeter {
     schedstat: PathBuf,
-    last: Option<Sample>,
+    /// The latest is last.
+    samples: VecDeque<Sample>,
+    read_at: Option<Instant>,
     cpu: Cpu,
+    load: watch::Sender<Option<Load>>,
 }
 
 struct Sample {
@@ -50,15 +58,27 @@ impl CpuMeter {
     /// Call it on the logic's thread.
     pub fn new() -> Self {
         let schedstat = fs::canonicalize("/proc/thread-self/schedstat").unwrap_or_default();
-        Self { schedstat, last: None, cpu: Cpu::default() }
+        let (samples, read_at, cpu, load) = Default::default();
+        Self { schedstat, samples, read_at, cpu, load }
+    }
+
+    /// It follows the calls of [`Self::read`].
+    pub fn load(&self) -> watch::Receiver<Option<Load>> {
+        self.load.subscribe()
     }
 
     pub fn read(&mut self) -> Cpu {
-        if self.last.as_ref().is_none_or(|it| it.at.elapsed() >= SAMPLE_EVERY) {
+        if self.read_at.is_none_or(|at| at.elapsed() >= SAMPLE_EVERY) {
             let sample = self.sample();
-            let both = sample.as_ref().zip(self.last.as_ref());
+            let both = sample.as_ref().zip(self.samples.back());
             self.cpu = both.and_then(|(now, last)| now.since(last)).unwrap_or_default();
-            self.last = sample;
+            let both = sample.as_ref().zip(self.samples.front());
+            self.load.send_replace(both.map(|(now, first)| now.load_since(first)));
+            self.read_at = Some(Instant::now());
+            self.samples.extend(sample);
+            if self.samples.len() > LOAD_SAMPLES {
+                self.samples.pop_front();
+            }
         }
         self.cpu
     }
@@ -79,6 +99,17 @@ impl CpuMeter {
 }
 
 impl Sample {
+    fn load_since(&self, first: &Self) -> Load {
+        let percent = |share: f64| (share * 100.0).round().clamp(0.0, 100.0) as u8;
+        let taken = |it: &Self| it.cores.busy + it.cores.stolen;
+        let (taken, idle) = (taken(self) - taken(first), self.cores.idle - first.cores.idle);
+        let logic = (self.ran + self.waited).saturating_sub(first.ran + first.waited);
+        Load {
+            logic_percent: percent(logic.div_duration_f64(self.at - first.at)),
+            cores_percent: percent(taken / (taken + idle)),
+        }
+    }
+
     fn since(&self, last: &Self) -> Option<Cpu> {
         let (now, then, passed) = (&self.cores, &last.cores, self.at - last.at);
         let (idle, busy, stolen) =

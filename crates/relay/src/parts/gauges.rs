@@ -1,5 +1,7 @@
 //! Running totals, so that a report never has to walk the tables.
 
+mod stopwatches;
+
 use std::collections::BTreeMap;
 
 use tallyfern_admin::{
@@ -11,6 +13,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
 use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
+pub(crate) use self::stopwatches::{Goal, Stage, Stopwatches};
 use crate::io::Receipt;
 use crate::parts::channels::Channels;
 use crate::store::{LoadError, Prefix, Table, stored};
@@ -26,6 +29,7 @@ pub(crate) struct Gauges {
     wakes: BTreeMap<ConnectionId, Wake>,
     pub(super) wake_to_paid: Latencies,
     pub(super) wakes_unpaid: u64,
+    stopwatches: Stopwatches,
     pub(super) breaches: BreachLog,
     pub(super) own_breaches: BreachLog,
     /// For each summons that no commitment has answered, the first block that can have its exit.
@@ -62,12 +66,21 @@ impl Gauges {
             wakes: BTreeMap::new(),
             wake_to_paid: Latencies::default(),
             wakes_unpaid: 0,
+            stopwatches: Stopwatches::default(),
             breaches: BreachLog::default(),
             own_breaches: BreachLog::default(),
             exits: BTreeMap::new(),
             left_unpaid: BTreeMap::new(),
             first_own_breach: Table::load(state, Prefix::FirstOwnBreach)?,
         })
+    }
+
+    pub fn stopwatches(&self) -> &Stopwatches {
+        &self.stopwatches
+    }
+
+    pub fn stopwatches_mut(&mut self) -> &mut Stopwatches {
+        &mut self.stopwatches
     }
 
     pub fn on_saved(&mut self) {

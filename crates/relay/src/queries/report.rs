@@ -116,6 +116,8 @@ impl ReportQuery<'_> {
                 .collect(),
             old_disks: self.rollback.proof().map(String::from),
             is_unconfirmed: self.rollback.is_unconfirmed(),
+            traffic: self.gauges.stopwatches().traffic().clone(),
+            recent_traffic: self.gauges.stopwatches().recent_traffic(self.context.now_ms),
             ..self.gauges.totals()
         }
     }

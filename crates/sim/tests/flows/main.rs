@@ -41,6 +41,7 @@ mod round_trips;
 mod shortfalls;
 mod slow_links;
 mod stall;
+mod steps;
 mod summons;
 mod takeovers;
 mod trickles;

@@ -70,6 +70,8 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
     let status = |role| {
         let version = "1".into();
         serde_json::to_string(&Status {
+            fsync_ms: 0,
+            usage: Default::default(),
             features: Default::default(),
             version,
             run: 1,

@@ -5,3 +5,4 @@ mod end_session;
 mod greet_phone;
 mod link_peer;
 mod refuse_phone;
+mod time_waits;

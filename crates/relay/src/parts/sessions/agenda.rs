@@ -67,6 +67,12 @@ impl Agenda {
         self.offers.len()
     }
 
+    /// The payee's relay, while the offer waits for its answer.
+    pub fn inquired_of(&self, hash: &PaymentHash) -> Option<RelayId> {
+        let Destination::Payee(relay, _) = self.inquiries.get(hash)?.to else { return None };
+        Some(relay)
+    }
+
     pub fn take_offers(&mut self, count: usize) -> Vec<Offered> {
         self.offers.drain(..count).collect()
     }

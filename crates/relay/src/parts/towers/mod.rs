@@ -222,6 +222,12 @@ impl Towers {
         reached
     }
 
+    /// The group of one of the phone's requests, and whether that has a reveal. Those go first.
+    pub fn awaited_by(&self, connection: ConnectionId) -> Option<(GroupId, bool)> {
+        let own = self.requests.range((connection, 0)..=(connection, u32::MAX));
+        own.map(|(_, it)| (it.group, it.reveal.is_some())).max_by_key(|&(_, has_reveal)| has_reveal)
+    }
+
     /// The request's time is up.
     pub fn give_up(&mut self, key: (ConnectionId, u32), directory: &Directory, now_ms: u64) {
         let Some(request) = self.requests.remove(&key) else { return };

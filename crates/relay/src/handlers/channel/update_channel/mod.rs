@@ -12,6 +12,7 @@ use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
 
 use crate::borrows::UpdateChannelHandler;
 use crate::handlers::pay::admit_offer::Admitted;
+use crate::parts::gauges::Goal;
 use crate::parts::pace::LAST;
 use crate::parts::payments::{Destination, Offered};
 use crate::parts::sessions::Splice;
@@ -19,6 +20,8 @@ use crate::parts::signatures::Counterparty;
 
 impl UpdateChannelHandler<'_> {
     pub fn on_offer(&mut self, connection: ConnectionId, offer: Offer) -> Result<(), Violation> {
+        let now_ms = self.context.now_ms;
+        self.gauges.stopwatches_mut().start(connection, Goal::Saved, offer.face.hash, now_ms);
         let (bucket, version) = offer.bucket;
         match version == self.forwardings.version(bucket) {
             true => self.sessions[&connection].agenda_mut().add_offer(offer),
@@ -163,7 +166,10 @@ impl UpdateChannelHandler<'_> {
                     funds -= hold.amount;
                     changes.added.push(hold);
                 }
-                Err(reason) => self.sessions[&connection].tell(&ToPhone::Rejected(hash, reason)),
+                Err(reason) => {
+                    self.gauges.stopwatches_mut().on_rejected(connection, hash);
+                    self.sessions[&connection].tell(&ToPhone::Rejected(hash, reason));
+                }
             }
         }
     }
@@ -204,7 +210,10 @@ impl UpdateChannelHandler<'_> {
         let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
         self.clear_payments().clear_update(tag, &revoked, &changes);
         changes.resolved().for_each(|hash| self.decide_payment().on_hold_gone(hash));
-        changes.added.iter().for_each(|hold| self.decide_payment().on_hold_irrevocable(hold.hash));
+        for hash in changes.added.iter().map(|hold| hold.hash) {
+            self.decide_payment().on_hold_irrevocable(hash);
+            self.gauges.stopwatches_mut().stop(connection, Goal::Saved, hash, self.context.now_ms);
+        }
         if !changes.added.is_empty() {
             self.sessions[&connection].tell(&ToPhone::Saved(state));
         }

@@ -12,6 +12,7 @@ use tallyfern_wire::{Amount, ConnectionId};
 
 use crate::borrows::ClaimLettersHandler;
 use crate::effects::Timer;
+use crate::parts::gauges::Goal;
 use crate::parts::mail::{LetterName, Mail};
 use crate::parts::sessions::Splice;
 use crate::timing::{COMMITS_IN_A_LOCK, SAME_URGENCY_BLOCKS};
@@ -23,6 +24,9 @@ impl ClaimLettersHandler<'_> {
         let in_claims = mail.clone().filter(|mail| mail.claim.is_some()).count();
         let waiting: BTreeSet<_> = mail.map(Mail::rank).collect();
         self.gauges.on_greeted(connection, waiting.len());
+        for &(.., hash) in &waiting {
+            self.gauges.stopwatches_mut().start(connection, Goal::Paid, hash, self.context.now_ms);
+        }
         // A phone that now has a slower link gets fewer letters the next time.
         let appetite = self.sessions.take_appetite(&phone).at(self.context.now_ms);
         let drafted = self.sessions[&connection].letters().notes();

@@ -14,6 +14,7 @@ use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag, deadlines};
 
 use crate::borrows::KeepMailboxHandler;
 use crate::effects::Due;
+use crate::parts::gauges::Goal;
 use crate::parts::mail::{LetterKey, LetterName, Mail, Upstream, last_chance};
 use crate::parts::peers::Errand;
 use crate::timing::RELEASE_RETRY_MS;
@@ -156,6 +157,9 @@ impl KeepMailboxHandler<'_> {
     fn line_up(&mut self, payee: PhoneId, hash: PaymentHash) {
         let Some(mail) = self.mail.get((payee, hash)).filter(|it| it.is_idle()) else { return };
         self.effects.note_payee(payee);
+        if let Some(connection) = self.sessions.connection_of(&payee) {
+            self.gauges.stopwatches_mut().on_letter(connection, hash, self.context.now_ms);
+        }
         match self.sessions.touch_phone(&payee) {
             Some(session) if session.shown().knows(mail.letter.face) => {}
             Some(session) => session.shown_mut().queue(mail.rank()),
@@ -259,6 +263,12 @@ impl KeepMailboxHandler<'_> {
             let (payee, untold) = (mail.payee, mail.untold_verdict());
             self.gauges.on_decided(payee, hash);
             if let Some(connection) = self.sessions.connection_of(&payee) {
+                self.gauges.stopwatches_mut().stop(
+                    connection,
+                    Goal::Paid,
+                    hash,
+                    self.context.now_ms,
+                );
                 self.gauges.on_verdict(connection, self.context.now_ms);
             }
             if let Some((verdict, session)) = untold.zip(self.sessions.touch_phone(&payee)) {

@@ -84,6 +84,7 @@ impl AdmitHelloHandler<'_> {
         );
         self.sessions.begin(connection, session);
         self.gauges.on_wake(connection, woke_ms);
+        self.gauges.stopwatches_mut().on_let_in(connection, woke_ms, self.context.now_ms);
         if !question.is_some_and(|question| self.carry_to_towers().ask_towers(connection, question))
         {
             self.sessions[&connection].greet_now();

@@ -6,6 +6,7 @@ use tallyfern_wire::phone::{EarlyOffer, ToPhone};
 use tallyfern_wire::{ConnectionId, Height};
 
 use crate::borrows::GreetPhoneHandler;
+use crate::parts::gauges::Goal;
 
 /// A guess of the height may change a payee's time to collect by one part in this many.
 const LIFE_TO_ERROR: Height = 100;
@@ -17,6 +18,7 @@ impl GreetPhoneHandler<'_> {
         early: EarlyOffer,
     ) -> Result<(), Violation> {
         let hash = early.offer.face.hash;
+        self.gauges.stopwatches_mut().start(connection, Goal::Saved, hash, self.context.now_ms);
         let is_new = self.payments.get(&hash).is_none();
         // A proposal would stand, and the copy of the wallet that is in use would never sign it.
         let is_old_copy = self.sessions[&connection].presence().is_wary(self.context.now_ms);
