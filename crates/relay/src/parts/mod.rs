@@ -232,7 +232,7 @@ impl Parts {
             recent,
             amends: Amends::load(state)?,
             servers: Servers::default(),
-            peers: Peers::new(settings.id, settings.directory.relays.len()),
+            peers: Peers::new(settings.id, settings.directory.relays.len(), settings.margins()),
             towers: Towers::load(state, settings.directory.towers.len(), now_ms)?,
             rollback: Rollback::load(state)?,
             gauges: Gauges::load(state)?,

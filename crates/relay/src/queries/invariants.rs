@@ -22,6 +22,11 @@ impl InvariantsQuery<'_> {
         let all = || self.peers.ids().flat_map(|relay| self.peers.trunks(relay).iter());
         all().try_for_each(|(_, trunk)| trunk.check())?;
         holds(all().count() == trunks, "each trunk has a channel")?;
+        let expiries = self.peers.ids().flat_map(|relay| {
+            let trunks = self.peers.trunks(relay).iter();
+            trunks.flat_map(move |(_, trunk)| trunk.expiries().map(move |it| (relay, it)))
+        });
+        holds(self.peers.timeouts().are_of(expiries), "the timeouts are those of the locks")?;
         let offered: usize = all().map(|(_, trunk)| trunk.offered().count()).sum();
         holds(offered == locks, "each lock that a trunk counts has a payment")
     }

@@ -4,6 +4,7 @@ mod debts;
 mod pins;
 mod published;
 mod recalls;
+mod timeouts;
 mod verdicts;
 
 use tallyfern_channel::Channel;

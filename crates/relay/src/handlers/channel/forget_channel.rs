@@ -12,7 +12,7 @@ impl ForgetChannelHandler<'_> {
         self.towers.forget_channel(&tag);
         self.loans.recount(party, self.channels, self.recent);
         if let Party::Relay(relay) = party {
-            self.peers.trunks_mut(relay).remove(&tag);
+            self.peers.remove_trunk(relay, &tag);
         }
     }
 

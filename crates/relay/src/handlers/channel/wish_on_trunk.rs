@@ -101,7 +101,8 @@ impl WishOnTrunkHandler<'_> {
             self.peers.trunks_mut(relay).on_no_room(face.amount, self.chain.height());
             return None;
         };
-        self.peers.trunks_mut(relay).reserve(&tag, face, self.chain.height());
+        self.peers.trunks_mut(relay).on_room_found(face, self.chain.height());
+        self.peers.offer_lock(relay, &tag, face);
         Some(tag)
     }
 

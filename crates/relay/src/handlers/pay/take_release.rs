@@ -92,6 +92,11 @@ impl TakeReleaseHandler<'_> {
     fn take_release(&mut self, relay: RelayId, face @ Face { hash, .. }: Face) {
         let trunk = match self.peers.link_to(relay) {
             Some(None) => Some(None),
+            Some(Some(_)) if !self.peers.timeouts().has_room(relay, face.expiry) => {
+                // Another trunk would not help, so none is asked for.
+                self.peers.trunks_mut(relay).on_refusal(self.chain.height());
+                return self.peers.tell(relay, ToPeer::ReleaseRefused(hash));
+            }
             Some(Some(_)) => self.wish_on_trunk().reserve_room(relay, face).map(Some),
             // The link was lost while the release waited.
             None => None,

@@ -60,8 +60,8 @@ impl Trunks {
         self.by_tag.entry(tag).or_default();
     }
 
-    pub fn remove(&mut self, tag: &Tag) {
-        self.by_tag.remove(tag);
+    pub(super) fn remove(&mut self, tag: &Tag) -> Option<Trunk> {
+        self.by_tag.remove(tag)
     }
 
     pub fn on_link_lost(&mut self) {
@@ -108,14 +108,13 @@ impl Trunks {
         }
     }
 
-    pub fn reserve(&mut self, tag: &Tag, face: Face, height: Height) {
+    pub fn on_room_found(&mut self, face: Face, height: Height) {
         self.refused.on_met(face.amount);
         let sent = self.sent.entry(height / FLOW_BLOCKS).or_default();
         *sent = (*sent + face.amount).min(MAX_AMOUNT);
         if self.sent.len() > 2 {
             self.sent.pop_first();
         }
-        self[tag].offer(face);
     }
 
     pub fn sent_lately(&self, height: Height) -> Amount {
@@ -176,8 +175,9 @@ impl IndexMut<&Tag> for Trunks {
 #[derive(Default)]
 pub(crate) struct Trunk {
     in_use: bool,
-    /// This relay's locks, from the moment when they are wished for until they are gone.
-    offered: BTreeMap<PaymentHash, Amount>,
+    /// This relay's locks, from the moment when they are wished for until they are gone, with
+    /// their expiries.
+    offered: BTreeMap<PaymentHash, (Amount, Height)>,
     offered_amount: Amount,
     /// On the host, by wisher.
     wishes: BTreeMap<(PaymentHash, Side), Wish>,
@@ -223,14 +223,24 @@ impl Trunk {
         self.offered.contains_key(hash)
     }
 
-    pub fn offer(&mut self, face: Face) {
-        if self.offered.insert(face.hash, face.amount).is_none() {
-            self.offered_amount += face.amount;
-        }
+    pub fn expiries(&self) -> impl Iterator<Item = Height> {
+        self.offered.values().map(|&(_, expiry)| expiry)
     }
 
-    pub fn on_lock_gone(&mut self, hash: &PaymentHash) {
-        self.offered_amount -= self.offered.remove(hash).unwrap_or(0);
+    /// Tells whether the lock is new.
+    pub(super) fn offer(&mut self, face: Face) -> bool {
+        let is_new = self.offered.insert(face.hash, (face.amount, face.expiry)).is_none();
+        if is_new {
+            self.offered_amount += face.amount;
+        }
+        is_new
+    }
+
+    /// Gives its expiry, if it was offered.
+    pub(super) fn on_lock_gone(&mut self, hash: &PaymentHash) -> Option<Height> {
+        let (amount, expiry) = self.offered.remove(hash)?;
+        self.offered_amount -= amount;
+        Some(expiry)
     }
 
     pub fn takes_guests_wish(&self) -> Result<(), Violation> {
@@ -366,7 +376,8 @@ impl Trunk {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        holds(self.offered.values().sum::<Amount>() == self.offered_amount, "offers add up")?;
+        let sum: Amount = self.offered.values().map(|(amount, _)| amount).sum();
+        holds(sum == self.offered_amount, "offers add up")?;
         holds(self.offered.len() <= MAX_TRUNK_LOCKS, "a trunk's locks are within their limit")?;
         holds(self.wishes.is_empty() == self.propose_at_ms.is_none(), "every wish has its time")
     }

@@ -44,9 +44,8 @@ impl DecidePaymentHandler<'_> {
             .into_iter()
             .flatten()
             .for_each(|errand| self.peers.outbox_mut(payee_relay).push(errand, face));
-        let trunks = self.peers.trunks_mut(payee_relay);
-        if let Some(tag) = trunk.filter(|tag| trunks.get(tag).is_some()) {
-            trunks[&tag].offer(face);
+        if let Some(tag) = trunk.filter(|tag| self.peers.trunks(payee_relay).get(tag).is_some()) {
+            self.peers.offer_lock(payee_relay, &tag, face);
         }
     }
 
@@ -325,7 +324,7 @@ impl DecidePaymentHandler<'_> {
 
     pub fn on_own_lock_gone(&mut self, relay: RelayId, hash: PaymentHash) {
         if let Some(tag) = self.payments.leave_trunk(&hash) {
-            self.peers.trunks_mut(relay)[&tag].on_lock_gone(&hash);
+            self.peers.on_lock_gone(relay, &tag, &hash);
         }
         self.follow_payee(hash);
         self.tidy_payment(hash);
