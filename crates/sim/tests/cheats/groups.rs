@@ -126,6 +126,35 @@ fn no_force_removes_a_group_before_its_heirs_have_its_records() {
     assert_punished(&mut world, &old);
 }
 
+/// Gives whether the channel has been spliced, which ends all its old states.
+fn is_spliced_after_a_removal(is_forced: bool) -> bool {
+    let mut world = world();
+    let old = receive(&mut world);
+    grow(&mut world);
+    if is_forced {
+        TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+    }
+    retire(&mut world, FIRST);
+    world.remove_group(FIRST, is_forced).unwrap();
+    apply(&mut world);
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    world.run_for(20_000);
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.sleep(phone));
+    receive(&mut world);
+    assert!(!shows(&world, PAYEE, |it| *it == Event::Closed));
+    is_spent(&world, &old)
+}
+
+#[test]
+fn a_phone_ends_its_old_states_once_their_group_is_removed_with_no_copy() {
+    assert!(is_spliced_after_a_removal(true), "its old states stay unguarded");
+}
+
+#[test]
+fn a_removal_whose_records_were_copied_costs_no_splice() {
+    assert!(!is_spliced_after_a_removal(false));
+}
+
 #[test]
 fn a_phone_with_an_old_directory_gets_owed_records_to_a_group_that_stays() {
     for is_removed in [false, true] {

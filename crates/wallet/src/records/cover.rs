@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::GroupId;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::groups::GroupStatus;
+use tallyfern_wire::{GroupId, Tag};
 
 /// For one channel. It is stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -20,8 +22,21 @@ impl Cover {
         self.has_gap
     }
 
-    pub fn acknowledged_by(&self, group: GroupId) -> u64 {
-        self.acknowledged.get(&group).copied().unwrap_or(0)
+    /// The channel's home group must also have what removed groups had. After a removal by force it
+    /// may not.
+    pub fn expected_at(&self, group: GroupId, directory: &Directory, tag: &Tag) -> u64 {
+        let is_there = |&it: &GroupId| {
+            it == group || is_removed(it, directory) && directory.home_group(tag) == group
+        };
+        self.acknowledged.iter().filter(|(it, _)| is_there(it)).map(|(_, records)| records).sum()
+    }
+
+    /// Copies stay where they are, though a group that is added later may become the home.
+    pub fn pass_on(&mut self, directory: &Directory, tag: &Tag) {
+        let removed = self.acknowledged.extract_if(.., |&it, _| is_removed(it, directory));
+        for (_, records) in Vec::from_iter(removed) {
+            *self.acknowledged.entry(directory.home_group(tag)).or_default() += records;
+        }
     }
 
     pub fn add(&mut self, group: GroupId, records: usize) {
@@ -31,4 +46,8 @@ impl Cover {
     pub fn note_gap(&mut self) {
         self.has_gap = true;
     }
+}
+
+fn is_removed(group: GroupId, directory: &Directory) -> bool {
+    matches!(directory.group_status(group), GroupStatus::Retired { .. })
 }

@@ -125,7 +125,7 @@ impl CountAttestationsHandler<'_> {
         heights.inspect(|&heights| self.towers.height.take(heights, sent.at_ms, now_ms));
         self.towers.routing.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {
-            self.channels.on_covered(sent.group, last);
+            self.channels.on_covered(sent.group, last, &self.directory);
             for state in first..=last {
                 towers
                     .iter()

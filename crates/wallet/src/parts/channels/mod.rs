@@ -7,6 +7,7 @@ use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::{Channel, State, Violation};
 use tallyfern_wire::chain::{self, is_commitment};
 use tallyfern_wire::channel::{Changes, Side, Step};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{
     Amount, GroupId, Height, PaymentHash, RelayId, RevocationSecret, StateNumber,
 };
@@ -429,9 +430,10 @@ impl Channels {
     }
 
     /// A quorum of `group` has the penalty records up to `last`.
-    pub fn on_covered(&mut self, group: GroupId, last: StateNumber) {
+    pub fn on_covered(&mut self, group: GroupId, last: StateNumber, directory: &Directory) {
         let home = self.edit_home();
         let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
+        home.cover.pass_on(directory, &home.ticket.tag);
         home.cover.add(group, covered.len());
         home.uncovered.retain(|state| state.number > last);
         home.covered_hash = home.covered_hash.then_all(&home.ticket.tag, &covered);

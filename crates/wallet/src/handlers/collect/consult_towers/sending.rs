@@ -25,8 +25,8 @@ impl ConsultTowersHandler<'_> {
         let twin = self.towers.routing.twin_of(route).filter(|_| order.len() > 1);
         let mut add = |route: Route, wait| {
             let group = route.group(&order);
-            let penalties =
-                self.channels.home.as_ref().map_or(0, |it| it.cover.acknowledged_by(group));
+            let expected = |it: &Home| it.cover.expected_at(group, &self.directory, &it.ticket.tag);
+            let penalties = self.channels.home.as_ref().map_or(0, expected);
             let sent = Sent { route, group, subject, errand, at_ms, penalties };
             (self.towers.requests.add(sent, wait), group)
         };
@@ -77,8 +77,8 @@ impl ConsultTowersHandler<'_> {
         let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, home.owed.clone(), claim);
         let (envelope, subject) = Envelope::seal(self.effects.draw(), &parcel, &keys);
         let wait = wait(self, envelope.body.len() as u64);
-        let penalties = self.channels.home().cover.acknowledged_by(group)
-            + self.channels.home().owed.len() as u64;
+        let Home { cover, owed, .. } = self.channels.home();
+        let penalties = cover.expected_at(group, &self.directory, &ticket.tag) + owed.len() as u64;
         let sent = Sent { route, group, subject, errand, at_ms: self.context.now_ms(), penalties };
         let request = self.towers.requests.add(sent, wait);
         if route.is_direct() {
