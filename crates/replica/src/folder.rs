@@ -76,6 +76,11 @@ pub(crate) fn is_refilling(data_dir: &Path) -> bool {
     data_dir.join(REFILLING).exists()
 }
 
+/// Tells a running replica to copy the third, if it and another have lost their stores.
+pub fn go_on_from_third(data_dir: &Path) -> io::Result<()> {
+    File::create(data_dir.join(GO_ON)).map(drop)
+}
+
 pub(crate) fn is_to_go_on(data_dir: &Path) -> bool {
     data_dir.join(GO_ON).exists()
 }

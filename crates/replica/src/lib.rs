@@ -26,6 +26,7 @@ use tallyfern_wire::crypto::Secret;
 pub use batch::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use driver::{LINK_LIMITS, Liaison, Observer, Replica};
 pub use error::Error;
+pub use folder::go_on_from_third;
 pub use layout::Identity;
 pub use machine::{
     AWAY_AFTER, Cause, Machine, Move, Output, Standing, TICK, Tuning, Vitals, Write,

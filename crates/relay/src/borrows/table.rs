@@ -374,7 +374,7 @@ handler! {
     changes rollback;
     lends channels, closes, gauges, loans, mail, pace, payments, peers, receipts, sessions, utxos;
     reads chain, forwardings, members, notes, recent, releases;
-    calls halt_if_old;
+    calls halt_if_old, send_backup;
 }
 
 handler! {

@@ -12,6 +12,7 @@ use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Vitals, Write};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::{Secret, digest};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, Height, RelayId, codec};
 
 use crate::{Actor, Dial, Env, Input, Party};
@@ -96,11 +97,15 @@ impl ReplicaNode {
         let group = u64::from(relay).to_le_bytes();
         let identity = Identity { group, index, size: env.shape.replicas };
         let machine = Machine::new(identity, store.clone(), env.rng.random(), env.shape.tuning);
+        let mut machine = machine.expect(SOUND);
+        if env.directory.status(RelayId(relay)) == RelayStatus::Abandoned {
+            machine.go_on_from_third();
+        }
         Self {
             me: Party::Replica(relay, index),
             relay,
             index,
-            machine: machine.expect(SOUND),
+            machine,
             store,
             write: None,
             term: None,

@@ -82,7 +82,7 @@ fn a_breach_is_punished_in_a_flood_that_outbids_everybody() {
     assert!(is_punished(20_000.0), "no penalty confirms in the window");
 }
 
-fn is_back_after_the_loss_of_two_disks(has_diary: bool) -> bool {
+fn is_back_after_the_loss_of_two_disks(has_diary: bool, is_abandoned: bool) -> bool {
     let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
     hold(&mut world, PAYER, PAYEE, LONG);
     visit(&mut world, PAYEE);
@@ -92,7 +92,9 @@ fn is_back_after_the_loss_of_two_disks(has_diary: bool) -> bool {
     if !has_diary {
         world.erase_diary(PAYEE);
     }
-    world.set_status(1, RelayStatus::Abandoned);
+    if is_abandoned {
+        world.set_status(1, RelayStatus::Abandoned);
+    }
     world.restore_from_seed(PAYEE);
     world.wake(PAYEE);
     world.run_for(120_000);
@@ -103,10 +105,11 @@ fn is_back_after_the_loss_of_two_disks(has_diary: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "its money stays locked")]
 fn a_channels_money_comes_back_though_its_phone_and_two_of_its_relays_disks_are_lost() {
-    assert!(is_back_after_the_loss_of_two_disks(true));
-    assert!(is_back_after_the_loss_of_two_disks(false), "its money stays locked");
+    for case @ (has_diary, is_abandoned) in [(true, true), (true, false), (false, true)] {
+        let is_back = is_back_after_the_loss_of_two_disks(has_diary, is_abandoned);
+        assert!(is_back, "its money stays locked: {case:?}");
+    }
 }
 
 #[test]

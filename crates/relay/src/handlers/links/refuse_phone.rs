@@ -18,7 +18,12 @@ impl RefusePhoneHandler<'_> {
             let is_later = hello.directory < self.settings.directory.serial;
             let signed = self.settings.signed_directory.as_deref().filter(|_| is_later);
             let directory = signed.map(|it| ToPhone::Directory(Box::new(it.clone())));
-            directory.into_iter().chain([ToPhone::Halted]).collect()
+            let channel = hello.restore.then(|| self.send_backup().old_channel(phone));
+            directory
+                .into_iter()
+                .chain(channel.unwrap_or_default())
+                .chain([ToPhone::Halted])
+                .collect()
         } else if is_ahead {
             // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
             vec![ToPhone::Behind]

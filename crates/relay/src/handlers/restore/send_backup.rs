@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tallyfern_wire::backup::{
-    Backup, BackupStart, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS, SentBackup,
+    Backup, BackupEnd, BackupStart, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS,
+    SentBackup,
 };
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
@@ -24,6 +25,10 @@ impl BytesLeft {
     fn take(&mut self, item: &impl Serialize) -> bool {
         self.0.checked_sub(codec::encode(item).len()).map(|left| self.0 = left).is_some()
     }
+}
+
+fn parts(backup: &[u8]) -> impl Iterator<Item = ToPhone> {
+    backup.chunks(BACKUP_PART_BYTES).map(|part| ToPhone::BackupPart(part.to_vec()))
 }
 
 impl SendBackupHandler<'_> {
@@ -63,9 +68,15 @@ impl SendBackupHandler<'_> {
         if rest.is_some() {
             self.sessions[&connection].tell(&ToPhone::BackupResumed);
         }
-        for part in rest.unwrap_or(&backup).chunks(BACKUP_PART_BYTES) {
-            self.sessions[&connection].tell(&ToPhone::BackupPart(part.to_vec()));
-        }
+        parts(rest.unwrap_or(&backup)).for_each(|part| self.sessions[&connection].tell(&part));
+    }
+
+    /// All that a halted relay vouches for: the phone's channel, whose exit is good in any state.
+    pub fn old_channel(&self, phone: PhoneId) -> Vec<ToPhone> {
+        let channel = self.channels.current(&phone).and_then(|tag| self.channel_backup(&tag));
+        let Some(channel) = channel else { return Vec::new() };
+        let backup = Backup { last_index: None, channels: vec![channel], forwardings: Vec::new() };
+        parts(&codec::encode(&(backup, BackupEnd::default()))).collect()
     }
 
     fn channel_backup(&self, tag: &Tag) -> Option<ChannelBackup> {

@@ -117,10 +117,14 @@ impl FetchBackupsHandler<'_> {
                     self.backup_fetch.end_calls(self.effects);
                     break;
                 }
-                // It gives no backup, and would keep the call open.
+                // It gives no payments, and would keep the call open.
                 ToPhone::Halted => {
-                    let relay = self.backup_fetch.relay_of(link);
-                    if self.recovery.restore.is_some() && !self.backup_fetch.has_failed(relay) {
+                    let (relay, channels) = self.backup_fetch.take_backup(link);
+                    if !channels.is_empty() {
+                        self.take_backup().take_old_channels(relay, &channels)?;
+                    } else if self.recovery.restore.is_some()
+                        && !self.backup_fetch.has_failed(relay)
+                    {
                         let news = "has lost its latest records, and cannot say whether this \
                                     wallet had a channel there";
                         self.effects.emit(Event::Delayed(format!("{relay} {news}")));

@@ -1,12 +1,13 @@
 //! Taking a relay's backup into a restored wallet (R8).
 
 mod claimed;
+mod old_disks;
 mod sent;
 mod trail;
 
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::RelayId;
-use tallyfern_wire::backup::{Backup, ChannelBackup, MAX_BACKUP_CHANNELS};
+use tallyfern_wire::backup::{Backup, BackupEnd, ChannelBackup, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::forwarding::Forwarding;
 
@@ -19,10 +20,15 @@ use crate::records::receipts::Receipts;
 /// Leaves the wallet as many indexes again.
 const MAX_SAID_INDEX: u32 = 1 << 30;
 
+fn decode(bytes: &[u8]) -> Result<(Backup, BackupEnd), Violation> {
+    let (backup, end) = Backup::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
+    require(backup.channels.len() <= MAX_BACKUP_CHANNELS, "a backup has too many channels")?;
+    Ok((backup, end))
+}
+
 impl TakeBackupHandler<'_> {
     pub fn take_backup(&mut self, relay: RelayId, bytes: &[u8]) -> Result<(), Violation> {
-        let (backup, end) = Backup::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
-        require(backup.channels.len() <= MAX_BACKUP_CHANNELS, "a backup has too many channels")?;
+        let (backup, end) = decode(bytes)?;
         let homes = backup.channels.iter().map(|it| self.read_channel(relay, it));
         let homes: Vec<_> = homes.collect::<Result<_, _>>()?;
         let named = backup.last_index.filter(|&index| index < BORROWED_LINES);
