@@ -63,7 +63,7 @@ impl Page<'_> {
     fn chain(&mut self, chain: &ChainStatus) -> fmt::Result {
         self.gauges(&[
             ("mempool_transactions", "Waiting for a block.", chain.mempool_txs),
-            ("fee_rate", "For each vbyte, to be in the next block.", chain.fee_rate),
+            ("fee_rate", "For each vbyte, to have been in the last block.", chain.fee_rate),
             ("block_slots", "What a block has room for.", chain.block_slots),
             ("block_slots_used", "The mean of the last 150 blocks.", chain.used_slots),
         ])

@@ -191,7 +191,7 @@ impl ChainClient {
         self.call(&Request::Coins(*key)).await
     }
 
-    /// The rate, for each virtual byte, that would get into the next block if it were mined now.
+    /// The rate, for each virtual byte, that would have got into the last block.
     pub async fn fee_rate(&self) -> Result<Amount, ChainError> {
         self.call(&Request::FeeRate).await
     }

@@ -46,9 +46,11 @@ impl Resolver<'_> {
         Some((stage.signed(&self.countersign(stage.digest(), theirs), secrets), fee))
     }
 
-    /// A child that pays less for itself raises no parent.
-    fn least_child_fee(&self) -> Amount {
-        RECOIN_VBYTES * self.chain.fee_rate.min(going_rate(&self.chain))
+    /// What lifts a top rung to the last block's price. A child that pays less confirms only once
+    /// the flood is over, when it is not needed.
+    fn least_child_fee(&self, top: &Transaction) -> Amount {
+        let vbytes = top.vsize() as u64 + RECOIN_VBYTES;
+        self.chain.fee_rate.saturating_mul(vbytes).saturating_sub(BUDGET)
     }
 
     /// A phone touches its own money only when the going rate has outrun the relay's budget, and
@@ -69,7 +71,8 @@ impl Resolver<'_> {
         let amount = success.output[PAYOUT as usize].value.to_sat();
         let coin = Coin { outpoint, amount, key: self.scripts.keys.guest };
         let fee = (shortfall + RECOIN_VBYTES * going_rate(&self.chain)).min(amount);
-        (fee >= self.least_child_fee()).then(|| recoin(&coin, self.closing.key, &[], 0, fee))?
+        let lifts = fee >= self.least_child_fee(success);
+        lifts.then(|| recoin(&coin, self.closing.key, &[], 0, fee))?
     }
 
     /// Follows what a success in the host's commitment has made. Gives what it left of the budget.

@@ -37,7 +37,7 @@ pub struct FeeCoin<'a> {
 pub struct ChainView<'a> {
     pub spends: &'a dyn Spends,
     pub tip: Height,
-    /// What gets into the next block, for each virtual byte.
+    /// What got into the last block, for each virtual byte.
     pub fee_rate: Amount,
     /// Used in at most one transaction of a plan, and only if nothing else can pay.
     pub fee_coin: Option<FeeCoin<'a>>,

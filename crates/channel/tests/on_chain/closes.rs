@@ -189,9 +189,9 @@ fn a_fee_coin_gets_a_commitment_and_its_second_stage_through_a_flood() {
     let state = channel.state(0, vec![], vec![claim(0..1, 5000)]);
     let mut host = channel.node(Host, &state).publishing();
     let coins = [fee_coin(&mut ledger), fee_coin(&mut ledger)];
-    ledger.mine(1);
     ledger.set_block_txs(4);
     ledger.flood(8, 100, 50.0).unwrap();
+    ledger.mine(1);
     assert!(host.act(&mut ledger).bids[0].coin_wanted.is_some());
     ledger.mine(1);
     assert_eq!(host.resolve(&ledger).ending, None);

@@ -133,8 +133,9 @@ fn a_phone_pays_for_its_second_stage_only_where_the_budget_would_lose() {
 /// What the phone would offer in a flood, in its last blocks.
 fn dear_stage(ledger: &Ledger, channel: &Channel, state: &State) -> Transaction {
     let mut flooded = ledger.clone();
-    flooded.mine(10 - ledger.height());
+    flooded.mine(9 - ledger.height());
     flood(&mut flooded, 200.0);
+    flooded.mine(1);
     channel.node(Guest, state).knowing([0]).resolve(&flooded).packages.remove(0).remove(0)
 }
 
@@ -204,9 +205,11 @@ fn raised_at(by: Side, timeout: Height) -> [Height; 2] {
     let tower = tower(&channel, &state, by, &channel.claim_record(&state, 0..1).unwrap());
     let (phone, mut flooded) = (channel.node(Guest, &state).knowing([0]), ledger.clone());
     flood(&mut flooded, 50.0);
+    flooded.mine(1);
     let own_rate = BUDGET / tower.plan(&flooded).offers[0].vsize() as u64;
     ledger.set_block_txs(4);
     ledger.flood(8, timeout, own_rate as f64 + 0.5).unwrap();
+    ledger.mine(1);
     assert_eq!(ledger.fee_rate(), own_rate + 1);
     let mut raised = [Height::MAX; 2];
     while ledger.height() < timeout {

@@ -145,9 +145,9 @@ fn a_claim_record_also_serves_the_phones_own_commitment_in_any_flood() {
         let record = channel.claim_record(&state, 0..1).unwrap();
         let remedy = Remedy::new(&commitment, CLAIM, &record, WINDOW).unwrap();
         ledger.force(commitment).unwrap();
-        let tower = Tower { remedy, published: ledger.mine(1).height, fee_coin };
         ledger.set_block_txs(4);
-        ledger.flood(8, 2, flood_rate).unwrap();
+        ledger.flood(8, 3, flood_rate).unwrap();
+        let tower = Tower { remedy, published: ledger.mine(1).height, fee_coin };
         assert_eq!(tower.plan(&ledger).coin_wanted.is_some(), needs_coin);
         let plan = tower.finish(&mut ledger);
         assert_eq!((plan.finished, plan.missed), (Some(4), false));

@@ -262,7 +262,13 @@ impl ReplicaNode {
             }
         }
         match call {
-            Call::Broadcast => self.fee_rate = fee_rate.unwrap_or(self.fee_rate),
+            Call::Broadcast => {
+                let Some(rate) = fee_rate.filter(|&it| it != self.fee_rate) else { return };
+                self.fee_rate = rate;
+                if self.term.is_some() {
+                    self.tell_relay(env, relay::Input::FeeRate(rate));
+                }
+            }
             Call::Tip { asked_ms } if self.term.is_some() => {
                 self.tell_relay(env, relay::Input::Tip { asked_ms, height })
             }

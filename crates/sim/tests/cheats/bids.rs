@@ -204,19 +204,29 @@ fn a_lone_payee_with_time_to_spare_does_not_pay_for_a_flood_that_is_over() {
     }
 }
 
-/// No bid is over 1,024 times the usual fee, so the payee's child confirms only after the flood.
+/// No bid is over 1,024 times the usual fee, so a child would confirm only after the flood.
 #[test]
-#[should_panic(expected = "for a bid that could not win")]
 fn a_payee_pays_nothing_in_a_flood_that_outbids_everybody_and_ends_in_time() {
+    wait_out_a_flood(5000.0);
+}
+
+/// Its towers' coins can meet this price, and its whole claim cannot.
+#[test]
+fn a_payee_does_not_bid_its_whole_claim_in_a_flood_that_it_cannot_outbid() {
+    wait_out_a_flood(700.0);
+}
+
+fn wait_out_a_flood(fee_multiple: f64) {
     let mut stalled = Stalled::new(small_blocks());
-    stalled.publish(Side::Host);
+    let lock = stalled.publish(Side::Host);
     stalled.world.mine(1);
-    stalled.world.flood(stalled.timeout - 4 - stalled.world.height(), 5000.0);
+    stalled.world.flood(stalled.timeout - 4 - stalled.world.height(), fee_multiple);
     stalled.world.wake(PAYEE);
     stalled.pass_to(stalled.timeout);
     stalled.world.run_for(10_000);
     let paid = stalled.world.wallet(PAYEE).chain_fees();
     assert!(paid < 1000, "it has paid {paid} for a bid that could not win");
+    assert!(stalled.is_paid_and_else_silent(lock));
 }
 
 /// The towers have no coins left for fees.

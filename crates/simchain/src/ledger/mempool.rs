@@ -12,8 +12,6 @@ use tallyfern_wire::chain::USUAL_FEE_RATE;
 use super::MAX_ANCESTORS;
 use super::rules::Offer;
 
-/// Families that a quote passes over as too large. Past them it errs on the high side.
-const MAX_MISFITS: usize = 1000;
 /// The most that a family takes if none of it spends from several commitments.
 const MAX_PLAIN_FAMILY_SLOTS: u64 = MAX_ANCESTORS as u64 + 1;
 
@@ -104,9 +102,10 @@ impl Space {
         self.lowest_rate = Some(self.lowest_rate.map_or(rate, |lowest| lowest.min(rate)));
     }
 
-    /// The lowest whole rate that would have got what was left out into the block.
+    /// The lowest whole rate that would have got one more into the block.
     pub fn price(&self) -> Amount {
-        self.crowded_at.map_or(USUAL_FEE_RATE, rate_above)
+        let when_full = self.lowest_rate.filter(|_| self.is_full());
+        self.crowded_at.or(when_full).map_or(USUAL_FEE_RATE, rate_above)
     }
 
     /// A huge family does not count, or one dear transaction ahead of it would set the price.
@@ -258,6 +257,8 @@ impl Mempool {
     /// Takes all that fits and pays `least_rate`, best first. [`Self::end_block`] must follow.
     pub fn take_best(&mut self, space: &mut Space, least_rate: u128) -> Vec<Offer> {
         if least_rate == 0 && self.slots <= space.free_slots {
+            let last = self.by_ancestor_rate.last().map(|&(Reverse(rate), _)| rate);
+            space.lowest_rate = space.lowest_rate.into_iter().chain(last).min();
             space.free_slots -= self.slots;
             space.misfits.clear();
             return std::mem::take(self).entries.into_values().map(|entry| entry.offer).collect();
@@ -295,30 +296,6 @@ impl Mempool {
             trimmed.insert(worst, self.remove(worst));
         }
         trimmed
-    }
-
-    /// The lowest whole rate that outbids the last transaction to fit in `block_slots`.
-    pub fn fee_rate(&self, block_slots: u64) -> Amount {
-        if self.slots < block_slots {
-            return USUAL_FEE_RATE;
-        }
-        let (mut counted, mut free_slots, mut misfits) = (BTreeSet::new(), block_slots, 0);
-        let last = self.by_ancestor_rate.iter().find(|&&(_, arrival)| {
-            if self.entry(arrival).with_ancestors.slots > block_slots {
-                return false;
-            }
-            let mut new = self.with_ancestors([arrival].into());
-            new.retain(|at| !counted.contains(at));
-            match free_slots.checked_sub(new.iter().map(|&at| self.entry(at).own.slots).sum()) {
-                Some(left) => {
-                    free_slots = left;
-                    counted.extend(new);
-                }
-                None => misfits += 1,
-            }
-            free_slots == 0 || misfits == MAX_MISFITS
-        });
-        last.map_or(USUAL_FEE_RATE, |(rate, _)| rate_above(rate.0))
     }
 
     /// The entry must have no parents here or no children.

@@ -208,10 +208,10 @@ impl<S: Store> Ledger<S> {
         self.history().height_of(txid)
     }
 
-    /// The rate, for each virtual byte, that would get into the next block if it were mined now,
-    /// and into the last one too: a flood can be kept out of sight until its block is mined.
+    /// The rate, for each virtual byte, that would have got into the last block. What only waits
+    /// does not count, as its sender can withdraw it unpaid.
     pub fn fee_rate(&self) -> Amount {
-        self.mempool.fee_rate(self.params.block_txs.into()).max(self.last_price)
+        self.last_price
     }
 
     /// The secrets with which the mempool's transactions have tried to take these outputs of commitments.

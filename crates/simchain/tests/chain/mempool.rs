@@ -168,8 +168,9 @@ fn unconfirmed_chains_are_bounded() {
 fn the_quoted_rate_gets_into_a_flooded_block_and_leftovers_are_withdrawn() {
     let mut ledger = ledger_with_slots(10);
     let [a, b, c] = coins(&mut ledger);
-    assert_eq!(ledger.fee_rate(), 1);
-    ledger.flood(15, 3, 5.0).unwrap();
+    ledger.flood(15, 4, 5.0).unwrap();
+    assert_eq!(ledger.fee_rate(), 1, "nobody has paid yet");
+    ledger.mine(1);
     assert_eq!(ledger.fee_rate(), 6);
     let (patient, urgent) = (spend(&[a], 4 * VBYTES), spend(&[b], 6 * VBYTES));
     ledger.submit_package(vec![patient.clone(), urgent.clone()]).unwrap();

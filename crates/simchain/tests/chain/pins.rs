@@ -175,7 +175,7 @@ fn a_spend_that_a_full_mempool_refuses_is_mined_when_the_crowd_vanishes() {
     assert!(mined(&mut ledger).contains(&honest.compute_txid()));
 }
 
-/// A blockful of offers at 50 raises the quote. All descend from one that has replaced a small spend
+/// A blockful of offers at 50 waits. All descend from one that has replaced a small spend
 /// with a better rate than their family's.
 fn feign_a_flood(mut ledger: Ledger) {
     let [own] = coins(&mut ledger);
@@ -189,6 +189,7 @@ fn feign_a_flood(mut ledger: Ledger) {
         ledger.submit(tx).unwrap();
     }
     let (quote, txs) = (ledger.fee_rate(), mined(&mut ledger).len());
+    let quote = quote.max(ledger.fee_rate());
     assert!(quote == 1 || txs == 2000, "the quote was {quote} for a block of {txs}");
 }
 
@@ -200,34 +201,8 @@ fn control_a_flood_that_raises_the_quote_is_paid_for_on_a_ledger_that_forgets() 
 }
 
 #[test]
-#[should_panic(expected = "for a block of 2")]
 fn a_flood_that_raises_the_quote_is_paid_for() {
     feign_a_flood(Ledger::default());
-}
-
-/// When the quote is read, the two ledgers have been offered the very same.
-#[test]
-fn no_quote_can_tell_a_feigned_flood_from_a_real_one() {
-    let [real, feigned] = [false, true].map(|is_feigned| {
-        let mut ledger = ledger_with_slots(200);
-        let [own] = coins(&mut ledger);
-        let amount = 100 * COIN;
-        let purse = Coin { outpoint: ledger.fund(anyone(), amount).unwrap(), amount };
-        ledger.mine(1);
-        let ballast = fan_out(&[own], 1000, 50_000);
-        let root = fan_out(&[purse, output(&ballast, 0)], 200, COIN);
-        let crowd = outputs(&root).into_iter().map(|coin| spend(&[coin], 4800));
-        [ballast, root].into_iter().chain(crowd).for_each(|tx| ledger.submit(tx).unwrap());
-        let quote = ledger.fee_rate();
-        if is_feigned {
-            ledger.submit(spend(&[purse], 9600)).ok();
-        }
-        (quote, mined(&mut ledger).len())
-    });
-    assert!(
-        real.0 > 1 && real.0 == feigned.0 && real.1 > 100 && feigned.1 == 2,
-        "{real:?} {feigned:?}"
-    );
 }
 
 #[test]
@@ -257,7 +232,11 @@ fn quote_after_a_block_with(ahead: usize) -> (Ledger, u64) {
 
 #[test]
 fn the_quote_counts_a_flood_that_is_seen_only_in_its_block() {
-    assert_eq!(quote_after_a_block_with(2).1, 1, "nothing was left out");
+    assert_eq!(quote_after_a_block_with(1).1, 1, "a slot was free");
+    assert!(
+        (2..10).contains(&quote_after_a_block_with(2).1),
+        "the cheap family took the last slots"
+    );
     for ahead in [3, 4] {
         let (mut ledger, quote) = quote_after_a_block_with(ahead);
         assert!((190..=210).contains(&quote), "{quote} after {ahead}");
@@ -291,7 +270,7 @@ fn a_refused_parent_is_not_mined_without_the_child_that_pays_for_it() {
 /// The cheat has replaced the spend and withdrawn its own, so nothing in the mempool is left out.
 #[test]
 fn the_quote_counts_a_flood_that_keeps_out_only_a_replaced_spend() {
-    for (ahead, quotes) in [(2, 1..=1), (3, 190..=210)] {
+    for (ahead, quotes) in [(2, 2..=9), (3, 190..=210)] {
         let mut ledger = ledger_with_slots(4);
         let [target, own, crowd @ ..] = coins::<5>(&mut ledger);
         let honest = spend(&[target], 400);

@@ -205,8 +205,8 @@ async fn settings_hold_until_a_restart_brings_back_the_configs() {
     let txs = chain.spends(10, 0).await;
     chain.control.set_block_txs(5).await.unwrap();
     chain.broadcast(&txs).await;
-    assert!(chain.client.fee_rate().await.unwrap() > 1);
     chain.control.mine(1).await.unwrap();
+    assert!(chain.client.fee_rate().await.unwrap() > 1);
     assert_eq!(next_block(&mut events).await.txs.len(), 1 + 5);
 
     let chain = chain.restart().await;

@@ -110,7 +110,6 @@ fn jammed(block_txs: u32) -> (Ledger, [Coin; 2]) {
 #[test]
 fn transactions_that_fit_no_block_do_not_keep_blocks_empty() {
     let (mut ledger, [own, _]) = jammed(2000);
-    assert_eq!(ledger.fee_rate(), 2);
     // No node of the network ever bids more.
     let honest = spend(&[own], 1024 * 100);
     ledger.submit(honest.clone()).unwrap();

@@ -148,7 +148,8 @@ fn a_mass_of_top_rungs_keeps_no_claim_out() {
     rig.ledger.mine(1);
     breached().for_each(|it| rig.ledger.submit(rungs(it)[1].clone()).unwrap());
     rig.follow();
-    rig.mine(1);
+    // The first block shows their price.
+    rig.mine(2);
     assert_eq!(rig.phone_money(&payee), CLAIMED);
 }
 

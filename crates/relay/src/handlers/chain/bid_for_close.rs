@@ -29,6 +29,13 @@ impl BidForCloseHandler<'_> {
         self.utxos.keep_fee_coins(|coin| pledge(self.channels, self.recent, coin));
     }
 
+    /// A block's price comes after the block, so the bids at this tip have not met it.
+    pub fn bid_again(&mut self) {
+        for tag in Vec::from_iter(self.closes.bids().tags()) {
+            self.closes.resolve_again(tag, self.channels);
+        }
+    }
+
     pub fn on_outbid(&mut self, all: Vec<Outbid>) {
         for tag in self.closes.bids_mut().on_refusals(all, self.chain.height()) {
             self.closes.resolve_again(tag, self.channels);

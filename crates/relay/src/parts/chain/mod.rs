@@ -64,7 +64,7 @@ impl Chain {
         self.progress != CatchUp::AtTip
     }
 
-    /// What gets into the next block.
+    /// What got into the last block.
     pub fn fee_rate(&self) -> Amount {
         self.fee_rate
     }

@@ -39,6 +39,11 @@ struct Bidding {
 }
 
 impl Bids {
+    /// The closes that have something on offer.
+    pub fn tags(&self) -> impl Iterator<Item = Tag> {
+        self.closes.keys().copied()
+    }
+
     pub fn take_coins(&mut self, tag: Tag) -> LentCoins {
         self.closes.get_mut(&tag).map(|it| std::mem::take(&mut it.coins)).unwrap_or_default()
     }

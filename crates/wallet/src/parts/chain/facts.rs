@@ -24,7 +24,7 @@ impl Facts {
         self.spends.get(outpoint).filter(|spend| is_final(spend.height, self.tip))
     }
 
-    /// Whether the usual fee gets into the next block.
+    /// Whether the usual fee got into the last block.
     pub fn has_room(&self) -> bool {
         self.fee_rate <= USUAL_FEE_RATE
     }
