@@ -29,6 +29,13 @@ Retiring a group of the ring pairs the rest at random too. So `add-group` and `a
 Groups of five had a bug of their own. A tower gave up waiting for a witness unless *two* other mates had missed the record. That meant "all others" only in a group of four.
 With five, two holders that came back late each heard two such mates, showed each other nothing, and the payment was lost. The bound is now the group's size less two.
 
+## What a lost site costs
+
+On real processes, each of three sites was stopped in turn, with a lone group of five and with four groups of four. Every phone paid and collected each time.
+
+`scenario site-lost --scale 0.01` pauses the site instead, so nothing tells a phone that its first group is gone. Two groups of three and two of four ran side by side, once, at a load average of 170.
+Neither missed a payment. The longest wait as a site was lost was 3.0 s with three, and 5.8 s with four. Both missed the scenario's other limit of 3 s, so the load spoils these figures, and an idle machine must settle them.
+
 ## What stays
 
 `up` and scripts still make smaller groups when they are given 1 to 3, 6, 7 or 11 towers, as many tests and published scripts do. They run on one machine or hold no money, and `status` does not fail for `up`.

@@ -45,7 +45,7 @@ pub fn replace_two_keys_with_kills(shell: &Shell, first: &Directory) {
     shell.ok(line);
     let directory = shell.directory();
     let is_new = before.iter().zip(link_keys(&directory)).map(|(old, new)| *old != new);
-    assert_eq!(Vec::from_iter(is_new), [false, true, false, false, true]);
+    assert_eq!(Vec::from_iter(is_new), [false, true, false, false, true, false]);
     assert_eq!((directory.serial, directory.rotations), (3, Default::default()));
 }
 

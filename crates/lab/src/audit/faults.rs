@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::directory::WITNESSED_GROUP_TOWERS;
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::time::{Moment, NEVER};
@@ -18,7 +19,7 @@ const LONG_DELAY_MS: u32 = 1000;
 /// Two replicas may mark the third as away once they have served without it for this long (R17).
 const MAY_MARK_MS: Millis = 9000;
 const MUST_MARK_MS: Millis = 13_000;
-const TOWERS_PER_GROUP: u16 = 3;
+const SMALL_GROUP_TOWERS: u16 = 3;
 
 #[derive(Clone, Default)]
 struct Cluster {
@@ -187,8 +188,11 @@ impl Cluster {
         let [payers, payees] = relays.map(|relay| self.leaders(relay, world));
         let linked = relays[0] == relays[1]
             || payers.iter().all(|&a| payees.iter().all(|&b| self.can_talk(a, b)));
-        // With more towers up than there are groups, some group has two, whatever the grouping.
-        let needed = (world.towers.div_ceil(TOWERS_PER_GROUP) + 1).min(world.towers);
+        // With so many up, some group has its quorum, whichever they are.
+        let needed = match world.has_witnesses() {
+            true => 2 * (world.towers / WITNESSED_GROUP_TOWERS) + 1,
+            false => (world.towers.div_ceil(SMALL_GROUP_TOWERS) + 1).min(world.towers),
+        };
         let watching =
             (0..world.towers).filter(|&tower| self.watches(TowerId(tower), world)).count();
         !payers.is_empty() && !payees.is_empty() && linked && watching >= needed.into()

@@ -76,7 +76,7 @@ fn a_bad_event_is_refused_with_its_line_and_cause() {
         (r#"{"t":-5,"op":"wake","phone":1}"#, "only a `pay`"),
         (r#"{"t":4,"op":"heal"}"#, "out of order"),
         (r#"{"t":1e300,"op":"heal"}"#, "must be from"),
-        (r#"{"t":5,"op":"kill","node":"tower-6"}"#, "towers 0 to 5"),
+        (r#"{"t":5,"op":"kill","node":"tower-8"}"#, "towers 0 to 7"),
         (r#"{"t":5,"op":"kill","node":"relay-0.3"}"#, "replicas 0 to 2"),
         (r#"{"t":5,"op":"kill","node":"router"}"#, "unknown node"),
         (r#"{"t":5,"op":"partition","sides":[["relay-4"]]}"#, "relays 0 to 3"),

@@ -162,7 +162,7 @@ fn faults_take_every_form_and_lose_one_disk_at_a_time() {
             _ => {}
         }
     }
-    assert_eq!(most_down, 4 + 6 + 1);
+    assert_eq!(most_down, 4 + 8 + 1);
     let shown: BTreeSet<_> = lines.iter().map(|line| format!("{:?}", line.event)).collect();
     let forms =
         "Pause,Partition,Old,Empty,Leader,Breach,Replay,Restart,cut_after: Some,silent: true";

@@ -165,7 +165,7 @@ fn thirty_seconds_of_coverage_before_the_cutoff_get_a_payee_paid() {
 
 #[test]
 fn a_miss_is_a_shortfall_if_faults_left_no_clear_thirty_seconds() {
-    let towers = ["tower-0", "tower-1", "tower-3", "tower-4"];
+    let towers = ["tower-0", "tower-1", "tower-4", "tower-5"];
     for nodes in [&["relay-0"][..], &["relay-1"], &["chain"], &towers] {
         let audit = paid_at(69.0).outage(nodes, 20.0, 35.0).audit();
         assert_eq!((audit.counts.missed, audit.found.kinds()), (1, vec![Shortfall]), "{nodes:?}");
