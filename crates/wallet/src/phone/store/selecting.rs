@@ -10,6 +10,8 @@ use crate::phone::{Error, Problem};
 
 /// Unspent notes have rows, and are no lines.
 const NO_LIMIT: i64 = -1;
+/// A period with fewer payments is read whole, through the index of their times.
+const FEW_PAYMENTS: i64 = 1000;
 
 /// One page of the history.
 #[derive(Clone, Debug)]
@@ -36,8 +38,10 @@ impl Store {
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
             let page = params![page_end(before), from, to, limit];
+            let how = if self.is_short_period(from, to)? { "" } else { "NOT INDEXED" };
+            let all = params![page_end(before), from, to, NO_LIMIT];
             let mut lines = Vec::from_iter(
-                self.shown_entries(&filter, params![page_end(before), from, to, NO_LIMIT], limit)?
+                self.shown_entries(&format!("{how} {filter}"), all, limit)?
                     .into_iter()
                     .map(HistoryLine::Payment),
             );
@@ -49,6 +53,15 @@ impl Store {
             lines.truncate(limit as usize);
             Ok(lines)
         })
+    }
+
+    /// A longer one is read in the order of its numbers, as the index would have all its rows
+    /// sorted for each page.
+    fn is_short_period(&self, from_ms: i64, to_ms: i64) -> Result<bool, Problem> {
+        let query = "SELECT 1 FROM payments WHERE created_ms >= ? AND created_ms < ? LIMIT 1 OFFSET ?";
+        let is_bounded = (from_ms, to_ms) != (0, i64::MAX);
+        let mut many = self.connection.prepare_cached(query)?;
+        Ok(is_bounded && !many.exists([from_ms, to_ms, FEW_PAYMENTS])?)
     }
 
     /// Up to `limit` payments with this number or a higher one, oldest first. Damaged rows are left out.
@@ -94,5 +107,34 @@ impl Store {
         };
         let id = highest("sqlite_autoindex_payments_1")?.max(highest("spare_payments")?);
         id.map_or(Ok(None), |id| self.order(id.cast_unsigned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::phone::tests::{Rig, turn};
+    use crate::{Payment, Turn};
+
+    fn bytes_read() -> u64 {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_page_of_a_long_history_reads_little_more_than_a_page_of_a_short_one() {
+        let (mut rig, line) = (Rig::new(), turn(1..2, &[1]).payments.remove(0));
+        let [short, long] = [0..2000, 2000..20_000].map(|numbers| {
+            let payments = numbers.map(|number| Payment { number, ..line.clone() }).collect();
+            let turn = Turn { payments, ..Turn::default() };
+            rig.phone.store.write(&turn, &Default::default(), 1_800_000_000_000).unwrap();
+            [(0..u64::MAX, 1), (1..u64::MAX, 1), (1..2, 0)].map(|(created_ms, count)| {
+                let (store, before) = (rig.phone.store().reader().unwrap(), bytes_read());
+                let page = Selection { before: None, limit: 1, created_ms, is_incoming: None };
+                assert_eq!(store.select(&page).unwrap().len(), count);
+                bytes_read() - before
+            })
+        });
+        assert!(short.iter().zip(long).all(|(short, long)| long < 2 * short), "{short:?} {long:?}");
     }
 }
