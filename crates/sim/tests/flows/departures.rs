@@ -93,7 +93,7 @@ fn a_payer_comes_back_if_its_old_relay_took_it_for_an_old_copy() {
 }
 
 /// Its phone has paid, and sleeps through the relay's retirement.
-fn retire_over_a_sleeping_payer(has_heard: bool) {
+fn retire_over_a_sleeping_payer(has_heard: bool) -> World {
     let mut world = World::new(Shape::default());
     hold(&mut world, 1, 0, LONG);
     visit(&mut world, 0);
@@ -102,17 +102,21 @@ fn retire_over_a_sleeping_payer(has_heard: bool) {
     }
     world.set_status(1, RelayStatus::Retired);
     bury_all(&mut world);
-    assert_no_channel_is_kept(&mut world);
+    world
 }
 
 #[test]
 fn a_retired_relay_keeps_nothing_of_a_sleeper_that_has_heard_all() {
-    retire_over_a_sleeping_payer(true);
+    assert_no_channel_is_kept(&mut retire_over_a_sleeping_payer(true));
 }
 
 #[test]
-fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
-    retire_over_a_sleeping_payer(false);
+fn a_retired_relay_keeps_nothing_of_a_payer_that_has_woken_for_its_outcome() {
+    let mut world = retire_over_a_sleeping_payer(false);
+    world.wake(1);
+    world.run_for(60_000);
+    assert_eq!(shown!(world, 1, Delivered), 1);
+    assert_no_channel_is_kept(&mut world);
 }
 
 #[test]

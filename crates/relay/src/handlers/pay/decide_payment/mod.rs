@@ -5,7 +5,7 @@ mod promises;
 
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::is_final;
-use tallyfern_wire::directory::RelayStatus::{Abandoned, Retired};
+use tallyfern_wire::directory::RelayStatus::Abandoned;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Outcome, ToPhone};
 use tallyfern_wire::{PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
@@ -87,7 +87,7 @@ impl DecidePaymentHandler<'_> {
         else {
             return;
         };
-        let (payer, is_gone) = (payment.payer, !matches!(fate, Settled::Open));
+        let is_gone = !matches!(fate, Settled::Open);
         match payment.status {
             // A final commitment makes it as irrevocable as an update does.
             PaymentStatus::Proposed if !is_gone && !self.rollback.is_old() => {
@@ -101,10 +101,6 @@ impl DecidePaymentHandler<'_> {
             _ => {}
         }
         if is_gone {
-            // The chain shows the payer this preimage, so the relay need not outlast its sleep.
-            if matches!(fate, Settled::Succeeded(_)) && self.settings.own_status() == Retired {
-                self.payments.on_outcome_shown(payer, &hash);
-            }
             self.payments.end_hold(&hash);
             self.tidy_payment(hash);
         }

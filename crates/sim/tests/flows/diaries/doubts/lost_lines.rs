@@ -9,7 +9,6 @@ use crate::diaries::{OTHER, OWNER, history, restore, world};
 use crate::{AMOUNT, hold, shown, visit};
 
 #[test]
-#[should_panic(expected = "the delivery has no line")]
 fn a_payment_with_no_page_has_its_line_though_its_relay_has_retired() {
     let mut world = world();
     stall_pages(&mut world);
