@@ -86,6 +86,8 @@ enum PaymentStatus {
     Cancelled,
     /// It is past its expiry, and its money is not back yet, or its relay has not told its end.
     Overdue,
+    /// It was pending, and could not be collected this time. Its payer may still hold it.
+    Interrupted,
 }
 
 /// Counted from the moment when the relay saves the payment.
@@ -398,6 +400,11 @@ pub enum EventKind {
         id: u64,
         amount: u64,
     },
+    /// A pending payment could not be collected this time. If it is later, it is `Pending` again.
+    Interrupted {
+        hash: String,
+        amount: u64,
+    },
 }
 
 impl Event {
@@ -419,6 +426,9 @@ impl Event {
             }
             Happened::Lapsed { hash, amount } => {
                 EventKind::Lapsed { hash: hash.to_string(), amount }
+            }
+            Happened::Interrupted { hash, amount } => {
+                EventKind::Interrupted { hash: hash.to_string(), amount }
             }
             Happened::Elsewhere { id, hash } => EventKind::Elsewhere { id, hash: hash.to_string() },
             Happened::Accepted { hash, amount, memo, collect_by_ms } => {

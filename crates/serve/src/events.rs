@@ -63,6 +63,8 @@ pub enum EventKind {
     WithdrawalCancelled,
     /// The wallet cannot tell whether it was paid, or will be.
     WithdrawalElsewhere,
+    /// A pending payment could not be collected this time. If it is later, it is `pending` again.
+    Interrupted,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -225,6 +227,9 @@ pub(crate) fn take_in(
             (EventKind::Received, got(hash, Some(amount), Some(memo)).paid_once(office)?)
         }
         Happened::Lapsed { hash, amount } => (EventKind::Lapsed, got(hash, Some(amount), None)),
+        Happened::Interrupted { hash, amount } => {
+            (EventKind::Interrupted, got(hash, Some(amount), None))
+        }
         Happened::Elsewhere { id: None, hash } => (EventKind::Elsewhere, got(hash, None, None)),
         Happened::Spliced { fee, withdrawn: 0 } => {
             (EventKind::Deposited, Subject { fee: Some(Units(fee)), ..plain })

@@ -88,7 +88,8 @@ impl Terms {
 }
 
 /// A payer's payment goes from `queued` to `saved`, and ends as `delivered`, `refunded`, `cancelled` or
-/// `rejected`. A payee's goes from `pending` to `received` or `lapsed`. With `elsewhere` the wallet
+/// `rejected`. A payee's goes from `pending` to `received` or `lapsed`, or to `interrupted` if
+/// its payer may still hold it. With `elsewhere` the wallet
 /// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`, or `unknown`
 /// if a restored wallet cannot tell whether it was sent. A payment that has not ended by its expiry is
 /// `overdue` until its money is back, or its relay says that it was delivered.
@@ -108,6 +109,7 @@ pub enum Status {
     Cancelled,
     Unknown,
     Overdue,
+    Interrupted,
 }
 
 impl Status {
@@ -134,6 +136,7 @@ impl From<PaymentStatus> for Status {
             PaymentStatus::Pending => Self::Pending,
             PaymentStatus::Received => Self::Received,
             PaymentStatus::Lapsed => Self::Lapsed,
+            PaymentStatus::Interrupted => Self::Interrupted,
             PaymentStatus::Elsewhere => Self::Elsewhere,
         }
     }

@@ -269,6 +269,11 @@ pub enum Event {
         id: u64,
         amount: Amount,
     },
+    /// A pending payment could not be collected this time, and its payer may still hold it.
+    Interrupted {
+        hash: PaymentHash,
+        amount: Amount,
+    },
 }
 
 impl Event {
@@ -277,6 +282,7 @@ impl Event {
         match self {
             Self::Pending { hash, .. }
             | Self::Received { hash, .. }
+            | Self::Interrupted { hash, .. }
             | Self::Lapsed { hash, .. } => {
                 payment.incoming().is_some_and(|got| got.face.hash == *hash)
             }

@@ -151,6 +151,10 @@ pub enum Line {
         amount: Amount,
         memo: String,
     },
+    Interrupted {
+        hash: PaymentHash,
+        amount: Amount,
+    },
     Lapsed {
         hash: PaymentHash,
         amount: Amount,
@@ -257,6 +261,7 @@ impl Line {
             }
             Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
             Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
+            Event::Interrupted { hash, amount } => Self::Interrupted { hash, amount },
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
             Event::Elsewhere { id, hash } => Self::Elsewhere { id: id.map(Id), hash },
             Event::Funded { hash, amount, memo, collect_by_ms } => {

@@ -52,6 +52,7 @@ impl Payments {
             | Event::Missed { .. }
             | Event::Pending { .. }
             | Event::Received { .. }
+            | Event::Interrupted { .. }
             | Event::Lapsed { .. } => None,
             _ => return true,
         };

@@ -10,6 +10,8 @@ use super::custody::read_only_advice;
 use super::line::{Line, Unwithdrawn, with_memo};
 use crate::terminal::harmless;
 
+const MAY_BE_HELD: &str = "If its payer still holds it, a later sync collects it.";
+
 impl Line {
     pub fn in_words(&self, currency: Option<&Currency>) -> String {
         fmt::from_fn(|f| self.write(currency, f)).to_string()
@@ -88,13 +90,10 @@ impl Line {
             Self::Lapsed { amount, .. } => {
                 write!(f, "A pending payment of {} went back to its payer.", money(*amount))
             }
-            Self::Elsewhere { hash, .. } => write!(
-                f,
-                "This wallet cannot tell how the payment with reference {} ended. Another copy was \
-                 told, its relay has lost the record, or no verdict came in 30 days. A payee keeps \
-                 what it has collected.",
-                hash.reference()
-            ),
+            Self::Interrupted { amount, .. } => {
+                write!(f, "Collecting {} was interrupted. {MAY_BE_HELD}", money(*amount))
+            }
+            Self::Elsewhere { hash, .. } => write_elsewhere(hash.reference(), f),
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
             Self::Published { height, penalty_window } => write!(
                 f,
@@ -130,6 +129,15 @@ impl Unwithdrawn {
         };
         write!(f, "Withdrawal {id} of {} {end}.", shown(*amount, currency))
     }
+}
+
+fn write_elsewhere(reference: impl Display, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    write!(
+        f,
+        "This wallet cannot tell how the payment with reference {reference} ended. Another copy \
+         was told, its relay has lost the record, or no verdict came in 30 days. A payee keeps \
+         what it has collected."
+    )
 }
 
 fn write_balance(

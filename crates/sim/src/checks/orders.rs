@@ -77,7 +77,9 @@ impl World {
             .filter(|it| it.at_ms <= by.at_ms && it.party == Party::Phone(payee));
         let is_claimed = shown.rev().find_map(|it| match it.what {
             Event::Pending { hash, .. } if hash == claimed => Some(true),
-            Event::Lapsed { hash, .. } if hash == claimed => Some(false),
+            Event::Lapsed { hash, .. } | Event::Interrupted { hash, .. } if hash == claimed => {
+                Some(false)
+            }
             _ => None,
         });
         let breached =

@@ -157,6 +157,7 @@ impl Run {
             Event::Missed { .. } => Some("tickets missed"),
             Event::Rejected { .. } => Some("payments rejected"),
             Event::SpentTwice { .. } => Some("double spends proved"),
+            Event::Interrupted { .. } => Some("claims that were interrupted"),
             Event::Lapsed { .. } => Some("claims that lapsed"),
             Event::Spliced { .. } => Some("splices"),
             Event::Moved { .. } => Some("moves"),

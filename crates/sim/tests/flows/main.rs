@@ -18,6 +18,7 @@ mod disasters;
 mod expiries;
 mod handovers;
 mod histories;
+mod interrupted;
 mod last_words;
 mod later_releases;
 mod liquidity;
@@ -45,7 +46,6 @@ mod steps;
 mod summons;
 mod takeovers;
 mod trickles;
-mod unlocked;
 mod waits;
 mod waivers;
 

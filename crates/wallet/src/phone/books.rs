@@ -533,7 +533,7 @@ impl<'a> Page<'a> {
         let wallet = &self.wallet;
         let sent =
             wallet.parts.outgoing.iter().filter(|it| !it.is_unspent_note()).map(Outgoing::change);
-        let got = wallet.parts.incoming.iter().chain(wallet.parts.incoming.unlocked());
+        let got = wallet.parts.incoming.iter();
         let open: i64 = sent.chain(got.map(Incoming::change)).sum();
         wallet.holdings().total().cast_signed() - self.books.sum - open
     }

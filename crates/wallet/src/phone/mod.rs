@@ -225,7 +225,7 @@ impl Phone {
         };
         phone.recall_hosts();
         phone.judge_older_notes();
-        if phone.wallet.parts.is_unsaved() {
+        if phone.wallet.parts.is_unsaved() || phone.wallet.parts.incoming.finished().count() > 0 {
             phone.finish_turn()?;
         }
         Ok(phone)

@@ -27,6 +27,8 @@ pub enum PaymentStatus {
     Cancelled,
     /// It is past its expiry, and its money is not back yet, or its relay has not told its end.
     Overdue,
+    /// It was pending, and could not be collected this time. Its payer may still hold it.
+    Interrupted,
 }
 
 impl PaymentStatus {
@@ -55,6 +57,7 @@ impl From<IncomingStage> for PaymentStatus {
             IncomingStage::Pending => Self::Pending,
             IncomingStage::Received => Self::Received,
             IncomingStage::Lapsed => Self::Lapsed,
+            IncomingStage::Interrupted => Self::Interrupted,
             IncomingStage::Elsewhere => Self::Elsewhere,
         }
     }
@@ -175,7 +178,26 @@ pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::phone::tests::turn;
+    use crate::phone::Phone;
+    use crate::phone::tests::{KEY, Rig, keystore, turn};
+    use crate::records::home::NO_LINE;
+
+    #[test]
+    fn a_payment_that_0_8_kept_pending_in_no_channel_is_interrupted_once() {
+        let (mut rig, mut stored) = (Rig::new(), turn(7..8, &[]));
+        stored.payments[0].move_to(NO_LINE);
+        rig.phone.store_as_it_is(&stored);
+        drop(rig.phone);
+        for _ in 0..2 {
+            let dir = rig.dir.path();
+            let phone = Phone::open(&dir.join("w"), &KEY, keystore(dir)).unwrap();
+            let [line] = &phone.store().history(None, 9).unwrap()[..] else { panic!("more lines") };
+            assert_eq!((line.change(), phone.wallet().balance().pending), (0, 0));
+            let events = phone.store().events(9).unwrap().into_iter().map(|it| it.event);
+            let hash = stored.payments[0].hash();
+            assert_eq!(Vec::from_iter(events), [Event::Interrupted { hash, amount: 7 }]);
+        }
+    }
 
     #[test]
     fn a_payment_that_is_left_to_another_copy_gets_a_last_event() {

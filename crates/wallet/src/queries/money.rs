@@ -147,10 +147,7 @@ impl<'a> MoneyQuery<'a> {
         let mut balance = Balance {
             sending: sent.map(Outgoing::total).sum(),
             purse: notes.map(Outgoing::total).sum(),
-            pending: pending
-                .chain(self.incoming.unlocked())
-                .map(|payment| payment.face.amount)
-                .sum(),
+            pending: pending.map(|payment| payment.face.amount).sum(),
             on_chain: OwnCoin::sum(&self.funds.coins),
             stuck: stuck.map(|home| home.channel.state().balances.guest).sum(),
             ..Balance::default()

@@ -47,6 +47,9 @@ pub enum IncomingStage {
     Lapsed,
     /// This wallet has no proof of how it ended. What the claim paid is kept.
     Elsewhere,
+    /// Its lock timed out with a nearer payment, and paid nothing. Its payer may still hold it, and
+    /// a later claim has a line of its own.
+    Interrupted,
 }
 
 /// A smaller part is a plain payment unless it is a note, so that no order has many to add up.
@@ -73,9 +76,18 @@ impl Incoming {
         self.stage == IncomingStage::Received
     }
 
-    /// Whether its lock has timed out with a nearer payment, so that it waits for another.
-    pub(crate) fn is_unlocked(&self) -> bool {
-        self.stage == IncomingStage::Pending && self.line == NO_LINE
+    /// Whether this claim has ended with no payment for its payee.
+    pub(crate) fn has_failed(&self) -> bool {
+        matches!(self.stage, IncomingStage::Lapsed | IncomingStage::Interrupted)
+    }
+
+    /// 0.8.0 kept an interrupted payment pending, in no channel. Tells whether this was one.
+    pub(crate) fn interrupt_if_unlocked(&mut self) -> bool {
+        let is_unlocked = self.stage == IncomingStage::Pending && self.line == NO_LINE;
+        if is_unlocked {
+            self.stage = IncomingStage::Interrupted;
+        }
+        is_unlocked
     }
 
     /// The order that it counts towards.

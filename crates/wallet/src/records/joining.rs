@@ -33,6 +33,7 @@ pub(crate) enum Reach {
     Rejected,
     Cancelled,
     Locked,
+    Interrupted,
     Returned,
     Paid,
 }
@@ -88,6 +89,7 @@ impl Payment {
             Direction::Incoming(got) => match got.stage {
                 IncomingStage::Elsewhere => Reach::Elsewhere,
                 IncomingStage::Pending => Reach::Locked,
+                IncomingStage::Interrupted => Reach::Interrupted,
                 IncomingStage::Lapsed => Reach::Returned,
                 IncomingStage::Received => Reach::Paid,
             },
@@ -140,7 +142,7 @@ impl Payment {
     /// A claim whose lock timed out can be made again, and then has a line of its own.
     pub(crate) fn has_lapsed_unpaid(&self) -> bool {
         let got = self.incoming().filter(|_| !self.open);
-        got.is_some_and(|it| it.stage == IncomingStage::Lapsed && !it.settled)
+        got.is_some_and(|it| it.has_failed() && !it.settled)
     }
 
     /// Whether this record and a `later` one with its key can be of one line.
@@ -154,7 +156,7 @@ impl Payment {
 
     /// Whether its writer's next record with this key is of another line.
     pub(crate) fn ends_claim(&self) -> bool {
-        self.incoming().is_some() && self.progress() >= (Reach::Returned, true) && !self.open
+        self.incoming().is_some() && self.progress() >= (Reach::Interrupted, true) && !self.open
     }
 
     /// Of the `lines` that it can be of, the likeliest.

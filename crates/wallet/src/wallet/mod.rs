@@ -106,7 +106,6 @@ impl Wallet {
         if self.parts.ownership.is_inert() {
             self.parts.flush_link().fall_silent();
         }
-        self.parts.judge_close().end_unlocked_payments();
         self.parts.accept_proof().follow_accepted();
         self.parts.purse().tidy_notes();
         let is_unsaved = self.parts.is_unsaved();

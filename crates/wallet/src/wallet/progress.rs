@@ -72,8 +72,7 @@ impl Wallet {
     }
 
     pub(crate) fn has_read_chain(&self) -> bool {
-        let awaits_some = !self.parts.accepted.is_empty() || self.parts.incoming.has_unlocked();
-        let needs_tip = self.parts.channels.home.is_none() && awaits_some;
+        let needs_tip = self.parts.channels.home.is_none() && !self.parts.accepted.is_empty();
         self.parts.context.is_online()
             && (self.parts.chain.recheck_at_ms().is_some() || self.parts.unburied.is_empty())
             && !self.parts.anchoring().is_due()
@@ -118,11 +117,6 @@ impl Wallet {
 
     /// Whether no payment, update, tower record, opening, splice or close is unfinished.
     pub fn is_settled(&self) -> bool {
-        self.has_no_work()
-            && (self.parts.ownership.is_inert() || !self.parts.incoming.has_unlocked())
-    }
-
-    pub(crate) fn has_no_work(&self) -> bool {
         if self.parts.ownership.is_inert() {
             return true;
         }

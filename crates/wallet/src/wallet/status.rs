@@ -207,7 +207,7 @@ impl Wallet {
         let is_cut_off =
             matches!(self.parts.standing().status(), Status::Closed | Status::NoChannel)
                 && self.parts.directory.status(self.parts.relays.relay()).has_ended();
-        (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.has_no_work())
+        (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.is_settled())
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -9,7 +9,6 @@ use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::borrows::JudgeCloseHandler;
-use crate::records::custody::Role;
 use crate::records::evidence::{ClaimProof, End, HoldProof, timely_claim};
 use crate::records::home::{Home, Line};
 use crate::records::incoming::{Incoming, IncomingStage};
@@ -146,31 +145,14 @@ impl JudgeCloseHandler<'_> {
         }
     }
 
+    /// A lock has the timeout of its nearest payment, and the others' payers still hold theirs.
     fn on_lock_lost(&mut self, hash: &PaymentHash, tip: Height) {
-        let &Incoming { line, face, .. } = self.incoming.get(hash).expect("it was just judged");
-        if tip <= self.directory.margins.last_deadline(face.expiry) && self.incoming.unlock(hash) {
-            // So that no backup brings it back in that lock.
-            if self.channels.is_restored_line(line) {
-                self.channels.note_shown(line, *hash);
-            }
-        } else {
-            self.incoming.on_claim_lost(hash, self.effects);
+        let expiry = self.incoming.get(hash).expect("it was just judged").face.expiry;
+        let is_held = tip <= self.directory.margins.last_deadline(expiry);
+        match is_held.then(|| self.incoming.interrupt(hash)).flatten() {
+            Some(interrupted) => self.effects.emit(interrupted),
+            None => self.incoming.on_claim_lost(hash, self.effects),
         }
-    }
-
-    pub fn end_unlocked_payments(&mut self) {
-        if self.ownership.role == Role::Superseded || self.diary.awaits_groups() {
-            return self.incoming.leave_unlocked();
-        }
-        if !self.incoming.has_unlocked() || self.ownership.is_inert() {
-            return;
-        }
-        // The chain can answer before the relay has told of a restore on another phone.
-        let tip = self.chain.covered_tip().filter(|_| self.channels.usable_home().is_none());
-        let height = self.heights().height().map(|it| it.low).or(tip);
-        let margins = self.directory.margins;
-        self.incoming
-            .lapse_unlocked(|it| height > Some(margins.claim_timeout(it.expiry)), self.effects);
     }
 
     fn lacks_amends(&self, line: Line) -> bool {

@@ -35,8 +35,7 @@ impl WatchChainHandler<'_> {
             || awaits_coins
             || awaits_deposit
             // With no channel, no tower says when an awaited payment's time is over.
-            || (self.channels.home.is_none()
-                && (!self.accepted.is_empty() || self.incoming.has_unlocked()))
+            || (self.channels.home.is_none() && !self.accepted.is_empty())
             || matches!(self.funds.wish, Some(Wish::PayOut(_)))
     }
 

@@ -225,7 +225,7 @@ impl RecoverChannelHandler<'_> {
         };
         let got = got.filter(|it| {
             it.settled
-                || it.stage != IncomingStage::Lapsed
+                || !it.has_failed()
                 || !self.channels.line(it.line).is_some_and(|it| is_own(it) && !it.is_closed())
         });
         let got: Vec<_> = got.collect();

@@ -307,8 +307,12 @@ impl Begun {
 
     pub fn payment(&self, number: u64, progress: Progress) -> Option<Payment> {
         let sent = self.sent(progress).map(|it| Direction::Outgoing(it.into()));
-        let direction = sent.or_else(|| self.claimed(progress).map(Direction::Incoming))?;
-        Some(Payment { number, open: progress.is_open, direction })
+        let mut direction = sent.or_else(|| self.claimed(progress).map(Direction::Incoming))?;
+        let has_ended = match &mut direction {
+            Direction::Incoming(got) => got.interrupt_if_unlocked(),
+            Direction::Outgoing(_) => false,
+        };
+        Some(Payment { number, open: progress.is_open && !has_ended, direction })
     }
 
     pub fn sent(&self, Progress { line, step, .. }: Progress) -> Option<Outgoing> {

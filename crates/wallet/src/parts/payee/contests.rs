@@ -47,9 +47,7 @@ impl Takings {
         (released, mut locked): (Vec<Face>, Vec<Face>),
     ) -> Self {
         let payments = payments.into_iter().filter(|got| got.bill() == Some(bill));
-        let mut latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
-        // It may never come again, and must not keep its order from another.
-        latest.retain(|_, got| !got.is_unlocked());
+        let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
         let begun =
             latest.values().filter(|it| is_collected(it) || it.stage == IncomingStage::Pending);
         let notes = begun.clone().filter(|got| got.slip.details().part_of.is_some());
@@ -61,8 +59,7 @@ impl Takings {
         let collected =
             latest.values().filter(|got| is_collected(got)).map(|got| got.face.hash).collect();
         let accepted = Vec::from_iter(accepted.filter(|it| it.is_for(bill)));
-        locked
-            .retain(|it| latest.get(&it.hash).is_none_or(|got| got.stage == IncomingStage::Lapsed));
+        locked.retain(|it| latest.get(&it.hash).is_none_or(Incoming::has_failed));
         Self {
             asked: bill.amount(),
             sales: begun.map(Incoming::sale_hash).collect(),

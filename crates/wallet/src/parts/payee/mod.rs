@@ -6,7 +6,6 @@ pub(crate) mod accepted;
 pub(crate) mod answers;
 pub(crate) mod contests;
 pub(crate) mod inbox;
-mod unlocked;
 pub(crate) mod unopened;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,8 +33,6 @@ use crate::records::repeats::{kept_key, paid_key};
 #[derive(Default)]
 pub(crate) struct IncomingPayments {
     book: Book<Incoming>,
-    /// They are apart, as nothing that moves money may take them for claimed.
-    unlocked: Book<Incoming>,
     /// The debts that have left each ended channel, until the books have seen that.
     carried: BTreeMap<Line, Amount>,
     /// Pending payments whose locks were taken too late to prove a delivery, by the last look at the chain.
@@ -59,27 +56,26 @@ impl Deref for IncomingPayments {
 }
 
 impl IncomingPayments {
-    pub fn load(&mut self, number: u64, got: Incoming) {
-        let book = if got.is_unlocked() { &mut self.unlocked } else { &mut self.book };
-        book.load(got.face.hash, number, got);
-    }
-
-    pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.book.numbers().chain(self.unlocked.numbers())
+    pub fn load(&mut self, number: u64, mut got: Incoming, effects: &mut Effects) {
+        let Face { hash, amount, .. } = got.face;
+        if got.interrupt_if_unlocked() {
+            effects.emit(Event::Interrupted { hash, amount });
+            self.book.put(hash, number, got, false);
+        } else {
+            self.book.load(hash, number, got);
+        }
     }
 
     pub fn to_records(&self) -> impl Iterator<Item = Payment> {
-        self.book.records(Direction::Incoming).chain(self.unlocked.records(Direction::Incoming))
+        self.book.records(Direction::Incoming)
     }
 
     pub fn store_all(&mut self) {
         self.book.store_all();
-        self.unlocked.store_all();
     }
 
     pub fn take_writes(&mut self, writes: &mut Vec<Payment>) {
         self.book.take_writes(Direction::Incoming, writes);
-        self.unlocked.take_writes(Direction::Incoming, writes);
     }
 
     fn pending(&mut self, hash: &PaymentHash) -> Option<&mut Incoming> {
@@ -143,6 +139,16 @@ impl IncomingPayments {
         let got = self.pending(hash)?;
         got.stage = IncomingStage::Lapsed;
         Some(Event::Lapsed { hash: *hash, amount: got.face.amount })
+    }
+
+    /// Ends one that is pending and has paid nothing.
+    #[must_use]
+    pub fn interrupt(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let got = self.pending(hash).filter(|got| !got.settled)?;
+        got.stage = IncomingStage::Interrupted;
+        let interrupted = Event::Interrupted { hash: *hash, amount: got.face.amount };
+        self.book.finish(hash);
+        Some(interrupted)
     }
 
     /// Takes back a lapse of this turn, with which the payment has finished. Tells whether it did.

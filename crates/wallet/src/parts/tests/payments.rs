@@ -37,7 +37,7 @@ pub(super) fn claimed() -> Incoming {
 #[test]
 fn a_claim_is_received_once_it_is_both_delivered_and_guarded() {
     let mut incoming = IncomingPayments::default();
-    incoming.load(0, claimed());
+    incoming.put(0, claimed(), true);
     assert!(!incoming.note(&HASH, Progress::Delivered));
     assert!(incoming.note(&HASH, Progress::Guarded));
     assert!(matches!(incoming.receive(&HASH), Some(Event::Received { amount: 900, .. })));

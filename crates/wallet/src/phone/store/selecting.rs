@@ -58,7 +58,8 @@ impl Store {
     /// A longer one is read in the order of its numbers, as the index would have all its rows
     /// sorted for each page.
     fn is_short_period(&self, from_ms: i64, to_ms: i64) -> Result<bool, Problem> {
-        let query = "SELECT 1 FROM payments WHERE created_ms >= ? AND created_ms < ? LIMIT 1 OFFSET ?";
+        let query =
+            "SELECT 1 FROM payments WHERE created_ms >= ? AND created_ms < ? LIMIT 1 OFFSET ?";
         let is_bounded = (from_ms, to_ms) != (0, i64::MAX);
         let mut many = self.connection.prepare_cached(query)?;
         Ok(is_bounded && !many.exists([from_ms, to_ms, FEW_PAYMENTS])?)

@@ -42,7 +42,7 @@ fn sent(dice: &mut ChaCha8Rng) -> (Begun, Step) {
 fn claimed(dice: &mut ChaCha8Rng) -> (Begun, Step) {
     use IncomingStage::*;
     let (memo, refund_hash, slip, paid_from) = Default::default();
-    let stage = *[Pending, Received, Lapsed, Elsewhere].choose(dice).unwrap();
+    let stage = *[Pending, Received, Lapsed, Elsewhere, Interrupted].choose(dice).unwrap();
     let (settled, guarded, delivered, known_to_relay) = dice.random();
     (
         Begun::Claimed { preimage: PREIMAGE, amount: 9, expiry: 9, memo, refund_hash, slip },

@@ -38,7 +38,8 @@ fn a_payee_that_is_restored_after_one_cutoff_of_its_batch_hears_one_end_of_the_r
         assert!(!world.events(OWNER).any(has_both), "it is told as lapsed, and then as received");
         let stages = world.env.phone_stores[OWNER].payments.values().filter_map(|it| it.incoming());
         let later = Vec::from_iter(stages.filter(|it| it.face.expiry > expiry).map(|it| it.stage));
-        assert_eq!(later, [IncomingStage::Received]);
+        let ends = later.strip_prefix(&[IncomingStage::Interrupted]).unwrap_or(&later);
+        assert_eq!(ends, [IncomingStage::Received]);
     }
 }
 

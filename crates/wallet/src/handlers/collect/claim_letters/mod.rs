@@ -76,9 +76,6 @@ impl ClaimLettersHandler<'_> {
         paid_from: Option<StateNumber>,
     ) {
         self.accepted.get(&letter.face.hash).inspect(|it| letter.take_words_of(it));
-        let known = self.incoming.relock(letter.face);
-        let number = known.unwrap_or_else(|| self.numbers.take());
-        let pending = self.incoming.claim(number, letter, line, paid_from);
-        self.effects.emit_all(known.is_none().then_some(pending));
+        self.effects.emit(self.incoming.claim(self.numbers.take(), letter, line, paid_from));
     }
 }

@@ -321,6 +321,7 @@ impl TakeDiaryHandler<'_> {
                     IncomingStage::Pending => vec![Event::Pending { hash, amount, memo }],
                     IncomingStage::Received => vec![Event::Received { hash, amount, memo }],
                     IncomingStage::Lapsed => vec![Event::Lapsed { hash, amount }],
+                    IncomingStage::Interrupted => vec![Event::Interrupted { hash, amount }],
                     IncomingStage::Elsewhere => Vec::new(),
                 }
             }

@@ -1,11 +1,12 @@
 //! A payment whose claim lock has timed out with a nearer one.
 
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::{Expiry, IncomingStage};
+use tallyfern_wallet::Expiry;
+use tallyfern_wallet::IncomingStage::{self, Interrupted, Lapsed, Received};
 use tallyfern_wire::Height;
 use tallyfern_wire::phone::ToRelay;
 
-use crate::{AMOUNT, hold, run_until_dropped, shown};
+use crate::{hold, run_until_dropped, shown};
 
 const PAYEE: usize = 1;
 
@@ -24,7 +25,7 @@ fn stages(world: &World) -> Vec<IncomingStage> {
 }
 
 /// Its payer's relay is down, so it cannot be claimed again yet. Gives its expiry too.
-fn unlocked() -> (World, Height) {
+fn interrupted() -> (World, Height) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let near = hold(&mut world, 0, PAYEE, Expiry::After(36));
     let far = hold(&mut world, 0, PAYEE, Expiry::After(300));
@@ -37,25 +38,26 @@ fn unlocked() -> (World, Height) {
     world.run_to_height(near + 20);
     world.kill_relay(0);
     stay(&mut world);
-    assert_eq!(stages(&world), [IncomingStage::Lapsed, IncomingStage::Pending]);
-    assert_eq!(world.wallet(PAYEE).balance().pending, AMOUNT);
+    assert_eq!(stages(&world), [Lapsed, Interrupted]);
+    assert_eq!(world.wallet(PAYEE).balance().pending, 0);
     (world, far)
 }
 
 #[test]
-fn a_payment_that_outlives_its_lock_stays_pending_until_it_is_received() {
-    let (mut world, _) = unlocked();
+fn an_interrupted_payment_is_received_on_a_line_of_its_own() {
+    let (mut world, _) = interrupted();
     world.start_relay(0);
     stay(&mut world);
-    assert_eq!(stages(&world), [IncomingStage::Lapsed, IncomingStage::Received]);
-    assert_eq!((shown!(world, PAYEE, Pending), shown!(world, PAYEE, Lapsed)), (2, 1));
+    assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
+    assert_eq!([shown!(world, PAYEE, Pending), shown!(world, PAYEE, Interrupted)], [3, 1]);
+    assert_eq!([shown!(world, PAYEE, Lapsed), shown!(world, PAYEE, Received)], [1, 1]);
     world.finish();
 }
 
 #[test]
-fn a_payment_that_outlives_its_lock_lapses_at_its_own_time_with_or_without_a_channel() {
+fn an_interrupted_payment_that_is_refunded_leaves_nothing_open_with_or_without_a_channel() {
     for closes in [false, true] {
-        let (mut world, expiry) = unlocked();
+        let (mut world, expiry) = interrupted();
         if closes {
             world.close(PAYEE).unwrap();
             stay(&mut world);
@@ -63,25 +65,26 @@ fn a_payment_that_outlives_its_lock_lapses_at_its_own_time_with_or_without_a_cha
         world.start_relay(0);
         world.run_to_height(expiry);
         stay(&mut world);
-        assert_eq!(stages(&world), [IncomingStage::Lapsed; 2]);
-        assert_eq!((shown!(world, PAYEE, Lapsed), world.wallet(PAYEE).balance().pending), (2, 0));
+        assert_eq!(stages(&world), [Lapsed, Interrupted]);
+        assert_eq!((shown!(world, PAYEE, Lapsed), world.wallet(PAYEE).balance().pending), (1, 0));
         world.finish();
     }
 }
 
 #[test]
-fn a_payment_that_outlives_its_lock_does_not_lapse_in_a_file_whose_successor_has_received_it() {
-    let (mut world, expiry) = unlocked();
+fn an_interrupted_payment_is_received_once_by_a_restored_phone_and_by_its_old_file() {
+    let (mut world, expiry) = interrupted();
     let first = world.image(PAYEE);
     world.start_relay(0);
     world.restore_from_seed(PAYEE);
     stay(&mut world);
-    assert_eq!(shown!(world, PAYEE, Received), 1);
+    assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
+    assert_eq!([shown!(world, PAYEE, Interrupted), shown!(world, PAYEE, Received)], [1, 1]);
     world.run_to_height(expiry);
     world.run_image(PAYEE, first);
     stay(&mut world);
-    assert_ne!(stages(&world), [IncomingStage::Lapsed; 2]);
+    assert_eq!(stages(&world), [Lapsed, Interrupted]);
     world.take_over(PAYEE);
     stay(&mut world);
-    assert_eq!(stages(&world), [IncomingStage::Lapsed, IncomingStage::Received]);
+    assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
 }
