@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bitcoin::OutPoint;
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::{Directory, RelayEntry, TowerEntry};
@@ -142,6 +143,10 @@ impl Effects {
 
     pub fn learn_of_transfer(&mut self, fact: TransferFact) {
         self.turn.transfer_facts.push(fact);
+    }
+
+    pub fn note_payout(&mut self, paid: OutPoint) {
+        self.turn.paid_out = Some(paid);
     }
 
     pub fn doubt_withdrawal(&mut self) {

@@ -107,6 +107,8 @@ pub struct Turn {
     pub recalled_ms: BTreeMap<u64, u64>,
     /// For the books.
     pub(crate) transfer_facts: Vec<TransferFact>,
+    /// Likewise: what the wallet has just paid from its plain coins.
+    pub(crate) paid_out: Option<OutPoint>,
     /// For statements. The wallet gives those that a restore has found in the diary, oldest first.
     pub(crate) revisions: Vec<Revision>,
     /// The stored records of the finished payments that a restore has learnt more of.

@@ -3,6 +3,7 @@
 //! The books only watch the wallet. After each turn, what its payments, withdrawals and fees do not
 //! account for goes to the line of whatever else has changed.
 
+mod deposits;
 mod joining;
 mod restoring;
 mod sources;
@@ -103,6 +104,9 @@ struct Sight {
     /// A restore is under way, or has yet to read all of the diary.
     #[serde(with = "upgrade::added_since_0_7")]
     is_reading: bool,
+    /// Those at the address.
+    #[serde(with = "upgrade::added_since_0_8")]
+    coins: BTreeMap<OutPoint, Amount>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,6 +200,10 @@ impl Sight {
             channel: wallet.parts.channels.home.as_ref().map(|home| home.ticket.tag),
             is_reading: wallet.parts.recovery.restore.is_some()
                 || wallet.parts.diary.reading.as_ref().is_some_and(|it| !it.is_for_close()),
+            coins: (wallet.parts.funds.plain_coins().into_iter())
+                .filter(|own| own.channel.is_none())
+                .map(|own| (own.coin.outpoint, own.coin.amount))
+                .collect(),
         }
     }
 }
@@ -247,7 +255,7 @@ impl Books {
             page.begin_restore(turn);
         }
         let recalled_sum = page.join_facts(turn, stored);
-        let known_fees = page.proved_fees + page.book_splices(&turn.events) + page.follow_closes();
+        let known_fees = page.proved_fees + page.book_splices(turn) + page.follow_closes();
         page.follow_withdrawal(order);
         page.doubt_void_withdrawals();
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
@@ -364,10 +372,8 @@ impl<'a> Page<'a> {
     /// Changes the topic's transfer, or a new one.
     fn write(&mut self, topic: Option<Topic>, edit: impl FnOnce(&mut Transfer)) {
         let old = topic.and_then(|topic| self.books.open.get(&topic).copied());
-        let mut new = old.unwrap_or_else(|| {
-            let (number, status) = (self.wallet.parts.numbers.take(), TransferStatus::Corrected);
-            Transfer { number, id: None, status, amount: 0, fee: 0, to: None }
-        });
+        let blank = || Transfer::new(self.wallet.parts.numbers.take(), TransferStatus::Corrected);
+        let mut new = old.unwrap_or_else(blank);
         edit(&mut new);
         if old != Some(new) {
             self.books.sum += new.change() - old.map_or(0, |old| old.change());
@@ -386,9 +392,9 @@ impl<'a> Page<'a> {
     }
 
     /// Gives their fees.
-    fn book_splices(&mut self, events: &[Event]) -> Amount {
+    fn book_splices(&mut self, turn: &Turn) -> Amount {
         let mut fees = 0;
-        for event in events {
+        for event in &turn.events {
             let &Event::Spliced { fee, withdrawn } = event else { continue };
             let (amount, exit) = (-withdrawn.cast_signed(), self.books.exit);
             if withdrawn == 0 {
@@ -411,7 +417,8 @@ impl<'a> Page<'a> {
             } else {
                 self.write(None, |it| {
                     (it.status, it.amount, it.fee, it.to) =
-                        (TransferStatus::Left, amount, fee, exit)
+                        (TransferStatus::Left, amount, fee, exit);
+                    it.output = turn.paid_out;
                 });
             }
             fees += fee;
@@ -491,7 +498,7 @@ impl<'a> Page<'a> {
         let (exit, mut grown) = (books.exit, 0);
         for (line, (status, fee)) in closes {
             if self.is_recalled(line) {
-                let transfer = Transfer { number: 0, id: None, status, amount: 0, fee, to: None };
+                let transfer = Transfer { fee, ..Transfer::new(0, status) };
                 let old = self.books.open.insert(Topic::Recalled(line), transfer);
                 grown += fee.saturating_sub(old.map_or(0, |it| it.fee));
                 continue;
@@ -599,12 +606,7 @@ impl<'a> Page<'a> {
             self.explain_closes(&leaves, payments);
             // One line, so that what only goes and comes back leaves no trace.
             let new = now.unseen_deposits.saturating_sub(self.books.seen.unseen_deposits);
-            self.add(
-                None,
-                TransferStatus::Deposited,
-                self.unexplained().clamp(0, new.cast_signed()),
-                0,
-            );
+            self.book_new_coins(self.unexplained().clamp(0, new.cast_signed()), now);
             return self.add(Some(Topic::Reorg), TransferStatus::Reversed, self.unexplained(), 0);
         }
         let fresh = self.explain_closes(now, payments);
@@ -615,7 +617,7 @@ impl<'a> Page<'a> {
         let back: i64 = self.written.values().filter(is_back).map(|it| it.amount.abs()).sum();
         let arrived = self.unexplained().clamp(0, arrived + back);
         let found = self.set_found_coins_aside(arrived);
-        self.add(None, TransferStatus::Deposited, arrived - found, 0);
+        self.book_new_coins(arrived - found, now);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
         let is_restoring = seen.scans

@@ -1,9 +1,10 @@
 //! The lines of a history that are not payments.
 
+use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::upgrade::{Format, Layout};
+use tallyfern_wire::upgrade::{self, Format, Layout};
 use tallyfern_wire::{Amount, Tag};
 
 use crate::records::address::Address;
@@ -60,6 +61,10 @@ pub struct Transfer {
     pub amount: i64,
     pub fee: Amount,
     pub(crate) to: Option<VerifyKey>,
+    /// The coin that was deposited, or that a leave from plain coins has paid. Every copy of the
+    /// wallet knows the line by it.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub(crate) output: Option<OutPoint>,
 }
 
 /// What one source tells a restored wallet of a transfer.
@@ -74,10 +79,22 @@ pub(crate) struct TransferFact {
     /// The diary's volume, and its number there. `None` for what the chain has proved.
     pub place: Option<(u64, u64)>,
     /// A coin that the withdrawal has spent. Two under one id have spent different ones.
-    pub spent: Option<bitcoin::OutPoint>,
+    pub spent: Option<OutPoint>,
 }
 
 impl Transfer {
+    /// It has moved nothing so far.
+    pub(crate) fn new(number: u64, status: TransferStatus) -> Self {
+        Self { number, id: None, status, amount: 0, fee: 0, to: None, output: None }
+    }
+
+    /// The line of a leave from plain coins that has paid its first output. It has no number yet.
+    pub(crate) fn of_leave(tx: &Transaction, to: VerifyKey, fee: Amount) -> Self {
+        let amount = -tx.output[0].value.to_sat().cast_signed();
+        let output = Some(OutPoint::new(tx.compute_txid(), 0));
+        Self { amount, fee, to: Some(to), output, ..Self::new(0, TransferStatus::Left) }
+    }
+
     /// What it adds to [`crate::phone::Holdings::total`].
     pub fn change(&self) -> i64 {
         match self.status {
@@ -93,9 +110,11 @@ impl Transfer {
         self.status == TransferStatus::Elsewhere && self.to.is_some() && self.fee == 0
     }
 
-    /// Whether they differ only in their places.
-    pub(crate) fn is_like(&self, other: &Self) -> bool {
-        Self { number: other.number, ..*self } == *other
+    /// Whether it is the line of `leave`. 0.8.0 named no output, so its line must be equal and
+    /// `is_dated_after` the signing.
+    pub(crate) fn is_line_of(&self, leave: &Self, is_dated_after: bool) -> bool {
+        let output = self.output.or(leave.output.filter(|_| is_dated_after));
+        Self { number: leave.number, output, ..*self } == *leave
     }
 
     pub(crate) fn is_under_way(&self) -> bool {

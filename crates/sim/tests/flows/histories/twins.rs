@@ -287,7 +287,25 @@ fn a_leave_from_plain_coins_whose_phone_is_lost_has_its_line() {
 }
 
 #[test]
-#[should_panic(expected = "the leave has no line")]
+fn a_second_equal_leave_whose_phone_is_lost_has_a_line_of_its_own() {
+    let [restored, twin] = lose_with_plain_coins(|world| {
+        world.env.chain.is_mining = true;
+        let to = world.wallet(0).address().key();
+        for round in 0..3 {
+            if round > 0 {
+                send_coin(world, 30_000);
+                find_coins(world);
+            }
+            world.env.chain.is_mining = round < 2;
+            world.with_wallet(PHONE, |wallet| wallet.leave(to)).unwrap();
+            sync(world);
+        }
+    });
+    assert_eq!(twin.iter().filter(|&&it| it == (Left, -30_000)).count(), 2, "{twin:?}");
+    assert_eq!(restored, twin);
+}
+
+#[test]
 fn a_leave_from_plain_coins_that_reaches_no_tower_has_its_line() {
     let [restored, twin] = lose_with_plain_coins(|world| {
         without_towers(world, |world| {

@@ -13,7 +13,7 @@ use crate::parts::chain::facts::Facts;
 use crate::records::coins::{OwnCoin, Payout, Wish};
 use crate::records::home::Home;
 use crate::records::orders::FundsError;
-use crate::records::transfer::{Transfer, TransferStatus};
+use crate::records::transfer::Transfer;
 
 /// A funding that blocks with room have left out for this long is not valid.
 const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
@@ -94,6 +94,7 @@ impl SpendCoinsHandler<'_> {
             if is_paid {
                 let fee = wish.fee(&self.funds.coins[..wish.coins.into()]);
                 self.effects.emit(Event::Spliced { fee, withdrawn: tx.output[0].value.to_sat() });
+                self.effects.note_payout(OutPoint::new(spend.txid(), 0));
             }
         }
         let coins = self.funds.plain_coins();
@@ -192,9 +193,7 @@ impl SpendCoinsHandler<'_> {
     /// A leave has no line until it is paid, and the phone may be lost before that.
     fn tell_of_leave(&mut self, wish: Payout, fee: Amount) {
         let Some(tx) = self.payout_tx(wish).filter(|_| wish.amount.is_none()) else { return };
-        let (status, amount) = (TransferStatus::Left, -tx.output[0].value.to_sat().cast_signed());
-        let line = Transfer { number: 0, id: None, status, amount, fee, to: Some(wish.to) };
-        self.diary.tell_leaving(line, OutPoint::new(tx.compute_txid(), 0), self.context.now_ms());
+        self.diary.tell_leaving(Transfer::of_leave(&tx, wish.to, fee), self.context.now_ms());
     }
 
     /// Whether a withdrawal that is not signed has enough, once its coins can no longer vanish.

@@ -1,6 +1,7 @@
 //! Telling the diary what has changed in the wallet.
 
 use tallyfern_channel::LiveState;
+use tallyfern_channel::tx::MAX_PAYOUT_COINS;
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::{Lock, SPLICE_FEE};
 use tallyfern_wire::sale::Moment;
@@ -195,6 +196,16 @@ impl News<'_> {
         }
     }
 
+    /// They ride on the page of the line that has brought them. The chain shows when they are gone.
+    fn add_plain_coins(&mut self) {
+        let mut coins = self.wallet.funds.plain_coins();
+        coins.truncate(MAX_PAYOUT_COINS);
+        let print = Some(Print::of(&coins));
+        if !coins.is_empty() && self.writer.print(Subject::PlainCoins) != print {
+            self.others.push((Entry::PlainCoins(coins), print, Haste::None));
+        }
+    }
+
     fn add_head(&mut self) {
         let head = Head::of(
             self.wallet.channels,
@@ -230,6 +241,7 @@ impl NoteChangesHandler<'_> {
         let mut news = News { wallet: self, writer, payments: Vec::new(), others: Vec::new() };
         news.add_head();
         news.add_coins();
+        news.add_plain_coins();
         news.add_payments(is_first);
         news.add_channels();
         let News { payments, others, .. } = news;

@@ -22,6 +22,7 @@ use crate::parts::funds::Funds;
 use crate::parts::profile::DatedProfile;
 use crate::parts::recovery::Recovery;
 use crate::parts::relays::Relays;
+use crate::records::coins::OwnCoin;
 use crate::records::home::Line;
 use crate::records::ids::IdSet;
 use crate::records::incoming::{Incoming, IncomingStage};
@@ -63,6 +64,7 @@ pub(crate) enum Subject {
     Ticket(u64) = 20,
     Ahead,
     Leaving(u64),
+    PlainCoins,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub(crate) enum Entry {
     /// The line that a leave from plain coins has if the chain has this output. With the Unix time
     /// in milliseconds at which it was signed.
     Leaving(u64, Transfer, OutPoint),
+    /// Those that a leave would spend. The chain then shows one that has no page.
+    PlainCoins(Vec<OwnCoin>),
 }
 
 impl Entry {
@@ -112,6 +116,7 @@ impl Entry {
             Self::Ticket(number, _) => Subject::Ticket(number),
             Self::Ahead => Subject::Ahead,
             Self::Leaving(signed_ms, ..) => Subject::Leaving(signed_ms),
+            Self::PlainCoins(_) => Subject::PlainCoins,
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

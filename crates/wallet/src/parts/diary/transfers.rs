@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::tx::MAX_PAYOUT_COINS;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::{Tag, upgrade};
 
@@ -11,11 +12,13 @@ use crate::parts::diary::StoredDiary;
 use crate::parts::diary::entry::{ChannelStage, Entry};
 use crate::parts::diary::reading::RecalledChannel;
 use crate::parts::diary::writer::Haste;
+use crate::records::coins::OwnCoin;
 use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A list of so many may lack some, and so cannot prove that its withdrawal is unpaid.
 pub(crate) const MAX_SOURCES: usize = 20;
 const MAX_IN_FLIGHT: usize = 32;
+const MAX_WATCHED_COINS: usize = 2 * MAX_PAYOUT_COINS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RecalledTransfers {
@@ -28,6 +31,9 @@ pub(crate) struct RecalledTransfers {
     /// The diary no longer has its oldest lines.
     #[serde(with = "upgrade::added_since_0_7")]
     has_let_go: bool,
+    /// The plain coins that lost phones had. A leave may have spent them and reached no tower.
+    #[serde(with = "upgrade::added_since_0_8")]
+    watched_coins: Vec<OwnCoin>,
 }
 
 /// A withdrawal, a leave or the fee of a deposit's splice, whose end only the chain can tell.
@@ -75,8 +81,13 @@ impl RecalledTransfers {
         &self.in_flight
     }
 
+    pub fn watched_coins(&self) -> &[OwnCoin] {
+        &self.watched_coins
+    }
+
     pub fn to_ask(&self) -> impl Iterator<Item = OutPoint> {
         let sources = self.in_flight.iter().flat_map(|it| &it.sources).map(|it| it.outpoint);
+        let sources = sources.chain(self.watched_coins.iter().map(|it| it.coin.outpoint));
         sources.chain(self.in_flight.iter().map(|it| it.funding).filter(|it| !it.is_null()))
     }
 
@@ -104,8 +115,14 @@ impl StoredDiary {
         diary.writer.tell(Entry::Sources(withdrawal.number, sources.to_vec()), None, Haste::Soon);
     }
 
-    pub fn tell_leaving(&mut self, line: Transfer, paid: OutPoint, now_ms: u64) {
+    pub fn tell_leaving(&mut self, line: Transfer, now_ms: u64) {
+        let paid = line.output.expect("a leave from plain coins has one");
         self.edit().writer.tell(Entry::Leaving(now_ms, line, paid), None, Haste::Soon);
+    }
+
+    pub fn watch_coins(&mut self, mut coins: Vec<OwnCoin>) {
+        coins.truncate(MAX_WATCHED_COINS);
+        self.edit().transfers.watched_coins = coins;
     }
 
     pub fn leave_to_chain(&mut self, new: InFlight) {

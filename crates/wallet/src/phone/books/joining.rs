@@ -46,9 +46,29 @@ impl Terms {
     }
 }
 
+/// What every copy of the wallet knows a transfer by.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    /// The one whose end it tells of.
+    Channel(Tag),
+    Output(OutPoint),
+}
+
+impl Name {
+    fn of(transfer: &Transfer, closed: Option<Tag>) -> Option<Self> {
+        closed.map(Self::Channel).or(transfer.output.map(Self::Output))
+    }
+}
+
+impl TransferFact {
+    fn name(&self) -> Option<Name> {
+        Name::of(&self.transfer, self.closed)
+    }
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
-    Channel(Terms, Tag),
+    Named(Terms, Name),
     /// With a coin that it has spent, as an id is paid twice if its user has allowed that.
     Order(Terms, Option<OutPoint>),
     /// With its second, and its rank among its writer's equal lines of that second.
@@ -59,8 +79,8 @@ enum Key {
 /// from the diary's if a clock was wrong.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Clue {
-    Channel(Terms, Tag),
-    /// The second of a row that names its channel, for a fact that does not.
+    Named(Terms, Name),
+    /// The second of a row that has a name, for a fact that has none.
     Retold(Terms, u64),
     Second(Terms, u64),
     Number(Terms, u64),
@@ -103,8 +123,8 @@ fn groups(mut facts: Vec<TransferFact>) -> Vec<(Terms, Vec<TransferFact>)> {
     }
     for fact in facts {
         let Some(terms) = Terms::of(&fact.transfer) else { continue };
-        let key = match fact.closed {
-            Some(channel) => Key::Channel(terms, channel),
+        let key = match fact.name() {
+            Some(name) => Key::Named(terms, name),
             None if terms.has_id() => {
                 let made = made.get(&Some(terms)).into_iter().flatten();
                 let nearest = made.min_by_key(|it| it.began_s.abs_diff(fact.began_s));
@@ -134,8 +154,8 @@ pub(super) fn join(
         let Some(terms) = Terms::of(&row) else { continue };
         let second = Clue::Second(terms, created_ms / 1000);
         let others = vec![second, Clue::Number(terms, row.number), Clue::Terms(terms)];
-        for clue in closed.map_or(others, |it| {
-            vec![Clue::Channel(terms, it), Clue::Retold(terms, created_ms / 1000)]
+        for clue in Name::of(&row, closed).map_or(others, |it| {
+            vec![Clue::Named(terms, it), Clue::Retold(terms, created_ms / 1000)]
         }) {
             index.entry(clue).or_default().push(row.number);
         }
@@ -143,9 +163,9 @@ pub(super) fn join(
     }
     index.values_mut().for_each(|numbers| numbers.sort_by_key(|&it| Reverse(it)));
     let ways: [fn(Terms, &TransferFact) -> Option<Clue>; 5] = [
-        |terms, fact| fact.closed.map(|it| Clue::Channel(terms, it)),
+        |terms, fact| fact.name().map(|it| Clue::Named(terms, it)),
         |terms, fact| Some(Clue::Second(terms, fact.began_s)),
-        |terms, fact| fact.closed.is_none().then_some(Clue::Retold(terms, fact.began_s)),
+        |terms, fact| fact.name().is_none().then_some(Clue::Retold(terms, fact.began_s)),
         |terms, fact| fact.place.map(|(_, number)| Clue::Number(terms, number)),
         |terms, fact| {
             (terms.has_id() || fact.began_s < EARLIEST_TRUE_MS / 1000).then_some(Clue::Terms(terms))

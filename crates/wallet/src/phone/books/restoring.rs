@@ -7,10 +7,10 @@ use tallyfern_wire::Amount;
 
 use super::joining::{Joined, join};
 use super::{Page, Sight, Topic};
+use crate::Turn;
 use crate::phone::store::EARLIEST_TRUE_MS;
 use crate::records::home::Line;
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
-use crate::{Event, Turn};
 
 /// Older lines may have been let go.
 const RETOLD_MS: u64 = 90 * 86_400_000;
@@ -141,8 +141,10 @@ impl Page<'_> {
         turn: &Turn,
         stored: &[(u64, Transfer)],
     ) {
-        let own = Event::Spliced { fee: line.fee, withdrawn: line.amount.unsigned_abs() };
-        if !turn.events.contains(&own) && !stored.iter().any(|it| it.1.is_like(&line)) {
+        let is_stored =
+            stored.iter().any(|(at_ms, it)| it.is_line_of(&line, at_ms / 1000 >= began_s));
+        let is_written = self.written.values().any(|it| it.is_line_of(&line, false));
+        if turn.paid_out != line.output && !is_stored && !is_written {
             self.proved_fees += line.fee;
             self.books.sum += line.change();
             self.written.insert(line.number, line);
@@ -258,16 +260,18 @@ impl Page<'_> {
         }
         let (rest, is_over) = (self.brought_forward(), parts.channels.home.is_some());
         let is_over = is_over && !parts.channels.is_closing() && parts.recovery.unasked.is_empty();
-        let unnamed = parts.diary.transfers.known_coins().map(|known| {
-            let new = self.books.found.iter().filter(|it| !known.contains(it.0) && !it.0.is_null());
-            new.map(|it| it.1.cast_signed()).sum::<i64>().min(self.books.found_sum)
+        let known = parts.diary.transfers.known_coins();
+        let mut coins = Vec::from_iter(self.books.found.iter().map(|(at, worth)| (*at, *worth)));
+        coins.retain(|(at, _)| !at.is_null() && known.is_none_or(|known| !known.contains(at)));
+        let unnamed = known.map(|_| {
+            coins.iter().map(|it| it.1.cast_signed()).sum::<i64>().min(self.books.found_sum)
         });
         let exact = can_make(rest, self.books.found.values().copied()).then_some(rest);
         // A deposit can have its line though no page has named its coin.
         let new = exact.or(unnamed.filter(|new| (1..=rest).contains(new)));
         if let Some(new) = new {
             self.bring_forward(-new);
-            self.add(None, TransferStatus::Deposited, new, 0);
+            self.book_deposits(new, coins);
         }
         if new.is_some() || is_over {
             (self.books.found, self.books.found_sum) = Default::default();

@@ -71,7 +71,7 @@ pub(super) fn retell(wallet: &mut Wallet, store: &Store, books: &Books) {
             }
         }
         // An earlier volume may have such a line under another number, and it would count twice.
-        let is_keyless = |it: &Entry| matches!(it, Entry::Transfer(_, it, None) if it.id.is_none());
+        let is_keyless = |it: &Entry| matches!(it, Entry::Transfer(_, it, None) if it.id.is_none() && it.output.is_none());
         entries.retain(|it| wallet.parts.recovery.generation == 0 || !is_keyless(it));
         wallet.parts.diary.retell(entries, rest);
     }

@@ -139,7 +139,7 @@ fn a_line_that_came_to_nothing_and_comes_back_changes_no_past_day() {
     let mut rig = Rig::new();
     for (hours, amount) in [(0, 500), (1, 0), (24, 7), (48, 0)] {
         let status = TransferStatus::Corrected;
-        let line = Transfer { number: 9, id: None, status, amount, fee: 0, to: None };
+        let line = Transfer { amount, ..Transfer::new(9, status) };
         write(&mut rig, hours, turn(1..2, &[]), &[line]);
         assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 1 + 500 * i64::from(hours == 0));
     }
@@ -153,7 +153,7 @@ fn a_restore_across_midnight_leaves_no_trace_in_either_day() {
         store(&mut rig, 0, 50, IncomingStage::Pending, "");
         for (hours, amount) in [(1, -1_000_000), (24, 300), (25, found)] {
             let status = TransferStatus::BroughtForward;
-            let line = Transfer { number: 90, id: None, status, amount, fee: 0, to: None };
+            let line = Transfer { amount, ..Transfer::new(90, status) };
             write(&mut rig, hours, turn(50..51, &[]), &[line]);
         }
         let both = statement(&rig, 15, 16, "UTC");

@@ -1,7 +1,11 @@
 //! Giving the books what a diary tells of transfers, and what the chain shows of them.
 
+use std::collections::BTreeMap;
+
+use tallyfern_channel::tx::{payout, payout_fee};
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend, coin_script, is_commitment, is_exit};
 use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Height, Tag};
 
@@ -9,6 +13,7 @@ use crate::borrows::TakeDiaryHandler;
 use crate::parts::chain::facts::Facts;
 use crate::parts::diary::reading::RecalledTransfer;
 use crate::parts::diary::transfers::{InFlight, MAX_SOURCES};
+use crate::records::coins::OwnCoin;
 use crate::records::home::{Home, funding_txid};
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 
@@ -50,10 +55,13 @@ impl TakeDiaryHandler<'_> {
                 }
                 continue;
             }
-            let InFlight { transfer, began_s, spliced, .. } = self.diary.take_in_flight(at);
+            let InFlight { mut transfer, began_s, spliced, funding, .. } =
+                self.diary.take_in_flight(at);
             let (status, fee) = match (is_paid, spliced) {
                 (true, Some(_)) => (TransferStatus::ChainFee, transfer.fee),
                 (true, None) if transfer.status == TransferStatus::Left => {
+                    // 0.8.0 stored it only beside the line.
+                    transfer.output = Some(funding);
                     (transfer.status, transfer.fee)
                 }
                 (true, None) => (TransferStatus::Withdrawn, transfer.fee.max(SPLICE_FEE)),
@@ -62,6 +70,39 @@ impl TakeDiaryHandler<'_> {
             };
             self.prove_transfer(Transfer { status, fee, ..transfer }, spliced, began_s);
         }
+        self.follow_watched_coins(facts);
+    }
+
+    /// A leave waits for no tower, so only the chain may know of it. It is dated by its block.
+    fn follow_watched_coins(&mut self, facts: &Facts) {
+        let watched = self.diary.transfers.watched_coins().to_vec();
+        let spend_of = |own: &OwnCoin| facts.final_spend(&own.coin.outpoint);
+        let spends =
+            BTreeMap::from_iter(watched.iter().filter_map(spend_of).map(|it| (it.txid(), it)));
+        for spend in spends.values() {
+            let Some(line) = self.leave_in(spend, &watched) else { continue };
+            let age_ms =
+                u64::from(facts.tip - spend.height).saturating_mul(self.directory.block_ms);
+            self.prove_transfer(line, None, self.context.now_ms().saturating_sub(age_ms) / 1000);
+        }
+        if !spends.is_empty() {
+            self.diary
+                .watch_coins(watched.into_iter().filter(|it| spend_of(it).is_none()).collect());
+        }
+    }
+
+    /// Its line, if it is the very transaction that a leave makes of some of the `coins`.
+    fn leave_in(&self, spend: &Spend, coins: &[OwnCoin]) -> Option<Transfer> {
+        let find = |outpoint| coins.iter().find(|own| own.coin.outpoint == outpoint).copied();
+        let spent: Vec<_> = spend.inputs().map(find).collect::<Option<_>>()?;
+        let to = VerifyKey(*spend.tx.output.first()?.script_pubkey.as_bytes().last_chunk()?);
+        let keyed = Vec::from_iter(spent.iter().map(|own| (own.coin, self.money().key_of(own))));
+        // Calling a funding off pays a coin back to its own key.
+        if to.point().is_none() || keyed.first()?.1.public() == to {
+            return None;
+        }
+        let tx = payout(&keyed, None, &to).filter(|it| it.compute_txid() == spend.txid())?;
+        Some(Transfer::of_leave(&tx, to, payout_fee(spent.len(), OwnCoin::sum(&spent), None)))
     }
 
     fn prove_transfer(&mut self, mut transfer: Transfer, closed: Option<Tag>, began_s: u64) {

@@ -1,5 +1,7 @@
 //! The transfers that a volume's writer had begun, and of whose end it has told nothing.
 
+use std::collections::BTreeSet;
+
 use bitcoin::OutPoint;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -8,6 +10,7 @@ use tallyfern_wire::diary::PageId;
 use super::Reading;
 use crate::parts::diary::entry::{ChannelName, ChannelStage, ChannelTerms, Entry, Subject};
 use crate::parts::diary::transfers::InFlight;
+use crate::records::coins::OwnCoin;
 use crate::records::transfer::{Transfer, TransferStatus};
 
 /// A channel as one volume's writer left it.
@@ -65,14 +68,28 @@ impl Reading {
     }
 
     fn leaves_in_flight(&self, own: Option<u64>) -> impl Iterator<Item = InFlight> {
-        let lines = self.transfers().map(|it| it.transfer);
-        let lines = Vec::from_iter(lines.filter(|it| it.status == TransferStatus::Left));
+        let lines = self.transfers().map(|it| (it.transfer, it.dating.began_s));
+        let lines = Vec::from_iter(lines.filter(|it| it.0.status == TransferStatus::Left));
         self.kept().filter_map(move |(volume, entry)| {
             let &Entry::Leaving(signed_ms, line, funding) = entry else { return None };
-            let is_open = Some(volume) != own && !lines.iter().any(|it| it.is_like(&line));
-            let leave = InFlight::withdrawal(line, signed_ms / 1000, Vec::new());
-            is_open.then_some(InFlight { funding, ..leave })
+            let (line, signed_s) = (Transfer { output: Some(funding), ..line }, signed_ms / 1000);
+            let has_line = lines.iter().any(|(it, at_s)| it.is_line_of(&line, *at_s >= signed_s));
+            let leave = InFlight::withdrawal(line, signed_s, Vec::new());
+            (Some(volume) != own && !has_line).then_some(InFlight { funding, ..leave })
         })
+    }
+
+    /// The latest writer's first. None is a source of a withdrawal, which could pass for a leave.
+    pub fn plain_coins(&self, own: Option<u64>) -> Vec<OwnCoin> {
+        let (mut coins, mut taken) = (Vec::<OwnCoin>::new(), BTreeSet::new());
+        for (volume, entry) in self.kept() {
+            match entry {
+                Entry::PlainCoins(told) if Some(volume) != own => coins.extend(told.iter().rev()),
+                Entry::Sources(_, sources) => taken.extend(sources.iter().map(|it| it.outpoint)),
+                _ => {}
+            }
+        }
+        coins.into_iter().rev().filter(|it| taken.insert(it.coin.outpoint)).collect()
     }
 
     /// Those that the writers before the wallet's `own` had at the address, if all have told.
@@ -113,7 +130,7 @@ impl Reading {
         let began_s = dates.max().unwrap_or(0);
         Some(InFlight {
             funding: new.channel.terms.funding,
-            transfer: Transfer { number: 0, id: None, status, amount, fee: SPLICE_FEE, to: None },
+            transfer: Transfer { amount, fee: SPLICE_FEE, ..Transfer::new(0, status) },
             began_s,
             sources: vec![old.funding()],
             spliced: Some(old.channel.ticket.tag),

@@ -23,7 +23,7 @@ fn story(dice: &mut ChaCha8Rng) -> (Vec<Vec<TransferFact>>, Vec<Transfer>) {
         };
         // Two equal lines of one second are on one page.
         let copies = if stages.len() == 1 { dice.random_range(1..3) } else { 1 };
-        let line = |(status, amount)| Transfer { number: 0, id, status, amount, fee: 7, to: None };
+        let line = |(status, amount)| Transfer { id, amount, fee: 7, ..Transfer::new(0, status) };
         for (&stage, volume) in stages.iter().chain(stages).zip(0..) {
             let began_s = EARLIEST_TRUE_MS / 1000 + number;
             let places = (0..copies).map(|it| Some((volume, number + it)));

@@ -18,7 +18,7 @@ fn a_restored_wallet_gives_no_empty_statement_of_days_that_its_diary_had_let_go(
     rig.phone.wallet.parts.diary.recall_coins(None, true);
     rig.phone.store_queued().unwrap();
     let status = TransferStatus::BroughtForward;
-    let sum = Transfer { number: 9, id: None, status, amount: 900, fee: 0, to: None };
+    let sum = Transfer { amount: 900, ..Transfer::new(9, status) };
     let spent = Transfer { number: 10, status: TransferStatus::Withdrawn, amount: -900, ..sum };
     write(&mut rig, 0, turn(50..51, &[]), &[sum, spent]);
     assert_eq!(figures(&statement(&rig, 14, 15, "UTC").total), [0, 950, 900, 50]);
