@@ -1,15 +1,17 @@
 //! What every step may add to: the turn that the driver gets next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::{Directory, RelayEntry, TowerEntry};
 use tallyfern_wire::phone::Hello;
+use tallyfern_wire::{PaymentHash, codec};
 
 use crate::context::Context;
 use crate::io::{Event, LinkId, Output, Turn};
+use crate::records::accepted::Accepted;
 use crate::records::ids::IdSet;
 use crate::records::payment::Payment;
 use crate::records::revision::Revision;
@@ -22,11 +24,14 @@ pub(crate) struct Effects {
     draws: u64,
     /// For the books: the withdrawal has just ended, and may yet be paid.
     doubts_withdrawal: bool,
+    /// What a restore has just read of them, until the history has been asked about each.
+    recalled_tickets: BTreeMap<PaymentHash, Option<Accepted>>,
 }
 
 impl Effects {
     pub fn new(seed: Secret, entropy: Secret) -> Self {
-        Self { turn: Turn::default(), seed, entropy, draws: 0, doubts_withdrawal: false }
+        let (turn, recalled_tickets) = Default::default();
+        Self { turn, seed, entropy, draws: 0, doubts_withdrawal: false, recalled_tickets }
     }
 
     pub fn take_turn(&mut self) -> Turn {
@@ -143,6 +148,14 @@ impl Effects {
 
     pub fn learn_of_transfer(&mut self, fact: TransferFact) {
         self.turn.transfer_facts.push(fact);
+    }
+
+    pub fn recall_tickets(&mut self, told: BTreeMap<PaymentHash, Option<Accepted>>) {
+        self.recalled_tickets = told;
+    }
+
+    pub fn take_recalled_tickets(&mut self) -> BTreeMap<PaymentHash, Option<Accepted>> {
+        std::mem::take(&mut self.recalled_tickets)
     }
 
     pub fn note_payout(&mut self, paid: OutPoint) {

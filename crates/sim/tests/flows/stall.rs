@@ -283,7 +283,6 @@ fn a_restored_trader_is_told_of_a_missed_ticket() {
 }
 
 #[test]
-#[should_panic(expected = "it awaits a refunded ticket")]
 fn a_restored_file_awaits_no_ticket_that_another_phone_has_declined() {
     let mut world = World::new(Shape { phones: 3, ..Shape::default() });
     let [_, id] = [2, BUYER].map(|buyer| {

@@ -249,17 +249,17 @@ handler! {
 
 handler! {
     sell_once: SellOnceHandler;
-    changes accepted, contests, link;
+    changes accepted, contests, diary, link;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, towers;
-    reads chain, channels, diary, directory, incoming, link_history, recovery, relays, unopened;
+    reads chain, channels, directory, incoming, link_history, recovery, relays, unopened;
     calls flush_link, speed, takings;
 }
 
 handler! {
     note_changes: NoteChangesHandler;
     changes diary;
-    reads backup_fetch, chain, channels, diary_calls, directory, funds, incoming, link, outgoing,
-        ownership, recovery, relays, unburied, visits, wake_token;
+    reads accepted, backup_fetch, chain, channels, diary_calls, directory, funds, incoming, link,
+        outgoing, ownership, recovery, relays, unburied, visits, wake_token;
     calls backups, money;
 }
 

@@ -80,10 +80,11 @@ impl Wallet {
     pub fn poll<E>(
         &mut self,
         now_ms: u64,
-        is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+        mut is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<Turn, E> {
         // A driver that keeps no history has nothing to join.
         self.join_history(|_| Vec::new());
+        self.parts.accept_proof().follow_recalled_tickets(&mut is_received)?;
         self.parts.decline_repeat().decline_repeats(is_received)?;
         Ok(self.take_turn(now_ms))
     }

@@ -2,6 +2,8 @@
 
 mod notes;
 
+use std::collections::BTreeSet;
+
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
 use tallyfern_wire::payment::{Face, Note};
@@ -80,7 +82,7 @@ impl AcceptProofHandler<'_> {
         self.check_readiness()?;
         for (Face { hash, .. }, _) in &sale {
             self.check_is_new(hash)?;
-            if is_stored(hash)? || is_stored(&kept_key(hash))? || is_stored(&paid_key(hash))? {
+            if has_line(hash, &mut is_stored)? {
                 return Err(AcceptError::Collected.into());
             }
         }
@@ -159,6 +161,33 @@ impl AcceptProofHandler<'_> {
         Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms, is_confirmed: true })
     }
 
+    /// Awaits the tickets that a lost phone had accepted, and gives up those that it had ended.
+    pub fn follow_recalled_tickets<E>(
+        &mut self,
+        mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut recalled = self.effects.take_recalled_tickets();
+        recalled.retain(|hash, told| told.is_some() != self.accepted.get(hash).is_some());
+        if recalled.is_empty() {
+            return Ok(());
+        }
+        let unstored = self.incoming.iter().chain(self.incoming.finished());
+        let paid = unstored.filter(|got| got.is_received() || is_paid(got));
+        let paid = BTreeSet::from_iter(paid.map(|got| got.face.hash));
+        for (hash, told) in recalled {
+            let is_collected = paid.contains(&hash) || has_line(&hash, &mut is_stored)?;
+            match told {
+                Some(accepted) if !is_collected => self.accepted.await_again(accepted),
+                None if is_collected => drop(self.accepted.end(hash, None)),
+                None if self.incoming.get(&hash).is_none() => {
+                    self.effects.emit_all(self.accepted.end(hash, None))
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Last in a turn, while it still has the payments that it has finished.
     pub fn follow_accepted(&mut self) {
         for (_, got, _) in self.incoming.changes(false) {
@@ -185,4 +214,12 @@ impl AcceptProofHandler<'_> {
             self.accepted.forget_reckoning();
         }
     }
+}
+
+/// Whether the stored history has the payment as received, or with its money kept.
+fn has_line<E>(
+    hash: &PaymentHash,
+    mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+) -> Result<bool, E> {
+    Ok(is_stored(hash)? || is_stored(&kept_key(hash))? || is_stored(&paid_key(hash))?)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::PaymentHash;
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::sale::{Bill, OrderName};
 
 use crate::borrows::SellOnceHandler;
@@ -45,6 +46,11 @@ impl SellOnceHandler<'_> {
                     self.accepted.note_release(&bill, face);
                 }
                 let refusal = self.link.talk().inbox.follow(face.hash, ruling);
+                // An earlier file may have accepted its ticket, and may be restored in its turn.
+                if matches!(refusal, Some(ToRelay::DeclinePaid(_))) && self.recovery.generation > 0
+                {
+                    self.diary.tell_declined(face.hash);
+                }
                 refusal.iter().for_each(|refusal| self.link.say(refusal));
             }
         }

@@ -206,6 +206,19 @@ impl News<'_> {
         }
     }
 
+    /// Notes are left out, as a restored wallet lacks the signatures that claim them.
+    fn add_tickets(&mut self) {
+        let (accepted, writer) = (&self.wallet.accepted, self.writer);
+        let tickets = accepted.iter().filter(|it| it.slip.details().part_of.is_none());
+        for new in tickets.filter(|it| writer.print(Subject::Awaited(it.face.hash)).is_none()) {
+            let entry = Entry::Awaited(new.face.hash, Some(new.clone().into()));
+            self.others.push((entry, Some(Print::of(&())), Haste::Soon));
+        }
+        for ended in writer.awaited().filter(|hash| accepted.get(hash).is_none()) {
+            self.others.push((Entry::Awaited(ended, None), None, Haste::Soon));
+        }
+    }
+
     fn add_head(&mut self) {
         let head = Head::of(
             self.wallet.channels,
@@ -244,6 +257,9 @@ impl NoteChangesHandler<'_> {
         news.add_plain_coins();
         news.add_payments(is_first);
         news.add_channels();
+        if is_first || self.accepted.is_changed() {
+            news.add_tickets();
+        }
         let News { payments, others, .. } = news;
         if payments.is_empty() && others.is_empty() {
             return;

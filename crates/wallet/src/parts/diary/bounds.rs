@@ -16,6 +16,9 @@ impl Entry {
                 face.amount.checked_add(fee).is_some()
             }
             Self::Payment(.., Begun::Claimed { amount, .. }) => amount <= MAX_AMOUNT,
+            Self::Awaited(hash, Some(ref it)) => {
+                it.face.hash == hash && it.face.amount <= MAX_AMOUNT
+            }
             _ => true,
         }
     }

@@ -12,7 +12,9 @@ use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::sale::Slip;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, Height, Preimage, RefundHash, RelayId, StateNumber, Tag};
+use tallyfern_wire::{
+    Amount, Height, PaymentHash, Preimage, RefundHash, RelayId, StateNumber, Tag,
+};
 
 use crate::parts::channels::{Channels, ChannelsRecord};
 use crate::parts::diary::Diary;
@@ -22,6 +24,7 @@ use crate::parts::funds::Funds;
 use crate::parts::profile::DatedProfile;
 use crate::parts::recovery::Recovery;
 use crate::parts::relays::Relays;
+use crate::records::accepted::Accepted;
 use crate::records::coins::OwnCoin;
 use crate::records::home::Line;
 use crate::records::ids::IdSet;
@@ -65,6 +68,7 @@ pub(crate) enum Subject {
     Ahead,
     Leaving(u64),
     PlainCoins,
+    Awaited(PaymentHash),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,6 +101,8 @@ pub(crate) enum Entry {
     Leaving(u64, Transfer, OutPoint),
     /// Those that a leave would spend. The chain then shows one that has no page.
     PlainCoins(Vec<OwnCoin>),
+    /// A ticket that is accepted. `None` once its payment is collected, missed or declined.
+    Awaited(PaymentHash, Option<Box<Accepted>>),
 }
 
 impl Entry {
@@ -117,6 +123,7 @@ impl Entry {
             Self::Ahead => Subject::Ahead,
             Self::Leaving(signed_ms, ..) => Subject::Leaving(signed_ms),
             Self::PlainCoins(_) => Subject::PlainCoins,
+            Self::Awaited(hash, _) => Subject::Awaited(hash),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

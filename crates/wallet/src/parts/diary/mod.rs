@@ -28,7 +28,7 @@ use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::sale::Moment;
-use tallyfern_wire::{GroupId, Height, RelayId, Tag, TowerId, upgrade};
+use tallyfern_wire::{GroupId, Height, PaymentHash, RelayId, Tag, TowerId, upgrade};
 
 use crate::context::Context;
 use crate::effects::Effects;
@@ -184,6 +184,10 @@ impl StoredDiary {
         if !transfer.is_under_way() {
             writer.end(transfer.number);
         }
+    }
+
+    pub fn tell_declined(&mut self, hash: PaymentHash) {
+        self.edit().writer.tell(Entry::Awaited(hash, None), None, Haste::Soon);
     }
 
     pub fn tell_revision(&mut self, revision: Revision) {

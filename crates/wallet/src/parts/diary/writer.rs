@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Nonce, sha256};
 use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{GroupId, Height, codec, upgrade};
+use tallyfern_wire::{GroupId, Height, PaymentHash, codec, upgrade};
 
 use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progress, Subject};
 use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
@@ -199,6 +199,11 @@ impl Writer {
     pub fn open_channels(&self) -> impl Iterator<Item = ChannelName> {
         let all = self.told.range(CHANNELS);
         all.filter_map(|(it, _)| if let Subject::Channel(name) = it { Some(*name) } else { None })
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = PaymentHash> {
+        let all = self.told.range(Subject::Awaited(PaymentHash([0; 32]))..);
+        all.map_while(|(it, _)| if let Subject::Awaited(hash) = it { Some(*hash) } else { None })
     }
 
     /// `print` is `None` for the last entry about its subject.

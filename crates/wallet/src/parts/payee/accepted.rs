@@ -121,6 +121,13 @@ impl AcceptedPayments {
         Event::Accepted { hash, amount, memo, collect_by_ms }
     }
 
+    /// Its user has been told of it on another phone.
+    pub fn await_again(&mut self, accepted: Accepted) {
+        if self.has_room_for(1) {
+            self.edit().payments.entry(accepted.face.hash).or_insert(accepted);
+        }
+    }
+
     /// `paid` is what has been collected under its hash, if anything.
     #[must_use]
     pub fn end(&mut self, hash: PaymentHash, paid: Option<Face>) -> Option<Event> {

@@ -50,7 +50,6 @@ fn a_restore_repeats_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "she has forgotten it")]
 fn a_restored_trader_knows_a_ticket_that_she_has_accepted() {
     let mut world = world();
     let id = world.pay(OTHER, OWNER, AMOUNT, Expiry::After(43_200)).unwrap();

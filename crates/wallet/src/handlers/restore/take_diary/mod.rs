@@ -148,6 +148,7 @@ impl TakeDiaryHandler<'_> {
         }
         transfers.for_each(|it| self.recall_transfer(it));
         reading.in_flight(own).into_iter().for_each(|it| self.diary.leave_to_chain(it));
+        self.effects.recall_tickets(reading.awaited());
         self.diary.watch_coins(reading.plain_coins(own));
         self.effects.recall_ids(&ids.into_iter().collect());
     }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use tallyfern_wire::Tag;
+use tallyfern_wire::{PaymentHash, Tag};
 
 use super::{Place, Reading};
 use crate::parts::diary::entry::{ChannelStage, Entry, Subject};
+use crate::records::accepted::Accepted;
 use crate::records::home::Line;
 use crate::records::joining::Reach;
 use crate::records::payment::Payment;
@@ -129,6 +130,18 @@ impl Reading {
         let all = all.into_values().flatten().map(|it| (places[it.first as usize], it));
         let mut all = Vec::from_iter(all);
         all.sort_by_key(|(place, _)| *place);
+        all
+    }
+
+    /// The tickets that were accepted. One that any writer has ended is `None`.
+    pub fn awaited(&self) -> BTreeMap<PaymentHash, Option<Accepted>> {
+        let mut all = BTreeMap::new();
+        for (_, entry) in self.kept() {
+            let Entry::Awaited(hash, told) = entry else { continue };
+            all.entry(*hash)
+                .or_insert_with(|| told.as_deref().cloned())
+                .take_if(|_| told.is_none());
+        }
         all
     }
 
