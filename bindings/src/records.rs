@@ -282,6 +282,8 @@ pub struct Event {
     number: u64,
     created_ms: u64,
     kind: EventKind,
+    /// An event that comes again, after a crash or on a restored phone, has the same one.
+    event_id: String,
 }
 
 #[derive(uniffi::Enum)]
@@ -408,7 +410,7 @@ pub enum EventKind {
 }
 
 impl Event {
-    pub fn of(KeptEvent { number, created_ms, event }: KeptEvent) -> Option<Self> {
+    pub fn of(KeptEvent { number, created_ms, id: event_id, event }: KeptEvent) -> Option<Self> {
         let kind = match event {
             Happened::Queued { id, .. } => EventKind::Queued { id },
             Happened::Saved { id, .. } => EventKind::Saved { id },
@@ -469,7 +471,7 @@ impl Event {
             Happened::Delayed(text) | Happened::Trouble(text) => EventKind::Warning { text },
             Happened::TowerAck { .. } => return None,
         };
-        Some(Self { number, created_ms, kind })
+        Some(Self { number, created_ms, kind, event_id: event_id.to_string() })
     }
 }
 

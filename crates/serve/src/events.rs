@@ -18,6 +18,10 @@ use crate::{Key, Office, Refusal, Time, Units};
 pub struct Event {
     /// It rises, with gaps, and is never given to another event, even after a restore.
     pub number: u64,
+    /// An event that a restored wallet repeats has a new number, and the same `event_id`. Events
+    /// that an office of 0.8.0 took in have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_id: Option<String>,
     pub time: Time,
     pub kind: EventKind,
     #[serde(flatten)]
@@ -256,5 +260,5 @@ pub(crate) fn take_in(
         }
         Happened::TowerAck { .. } => return Ok(None),
     };
-    Ok(Some(Event { number: 0, time, kind, subject }))
+    Ok(Some(Event { number: 0, event_id: Some(kept.id.to_string()), time, kind, subject }))
 }

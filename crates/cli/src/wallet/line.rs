@@ -177,6 +177,7 @@ pub enum Line {
     },
     Event {
         number: u64,
+        event_id: String,
         event: Box<Line>,
     },
     Error {

@@ -131,7 +131,8 @@ pub fn events(
     }
     handled.map(|number| store.acknowledge(number)).transpose()?;
     let line = |kept: KeptEvent| {
-        Line::of_event(kept.event).map(|it| Line::Event { number: kept.number, event: it.into() })
+        let (number, event_id) = (kept.number, kept.id.to_string());
+        Line::of_event(kept.event).map(|it| Line::Event { number, event_id, event: it.into() })
     };
     let lines: Vec<_> = store.events(limit)?.into_iter().filter_map(line).collect();
     if lines.is_empty() && !printer.is_json() {

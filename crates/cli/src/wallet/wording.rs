@@ -31,7 +31,9 @@ impl Line {
                 f.write_str(if *as_uri { uri } else { invoice })
             }
             Self::Rekeyed { key } => write!(f, "The wallet is now encrypted under {key}."),
-            Self::Event { number, event } => write!(f, "{number:>6}  {}", event.in_words(currency)),
+            Self::Event { number, event, .. } => {
+                write!(f, "{number:>6}  {}", event.in_words(currency))
+            }
             Self::EqualOrder(equal) => equal.fmt(f),
             Self::Error { message } => f.write_str(message),
             Self::Refused { reason } => {

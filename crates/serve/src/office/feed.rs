@@ -84,7 +84,8 @@ mod tests {
         let (office, _folder) = office();
         for unix_ms in [10, 20, 90, 30, 95] {
             let (time, kind) = (Time::from_unix_ms(unix_ms), EventKind::Opened);
-            let event = Event { number: 0, time, kind, subject: Subject::default() };
+            let event =
+                Event { number: 0, event_id: None, time, kind, subject: Subject::default() };
             office.add_event(&unix_ms.to_be_bytes(), &event).unwrap();
         }
         office.forget_events_before(Time::from_unix_ms(50)).unwrap();

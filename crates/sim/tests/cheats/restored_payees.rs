@@ -100,10 +100,12 @@ fn a_letter_waits_if_a_late_page_has_its_payment_as_pending() {
     world.sleep(PAYEE);
     world.heal();
     TOWERS.into_iter().for_each(|tower| world.delay(tower, PHONE, 300));
-    let pending = |world: &World| world.events(PAYEE).filter(|it| is_pending(it)).count();
-    assert_eq!(pending(&world), 2);
+    // Only the page tells of the claim, which the chain then ends.
+    let has_read =
+        |world: &World| shows(world, PAYEE, |it| matches!(it, Event::Interrupted { .. }));
+    assert!(!has_read(&world));
     world.wake(PAYEE);
-    wait(&mut world, |world| pending(world) > 2);
+    wait(&mut world, has_read);
     world.run_for(5000);
     let findings = &world.env.history.findings;
     assert!(findings.iter().all(|it| it.check != "invariant"), "{findings:?}");

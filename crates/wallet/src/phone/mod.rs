@@ -61,7 +61,7 @@ pub use sales::{
 pub use stall::{Cancellation, NoTicket};
 pub use statement::{Period, PeriodError, Statement, StatementLine, Subtotal};
 pub use store::{BackupError, MAX_BACKUP_BYTES};
-pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
+pub use store::{Entry, EventId, HistoryLine, KeptEvent, Key, KeyKind, Papers, Selection, Store};
 pub use summary::{DECLINED, PaymentStatus, PaymentSummary};
 
 pub use crate::records::balance::Holdings;

@@ -1,10 +1,11 @@
 //! Events, kept from the step that caused them until the app has acknowledged them.
 
 use rusqlite::Connection;
-use tallyfern_wire::upgrade::{Format, Layout};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::upgrade::{self, Format, Layout};
 
 use super::sealing::{Cipher, Place};
-use super::{Store, at};
+use super::{EventId, Store, at};
 use crate::Event;
 use crate::phone::{Error, Problem};
 
@@ -24,7 +25,16 @@ pub struct KeptEvent {
     pub number: u64,
     /// From the Unix epoch.
     pub created_ms: u64,
+    /// It outlasts the file: a restored wallet that repeats the event gives it this id again.
+    pub id: EventId,
     pub event: Event,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body<E> {
+    event: E,
+    #[serde(with = "upgrade::added_since_0_8")]
+    id: Option<EventId>,
 }
 
 /// The others change nothing that a user sees.
@@ -45,9 +55,10 @@ pub(super) fn keep(
     connection: &Connection,
     cipher: &Cipher,
     event: &Event,
+    id: Option<EventId>,
     now_ms: u64,
 ) -> Result<(), Problem> {
-    let body = cipher.seal(Place::Event, &EVENT.encode(event));
+    let body = cipher.seal(Place::Event, &EVENT.encode(&Body { event, id }));
     let insert = "INSERT OR REPLACE INTO events (topic, created_ms, body) VALUES (?, ?, ?)";
     connection.prepare_cached(insert)?.execute((topic(event), now_ms, body))?;
     Ok(())
@@ -77,8 +88,9 @@ impl Store {
             let rows = statement.query_and_then([first], |row| {
                 let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
                 let body = self.cipher.open(Place::Event, &stored)?;
-                let event = EVENT.decode(&body)?;
-                Ok(KeptEvent { number, created_ms, event })
+                let Body { event, id } = EVENT.decode(&body)?;
+                let id = id.unwrap_or_else(|| self.id_of_unnamed(number, created_ms));
+                Ok(KeptEvent { number, created_ms, id, event })
             })?;
             rows.filter(counts).take(limit as usize).collect()
         })

@@ -41,7 +41,6 @@ fn an_old_image_that_stays_offline_for_days_does_not_call_a_delivered_payment_re
 }
 
 #[test]
-#[should_panic(expected = "it is told twice")]
 fn a_restore_repeats_no_event() {
     let mut world = world();
     hold(&mut world, OWNER, OTHER, DAY);

@@ -139,7 +139,7 @@ impl TakeDiaryHandler<'_> {
             if has_rival {
                 self.end_rival_of(&told);
             }
-            let is_news = told.reach() == Reach::Locked || told.reach() != told_reach || has_rival;
+            let is_news = told.reach() != told_reach || has_rival;
             // While its hold stands, it is written before it is shown. The phone may be lost in between.
             return self.enter(None, told, Some(&dating), is_news || is_held_delivery);
         };
