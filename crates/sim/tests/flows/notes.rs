@@ -514,6 +514,25 @@ fn notes_that_a_penalty_has_paid_out_are_not_counted_again_after_a_restore() {
     win_a_penalty_with_a_purse(true);
 }
 
+#[test]
+fn a_penalty_that_towers_take_while_a_purse_sleeps_reverses_nothing() {
+    for (asleep, is_down) in [(5, false), (40, true), (40, false), (BLOCKS + 200, false)] {
+        let mut world = World::new(Shape::default());
+        let revoked = Job::new(&world.hosted_channel(BUYER)).commitment(world.ledger());
+        world.keep_purse(BUYER, 300_000, BLOCKS, Some(TRADER)).unwrap();
+        sync(&mut world, BUYER);
+        world.sleep(BUYER);
+        is_down.then(|| world.kill_relay(0));
+        world.env.chain.ledger.force(revoked).unwrap();
+        world.run_to_height(world.height() + asleep);
+        world.wake(BUYER);
+        world.run_to_height(world.height() + 30);
+        let lines = world.env.phone_stores[BUYER].transfers.values().filter(|it| it.amount != 0);
+        let lines = Vec::from_iter(lines.map(|it| (it.status, it.amount)));
+        assert!(matches!(lines[..], [(Deposited, _), (Penalized, _)]), "{asleep}: {lines:?}");
+    }
+}
+
 fn win_a_penalty_with_a_purse(is_restored: bool) {
     let mut world = World::new(Shape::default());
     let revoked = Job::new(&world.hosted_channel(BUYER)).commitment(world.ledger());
