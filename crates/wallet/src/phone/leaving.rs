@@ -172,6 +172,10 @@ impl Phone {
             (Status::Reopening, _) if wallet.parts.money().has_debts() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(all()) => Some(Errand::Send(to, all())),
+            // A payment that is known to be held belongs to this leave.
+            (Status::Closed, _) if must_collect && wallet.parts.channels.next.is_none() => {
+                Some(Errand::Reopen)
+            }
             (Status::Closed | Status::NoChannel, _)
                 if !self.awaits_payout()
                     && self.held_back() == 0
@@ -179,9 +183,6 @@ impl Phone {
                     && wallet.unanswered_relay().is_none() =>
             {
                 Some(Errand::Finish)
-            }
-            (Status::Closed, _) if must_collect && wallet.parts.channels.next.is_none() => {
-                Some(Errand::Reopen)
             }
             // The leave goes on from the next relay.
             (Status::Closed, _) if self.must_move() => Some(Errand::Reopen),
