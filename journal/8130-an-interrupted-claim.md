@@ -11,8 +11,11 @@ Whatever did not look in that book was wrong. A decline left it in the balance (
 
 The last was built, and the book is gone. Its cost is that the payee is not told of the refund, as with any letter that she never claimed.
 
+That alone did not end N6. On real processes `leave` finished, and the wallet then opened a channel for the held payment, and kept it. A leave now comes back for a payment that its relay has told of before it finishes.
+If the relay is silent, the leave still finishes, and a later sync collects the payment into the wallet.
+
 **Old data.** A record of 0.8.0 that is pending in no channel ends as *interrupted* when its file is next opened for writing, with an event and a revision. A diary page with one is read likewise.
 Converting it while decoding would have changed a past day's statement with no revision.
 
 **Tests.** The three `a_payment_that_outlives_its_lock` tests asserted the old status. The three `an_interrupted_payment` tests play the same stories, and assert every line.
-`a_payee_that_is_restored_after_one_cutoff_of_its_batch` now allows one interrupted line before the received one. N7's script wants a single line, which this design does not give.
+`a_payee_that_is_restored_after_one_cutoff_of_its_batch` now allows one interrupted line before the received one. The scripts of N6 and N7 stop at the new status, and N7's wants a single line. Both were run with *interrupted* expected.

@@ -18,3 +18,7 @@ and how many lines of that payment have had the status. Without that count a til
 
 **A retired relay** counted an outcome as shown once it had taken the hold on chain. A restored payer does not know that hold, so the relay now keeps the outcome until it is acknowledged, or for 60 days.
 `a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome` asserted the shortcut. `a_retired_relay_keeps_nothing_of_a_payer_that_has_woken_for_its_outcome` guards that the relay still empties.
+
+**A false *reversed* line after a breach** was still listed, though entry 7302 had fixed that symptom. Four more stories, in which towers take the penalty while the purse sleeps, do not show it, so its row is gone.
+
+**A page of history** (U1) sorted every row, as SQLite chose the index of times. Only a period with under 1,000 payments uses that index now. One line read 1,490 kB at 7,000 lines, and reads 85 kB.
