@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::poll_fn;
-use tallyfern_wallet::phone::Phone;
+use tallyfern_wallet::phone::{Keystore, Phone};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Notify, mpsc};
 use tokio::task::{JoinSet, yield_now};
@@ -17,7 +17,7 @@ use crate::clerk::{self, SharedOffice};
 use crate::desk::Desk;
 use crate::jobs::Jobs;
 use crate::seat::SharedPhone;
-use crate::{Caller, Door, Office, Refusal, Seat, follow, http, office, webhooks};
+use crate::{Access, Caller, Door, Office, Refusal, Seat, follow, http, office, webhooks};
 
 /// Commands that run at once. As many more can wait.
 const MAX_COMMANDS: usize = 256;
@@ -37,13 +37,18 @@ pub struct Daemon {
 
 impl Daemon {
     /// Callers can connect from now on, and are answered once it [runs](Self::run).
-    pub async fn bind(phone: Phone, address: SocketAddr) -> Result<Self, Refusal> {
+    pub fn bind(
+        phone: Phone,
+        keystore: Arc<dyn Keystore>,
+        address: SocketAddr,
+    ) -> Result<Self, Refusal> {
         let deaf = |error| Refusal::invalid(format!("cannot listen on {address}: {error}"));
-        let listener = TcpListener::bind(address).await.map_err(deaf)?;
-        let (address, office) =
-            (listener.local_addr().map_err(deaf)?, Office::open(phone.store())?);
-        follow(&office, phone.store())?;
-        let door = Door::put_up(phone.store(), address).map_err(office::unusable)?;
+        let listener = http::listen(address).map_err(deaf)?;
+        let (address, store) = (listener.local_addr().map_err(deaf)?, phone.store());
+        // First, as commands wait for it, and a long history takes time to follow.
+        let door = Door::put_up(store, address).map_err(office::unusable)?;
+        let office = Access::new(Office::open(store)?, store, keystore).into_checked()?;
+        follow(&office, store)?;
         Ok(Self { phone, office, listener, address, door })
     }
 

@@ -38,6 +38,17 @@ pub(crate) fn catch_up(office: &Office, store: &Store) -> Result<(), Refusal> {
     if reached == known { Ok(()) } else { office.put("", &reached) }
 }
 
+/// Whether the last event that the office has taken in was one of this wallet's file.
+pub(crate) fn has_followed(office: &Office, store: &Store) -> Result<bool, Refusal> {
+    let Some(Bookmarks { event: Some(mark) }) = office.get("")? else { return Ok(false) };
+    let is_acknowledged = store.events_from(0, 1)?.first().is_none_or(|it| it.number > mark.0);
+    Ok(is_acknowledged || store.events_from(mark.0, 1)?.first().map(mark_of) == Some(mark))
+}
+
+fn mark_of(kept: &KeptEvent) -> (u64, u64) {
+    (kept.number, kept.created_ms)
+}
+
 /// The lost machine's clock may have been fast, so a restored wallet's numbers lie above all that a
 /// clock can give, and those of each later restore higher still. `own` is the wallet's for the event.
 fn number_after_restore(height: Height, own: u64) -> u64 {
@@ -65,7 +76,6 @@ fn follow_events(
         }
         Ok::<_, Refusal>(())
     };
-    let mark_of = |kept: &KeptEvent| (kept.number, kept.created_ms);
     let found = store.events_from(mark.map_or(0, |it| it.0), 1)?.first().map(mark_of);
     let mut mark = mark.filter(|it| Some(*it) == found);
     loop {

@@ -3,6 +3,7 @@
 //! The wallet alone decides whether money has moved: each of a caller's keys gives one of its ids.
 //! The [`Office`] keeps all else, and the [`Daemon`] runs both behind an HTTP interface.
 
+mod access;
 pub mod batches;
 mod clerk;
 mod consumers;
@@ -27,11 +28,12 @@ mod vouchers;
 pub mod webhooks;
 mod withdrawals;
 
+pub use access::Access;
 pub use daemon::Daemon;
 pub use door::{Caller, Door};
 pub use following::follow;
 pub use http::openapi;
-pub use office::Office;
+pub use office::{Office, back_up};
 pub use refusal::{Refusal, Shortfall};
 pub use seat::Seat;
 pub use values::{Key, Time, Units};

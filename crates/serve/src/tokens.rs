@@ -57,9 +57,17 @@ pub struct Token {
     pub daily_limit: Option<Units>,
 }
 
-/// By the hash of the token's secret, which alone is kept.
+#[derive(Serialize)]
+pub struct TokenStatus {
+    #[serde(flatten)]
+    pub token: Token,
+    /// It is refused until it is kept, as its office may be older than its removal.
+    pub is_off: bool,
+}
+
+/// By the hash of the token's secret, which alone is kept. It ends with whether the token is off.
 #[derive(Serialize, Deserialize)]
-struct Grant(#[serde(with = "hex")] [u8; 32], Token);
+struct Grant(#[serde(with = "hex")] [u8; 32], Token, #[serde(default)] bool);
 
 impl Record for Grant {
     const KIND: &'static str = "token";
@@ -256,31 +264,54 @@ impl Token {
     }
 }
 
-/// Gives its secret, which cannot be shown again.
-pub fn add(office: &Office, token: Token) -> Result<String, Refusal> {
-    office.transact(|| {
-        let known = list(office)?;
-        if known.iter().any(|it| it.name == token.name) {
-            let cause = format!("there is a token {} already; remove it first", token.name);
-            return Err(Refusal::new(Code::KeyTaken, cause));
-        }
-        if known.len() >= MAX_TOKENS {
-            return Err(Refusal::invalid(format!("a wallet has up to {MAX_TOKENS} tokens")));
-        }
-        let secret = format!("tallytoken_{}", hex::encode(Secret::random().0));
-        let hash = sha256(secret.as_bytes());
-        office.put(hash, &Grant(hash, token)).map(|()| secret)
-    })
+/// Gives its secret.
+pub(crate) fn add(office: &Office, token: Token) -> Result<String, Refusal> {
+    let known = list(office)?;
+    if known.iter().any(|it| it.name == token.name) {
+        let cause = format!("there is a token {} already; remove it first", token.name);
+        return Err(Refusal::new(Code::KeyTaken, cause));
+    }
+    if known.len() >= MAX_TOKENS {
+        return Err(Refusal::invalid(format!("a wallet has up to {MAX_TOKENS} tokens")));
+    }
+    let secret = format!("tallytoken_{}", hex::encode(Secret::random().0));
+    let hash = sha256(secret.as_bytes());
+    office.put(hash, &Grant(hash, token, false)).map(|()| secret)
 }
 
-pub fn list(office: &Office) -> Result<Vec<Token>, Refusal> {
-    Ok(office.all()?.into_iter().map(|Grant(_, token)| token).collect())
+pub(crate) fn list(office: &Office) -> Result<Vec<Token>, Refusal> {
+    Ok(statuses(office)?.into_iter().map(|it| it.token).collect())
+}
+
+pub(crate) fn statuses(office: &Office) -> Result<Vec<TokenStatus>, Refusal> {
+    let status = |Grant(_, token, is_off)| TokenStatus { token, is_off };
+    Ok(office.all()?.into_iter().map(status).collect())
+}
+
+/// The hashes of those that are on.
+pub(crate) fn in_force(office: &Office) -> Result<BTreeSet<[u8; 32]>, Refusal> {
+    let if_on = |Grant(hash, _, is_off)| (!is_off).then_some(hash);
+    Ok(office.all()?.into_iter().filter_map(if_on).collect())
+}
+
+fn named(office: &Office, name: &Key) -> Result<Grant, Refusal> {
+    let grant = office.all()?.into_iter().find(|Grant(_, token, _)| token.name == *name);
+    grant.ok_or_else(|| Refusal::not_found("token"))
 }
 
 /// A later token with its name takes over its cursors, and what it has spent.
-pub fn remove(office: &Office, name: &Key) -> Result<(), Refusal> {
-    let grant = office.all()?.into_iter().find(|Grant(_, token)| token.name == *name);
-    office.remove::<Grant>(grant.ok_or_else(|| Refusal::not_found("token"))?.0).map(drop)
+pub(crate) fn remove(office: &Office, name: &Key) -> Result<(), Refusal> {
+    office.remove::<Grant>(named(office, name)?.0).map(drop)
+}
+
+pub(crate) fn keep(office: &Office, name: &Key) -> Result<(), Refusal> {
+    let Grant(hash, token, _) = named(office, name)?;
+    office.put(hash, &Grant(hash, token, false))
+}
+
+pub(crate) fn turn_all_off(office: &Office) -> Result<(), Refusal> {
+    let turn_off = |Grant(hash, token, _)| office.put(hash, &Grant(hash, token, true));
+    office.all()?.into_iter().try_for_each(turn_off)
 }
 
 /// The token that a call has come with.
@@ -293,7 +324,16 @@ impl Bearer {
     }
 
     pub fn token(self, office: &Office) -> Result<Token, Refusal> {
-        office.get(self.0)?.map(|Grant(_, token)| token).ok_or_else(no_token)
+        let Grant(_, token, is_off) = office.get(self.0)?.ok_or_else(no_token)?;
+        if is_off {
+            let cause = format!(
+                "the token {} is off, as the wallet's office may have come from a backup. Its \
+                 owner can see `tallyfern wallet token list`",
+                token.name
+            );
+            return Err(Refusal::new(Code::NoToken, cause));
+        }
+        Ok(token)
     }
 }
 

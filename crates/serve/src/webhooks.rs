@@ -2,7 +2,7 @@
 //!
 //! Posts are signed as the Standard Webhooks specification says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -17,7 +17,7 @@ use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::desk::Desk;
-use crate::events::Events;
+use crate::events::{Event, Events};
 use crate::office::Record;
 use crate::refusal::Code;
 use crate::{Key, Office, Refusal, Time};
@@ -38,8 +38,29 @@ pub struct Webhook {
     secret: Secret,
     /// The last event that it has taken.
     after: u64,
+    /// The last event of the latest post. Until that is taken, each retry has the same events.
+    #[serde(default)]
+    posted_through: u64,
     /// Why the last post failed.
     trouble: Option<String>,
+    #[serde(default)]
+    is_paused: bool,
+}
+
+/// By a removed webhook's name: the last event that it had taken.
+#[derive(Serialize, Deserialize)]
+struct Place(u64);
+
+impl Record for Place {
+    const KIND: &'static str = "webhook's place";
+}
+
+/// Which events a webhook gets that is added.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    /// All that its name has yet to take. A new name gets those from now on.
+    AtItsPlace,
+    Now,
 }
 
 impl Record for Webhook {
@@ -53,6 +74,8 @@ pub struct WebhookStatus {
     pub behind: u64,
     /// Why the last post failed.
     pub trouble: Option<String>,
+    /// It gets no post until its owner keeps it, as the wallet's office may have come from a backup.
+    pub is_paused: bool,
 }
 
 impl Webhook {
@@ -67,7 +90,19 @@ impl Webhook {
 
     pub fn status(&self, office: &Office) -> Result<WebhookStatus, Refusal> {
         let behind = office.count_events(self.after)?;
-        Ok(WebhookStatus { name: self.name.clone(), behind, trouble: self.trouble.clone() })
+        let Self { name, trouble, is_paused, .. } = self.clone();
+        Ok(WebhookStatus { name, behind, trouble, is_paused })
+    }
+
+    fn next_post(&self, office: &Office) -> Result<Vec<Event>, Refusal> {
+        if self.is_paused {
+            return Ok(Vec::new());
+        }
+        let mut events = office.events(self.after, EVENTS_IN_A_POST)?;
+        if events.first().is_some_and(|it| it.number <= self.posted_through) {
+            events.retain(|it| it.number <= self.posted_through);
+        }
+        Ok(events)
     }
 
     fn post(&self, agent: &Agent, events: &Events) -> Result<(), String> {
@@ -88,8 +123,8 @@ impl Webhook {
     }
 }
 
-/// It gets the events from now on. A known name gets the new address, and keeps its secret and its place.
-pub fn add(office: &Office, name: Key, url: &str) -> Result<Webhook, Refusal> {
+/// A known name gets the new address, and keeps its secret.
+pub(crate) fn add(office: &Office, name: Key, url: &str, start: Start) -> Result<Webhook, Refusal> {
     let is_web = |it: Uri| {
         matches!(it.scheme_str(), Some("http" | "https"))
             && it.host().is_some_and(|it| !it.is_empty())
@@ -99,23 +134,49 @@ pub fn add(office: &Office, name: Key, url: &str) -> Result<Webhook, Refusal> {
             "a webhook is an http:// or https:// address of up to {MAX_URL_BYTES} bytes"
         )));
     }
-    office.transact(|| {
-        let known = office.get(&name)?.map(|Webhook { secret, after, .. }| (secret, after));
-        if known.is_none() && list(office)?.len() >= MAX_WEBHOOKS {
-            return Err(Refusal::invalid(format!("a wallet has up to {MAX_WEBHOOKS} webhooks")));
-        }
-        let (secret, after) = known.unwrap_or((Secret::random(), office.last_event()?));
-        let webhook = Webhook { name, url: url.into(), secret, after, trouble: None };
-        office.put(&webhook.name, &webhook).map(|()| webhook)
-    })
+    let known = office.get::<Webhook>(&name)?;
+    if known.is_none() && list(office)?.len() >= MAX_WEBHOOKS {
+        return Err(Refusal::invalid(format!("a wallet has up to {MAX_WEBHOOKS} webhooks")));
+    }
+    let place = known.as_ref().map(|it| it.after).or(office.get(&name)?.map(|Place(it)| it));
+    let after = place.filter(|_| start == Start::AtItsPlace).unwrap_or(office.last_event()?);
+    let (secret, posted_through) =
+        known.map_or((Secret::random(), 0), |it| (it.secret, it.posted_through));
+    let (url, trouble) = (url.into(), None);
+    let webhook = Webhook { name, url, secret, after, posted_through, trouble, is_paused: false };
+    office.remove::<Place>(&webhook.name)?;
+    office.put(&webhook.name, &webhook).map(|()| webhook)
 }
 
-pub fn list(office: &Office) -> Result<Vec<Webhook>, Refusal> {
+pub(crate) fn list(office: &Office) -> Result<Vec<Webhook>, Refusal> {
     office.all()
 }
 
-pub fn remove(office: &Office, name: &Key) -> Result<(), Refusal> {
-    office.remove::<Webhook>(name)?.then_some(()).ok_or_else(|| Refusal::not_found("webhook"))
+/// The address and the secret of each that is not paused.
+pub(crate) fn in_force(office: &Office) -> Result<BTreeSet<(String, [u8; 32])>, Refusal> {
+    let running = list(office)?.into_iter().filter(|it| !it.is_paused);
+    Ok(running.map(|it| (it.url, it.secret.0)).collect())
+}
+
+fn named(office: &Office, name: &Key) -> Result<Webhook, Refusal> {
+    office.get(name)?.ok_or_else(|| Refusal::not_found("webhook"))
+}
+
+/// Tells how many events it lacks. Its place is kept, so that replacing its secret loses none.
+pub(crate) fn remove(office: &Office, name: &Key) -> Result<u64, Refusal> {
+    let after = named(office, name)?.after;
+    office.put(name, &Place(after))?;
+    office.remove::<Webhook>(name)?;
+    office.count_events(after)
+}
+
+pub(crate) fn keep(office: &Office, name: &Key) -> Result<(), Refusal> {
+    office.put(name, &Webhook { is_paused: false, ..named(office, name)? })
+}
+
+pub(crate) fn pause_all(office: &Office) -> Result<(), Refusal> {
+    let pause = |it: Webhook| office.put(it.name.clone(), &Webhook { is_paused: true, ..it });
+    list(office)?.into_iter().try_for_each(pause)
 }
 
 /// Keeps one task for each webhook, so that none waits for another.
@@ -162,23 +223,41 @@ async fn repeat<F: Future<Output = Result<(), Refusal>>>(name: &Key, mut post: i
 }
 
 async fn post_next(desk: &Desk, agent: &Agent, name: &Key) -> Result<(), Refusal> {
-    let (agent, name) = (agent.clone(), name.clone());
+    let (agent, its_name) = (agent.clone(), name.clone());
     let due = move |office: &Office, _: &_| {
-        let webhook: Webhook = office.get(&name)?.ok_or_else(|| Refusal::not_found("webhook"))?;
-        Ok((office.events(webhook.after, EVENTS_IN_A_POST)?, webhook))
+        let webhook = named(office, &its_name)?;
+        Ok((webhook.next_post(office)?, webhook))
     };
     let (events, webhook) = desk.read_until(LONGEST_PAUSE, due, |it| !it.0.is_empty()).await?;
     let Some(last) = events.last().map(|event| event.number) else { return Ok(()) };
-    let post = move || (webhook.post(&agent, &Events { events }), webhook.name);
-    let (posted, name) = spawn_blocking(post).await.map_err(Refusal::invalid)?;
+    if webhook.posted_through != last {
+        note(desk, name, move |it| it.posted_through = last).await?;
+    }
+    let post = move || webhook.post(&agent, &Events { events });
+    let posted = spawn_blocking(post).await.map_err(Refusal::invalid)?;
     let trouble = posted.clone().err();
-    let note = move |office: &Office, _: &mut _| {
-        let Some(known) = office.get::<Webhook>(&name)? else { return Ok(()) };
-        let after = if trouble.is_none() { known.after.max(last) } else { known.after };
-        office.put(&name, &Webhook { after, trouble, ..known })
+    let outcome = move |it: &mut Webhook| {
+        if trouble.is_none() {
+            it.after = it.after.max(last);
+        }
+        it.trouble = trouble;
     };
-    desk.with_clerk(note).await?;
+    note(desk, name, outcome).await?;
     posted.map_err(Refusal::invalid)
+}
+
+async fn note(
+    desk: &Desk,
+    name: &Key,
+    edit: impl FnOnce(&mut Webhook) + Send + 'static,
+) -> Result<(), Refusal> {
+    let name = name.clone();
+    let store = move |office: &Office, _: &mut _| {
+        let mut webhook = named(office, &name)?;
+        edit(&mut webhook);
+        office.put(&name, &webhook)
+    };
+    desk.with_clerk(store).await
 }
 
 #[cfg(test)]

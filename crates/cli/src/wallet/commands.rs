@@ -128,6 +128,12 @@ pub enum Command {
     #[command(subcommand)]
     #[command(after_help = "Example:\n  tallyfern wallet webhook list")]
     Webhook(office::WebhookCommand),
+    /// Copy the tokens, batches, events and cursors to a sealed file, even while `serve` runs.
+    #[command(after_help = "Example:\n  tallyfern wallet backup-office /backups/shop.office")]
+    BackupOffice {
+        /// It replaces only an earlier backup of this wallet's office.
+        file: PathBuf,
+    },
     /// Go online: send the outbox, collect payments and learn outcomes.
     #[command(after_help = "Examples:
   tallyfern wallet sync

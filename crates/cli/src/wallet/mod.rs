@@ -100,10 +100,15 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         if let Command::Pay(options) = command {
             names::confirm(&input.parse()?, options, open_store, printer)?;
         }
-        match Door::find(path) {
-            Some(door) => serving::forward(&door, &open_store()?, input, budget, printer),
-            None => move_money(phone(budget)?, command, &input).await,
-        }
+        let door = match Door::find(path) {
+            Some(door) => door,
+            None => match phone(budget) {
+                Ok(online) => return move_money(online, command, &input).await,
+                // A daemon that was starting has taken the wallet meanwhile.
+                Err(error) => Door::find(path).ok_or(error)?,
+            },
+        };
+        serving::forward(&door, &open_store()?, input, budget, printer)
     };
     match command {
         Command::New(options) => making::new(common, options, printer).await,
@@ -139,6 +144,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Serve(options) => serving::serve(common, options, printer).await.map_err(explain),
         Command::Token(command) => office::token(&open_store()?, command, printer),
         Command::Webhook(command) => office::webhook(&open_store()?, command, printer),
+        Command::BackupOffice { file } => office::back_up(&open_store()?, file, printer),
         Command::Purse(purse::Purse { keep: None, .. }) => Ok(store()?
             .wallet_on(&*keys::keystore()?)
             .map(|it| purse::show_purses(&it, printer))?),

@@ -8,14 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use clap::{Args, Parser};
 use serde::{Deserialize, Serialize};
-use tallyfern_serve::{Caller, Daemon, Door, Office, Seat, tokens};
+use tallyfern_serve::{Caller, Daemon, Door, Office, Seat};
 use tallyfern_wallet::phone::{Error, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::equal::EqualOrder;
 use super::held::Held;
+use super::keys::keystore;
 use super::line::Line;
-use super::office::OfficeLine;
+use super::office::{self, OfficeLine};
 use super::online::Online;
 use super::options::{Budget, Common};
 use super::{Printer, advise, move_money, open_phone};
@@ -55,11 +56,14 @@ pub async fn serve(common: &Common, options: &Options, printer: &Printer) -> any
     }
     let phone = open_phone(common)?;
     phone.wallet().read_only().map_or(Ok(()), |cause| Err(Error::from(cause)))?;
-    if tokens::list(&Office::open(phone.store())?)?.is_empty() {
+    let access = office::access(phone.store(), Office::open(phone.store())?)?;
+    office::warn_of_any_off(&access, printer)?;
+    if access.tokens()?.is_empty() {
         printer.warn(
             "Every call needs a token, and there is none yet: see `tallyfern wallet token add`.",
         );
     }
+    drop(access);
     if !options.listen.ip().is_loopback() {
         printer.warn("warning: tokens can be read on their way to this address, unless TLS or a VPN covers it");
     }
@@ -71,7 +75,7 @@ pub async fn serve(common: &Common, options: &Options, printer: &Printer) -> any
             _ = terminate.recv() => {}
         }
     };
-    let daemon = Daemon::bind(phone, options.listen).await?;
+    let daemon = Daemon::bind(phone, keystore()?, options.listen)?;
     printer
         .line(&Line::Office(OfficeLine::Serving { url: format!("http://{}", daemon.address()) }));
     Ok(daemon.run(attend, stop).await?)

@@ -1,6 +1,8 @@
 //! Connections, and their bounds.
 
 use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -36,6 +38,14 @@ pub(super) fn trust(request: &Request) {
 fn most_connections() -> usize {
     let files = rlimit::Resource::NOFILE.get_soft().expect("every process has this limit");
     (files - RESERVED_FILES.min(files / 2)).min(MAX_CONNECTIONS) as usize
+}
+
+/// Its queue takes as many callers as it serves, who may all come at once after a restart.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTIONS as u32)
 }
 
 /// When it is full, the oldest connection that has shown no token makes room. If all have shown
@@ -74,4 +84,20 @@ async fn converse(stream: TcpStream, router: Router, trust: Trust) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     _ = http.serve_connection(TokioIo::new(stream), service).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_callers_waits_in_the_queue_while_none_is_accepted() {
+        let most = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        for caller in 0..most.trim().parse::<u32>().unwrap().min(1000) {
+            let call = std::net::TcpStream::connect_timeout(&address, Duration::from_secs(20));
+            assert!(call.is_ok(), "caller {caller}: {call:?}");
+        }
+    }
 }

@@ -27,7 +27,7 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 
-pub(crate) use self::listener::serve;
+pub(crate) use self::listener::{listen, serve};
 use crate::desk::Desk;
 use crate::refusal::Code;
 use crate::seat::SharedPhone;
@@ -164,7 +164,7 @@ impl IntoResponses for Refusal {
     fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
         let meanings = [
             ("400", "The request does not fit this document."),
-            ("401", "The token is missing or unknown."),
+            ("401", "The token is missing, unknown or off."),
             ("403", "The token may not do this, or not so much."),
             ("404", "There is no such thing."),
             ("408", "The body took too long to come."),

@@ -3,6 +3,7 @@
 //! It is sealed under the wallet's words, and holds no secret of a channel. So unlike the wallet it
 //! can be backed up, and it fits any wallet that is restored from those words.
 
+mod backup;
 mod feed;
 mod stamp;
 
@@ -13,18 +14,23 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, TransactionBehavior};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_wallet::phone::Store;
 use tallyfern_wire::crypto::{Nonce, Secret};
 
+pub use self::backup::back_up;
 use self::stamp::Stamp;
-use crate::Refusal;
 use crate::refusal::Code;
+use crate::{Refusal, access};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFof");
-const VERSION: i32 = 1;
+/// The last byte of `user_version`, whose others are the stamp's. The releases that wrote version 1
+/// would honour a token that is off.
+const VERSION: u8 = 2;
 const SCHEMA: &str = "
     CREATE TABLE owner (digest BLOB NOT NULL) STRICT;
     CREATE TABLE records (
@@ -47,8 +53,9 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
 pub struct Office {
     connection: Connection,
     secret: Secret,
-    /// After the connection, so that its lock is released last.
-    stamp: Stamp,
+    was_in_place: bool,
+    /// After the connection, so that its lock is released last. `None` if it can only be read.
+    stamp: Option<Stamp>,
 }
 
 /// A file that belongs to the wallet, by whichever link that is named.
@@ -69,7 +76,20 @@ impl Office {
 
     /// Makes it if need be.
     pub fn open(store: &Store) -> Result<Self, Refusal> {
-        Self::at(&beside(store.path(), "-office").map_err(unusable)?, &store.words().seed())
+        let office = Self::at(&Self::path_for(store)?, &store.words().seed())?;
+        access::note_origin(&office, store).map(|()| office)
+    }
+
+    /// As [`Self::open`]. On a disk that is full or read-only it still reads, and is then good only
+    /// for a short look.
+    pub fn open_to_read(store: &Store) -> Result<Self, Refusal> {
+        Self::open(store).or_else(|refusal| {
+            Self::read_only(&Self::path_for(store)?, &store.words().seed()).or(Err(refusal))
+        })
+    }
+
+    fn path_for(store: &Store) -> Result<PathBuf, Refusal> {
+        beside(store.path(), "-office").map_err(unusable)
     }
 
     pub(crate) fn at(path: &Path, seed: &Secret) -> Result<Self, Refusal> {
@@ -77,40 +97,86 @@ impl Office {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             made => drop(made.map_err(unusable)?),
         }
-        let stamp = Stamp::check(path).map_err(unusable)?;
+        let (stamp, was_in_place) = Stamp::check(path).map_err(unusable)?;
         let connection = Connection::open(path)?;
         connection.busy_timeout(WRITE_WAIT)?;
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
             PRAGMA temp_store = MEMORY",
         )?;
-        let office = Self { connection, secret: seed.derive("office", &[]), stamp };
-        office.transact(|| office.make_or_check())?;
-        office.stamp.renew(&office.connection)?;
+        let secret = seed.derive("office", &[]);
+        let office = Self { connection, secret, was_in_place, stamp: Some(stamp) };
+        office.transact(|| office.make_or_upgrade())?;
+        office.stamp.iter().try_for_each(|it| it.renew(&office.connection))?;
         Ok(office)
     }
 
-    fn make_or_check(&self) -> Result<(), Refusal> {
-        let (connection, owner) = (&self.connection, self.digest("owner", &[]));
-        let query = "SELECT * FROM pragma_application_id, pragma_user_version";
-        match connection.query_row(query, [], |row| row.try_into())? {
-            (0, 0) => {
+    /// It takes no lock, and needs no index of the log.
+    fn read_only(path: &Path, seed: &Secret) -> Result<Self, Refusal> {
+        let was_in_place = stamp::check_log(path).map_err(unusable)?;
+        // SQLite cannot read without a log unless it is told that the file never changes.
+        let log = stamp::log_of(path).map_err(unusable)?;
+        let options = if log.is_some() { "vfs=unix-none" } else { "immutable=1" };
+        let escaped = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let connection = Connection::open_with_flags(format!("file:{escaped}?{options}"), flags)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY")?;
+        let secret = seed.derive("office", &[]);
+        let office = Self { connection, secret, was_in_place, stamp: None };
+        office.version()?.map(|_| office).ok_or_else(|| unusable("it is empty"))
+    }
+
+    fn make_or_upgrade(&self) -> Result<(), Refusal> {
+        let connection = &self.connection;
+        match self.version()? {
+            Some(VERSION) => return Ok(()),
+            Some(_) => {}
+            None => {
                 connection.execute_batch(SCHEMA)?;
                 connection.execute_batch(feed::SCHEMA)?;
-                connection.execute("INSERT INTO owner VALUES (?)", [owner])?;
+                connection.execute("INSERT INTO owner VALUES (?)", [self.digest("owner", &[])])?;
                 connection.pragma_update(None, "application_id", APPLICATION_ID)?;
-                Ok(connection.pragma_update(None, "user_version", VERSION)?)
             }
-            (APPLICATION_ID, VERSION) => {
-                let mut is_ours = connection.prepare("SELECT 1 FROM owner WHERE digest = ?")?;
+        }
+        Ok(connection.pragma_update(None, "user_version", VERSION)?)
+    }
+
+    /// `None` for a blank file. An error for any other but an office of these words that can be read.
+    fn version(&self) -> Result<Option<u8>, Refusal> {
+        let query = "SELECT application_id, user_version & 255
+            FROM pragma_application_id, pragma_user_version";
+        match self.connection.query_row(query, [], |row| row.try_into())? {
+            (0, 0) => Ok(None),
+            (APPLICATION_ID, found @ 1..=VERSION) => {
+                let mut is_ours =
+                    self.connection.prepare("SELECT 1 FROM owner WHERE digest = ?")?;
                 let foreign = || unusable("it is from a wallet with other words, so move it away");
-                is_ours.exists([owner])?.then_some(()).ok_or_else(foreign)
+                let is_ours = is_ours.exists([self.digest("owner", &[])])?;
+                is_ours.then_some(Some(found)).ok_or_else(foreign)
             }
             (APPLICATION_ID, found) => Err(unusable(format_args!(
-                "it has format version {found}, and this release reads version {VERSION}"
+                "it has format version {found}, and this release reads up to version {VERSION}"
             ))),
             _ => Err(unusable("it is some other database")),
         }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.stamp.is_none()
+    }
+
+    /// False if another file was last used here, as when this one has come from a backup.
+    pub(crate) fn was_in_place(&self) -> bool {
+        self.was_in_place
+    }
+
+    /// Keeps writers out while `read` runs, if the disk can have any.
+    pub(crate) fn at_one_moment<T>(
+        &self,
+        read: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        if self.is_read_only() { read() } else { self.transact(read) }
     }
 
     /// All of `work` or none, and on the disk when this returns.

@@ -1,26 +1,86 @@
 //! Ties the office's log to its file.
 //!
 //! SQLite replays any log that lies beside a database, even over a backup that was put in its place.
-//! So whoever opens the office first gives it a random schema cookie, which no backup inherits, and
-//! writes that to `NAME.wallet-office-stamp`. A log counts only beside a file with that cookie.
+//! So whoever opens the office first puts a random number in its `user_version`, which SQLite never
+//! changes, and in `NAME.wallet-office-stamp`. A log counts only beside the file with that number.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tallyfern_wire::crypto::Secret;
 
-use super::{OWNER_ONLY, beside, unusable};
+use super::{OWNER_ONLY, VERSION, beside, unusable};
 use crate::Refusal;
 
-/// In the header of an SQLite file.
-const COOKIE_AT: u64 = 40;
-/// Likewise. It is 2 from before a file's first log, and 1 in what `VACUUM INTO` has made.
-const LOG_MODE_AT: u64 = 18;
-/// The first byte of each random cookie.
-const STAMPED: u8 = 0x40;
+/// SQLite only raises a file's schema cookie, and `.backup` counts its copy's from 1.
+const LEAST_COOKIE: u32 = 0x4000_0000;
+/// By which other programs may have raised the cookie that 0.8.0 took for a stamp.
+const MAX_SCHEMA_CHANGES: u32 = 1000;
+
+/// The first bytes of an SQLite file, whatever its log says.
+#[derive(Clone, Copy)]
+pub(super) struct Header([u8; 64]);
+
+impl Header {
+    /// `None` for a file that is still empty.
+    pub fn of(office: &Path) -> io::Result<Option<Self>> {
+        let mut bytes = [0; 64];
+        match File::open(office)?.read_exact(&mut bytes) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            read => read.map(|()| Some(Self(bytes))),
+        }
+    }
+
+    /// False for what `VACUUM INTO` has made.
+    pub fn has_had_log(self) -> bool {
+        self.0[18] == 2
+    }
+
+    fn number_at(self, at: usize) -> u32 {
+        u32::from_be_bytes(*self.0[at..].first_chunk().expect("it lies in the header"))
+    }
+
+    /// A copy that is made while the office is open has its number too, and is told by the rest.
+    fn fits(self, stamp: Option<&[u8]>) -> bool {
+        let (cookie, user_version) = (self.number_at(40), self.number_at(60));
+        let numbers = stamp.map(|it| Vec::from_iter(it.as_chunks().0.iter().copied()));
+        self.has_had_log()
+            && match numbers.as_deref() {
+                // 0.7.0 wrote no stamp. Its cookie is 4, once its tables have reached the file.
+                None => matches!(cookie, 0 | 4),
+                Some([]) => true,
+                Some(&[then]) => cookie.wrapping_sub(u32::from_be_bytes(then)) < MAX_SCHEMA_CHANGES,
+                Some(&[then, number, ..]) => {
+                    user_version == u32::from_be_bytes(number) && cookie >= u32::from_be_bytes(then)
+                }
+            }
+    }
+}
+
+pub(super) fn log_of(office: &Path) -> io::Result<Option<PathBuf>> {
+    Ok(Some(beside(office, "-wal")?).filter(|log| fs::metadata(log).is_ok_and(|it| it.len() > 0)))
+}
+
+/// Tells whether the office is the file that was last used here. If not, it must have no log.
+pub(super) fn check_log(office: &Path) -> io::Result<bool> {
+    let stamp = match fs::read(beside(office, "-stamp")?) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        read => Some(read?),
+    };
+    let fits = Header::of(office)?.is_none_or(|it| it.fits(stamp.as_deref()));
+    match log_of(office)? {
+        Some(log) if !fits => Err(io::Error::other(format!(
+            "the log beside it may be another file's. If the two belong together, run `sqlite3 FILE \
+             'PRAGMA wal_checkpoint'`. If you have just put a backup here, move the log to another \
+             folder and keep it: {}",
+            log.display()
+        ))),
+        _ => Ok(fits),
+    }
+}
 
 /// Each connection keeps a shared lock on it.
 pub struct Stamp {
@@ -28,86 +88,56 @@ pub struct Stamp {
     is_first: bool,
 }
 
-fn field_in(file: &File, at: u64) -> io::Result<Option<[u8; 4]>> {
-    let mut cookie = [0; 4];
-    match file.read_exact_at(&mut cookie, at) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-        read => read.map(|()| Some(cookie)),
-    }
-}
-
-fn log_of(office: &Path) -> io::Result<Option<PathBuf>> {
-    Ok(Some(beside(office, "-wal")?).filter(|log| fs::metadata(log).is_ok_and(|it| it.len() > 0)))
-}
-
-/// 0.7.0's cookie is 4, once its tables have reached the file. SQLite gives a backup another.
-fn is_from_backup(office: &Path) -> io::Result<bool> {
-    let file = File::open(office)?;
-    let is_original =
-        matches!(field_in(&file, COOKIE_AT)?, None | Some([0, 0, 0, 0 | 4] | [STAMPED, ..]));
-    Ok(!is_original || matches!(field_in(&file, LOG_MODE_AT)?, Some([1, ..])))
-}
-
-/// 0.7.0 wrote no stamp. Only the owner knows whether its log began before or after a backup was put back.
-fn open_stamp(office: &Path) -> io::Result<File> {
-    let (path, mut options) = (beside(office, "-stamp")?, File::options());
-    options.read(true).write(true).create(true).mode(OWNER_ONLY);
-    if path.exists() {
-        return options.open(path);
-    }
-    // Another process may have begun the stamp and the log meanwhile.
-    if let Some(log) = log_of(office)?.filter(|_| !path.exists())
-        && is_from_backup(office)?
-    {
-        return Err(io::Error::other(format!(
-            "it comes from a backup, and the log beside it may be another file's. If the two belong together, run \
-            `sqlite3 FILE 'PRAGMA wal_checkpoint'`. If you have just put a backup here, delete {}",
-            log.display()
-        )));
-    }
-    let file = options.open(&path)?;
-    // A power cut must not leave a new log with no stamp.
-    File::open(path.with_file_name("."))?.sync_all()?;
-    Ok(file)
-}
-
 impl Stamp {
-    /// Call it before SQLite opens the office.
-    pub fn check(office: &Path) -> io::Result<Self> {
-        let file = open_stamp(office)?;
+    /// Call it before SQLite opens the office. It also gives what [`check_log`] does.
+    pub fn check(office: &Path) -> io::Result<(Self, bool)> {
+        let path = beside(office, "-stamp")?;
+        let unstamped = match (!path.exists()).then(|| check_log(office)) {
+            // Another process has begun the stamp and the log meanwhile.
+            Some(_) if path.exists() => None,
+            checked => checked.transpose()?,
+        };
+        let file = File::options().write(true).create(true).mode(OWNER_ONLY).open(&path)?;
+        if unstamped.is_some() {
+            // A power cut must not leave a new log with no stamp.
+            File::open(path.with_file_name("."))?.sync_all()?;
+        }
         match file.try_lock() {
             // Closing the office's file would drop the locks of this process's other connections.
             Err(TryLockError::WouldBlock) => {
-                return file.lock_shared().map(|()| Self { file, is_first: false });
+                return file.lock_shared().map(|()| (Self { file, is_first: false }, true));
             }
             locked => locked?,
         }
-        if let Some(stamp) = field_in(&file, 0)?
-            && let Some(log) = log_of(office)?
-            && field_in(&File::open(office)?, COOKIE_AT)?.is_some_and(|it| it != stamp)
-        {
-            return Err(io::Error::other(format!(
-                "the log beside it belongs to the file that it has replaced. Delete {}",
-                log.display()
-            )));
+        let (stamp, fits) = (Self { file, is_first: true }, check_log(office)?);
+        if !fits {
+            stamp.clear()?;
         }
-        Ok(Self { file, is_first: true })
+        Ok((stamp, fits && unstamped != Some(false)))
     }
 
-    /// The stamp is empty until the office's own file has the new cookie, so a crash refuses no true log.
+    fn clear(&self) -> io::Result<()> {
+        self.file.set_len(0).and_then(|()| self.file.sync_all())
+    }
+
+    /// The stamp is empty until the office's own file has the new number, so a crash refuses no true log.
     pub fn renew(&self, office: &Connection) -> Result<(), Refusal> {
         if !self.is_first {
             return Ok(());
         }
-        self.file.set_len(0).and_then(|()| self.file.sync_all()).map_err(unusable)?;
-        let [low, middle, high, ..] = Secret::random().0;
-        let cookie = [0x40, high, middle, low];
-        office.pragma_update(None, "schema_version", i32::from_be_bytes(cookie))?;
+        self.clear().map_err(unusable)?;
+        let [high, middle, low, ..] = Secret::random().0;
+        let number = [high >> 1, middle, low, VERSION];
+        office.pragma_update(None, "user_version", i32::from_be_bytes(number))?;
+        let cookie: u32 = office.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+        if cookie < LEAST_COOKIE {
+            office.pragma_update(None, "schema_version", LEAST_COOKIE)?;
+        }
         let (busy, logged, moved): (i64, i64, i64) =
             office.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| row.try_into())?;
         if busy == 0 && moved == logged {
             self.file
-                .write_all_at(&cookie, 0)
+                .write_all_at([LEAST_COOKIE.to_be_bytes(), number].as_flattened(), 0)
                 .and_then(|()| self.file.sync_all())
                 .map_err(unusable)?;
         }
@@ -152,7 +182,40 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "the old log is replayed"]
+    fn a_true_log_is_replayed_though_another_program_has_added_a_table() {
+        for is_of_0_8_0 in [false, true] {
+            let (office, folder) = office();
+            let path = |name: &str| folder.path().join(name);
+            if is_of_0_8_0 {
+                fs::write(path("office-stamp"), LEAST_COOKIE.to_be_bytes()).unwrap();
+            }
+            tokens::add(&office, Token::owner()).unwrap();
+            let tool = "CREATE TABLE _tool (id INTEGER); PRAGMA wal_checkpoint(TRUNCATE)";
+            office.connection.execute_batch(tool).unwrap();
+            tokens::remove(&office, &Token::owner().name).unwrap();
+            for end in ["", "-wal", "-stamp"] {
+                fs::copy(path(&format!("office{end}")), path(&format!("killed{end}"))).unwrap();
+            }
+            assert_eq!(count_tokens(&path("killed")), Ok(0));
+        }
+    }
+
+    #[test]
+    fn a_log_is_not_replayed_over_a_plain_copy_from_an_earlier_run() {
+        let (office, folder) = office();
+        let path = |name: &str| folder.path().join(name);
+        drop(office);
+        fs::copy(path("office"), path("replaced")).unwrap();
+        let office = Office::at(&path("office"), &Secret([1; 32])).unwrap();
+        tokens::add(&office, Token::owner()).unwrap();
+        for end in ["-wal", "-stamp"] {
+            fs::copy(path(&format!("office{end}")), path(&format!("replaced{end}"))).unwrap();
+        }
+        let refusal = count_tokens(&path("replaced")).unwrap_err();
+        assert!(refusal.ends_with("-wal") && !refusal.contains("elete"), "{refusal}");
+    }
+
+    #[test]
     fn a_log_with_no_stamp_is_not_replayed_over_a_backup() {
         let (office, folder) = office();
         let replaced = folder.path().join("replaced");
@@ -184,7 +247,7 @@ mod tests {
         }
         // This one had come from a `.backup` before the log began.
         let reused = File::options().write(true).open(path("reused")).unwrap();
-        reused.write_all_at(&1u32.to_be_bytes(), COOKIE_AT).unwrap();
+        reused.write_all_at(&1u32.to_be_bytes(), 40).unwrap();
 
         assert_eq!(count_tokens(&path("killed")), Ok(1));
         for name in ["replaced", "replaced", "reused"] {

@@ -26,6 +26,12 @@ impl Store {
         Err(self.error(Problem::InUse))
     }
 
+    /// Each restore begins another, and it is 0 before the first. `None` while one has yet to.
+    pub fn generation(&self) -> Result<Option<u64>, Error> {
+        let recovery = &self.account()?.parts.recovery;
+        Ok((!recovery.awaits_generation()).then_some(recovery.generation))
+    }
+
     /// For the one process that may write. Only a file that matches keeps its mark's lock.
     pub(super) fn wallet_and_mark(
         &self,

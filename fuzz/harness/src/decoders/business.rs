@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tallyfern_serve::sheet::{self, Stated};
-use tallyfern_serve::tokens::{self, Token};
-use tallyfern_serve::{Daemon, Office};
+use tallyfern_serve::tokens::Token;
+use tallyfern_serve::{Access, Daemon, Office};
 use tallyfern_wallet::phone::{Address, FolderKeystore, Key, Phone};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{PaymentHash, RelayId};
@@ -102,10 +102,11 @@ fn serve(tell: &mpsc::Sender<(SocketAddr, String)>, stopped: oneshot::Receiver<(
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     runtime.unwrap().block_on(async {
-        let phone =
-            Phone::create(&dir.path().join("w"), &key, keystore, directory, RelayId(0)).unwrap();
-        let token = tokens::add(&Office::open(phone.store()).unwrap(), Token::owner()).unwrap();
-        let daemon = Daemon::bind(phone, ([127, 0, 0, 1], 0).into()).await.unwrap();
+        let path = dir.path().join("w");
+        let phone = Phone::create(&path, &key, keystore.clone(), directory, RelayId(0)).unwrap();
+        let (store, office) = (phone.store(), Office::open(phone.store()).unwrap());
+        let token = Access::new(office, store, keystore.clone()).add_token(Token::owner()).unwrap();
+        let daemon = Daemon::bind(phone, keystore, ([127, 0, 0, 1], 0).into()).unwrap();
         tell.send((daemon.address(), token)).unwrap();
         tokio::select! {
             ended = daemon.run(async |_, _, _| {}, std::future::pending()) => ended.unwrap(),

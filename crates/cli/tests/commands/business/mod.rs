@@ -1,15 +1,17 @@
 //! `wallet serve` and `wallet pay-batch`.
 
+mod backups;
 mod day;
 mod doubts;
 mod restores;
 pub mod rig;
+mod webhooks;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use self::rig::{Daemon, token};
-use crate::rig::{Running, SMALL_CLUSTER, Shell};
+use crate::rig::{Running, SMALL_CLUSTER, Shell, eventually};
 
 /// With Bob's invoice.
 fn shillings() -> (Shell, Running, String) {
@@ -140,6 +142,26 @@ fn the_other_commands_go_through_the_daemon() {
     assert!(daemon.process.stop(Signal::TERM).success());
     shell.ok("wallet sync -w alice --wait 90");
     shell.transfers("alice");
+}
+
+#[test]
+fn a_command_that_waits_for_the_wallet_as_the_daemon_starts_goes_through_it() {
+    let (shell, _up, bob) = shillings();
+    let lock = shell.wallet_file("alice").with_extension("wallet-lock").canonicalize().unwrap();
+    let held = std::fs::File::open(&lock).unwrap();
+    held.lock().unwrap();
+    let mut pay = shell.command(&format!("wallet pay -w alice {bob} 5 --wait 90")).spawn().unwrap();
+    eventually(|| {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", pay.id())).unwrap().flatten();
+        let mut files = files.filter_map(|it| it.path().read_link().ok());
+        files.find(|it| *it == lock).ok_or("it does not wait for the lock".into())
+    });
+    kill_process(Pid::from_child(&pay), Signal::STOP).unwrap();
+    drop(held);
+    let _daemon = Daemon::start(&shell, "alice");
+    kill_process(Pid::from_child(&pay), Signal::CONT).unwrap();
+    assert!(pay.wait().unwrap().success());
+    assert_eq!(shell.payments("alice").len(), 1);
 }
 
 #[test]

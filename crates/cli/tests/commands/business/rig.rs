@@ -1,5 +1,6 @@
 //! A daemon with its callers, and a receiver of webhooks.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -112,6 +113,8 @@ pub struct Inbox {
     pub is_down: bool,
     pub refused_posts: usize,
     pub events: Vec<Value>,
+    /// Of all posts, taken or not.
+    pub ids: BTreeSet<String>,
 }
 
 /// Gives its address. While it is down it hangs up on every other post, and answers the rest with 503.
@@ -131,6 +134,7 @@ fn take_post(mut stream: &TcpStream, inbox: &Mutex<Inbox>) -> Option<()> {
     let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok())?;
     let post: Value = serde_json::from_reader(reader.take(length)).ok()?;
     let mut inbox = inbox.lock().unwrap();
+    inbox.ids.extend(head.iter().filter_map(|it| it.strip_prefix("webhook-id: ").map(Into::into)));
     let status = if inbox.is_down {
         inbox.refused_posts += 1;
         inbox.refused_posts.is_multiple_of(2).then_some(503)?

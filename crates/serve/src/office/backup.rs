@@ -1,0 +1,65 @@
+//! Copying an office, while a daemon may be writing it.
+
+use std::fmt::Display;
+use std::path::{Path, absolute};
+use std::{fs, io};
+
+use tallyfern_wallet::phone::Store;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::files::sync_path;
+use tempfile::NamedTempFile;
+
+use super::stamp::Header;
+use super::{Office, unusable};
+use crate::Refusal;
+
+/// The ends of names that SQLite or an office would take for its own file.
+const TAKEN_ENDS: [&str; 4] = ["-wal", "-shm", "-journal", "-stamp"];
+
+/// `copy` appears whole and on the disk, and replaces only an earlier backup of this wallet's office.
+pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
+    if !Office::exists(store) {
+        let wallet = store.path().display();
+        return Err(Refusal::invalid(format!("the wallet {wallet} has no office to back up")));
+    }
+    let unwritten = |cause: &dyn Display| {
+        Refusal::invalid(format!("nothing was written to {}: {cause}", copy.display()))
+    };
+    check_place(copy, &store.words().seed()).map_err(|it| unwritten(&it))?;
+    let office = Office::open(store)?;
+    let folder = absolute(copy).map_err(|it| unwritten(&it))?.with_file_name("");
+    let draft = NamedTempFile::new_in(&folder).map_err(|it| unwritten(&it.kind()))?;
+    office.check_pages()?;
+    let name = draft.path().to_str().ok_or_else(|| unwritten(&"its folder's name is not UTF-8"))?;
+    office.connection.execute("VACUUM INTO ?", [name]).map_err(|it| unwritten(&it))?;
+    draft.as_file().sync_all().map_err(|it| unwritten(&it))?;
+    draft.persist(copy).map_err(|it| unwritten(&it.error))?;
+    sync_path(&folder).map_err(|it| Refusal::invalid(format!("{}: {it}", folder.display())))
+}
+
+/// Call it before the office is opened: `copy` may be that file, and closing it drops SQLite's locks.
+fn check_place(copy: &Path, seed: &Secret) -> io::Result<()> {
+    let name = copy.as_os_str().as_encoded_bytes();
+    let is_ours = |header: Header| !header.has_had_log() && Office::read_only(copy, seed).is_ok();
+    let cause = match fs::metadata(copy) {
+        _ if TAKEN_ENDS.iter().any(|end| name.ends_with(end.as_bytes())) => {
+            "an office's own files have such names"
+        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) => return Err(error),
+        Ok(found) if found.is_dir() => "it is a folder, so name a file in it",
+        Ok(found) if found.is_file() && found.len() == 0 => return Ok(()),
+        Ok(found) if found.is_file() && Header::of(copy)?.is_some_and(is_ours) => return Ok(()),
+        Ok(_) => "it is no earlier backup of this wallet's office, so name another file",
+    };
+    Err(io::Error::other(cause))
+}
+
+impl Office {
+    /// A damaged office must not replace its last sound backup.
+    fn check_pages(&self) -> Result<(), Refusal> {
+        let verdict: String =
+            self.connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        if verdict == "ok" { Ok(()) } else { Err(unusable(format!("it is damaged: {verdict}"))) }
+    }
+}
