@@ -71,6 +71,9 @@ struct KeptRow {
     memo: String,
     /// As quoted.
     fee: Units,
+    /// Why it could not be sent again, when the batch was last put.
+    #[serde(default)]
+    obstacle: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -96,6 +99,8 @@ pub struct RowReport {
     pub reference: Option<String>,
     /// Why it was rejected.
     pub reason: Option<String>,
+    /// Why `resend` passes over it, though its money is back.
+    pub obstacle: Option<String>,
     #[serde(skip)]
     id: Option<u64>,
     #[serde(skip)]
@@ -114,6 +119,7 @@ impl RowReport {
             reference: latest.as_ref().map(|it| it.hash.reference().to_string()),
             id: latest.as_ref().and_then(|it| it.id),
             sent: latest.as_ref().map(|it| Time::from_unix_ms(it.created_ms)),
+            obstacle: row.obstacle.clone(),
             reason: latest.and_then(|it| it.reason),
         }
     }
@@ -231,7 +237,7 @@ fn check(
             return Err(Refusal::invalid(format!("the name is over {MAX_NAME_BYTES} bytes")));
         }
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
-        Ok(KeptRow { first_id, number, name, amount, memo: order.memo, fee })
+        Ok(KeptRow { first_id, number, name, amount, memo: order.memo, fee, obstacle: None })
     };
     let rows = rows.iter().zip(first_ids(office, key, rows));
     let rows = rows.map(|(row, id)| (row.number, id.and_then(|id| keep(row, id))));
@@ -241,6 +247,23 @@ fn check(
 pub(crate) fn check_size(rows: usize) -> Result<(), Refusal> {
     let refusal = || Refusal::invalid(format!("a batch has from 1 to {MAX_ROWS} rows"));
     (1..=MAX_ROWS).contains(&rows).then_some(()).ok_or_else(refusal)
+}
+
+/// Why a row that has failed cannot be sent again. It must not hold up the others.
+fn obstacle(
+    phone: &Phone,
+    row: &Row,
+    report: &RowReport,
+    expiry: Expiry,
+) -> Result<Option<String>, Refusal> {
+    let Some(latest) = report.id.filter(|_| report.status.has_failed()) else { return Ok(None) };
+    if latest % SENDINGS == SENDINGS - 1 {
+        return Ok(Some(format!("it has been sent {SENDINGS} times")));
+    }
+    match phone.check_purchases(&[row.terms.clone().order(latest + 1, expiry)]) {
+        Err(Error::Sale(cause)) => Ok(Some(cause.to_string())),
+        checked => Ok(checked.map(|()| None)?),
+    }
 }
 
 /// Queues the rows that have not been sent, and tells how many they are. The batch is as it stood
@@ -264,7 +287,12 @@ pub fn put(
         let cause = "this key was used before, for a batch with other payees, amounts or memos";
         return Err(Refusal::new(Code::KeyTaken, cause));
     }
-    let before = kept.report(phone.store(), key.clone(), known.is_none() && is_same.is_none())?;
+    let is_unrecorded = known.is_none() && is_same.is_none();
+    let mut before = kept.report(phone.store(), key.clone(), is_unrecorded)?;
+    for ((row, kept), report) in rows.iter().zip(&mut kept.rows).zip(&mut before.rows) {
+        kept.obstacle = obstacle(phone, row, report, wishes.expiry)?;
+        report.obstacle.clone_from(&kept.obstacle);
+    }
     let voucher = |row: &KeptRow| Voucher {
         names: Names::of_row(key.clone(), row.name.clone()),
         expiry: Some(wishes.expiry),
@@ -278,15 +306,13 @@ pub fn put(
             None => return Ok(None),
             Some(latest) => {
                 phone.made(&order(latest))?;
-                if !(wishes.resend && report.status.has_failed()) {
+                if !(wishes.resend && report.status.has_failed() && report.obstacle.is_none()) {
                     return Ok(None);
-                }
-                if latest - kept.first_id == SENDINGS - 1 {
-                    return Err(Refusal::invalid(format!("it has been sent {SENDINGS} times")));
                 }
                 latest + 1
             }
         };
+        phone.check_purchases(&[order(id)])?;
         let voucher = voucher(kept);
         token.check_payment(voucher.total).map(|()| Some((order(id), voucher)))
     };

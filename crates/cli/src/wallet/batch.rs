@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;
 use serde::Serialize;
@@ -193,7 +193,7 @@ pub fn list_rows(batch: &Batch, printer: &Printer) {
             fee: it.fee.0,
             status: it.status,
             reference: it.reference.clone(),
-            reason: it.reason.clone(),
+            reason: it.obstacle.clone().or_else(|| it.reason.clone()),
         }));
     }
 }
@@ -216,11 +216,20 @@ fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
         "the outbox still has {}: {cause}. A sync carries on, and so does this command",
         count(queued, "row")
     );
+    let barred = batch.rows.iter().filter(|it| it.obstacle.is_some()).count() as u64;
     ensure!(
-        failed == 0,
+        failed <= barred,
         "the money is back for {}, which --resend pays again",
-        count(failed, "row")
+        count(failed - barred, "row")
     );
+    if let Some((row, cause)) =
+        batch.rows.iter().find_map(|it| Some((it.row, it.obstacle.as_ref()?)))
+    {
+        bail!(
+            "the money is back for {} that this batch cannot pay again. Row {row}: {cause}",
+            count(barred, "row")
+        );
+    }
     let unknown = those(|it| matches!(it, Status::Elsewhere | Status::Unknown));
     ensure!(
         unknown == 0,

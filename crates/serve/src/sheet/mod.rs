@@ -30,7 +30,7 @@ const MAX_COLUMNS: usize = 200;
 /// What the payer says of a file.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stated {
-    /// It is needed only if the amounts do not show which it is.
+    /// It is needed only if a number can be read in two ways.
     pub mark: Option<DecimalMark>,
     /// It must agree, and then settles any doubt about a row.
     pub total: Option<Amount>,
@@ -56,7 +56,7 @@ pub fn read(text: &str, currency: Option<&Currency>, stated: Stated) -> Result<V
         sheet.mark = mark.which().map_or(mark, Mark::Sure);
     }
     let is_summed = stated.total.is_some() || total.is_some_and(|it| sheet.is_whole(it));
-    let slips = Slips::among(&sheet, rows);
+    let slips = Slips::among(&sheet, rows, stated.mark);
     let read_rows = |is_settled: bool| {
         let read = |cells| {
             let row = sheet.row(cells)?;
@@ -64,8 +64,8 @@ pub fn read(text: &str, currency: Option<&Currency>, stated: Stated) -> Result<V
         };
         Refusal::unless_any(rows.iter().map(|cells| (cells.number(), read(cells))))
     };
-    let rows = read_rows(is_summed)?;
-    for total in total.map(|it| sheet.total(it)).transpose()?.into_iter().chain(stated.total) {
+    let (rows, total) = (read_rows(is_summed)?, total.map(|it| sheet.total(it, rows)).transpose()?);
+    for total in total.into_iter().chain(stated.total) {
         // A row in doubt is the likelier cause, and is quicker to find.
         batches::check_total(&rows, total, currency).map_err(|wrong_sum| {
             read_rows(false).err().map_or(wrong_sum.clone(), |it| wrong_sum.with_rows_of(it))
@@ -120,14 +120,20 @@ impl Sheet<'_> {
         let memo =
             Some(cells.get(memo)).filter(|it| !it.is_empty()).map(|it| it.replace("\r\n", "\n"));
         // A payee's request must not set its own wage.
-        let amount = self.amount(cells)?.ok_or_else(|| Refusal::invalid("it has no amount"))?;
+        let amount = self.amount(cells, &self.units(cells))?;
+        let amount = amount.ok_or_else(|| Refusal::invalid("it has no amount"))?;
         let terms = Terms::new(cells.get(invoice), Some(amount), memo)?;
         Ok(Row { number: cells.number(), name: cells.get(name).into(), terms })
     }
 
-    fn total(&self, cells: &Cells) -> Result<Amount, Refusal> {
+    /// One that names no unit has that of the `rows`.
+    fn total(&self, cells: &Cells, rows: &[Cells]) -> Result<Amount, Refusal> {
+        let (mut units, shared) = (self.units(cells), self.units(&rows[0]));
+        if units.is_empty() && rows.iter().all(|it| self.units(it) == shared) {
+            units = shared;
+        }
         let empty = || Refusal::invalid("its figure must stand under the amounts");
-        self.amount(cells).and_then(|it| it.ok_or_else(empty)).map_err(|cause| {
+        self.amount(cells, &units).and_then(|it| it.ok_or_else(empty)).map_err(|cause| {
             Refusal::invalid(format!("the total in row {}: {cause}", cells.number()))
         })
     }
@@ -158,7 +164,7 @@ impl Sheet<'_> {
         Refusal::invalid(format!("an amount must name its unit. Head the column {headings}"))
     }
 
-    fn amount(&self, cells: &Cells) -> Result<Option<Amount>, Refusal> {
+    fn amount(&self, cells: &Cells, units: &[String]) -> Result<Option<Amount>, Refusal> {
         let cell = numeral(cells.get(self.heading.amount));
         let fault = |cause: &dyn std::fmt::Display| {
             Refusal::invalid(format!(
@@ -166,7 +172,7 @@ impl Sheet<'_> {
                 quoted(&cell.chars().take(40).collect::<String>())
             ))
         };
-        let unit = match &self.units(cells)[..] {
+        let unit = match units {
             _ if cell.is_empty() => return Ok(None),
             [] => return Err(self.no_unit()),
             [unit] if unit.len() <= 8 && unit.bytes().all(|it| it.is_ascii_alphabetic()) => {

@@ -4,6 +4,7 @@
 //! not find it. A row is in doubt if it can be read in a second way, unless its cells fit their
 //! columns well enough to rule that out.
 
+use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wire::currency::split_code;
 use tallyfern_wire::text::numeral;
 
@@ -20,7 +21,7 @@ const PUSHED: &str = "a delimiter in a cell may have pushed its amount, or a par
 const PULLED: &str = "it has fewer cells than the heading, so another column's number may stand \
     under \"amount\". Give it every cell, even an empty one";
 
-/// A number with so many digits is no wage, but may be a phone's.
+/// The fewest that a phone's number has.
 const PHONE_DIGITS: usize = 8;
 
 pub struct Slips<'a> {
@@ -31,14 +32,12 @@ pub struct Slips<'a> {
     has_figures: Vec<bool>,
     /// The heading, or a row that cannot be split, shows that figures belong after the amount.
     has_figures_next: bool,
-    /// A figure in some column shows that the file's writer puts a comma before decimals.
-    has_decimal_comma: bool,
-    /// For each column, the most whole digits in a row whose amount cannot be another cell's decimals.
-    most_digits: Vec<Option<usize>>,
+    /// The payer has said that no comma stands before decimals. Nothing in a file can show that.
+    has_points: bool,
 }
 
 impl<'a> Slips<'a> {
-    pub fn among(sheet: &'a Sheet<'a>, rows: &[Cells]) -> Self {
+    pub fn among(sheet: &'a Sheet<'a>, rows: &[Cells], stated: Option<DecimalMark>) -> Self {
         let (next, said) = (sheet.heading.amount + 1, &sheet.heading.contents);
         let figures = |at| rows.iter().filter(|it| is_figure(it.get(at))).count();
         let figures = Vec::from_iter((0..said.len()).map(figures));
@@ -56,18 +55,9 @@ impl<'a> Slips<'a> {
                     rows.iter().any(|it| sheet.split_of(it).is_none_or(|it| it == Split::Anywhere))
                 }
             };
-        let has_comma = |cell: &str| {
-            cell.split_once(',')
-                .is_some_and(|(one, other)| sheet.split(one, other) == Some(Split::Decimals))
-        };
-        let mut of_figures = (0..said.len()).filter(|&at| contents[at].is_figures());
-        let sure = Vec::from_iter(rows.iter().filter(|it| !sheet.may_be_decimals(it)));
-        let most_digits = |at| sure.iter().map(|it| whole_digits(it.get(at))).max();
         Self {
             sheet,
-            has_decimal_comma: sheet.mark.which() == Some(DecimalMark::Comma)
-                || of_figures.any(|at| rows.iter().any(|it| has_comma(it.get(at)))),
-            most_digits: (0..said.len()).map(most_digits).collect(),
+            has_points: stated == Some(DecimalMark::Point),
             has_figures_next: is_shown || said.get(next).is_some_and(Content::is_figures),
             has_figures: figures.iter().map(|&it| it > 0).collect(),
             contents,
@@ -83,9 +73,30 @@ impl<'a> Slips<'a> {
             () if !is_pinned && self.may_be_pushed(row) => PUSHED,
             () if self.may_be_split(row, is_pinned) => SPLIT,
             () if !is_pinned && self.may_be_pulled(row) => PULLED,
+            () if !is_pinned && !self.has_points => return self.check_commas(row),
             () => return Ok(()),
         };
         Err(Refusal::invalid(format!("{cause}. If the row is right as it is, give --total")))
+    }
+
+    /// `12,25` is a wage of 12.25, or of 12 for 25 days. Two such files can be equal in every byte.
+    fn check_commas(&self, row: &Cells) -> Result<(), Refusal> {
+        let amount = self.sheet.heading.amount;
+        let (cause, first) = match () {
+            () if self.may_end_count(row) => {
+                ("a delimiter in a cell may have pushed its amount on", amount - 1)
+            }
+            () if self.sheet.split_of(row) == Some(Split::Decimals) => {
+                ("a delimiter may have split its amount", amount)
+            }
+            () => return Ok(()),
+        };
+        let both = format!("{},{}", row.get(first), row.get(first + 1));
+        Err(Refusal::invalid(format!(
+            "{cause}, as {} is one number or two. If it is one, put it in quotes. If it is two, \
+             give --decimal-mark point or --total",
+            quoted(&both.chars().take(40).collect::<String>())
+        )))
     }
 
     fn may_be_split(&self, row: &Cells, is_pinned: bool) -> bool {
@@ -94,8 +105,7 @@ impl<'a> Slips<'a> {
         let is_likely = match split {
             Split::Thousands => true,
             Split::Decimals => {
-                self.has_decimal_comma
-                    || heading.contents[next] == Content::Text
+                heading.contents[next] == Content::Text
                     || row.get(next).len() > 1 && row.get(next).starts_with('0')
             }
             Split::Anywhere => false,
@@ -127,21 +137,15 @@ impl<'a> Slips<'a> {
             }
         };
         !between.is_empty()
-            && (!self.fits_from(row, between.start)
-                || between.clone().any(may_run_on)
-                || self.may_end_count(row, rival))
+            && (!self.fits_from(row, between.start) || between.clone().any(may_run_on))
     }
 
-    /// `37,5,1200` may be 37.5 hours and a wage of 1200. Only the rest of the file can tell.
-    fn may_end_count(&self, row: &Cells, rival: usize) -> bool {
-        let (amount, digits) = (self.sheet.heading.amount, whole_digits(row.get(rival)));
-        let is_like_wages = self.most_digits[rival] < Some(digits)
-            && self.most_digits[amount] > Some(whole_digits(row.get(amount)))
-            && digits > whole_digits(row.get(amount));
-        (rival == amount + 1 && digits < PHONE_DIGITS && self.sheet.may_be_decimals(row))
-            && (self.has_decimal_comma
-                || is_like_wages
-                || self.contents[rival] == Content::PhoneNumbers)
+    /// `37,5,1200` may be 37.5 hours and a wage of 1200.
+    fn may_end_count(&self, row: &Cells) -> bool {
+        let next = self.sheet.heading.amount + 1;
+        let is_phone = self.contents.get(next) == Some(&Content::PhoneNumbers)
+            && row.get(next).len() >= PHONE_DIGITS;
+        self.sheet.may_be_decimals(row) && self.sheet.may_be_amount(row.get(next)) && !is_phone
     }
 
     fn may_be_pulled(&self, row: &Cells) -> bool {
@@ -238,10 +242,6 @@ impl Sheet<'_> {
                     .is_none_or(|it| it == Split::Anywhere)
         })
     }
-}
-
-fn whole_digits(cell: &str) -> usize {
-    numeral(cell).chars().take_while(|&it| it != '.').filter(char::is_ascii_digit).count()
 }
 
 /// Those that a cell starts with, unless it is a phone number. An O or an l among them is mistyped.

@@ -197,6 +197,23 @@ fn a_file_is_checked_whole_and_only_refunded_rows_are_sent_again() {
     assert_eq!(shell.payments("alice").len(), 4);
 }
 
+#[test]
+fn an_order_that_has_expired_is_named_and_holds_up_no_other_row_of_a_resend() {
+    let (shell, _up, bob) = shillings();
+    let bill = shell.json("wallet invoice -w bob --order B7 --amount 2500 --expires 30s").remove(0);
+    let text = format!("invoice,amount (KES)\n{bob},10\n{},25\n", bill["uri"].as_str().unwrap());
+    std::fs::write(shell.path("w.csv"), text).unwrap();
+    let run = "wallet pay-batch -w alice w.csv --wait 90 --batch";
+    shell.ok(&format!("{run} w1 --collect-within 10s"));
+    shell.sync_until("alice", |it| it["spendable"] == 1_000_000);
+    eventually(|| {
+        let said = shell.feed(&format!("{run} w2 --dry-run"), "").err().unwrap_or_default();
+        said.contains("Row    3").then_some(()).ok_or(said)
+    });
+    shell.fails(&format!("{run} w1 --resend"), 1, "cannot pay again. Row 3");
+    shell.sync_until("bob", |it| it["spendable"] == 1_001_000);
+}
+
 /// Its caller may have paid under a new key since.
 #[test]
 fn a_rejected_key_stays_rejected_after_a_restore() {

@@ -3,14 +3,12 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "the wage's decimals are dropped")]
 fn a_decimal_comma_before_an_empty_last_column_changes_no_wage() {
     let paid = rows("invoice,amount (KES),days\n@,12,25", None).ok().map(|it| it[0].terms.amount);
     assert!(paid.is_none_or(|it| it == 1225), "the wage's decimals are dropped: {paid:?}");
 }
 
 #[test]
-#[should_panic(expected = "the hours' decimals are paid")]
 fn a_decimal_comma_in_the_hours_of_every_row_changes_no_wage() {
     let read = rows("invoice,hours,amount (KES),bonus\n@,7,50,1200", None);
     assert!(read.is_err(), "the hours' decimals are paid");
@@ -32,6 +30,18 @@ fn a_decimal_comma_is_refused_if_the_rest_of_the_file_tells_of_it() {
 }
 
 #[test]
+fn a_file_that_reads_two_ways_names_its_row_and_is_paid_once_that_is_settled() {
+    let text = "invoice,amount (KES),days\n@,900.50,5\n@,12,25";
+    let said = refusal(text);
+    assert!(said.contains("row 3: ") && said.contains("\"12,25\" is one number or two"), "{said}");
+    assert!(said.contains("--decimal-mark point") && !said.contains("row 2"), "{said}");
+    assert_eq!(amounts_with_points(text), [90_050, 1200]);
+    for settled in [text.replace("12", "\"12\""), format!("{text}\nTotal,912.50")] {
+        assert_eq!(amounts(&settled), [90_050, 1200]);
+    }
+}
+
+#[test]
 fn small_wages_beside_other_numbers_are_paid() {
     for (text, wages) in [
         ("invoice,hours,amount (KES),phone\n@,2,50,0712345678\n@,40,900,254722000111", [50, 900]),
@@ -41,6 +51,6 @@ fn small_wages_beside_other_numbers_are_paid() {
         ("invoice,hours,amount (KES),bonus\n@,2,50,1000\n@,40,1300,2000", [50, 1300]),
         ("invoice,hours,amount (KES),phone\n@,30,1100,200\n@,40,1300,200", [1100, 1300]),
     ] {
-        assert_eq!(amounts(text), wages.map(|it| 100 * it), "{text}");
+        assert_eq!(amounts_with_points(text), wages.map(|it| 100 * it), "{text}");
     }
 }

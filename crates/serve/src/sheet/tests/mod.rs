@@ -12,6 +12,11 @@ fn amounts(text: &str) -> Vec<Amount> {
     rows(text, None).expect(text).iter().map(|row| row.terms.amount).collect()
 }
 
+/// With `--decimal-mark point`.
+fn amounts_with_points(text: &str) -> Vec<Amount> {
+    rows(text, Some(DecimalMark::Point)).expect(text).iter().map(|row| row.terms.amount).collect()
+}
+
 fn refusal(text: &str) -> String {
     let refusal = rows(text, None).expect_err(text);
     let faults = refusal.rows().iter().map(|it| format!("; row {}: {}", it.row, it.message));
@@ -32,6 +37,8 @@ fn a_file_is_read_however_a_spreadsheet_has_saved_it() {
         "invoice,amount\r@,\"KES 1,250.50\"\r @ , 25.0000 KES \r",
         "invoice,amount (units)\n@,\"125,050\"\n@,2500\n",
         "name,invoice,amount in KES\nTotal,@,1250.50\nB,@,25\nTotal:,,\"1,275.50\"\n",
+        "invoice,amount,currency\n@,1250.50,KES\n@,25,KES\nTotal,1275.50,\n",
+        "invoice,amount\n@,KES 1250.50\n@,25 KES\nTotal,1275.50\n",
         "request,amount (KES)\n@?amount=125050,1250.5\n@?amount=2500,25\n",
     ] {
         assert_eq!(amounts(text), [125_050, 2500], "{text}");
@@ -80,6 +87,7 @@ fn a_doubtful_file_is_refused_with_its_cause() {
         ("invoice,amount (KES)\n@,25.499999999", "up to 2 decimals"),
         ("invoice,amount (KES)\n@,1.2E+05", "written out in full"),
         ("invoice,amount (KES)\n@,5\n@,6\nTotal,12", "add up to 11.00 KES"),
+        ("invoice,amount,unit\n@,5,KES\n@,6,units\nTotal,11", "row 4: an amount must name"),
         ("invoice,amount (KES)\n@,5\n,5", "row 3: it has no invoice"),
     ] {
         assert!(refusal(text).contains(cause), "{text}: {}", refusal(text));

@@ -89,7 +89,7 @@ fn other_columns_of_numbers_are_no_cause_for_doubt() {
         "invoice;amount (KES);siku\n@;1250;22\n@;900;160",
         "invoice,amount (KES),days\n@,1250,22\n@,900,22\nTotal,2150,44",
     ] {
-        assert_eq!(amounts(text), [125_000, 90_000], "{text}");
+        assert_eq!(amounts_with_points(text), [125_000, 90_000], "{text}");
     }
 }
 
@@ -146,7 +146,8 @@ fn no_slip_in_a_row_changes_a_wage() {
             let file =
                 |row: &str| [&heading.join(delimiter), row, &second.join(delimiter)].join("\n");
             let sound = file(&first.join(delimiter));
-            assert_eq!(super::amounts(&sound), meant, "{sound}");
+            let read = if delimiter == "," { amounts_with_points } else { super::amounts };
+            assert_eq!(read(&sound), meant, "{sound}");
             for text in slips_in(&first, delimiter).iter().map(|it| file(it)) {
                 let paid = paid(&text, "KES:2", None);
                 assert!(paid.as_ref().is_none_or(|it| *it == meant), "{text}\npays {paid:?}");

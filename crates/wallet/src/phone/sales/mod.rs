@@ -219,7 +219,7 @@ fn outgoing(lines: &[Entry]) -> Vec<Outgoing> {
 
 impl Phone {
     /// A wallet pays another's order in full, in time and once. None of `orders` may be a repeat.
-    pub(super) fn check_purchases(&self, orders: &[Order]) -> Result<(), Error> {
+    pub fn check_purchases(&self, orders: &[Order]) -> Result<(), Error> {
         let mut ids = std::collections::BTreeMap::new();
         for Order { id, invoice, amount, .. } in orders {
             let Some(bill) = invoice.bill() else { continue };
