@@ -14,7 +14,7 @@ use tallyfern_wire::text::numeral;
 
 use self::heading::Heading;
 pub use self::numbers::DecimalMark;
-use self::numbers::Mark;
+use self::numbers::{Mark, NO_NUMBER};
 use self::slips::Slips;
 use self::table::{Cells, table};
 use crate::Refusal;
@@ -174,6 +174,7 @@ impl Sheet<'_> {
         };
         let unit = match units {
             _ if cell.is_empty() => return Ok(None),
+            _ if !cell.contains(|it: char| it.is_ascii_digit()) => return Err(fault(&NO_NUMBER)),
             [] => return Err(self.no_unit()),
             [unit] if unit.len() <= 8 && unit.bytes().all(|it| it.is_ascii_alphabetic()) => {
                 unit.clone()

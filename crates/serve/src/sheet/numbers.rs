@@ -7,6 +7,7 @@ use tallyfern_wire::text::numeral;
 
 use crate::Refusal;
 
+pub const NO_NUMBER: &str = "an amount is a number above 0, written out in full";
 /// What stands between thousands, besides the point or the comma.
 const GAPS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 
@@ -113,7 +114,7 @@ impl Mark {
             );
         }
         let plain = if mark == Some(DecimalMark::Comma) { comma } else { point };
-        let plain = plain.ok_or("an amount is a number above 0, written out in full")?;
+        let plain = plain.ok_or(NO_NUMBER)?;
         match plain.split_once('.') {
             Some((_, fraction)) if decimals > 0 && fraction.len() > decimals.into() => {
                 Err(format!("an amount has up to {decimals} decimals"))

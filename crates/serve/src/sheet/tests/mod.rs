@@ -85,6 +85,7 @@ fn a_doubtful_file_is_refused_with_its_cause() {
         ("invoice,amount (KES),name\n@,1,\"Jo\n@,2,Al", "opens a quote"),
         ("invoice;amount (KES)\n@;1,50\n@;1.50", "in one way"),
         ("invoice,amount (KES)\n@,25.499999999", "up to 2 decimals"),
+        ("invoice,amount (KES)\n@,n/a", "\"n/a\": an amount is a number"),
         ("invoice,amount (KES)\n@,1.2E+05", "written out in full"),
         ("invoice,amount (KES)\n@,5\n@,6\nTotal,12", "add up to 11.00 KES"),
         ("invoice,amount,unit\n@,5,KES\n@,6,units\nTotal,11", "row 4: an amount must name"),
