@@ -56,9 +56,14 @@ impl Proof {
     }
 }
 
-/// Call it as an office is opened, while it still shows where it has come from.
+/// Call it before the office's stamp is renewed, as nothing shows afterwards that it was a copy.
+pub(crate) fn note_copy(office: &Office) -> Result<(), Refusal> {
+    if office.was_in_place() { Ok(()) } else { office.put("", &Proof::Lacking) }
+}
+
+/// Call it as an office is opened, while its events still show which wallet's file it has followed.
 pub(crate) fn note_origin(office: &Office, store: &Store) -> Result<(), Refusal> {
-    if office.was_in_place() && office.get::<Proof>("")?.is_some() {
+    if office.get::<Proof>("")?.is_some() {
         return Ok(());
     }
     office.transact(|| office.put("", &Proof::found_in(office, store)?))

@@ -106,7 +106,7 @@ impl Office {
         )?;
         let secret = seed.derive("office", &[]);
         let office = Self { connection, secret, was_in_place, stamp: Some(stamp) };
-        office.transact(|| office.make_or_upgrade())?;
+        office.transact(|| office.make_or_upgrade().and_then(|()| access::note_copy(&office)))?;
         office.stamp.iter().try_for_each(|it| it.renew(&office.connection))?;
         Ok(office)
     }

@@ -19,6 +19,8 @@ use crate::Refusal;
 const LEAST_COOKIE: u32 = 0x4000_0000;
 /// By which other programs may have raised the cookie that 0.8.0 took for a stamp.
 const MAX_SCHEMA_CHANGES: u32 = 1000;
+/// The length of a stamp from when its office is found to be a copy until the office itself says so.
+const OF_A_COPY: usize = 1;
 
 /// The first bytes of an SQLite file, whatever its log says.
 #[derive(Clone, Copy)]
@@ -78,7 +80,7 @@ pub(super) fn check_log(office: &Path) -> io::Result<bool> {
              folder and keep it: {}",
             log.display()
         ))),
-        _ => Ok(fits),
+        _ => Ok(fits && stamp.is_none_or(|it| it.len() != OF_A_COPY)),
     }
 }
 
@@ -109,15 +111,17 @@ impl Stamp {
             }
             locked => locked?,
         }
-        let (stamp, fits) = (Self { file, is_first: true }, check_log(office)?);
-        if !fits {
-            stamp.clear()?;
+        let is_in_place = check_log(office)? && unstamped != Some(false);
+        let stamp = Self { file, is_first: true };
+        if !is_in_place {
+            stamp.cut_to(OF_A_COPY)?;
         }
-        Ok((stamp, fits && unstamped != Some(false)))
+        Ok((stamp, is_in_place))
     }
 
-    fn clear(&self) -> io::Result<()> {
-        self.file.set_len(0).and_then(|()| self.file.sync_all())
+    /// A stamp with no number refuses no log that the office begins.
+    fn cut_to(&self, length: usize) -> io::Result<()> {
+        self.file.set_len(length as u64).and_then(|()| self.file.sync_all())
     }
 
     /// The stamp is empty until the office's own file has the new number, so a crash refuses no true log.
@@ -125,7 +129,7 @@ impl Stamp {
         if !self.is_first {
             return Ok(());
         }
-        self.clear().map_err(unusable)?;
+        self.cut_to(0).map_err(unusable)?;
         let [high, middle, low, ..] = Secret::random().0;
         let number = [high >> 1, middle, low, VERSION];
         office.pragma_update(None, "user_version", i32::from_be_bytes(number))?;
@@ -179,6 +183,16 @@ mod tests {
         assert!(count("replaced").unwrap_err().ends_with("replaced-wal"));
         fs::remove_file(path("replaced-wal")).unwrap();
         assert_eq!(count("replaced").unwrap(), 0);
+    }
+
+    #[test]
+    fn a_backup_is_still_a_copy_after_its_first_opening_is_cut_short() {
+        let (office, folder) = office();
+        let copy = folder.path().join("copy");
+        office.connection.execute("VACUUM INTO ?", [copy.to_str()]).unwrap();
+        assert!(!Stamp::check(&copy).unwrap().1);
+        Connection::open(&copy).unwrap().execute_batch("PRAGMA journal_mode = WAL").unwrap();
+        assert!(!Office::at(&copy, &Secret([1; 32])).unwrap().was_in_place());
     }
 
     #[test]
