@@ -156,6 +156,10 @@ impl Sheet<'_> {
         units
     }
 
+    fn decimals_of(&self, unit: &str) -> u8 {
+        self.currency.filter(|it| it.code() == unit).map_or(0, Currency::decimals)
+    }
+
     fn no_unit(&self) -> Refusal {
         let smallest = format!("\"amount ({UNITS})\"");
         let headings = self.currency.map_or(smallest.clone(), |it| {
@@ -182,7 +186,7 @@ impl Sheet<'_> {
             [_] => return Err(fault(&"its unit must be the currency's code")),
             _ => return Err(fault(&"it is given two units")),
         };
-        let decimals = self.currency.filter(|it| it.code() == unit).map_or(0, Currency::decimals);
+        let decimals = self.decimals_of(&unit);
         let number = self.mark.plain(split_code(&cell).0, decimals).map_err(|it| fault(&it))?;
         let typed = format!("{number} {unit}").parse::<TypedAmount>();
         typed.and_then(|it| it.worth(self.currency)).map(Some).map_err(|it| fault(&it))

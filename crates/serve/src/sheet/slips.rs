@@ -73,6 +73,7 @@ impl<'a> Slips<'a> {
             () if !is_pinned && self.may_be_pushed(row) => PUSHED,
             () if self.may_be_split(row, is_pinned) => SPLIT,
             () if !is_pinned && self.may_be_pulled(row) => PULLED,
+            () if !is_pinned && self.lacks_phone(row) && self.cut_count(row).is_some() => PUSHED,
             () if !is_pinned && !self.has_points => return self.check_commas(row),
             () => return Ok(()),
         };
@@ -82,14 +83,12 @@ impl<'a> Slips<'a> {
     /// `12,25` is a wage of 12.25, or of 12 for 25 days. Two such files can be equal in every byte.
     fn check_commas(&self, row: &Cells) -> Result<(), Refusal> {
         let amount = self.sheet.heading.amount;
-        let (cause, first) = match () {
-            () if self.may_end_count(row) => {
-                ("a delimiter in a cell may have pushed its amount on", amount - 1)
-            }
-            () if self.sheet.split_of(row) == Some(Split::Decimals) => {
+        let (cause, first) = match self.cut_count(row) {
+            Some(at) => ("a delimiter in a cell may have pushed its amount on", at),
+            None if self.sheet.may_lose_decimals(row) => {
                 ("a delimiter may have split its amount", amount)
             }
-            () => return Ok(()),
+            None => return Ok(()),
         };
         let both = format!("{},{}", row.get(first), row.get(first + 1));
         Err(Refusal::invalid(format!(
@@ -140,12 +139,29 @@ impl<'a> Slips<'a> {
             && (!self.fits_from(row, between.start) || between.clone().any(may_run_on))
     }
 
-    /// `37,5,1200` may be 37.5 hours and a wage of 1200.
-    fn may_end_count(&self, row: &Cells) -> bool {
-        let next = self.sheet.heading.amount + 1;
-        let is_phone = self.contents.get(next) == Some(&Content::PhoneNumbers)
-            && row.get(next).len() >= PHONE_DIGITS;
-        self.sheet.may_be_decimals(row) && self.sheet.may_be_amount(row.get(next)) && !is_phone
+    /// A column before the amount whose decimals may be in the next, so that the wage comes after
+    /// the amount. `37,5,1200` may be 37.5 hours and a wage of 1200.
+    fn cut_count(&self, row: &Cells) -> Option<usize> {
+        let (invoice, amount) = (self.sheet.heading.invoice, self.sheet.heading.amount);
+        let is_phone = self.has_phones_next() && !self.lacks_phone(row);
+        if is_phone || !self.sheet.may_be_amount(row.get(amount + 1)) {
+            return None;
+        }
+        let takes_next =
+            |at: usize| self.contents[at] == Content::Unknown || self.fits(row.get(at + 1), at);
+        (invoice + 1..amount)
+            .find(|&at| self.sheet.may_be_decimals(row, at + 1) && (at + 1..amount).all(takes_next))
+    }
+
+    fn has_phones_next(&self) -> bool {
+        self.contents.get(self.sheet.heading.amount + 1) == Some(&Content::PhoneNumbers)
+    }
+
+    /// Whether something else stands where a phone's number should follow the amount.
+    fn lacks_phone(&self, row: &Cells) -> bool {
+        let cell = numeral(row.get(self.sheet.heading.amount + 1));
+        let whole = cell.bytes().take_while(|&it| it != b'.');
+        self.has_phones_next() && whole.filter(u8::is_ascii_digit).count() < PHONE_DIGITS
     }
 
     fn may_be_pulled(&self, row: &Cells) -> bool {
@@ -156,11 +172,10 @@ impl<'a> Slips<'a> {
 
     fn fits_from(&self, row: &Cells, first: usize) -> bool {
         row.width() <= self.sheet.heading.width
-            && (first..row.filled().len()).all(|at| self.fits(row, at))
+            && (first..row.filled().len()).all(|at| self.fits(row.get(at), at))
     }
 
-    fn fits(&self, row: &Cells, at: usize) -> bool {
-        let cell = row.get(at);
+    fn fits(&self, cell: &str, at: usize) -> bool {
         match self.contents[at] {
             _ if cell.is_empty() || at == self.sheet.heading.amount => true,
             Content::Count { most } => {
@@ -189,13 +204,19 @@ impl Sheet<'_> {
         }
     }
 
-    /// Whether the amount could be the decimals of the cell before it.
-    fn may_be_decimals(&self, row: &Cells) -> bool {
-        let (before, amount) =
-            (row.get(self.heading.amount.checked_sub(1)), row.get(self.heading.amount));
-        self.split(before, amount) == Some(Split::Decimals)
+    /// Whether the wage would be another if the next cell were its decimals.
+    fn may_lose_decimals(&self, row: &Cells) -> bool {
+        self.split_of(row) == Some(Split::Decimals)
+            && row.get(self.heading.amount + 1) != "0"
+            && self.units(row).iter().any(|it| self.decimals_of(it) > 0)
+    }
+
+    /// Whether a cell could be the decimals of the one before it.
+    fn may_be_decimals(&self, row: &Cells, at: usize) -> bool {
+        let (before, cell) = (row.get(at - 1), row.get(at));
+        self.split(before, cell) == Some(Split::Decimals)
             && !row.is_quoted(before)
-            && !row.is_quoted(amount)
+            && !row.is_quoted(cell)
     }
 
     fn split(&self, one: &str, other: &str) -> Option<Split> {

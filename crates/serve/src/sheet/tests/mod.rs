@@ -17,6 +17,12 @@ fn amounts_with_points(text: &str) -> Vec<Amount> {
     rows(text, Some(DecimalMark::Point)).expect(text).iter().map(|row| row.terms.amount).collect()
 }
 
+/// For a file that reads two ways, and is refused for that alone.
+fn amounts_once_settled(text: &str) -> Vec<Amount> {
+    assert!(refusal(text).contains("is one number or two"), "{text}: {}", refusal(text));
+    amounts_with_points(text)
+}
+
 fn refusal(text: &str) -> String {
     let refusal = rows(text, None).expect_err(text);
     let faults = refusal.rows().iter().map(|it| format!("; row {}: {}", it.row, it.message));

@@ -73,9 +73,11 @@ fn a_total_or_quotes_settle_a_doubt() {
 #[test]
 fn other_columns_of_numbers_are_no_cause_for_doubt() {
     for text in [
-        "invoice,amount (KES),days\n@,1250,22\n@,900,5",
+        "invoice,amount (KES),bonus\n@,1250,0\n@,900,0",
+        "invoice,amount (units),days\n@,125000,22\n@,90000,5",
+        "invoice,days,hours,amount (KES),bonus\n@,22,40,1250,100\n@,5,38,900,0",
+        "invoice,days,rate,name,amount (KES),bonus\n@,25,50,A,1250,100\n@,18,50,B,900,0",
         "invoice,amount (KES),Days worked\n@,1250,\n@,900,21.5",
-        "invoice,name,amount (KES),hours,memo\n@,A,1250,168,Week 1\n@,B,900,40,",
         "invoice,name,site,days,rate,amount (KES),bonus\n@,A,X,5,250,1250,100\n@,B,Y,3,300.00,900,0",
         "invoice,days,rate,amount (KES)\n@,5,250,1250\n@,3,300,900",
         "invoice,name,amount (KES),siku\n@,A,1250.00,22\n@,B,900.00,5",
@@ -87,9 +89,15 @@ fn other_columns_of_numbers_are_no_cause_for_doubt() {
         "invoice,amount (KES),memo\n@,1250,2027\n@,900,2027",
         "invoice,amount (KES),memo\n@,1250\n@,900,Week 1",
         "invoice;amount (KES);siku\n@;1250;22\n@;900;160",
+    ] {
+        assert_eq!(amounts(text), [125_000, 90_000], "{text}");
+    }
+    for text in [
+        "invoice,amount (KES),days\n@,1250,22\n@,900,5",
+        "invoice,name,amount (KES),hours,memo\n@,A,1250,168,Week 1\n@,B,900,40,",
         "invoice,amount (KES),days\n@,1250,22\n@,900,22\nTotal,2150,44",
     ] {
-        assert_eq!(amounts_with_points(text), [125_000, 90_000], "{text}");
+        assert_eq!(amounts_once_settled(text), [125_000, 90_000], "{text}");
     }
 }
 
@@ -146,11 +154,19 @@ fn no_slip_in_a_row_changes_a_wage() {
             let file =
                 |row: &str| [&heading.join(delimiter), row, &second.join(delimiter)].join("\n");
             let sound = file(&first.join(delimiter));
-            let read = if delimiter == "," { amounts_with_points } else { super::amounts };
+            let may_read_two_ways =
+                ["1250,22", "1250,40", "22,40", "40,22"].iter().any(|it| sound.contains(it));
+            let read = if may_read_two_ways { amounts_with_points } else { super::amounts };
             assert_eq!(read(&sound), meant, "{sound}");
-            for text in slips_in(&first, delimiter).iter().map(|it| file(it)) {
-                let paid = paid(&text, "KES:2", None);
-                assert!(paid.as_ref().is_none_or(|it| *it == meant), "{text}\npays {paid:?}");
+            // A payer who has once needed the option gives it with every file.
+            let marks =
+                [None].into_iter().chain((delimiter == ",").then_some(Some(DecimalMark::Point)));
+            for mark in marks {
+                for text in slips_in(&first, delimiter).iter().map(|it| file(it)) {
+                    let Ok(rows) = rows(&text, mark) else { continue };
+                    let paid = Vec::from_iter(rows.iter().map(|it| it.terms.amount));
+                    assert_eq!(paid, meant, "{text}\nwith {mark:?}");
+                }
             }
         }
     }
