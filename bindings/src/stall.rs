@@ -26,6 +26,10 @@ pub struct AcceptedPayment {
     collect_by_ms: u64,
     /// False for open notes, which a cheat can spend twice. Show those as funded, not confirmed.
     is_confirmed: bool,
+    /// The Unix time that the wallet presumed, if it could not measure it, as after a reboot with no
+    /// sync. Have the trader confirm it: if it is in fact later, so much less time is left.
+    #[uniffi(default = None)]
+    clock_unchecked_ms: Option<u64>,
 }
 
 impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
@@ -39,6 +43,7 @@ impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
             memo,
             collect_by_ms: it.collect_by_ms,
             is_confirmed: it.is_confirmed,
+            clock_unchecked_ms: it.presumed_ms(),
         }
     }
 }

@@ -29,7 +29,7 @@ def test_a_ticket_counts_once_and_only_an_unsaved_payment_is_cancelled(
 
     code = buyer.ticket(1).code
     accepted = trader.accept(code)
-    assert (accepted.amount, accepted.memo) == (2500, "rice")
+    assert (accepted.amount, accepted.memo, accepted.clock_unchecked_ms) == (2500, "rice", None)
     assert (trader.accepted(), trader.balance().accepted) == ([accepted], 2500)
     assert kinds(trader)[-1] == "ACCEPTED"
     with pytest.raises(WalletError.BadInput, match="only once"):

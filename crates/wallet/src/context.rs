@@ -1,8 +1,12 @@
 //! What every step may read: the time, and whether the phone has coverage.
 
+use crate::records::clocks::{Boot, Clocks};
+
 #[derive(Default)]
 pub(crate) struct Context {
     now_ms: u64,
+    /// The driver's last reading, and `now_ms` at that time.
+    boot: Option<(Boot, u64)>,
     online_since_ms: Option<u64>,
     is_for_pages: bool,
 }
@@ -10,6 +14,15 @@ pub(crate) struct Context {
 impl Context {
     pub fn now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    pub fn clocks(&self) -> Clocks {
+        let boot = self.boot.map(|(boot, at_ms)| boot.later_by(self.now_ms.saturating_sub(at_ms)));
+        Clocks::new(self.now_ms, boot)
+    }
+
+    pub fn set_boot(&mut self, now_ms: u64, boot: Boot) {
+        self.boot = Some((boot, now_ms));
     }
 
     pub fn is_online(&self) -> bool {

@@ -239,7 +239,7 @@ impl Line {
                 Self::Stall(StallLine::Cancelled { id: Id(id) })
             }
             Event::Accepted { hash, amount, memo, collect_by_ms } => {
-                Self::Stall(StallLine::accepted(hash, amount, memo, collect_by_ms))
+                Self::Stall(StallLine::accepted(hash, amount, memo, collect_by_ms, None))
             }
             Event::Missed { hash, amount, memo } => {
                 Self::Stall(StallLine::Missed { hash, amount, memo })
@@ -266,7 +266,7 @@ impl Line {
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
             Event::Elsewhere { id, hash } => Self::Elsewhere { id: id.map(Id), hash },
             Event::Funded { hash, amount, memo, collect_by_ms } => {
-                Self::Purse(PurseLine::funded(hash, amount, memo, collect_by_ms))
+                Self::Purse(PurseLine::funded(hash, amount, memo, collect_by_ms, None))
             }
             Event::SpentTwice { amount, memo, proof, .. } => {
                 Self::Purse(PurseLine::SpentTwice { amount, memo, proof })

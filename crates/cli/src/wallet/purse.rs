@@ -86,6 +86,8 @@ pub enum PurseLine {
         amount: Amount,
         memo: String,
         collect_by: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        clock_unchecked: Option<String>,
     },
     SpentTwice {
         amount: Amount,
@@ -102,9 +104,16 @@ pub enum PurseLine {
 }
 
 impl PurseLine {
-    pub fn funded(hash: PaymentHash, amount: Amount, memo: String, collect_by_ms: u64) -> Self {
+    pub fn funded(
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+        collect_by_ms: u64,
+        presumed_ms: Option<u64>,
+    ) -> Self {
         let (reference, collect_by) = (hash.reference().to_string(), history::time(collect_by_ms));
-        Self::Funded { hash, reference, amount, memo, collect_by }
+        let clock_unchecked = presumed_ms.map(history::time);
+        Self::Funded { hash, reference, amount, memo, collect_by, clock_unchecked }
     }
 
     pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -138,11 +147,12 @@ impl PurseLine {
                 qr.iter().try_for_each(|qr| writeln!(f, "{qr}"))?;
                 f.write_str(code)
             }
-            Self::Funded { amount, memo, collect_by, reference, .. } => write!(
+            Self::Funded { amount, memo, collect_by, reference, clock_unchecked, .. } => write!(
                 f,
                 "Funded, not confirmed: {}. It is yours unless the buyer spends it twice. Sync \
-                 soon, and before {collect_by}. Its reference is {reference}.",
-                with_memo(money(amount), memo)
+                 soon, and before {collect_by}. Its reference is {reference}.{}",
+                with_memo(money(amount), memo),
+                super::stall::ask_about_clock(clock_unchecked.as_deref())
             ),
             Self::SpentTwice { amount, memo, proof } => write!(
                 f,

@@ -8,7 +8,7 @@ use clap::Args;
 use serde::Serialize;
 use tallyfern_serve::{Office, Seat, batches};
 use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
-use tallyfern_wallet::{AcceptError, Accepted, Span};
+use tallyfern_wallet::{AcceptError, Accepted, Event, Span};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::purse::{SealedTender, TenderError};
 use tallyfern_wire::{Amount, PaymentHash};
@@ -82,6 +82,8 @@ pub enum StallLine {
         amount: Amount,
         memo: String,
         collect_by: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        clock_unchecked: Option<String>,
     },
     Missed {
         hash: PaymentHash,
@@ -91,9 +93,16 @@ pub enum StallLine {
 }
 
 impl StallLine {
-    pub fn accepted(hash: PaymentHash, amount: Amount, memo: String, collect_by_ms: u64) -> Self {
+    pub fn accepted(
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+        collect_by_ms: u64,
+        presumed_ms: Option<u64>,
+    ) -> Self {
         let (reference, collect_by) = (hash.reference().to_string(), history::time(collect_by_ms));
-        Self::Accepted { hash, reference, amount, memo, collect_by }
+        let clock_unchecked = presumed_ms.map(history::time);
+        Self::Accepted { hash, reference, amount, memo, collect_by, clock_unchecked }
     }
 
     pub fn write(&self, currency: Option<&Currency>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -113,11 +122,12 @@ impl StallLine {
                 qr.iter().try_for_each(|qr| writeln!(f, "{qr}"))?;
                 f.write_str(ticket)
             }
-            Self::Accepted { amount, memo, collect_by, reference, .. } => write!(
+            Self::Accepted { amount, memo, collect_by, reference, clock_unchecked, .. } => write!(
                 f,
                 "Accepted {}. It is held for you until {collect_by}: sync before then. Its \
-                 reference is {reference}.",
-                sale(amount, memo)
+                 reference is {reference}.{}",
+                sale(amount, memo),
+                ask_about_clock(clock_unchecked.as_deref())
             ),
             Self::Missed { hash, amount, memo } => write!(
                 f,
@@ -226,8 +236,11 @@ impl Accept {
                  already. That is over this wallet's cap of {cap}, which `till --cap` sets"
             );
         }
-        answer.context(refusal)?;
-        phone.take_events().for_each(|event| printer.event(event));
+        let accepted = answer.context(refusal)?;
+        // The sale's own event tells nothing of the clock.
+        let is_other = |it: &Event| !matches!(it, Event::Accepted { .. } | Event::Funded { .. });
+        phone.take_events().filter(is_other).for_each(|event| printer.event(event));
+        printer.line(&line_of(&accepted));
         Ok(())
     }
 }
@@ -238,12 +251,24 @@ pub fn list_accepted(store: &Store, printer: &Printer) -> anyhow::Result<()> {
     if all.is_empty() && !printer.is_json() {
         printer.text("No accepted payment waits.");
     }
-    for Accepted { face, memo, collect_by_ms, is_confirmed, .. } in &all {
-        let (hash, amount, memo) = (face.hash, face.amount, memo.clone());
-        printer.line(&match is_confirmed {
-            true => Line::Stall(StallLine::accepted(hash, amount, memo, *collect_by_ms)),
-            false => Line::Purse(PurseLine::funded(hash, amount, memo, *collect_by_ms)),
-        });
-    }
+    all.iter().for_each(|it| printer.line(&line_of(it)));
     Ok(())
+}
+
+fn line_of(sale: &Accepted) -> Line {
+    let (hash, amount, memo) = (sale.face.hash, sale.face.amount, sale.memo.clone());
+    let (by_ms, presumed_ms) = (sale.collect_by_ms, sale.presumed_ms());
+    match sale.is_confirmed {
+        true => Line::Stall(StallLine::accepted(hash, amount, memo, by_ms, presumed_ms)),
+        false => Line::Purse(PurseLine::funded(hash, amount, memo, by_ms, presumed_ms)),
+    }
+}
+
+pub(super) fn ask_about_clock(presumed: Option<&str>) -> String {
+    presumed.map_or_else(String::new, |time| {
+        format!(
+            "\nCheck the time before you hand over goods. This device has restarted or had its clock \
+             set since its last sync, and took it to be {time}. If it was later, so much less time is left."
+        )
+    })
 }

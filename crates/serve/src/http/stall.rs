@@ -119,6 +119,10 @@ struct Accepted {
     collect_by: Time,
     /// False for open notes, which a cheat can spend twice.
     confirmed: bool,
+    /// The time that the wallet presumed, if it could not measure it, as after a reboot with no sync.
+    /// If it was in fact later, so much less time is left to collect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clock_unchecked: Option<Time>,
 }
 
 impl From<&tallyfern_wallet::Accepted> for Accepted {
@@ -130,6 +134,7 @@ impl From<&tallyfern_wallet::Accepted> for Accepted {
             memo: it.memo.clone(),
             collect_by: Time::from_unix_ms(it.collect_by_ms),
             confirmed: it.is_confirmed,
+            clock_unchecked: it.presumed_ms().map(Time::from_unix_ms),
         }
     }
 }

@@ -39,6 +39,8 @@ pub struct Phone {
     timer_ms: Option<u64>,
     /// What its clock would have shown as the world began.
     epoch_ms: u64,
+    /// How often the handset has been switched off, and when it was last switched on.
+    boot: (u64, u64),
 }
 
 impl Phone {
@@ -57,6 +59,7 @@ impl Phone {
             links,
             timer_ms: None,
             epoch_ms: EPOCH_MS,
+            boot: (0, 0),
         }
     }
 
@@ -114,6 +117,12 @@ impl Phone {
     /// A running wallet counts on from its start, so only a restart shows it the change.
     pub(crate) fn shift_clock(&mut self, env: &mut Env, by_ms: i64) {
         self.epoch_ms = self.epoch_ms.saturating_add_signed(by_ms);
+        self.restart(env);
+    }
+
+    pub(crate) fn reboot(&mut self, env: &mut Env, clock_ms: Option<u64>) {
+        self.boot = (self.boot.0 + 1, env.now_ms());
+        self.epoch_ms = clock_ms.map_or(self.epoch_ms, |it| it.saturating_sub(env.now_ms()));
         self.restart(env);
     }
 
@@ -196,6 +205,8 @@ impl Phone {
     pub(crate) fn turn(&mut self, env: &mut Env) {
         let store = &env.phone_stores[self.number];
         let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
+        let (boot_id, booted_ms) = self.boot;
+        self.wallet.set_boot(now_ms, wallet::Boot::new(Some(boot_id), env.now_ms() - booted_ms));
         self.wallet.join_history(|told| store.lines_of(told));
         let Ok(()) =
             self.wallet.sort_order_payments(now_ms, |it| Ok::<_, Infallible>(towards(store, it)));

@@ -73,6 +73,11 @@ impl World {
         self.phones[phone].shift_clock(&mut self.env, by_ms);
     }
 
+    /// Switches the handset off and on. A flat battery may have reset its clock to `clock_ms`.
+    pub fn reboot_phone(&mut self, phone: usize, clock_ms: Option<u64>) {
+        self.phones[phone].reboot(&mut self.env, clock_ms);
+    }
+
     /// Pays the invoice that `to` printed at the start. Gives the order's id, which is also the payment's memo.
     pub fn pay(
         &mut self,

@@ -1,5 +1,7 @@
 //! Cancelling a payment, and selling on a ticket.
 
+mod clocks;
+
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, Profile, Span};
 use tallyfern_wire::channel::Side;
@@ -337,23 +339,6 @@ fn the_choice_to_pay_anonymously_outlasts_each_restore() {
     world.finish();
 }
 
-#[test]
-fn the_time_left_is_judged_by_the_clocks_progress_and_a_clock_that_went_back_judges_nothing() {
-    let (mut world, day) = (World::new(Shape::default()), Expiry::After(43_200));
-    world.shift_clock(TRADER, -1000 * HOUR_MS);
-    hold(&mut world, TRADER, BUYER, LONG);
-    let [short, first, second] = [LONG, day, day].map(|it| buy(&mut world, it));
-    let mut after = |hours, ticket| {
-        world.shift_clock(TRADER, hours * HOUR_MS);
-        world.accept(TRADER, ticket, None).err()
-    };
-    assert!(matches!(after(0, &short), Some(AcceptError::TooLate { .. })));
-    assert_eq!(after(-1, &first), Some(AcceptError::Clock));
-    assert_eq!(after(18, &first), None);
-    assert!(matches!(after(2, &second), Some(AcceptError::TooLate { .. })));
-    assert_eq!(after(-10, &second), Some(AcceptError::Clock));
-}
-
 /// The trader's clock stands still until the ticket's cutoff is long past.
 fn outlast_a_ticket_with_a_stopped_clock(world: &mut World) -> PaymentTicket {
     let (ticket, start_ms) = (buy(world, Expiry::After(120)), world.now_ms());
@@ -363,7 +348,6 @@ fn outlast_a_ticket_with_a_stopped_clock(world: &mut World) -> PaymentTicket {
 }
 
 #[test]
-#[should_panic = "she accepts a ticket that has run out"]
 fn a_trader_whose_clock_has_stood_still_accepts_no_ticket_that_has_run_out() {
     let mut world = World::new(Shape::default());
     let ticket = outlast_a_ticket_with_a_stopped_clock(&mut world);

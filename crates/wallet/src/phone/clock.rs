@@ -1,9 +1,18 @@
 //! The time that the wallet is told.
 
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
+use crate::Boot;
+
+/// It runs on while the device sleeps. On Apple's systems the monotonic clock does.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const BOOT_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const BOOT_CLOCK: ClockId = ClockId::Monotonic;
 /// Under a block, so that no height ages unseen.
 const MAX_SLIP_MS: u64 = 1000;
 
@@ -38,6 +47,15 @@ impl Clock {
     pub fn has_slipped(&self) -> bool {
         wall_ms().abs_diff(self.unix_ms()) > MAX_SLIP_MS
     }
+}
+
+pub(super) fn boot() -> Boot {
+    static ID: LazyLock<Option<u64>> = LazyLock::new(|| {
+        let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u64::from_str_radix(uuid.replace('-', "").get(..16)?, 16).ok()
+    });
+    let uptime = Duration::try_from(clock_gettime(BOOT_CLOCK)).unwrap_or_default();
+    Boot::new(*ID, uptime.as_millis() as u64)
 }
 
 fn wall_ms() -> u64 {

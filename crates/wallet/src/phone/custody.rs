@@ -69,7 +69,7 @@ impl Phone {
         if self.wallet.read_only().is_some() {
             return self.take_over();
         }
-        self.wallet.parts.recovery.redate_restore(self.clock.unix_ms());
+        self.wallet.parts.recovery.redate_restore();
         self.wallet.look_for_later_restore();
         self.finish_turn()
     }

@@ -433,6 +433,7 @@ impl Phone {
             }
         }
         let now_ms = self.clock.unix_ms();
+        self.wallet.set_boot(now_ms, clock::boot());
         retelling::retell(&mut self.wallet, &self.store, &self.books);
         self.wallet.join_history(|told| self.store.lines_of(told));
         // A letter that could not be looked up must not be claimed in a later turn.

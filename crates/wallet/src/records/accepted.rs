@@ -7,7 +7,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
 use tallyfern_wire::purse::TenderError;
 use tallyfern_wire::sale::{Bill, Slip};
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, RelayId, upgrade};
 
 use crate::records::custody::ReadOnly;
 use crate::records::life::Span;
@@ -20,12 +20,16 @@ pub struct Accepted {
     pub face: Face,
     pub memo: String,
     pub slip: Slip,
-    /// By the phone's clock, from the Unix epoch.
+    /// From the Unix epoch: by the phone's clock, or as presumed if that is unchecked.
     pub accepted_ms: u64,
     /// The cutoff, by the same clock.
     pub collect_by_ms: u64,
     /// False for an open note, which a cheat can spend twice.
     pub is_confirmed: bool,
+    /// The wallet could not measure the time since its last sync, as after a reboot. If it is in fact
+    /// later than `accepted_ms`, so much less time is left, and its user must judge that.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub is_clock_unchecked: bool,
 }
 
 /// Why no goods should be given for a code.
@@ -81,8 +85,8 @@ pub enum AcceptError {
     )]
     TooLate { left: Span, least: Span },
     #[error(
-        "this phone's clock has gone back or stood still since its last sync, so it cannot tell how \
-         much time is left. Set the clock, or sync"
+        "this phone has lost count of the time since its last sync, so it cannot tell how much is \
+         left. Sync"
     )]
     Clock,
     #[error("this payment waits at {0}, where this wallet cannot collect it")]
@@ -114,6 +118,11 @@ impl Accepted {
             }
         }
         sales
+    }
+
+    /// The time that its user should confirm, if the clock is unchecked.
+    pub fn presumed_ms(&self) -> Option<u64> {
+        self.is_clock_unchecked.then_some(self.accepted_ms)
     }
 
     pub fn is_for(&self, bill: &Bill) -> bool {

@@ -91,7 +91,7 @@ impl Wallet {
 
     pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
         self.parts.context.set_time(now_ms);
-        self.parts.recovery.date_restore(now_ms);
+        self.parts.recovery.date_restore(self.parts.context.clocks());
         self.parts.cancel_payment().expire_outbox();
         if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
             self.parts.move_funds().finish_splice();

@@ -5,6 +5,7 @@ use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::sale::OrderName;
 
 use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::clocks::Boot;
 use crate::records::custody::ReadOnly;
 use crate::records::handling::Wishes;
 use crate::records::incoming::Incoming;
@@ -38,6 +39,12 @@ impl Wallet {
     /// under coverage. If its relay has saved it first, it goes on instead.
     pub fn cancel(&mut self, id: u64) -> Result<(), ReadOnly> {
         self.parts.cancel_payment().cancel(id)
+    }
+
+    /// Tells what the boot clock reads at `now_ms`. Call it before the first turn, and whenever the
+    /// wall clock may have been set. Without it, all that is accepted has `is_clock_unchecked`.
+    pub fn set_boot(&mut self, now_ms: u64, boot: Boot) {
+        self.parts.context.set_boot(now_ms, boot);
     }
 
     /// Takes a payment on its ticket, with or without coverage. `least` is the time that must be left

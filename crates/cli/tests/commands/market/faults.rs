@@ -3,6 +3,7 @@
 use std::net::TcpStream;
 
 use super::rig::Market;
+use super::tickets::buy;
 use crate::business::rig::{Daemon, token};
 use crate::rig::{SMALL_CLUSTER, Shell};
 
@@ -20,6 +21,27 @@ fn a_backup_that_does_not_reach_the_disk_replaces_no_earlier_one() {
         String::from_utf8(market.preloading(failing, line).output().unwrap().stderr).unwrap();
     assert!(said.contains("bob.history") && said.contains("os error 5"), "{said}");
     assert!(read() == before, "the earlier backup is gone");
+}
+
+#[test]
+fn a_trader_sells_on_whichever_way_his_clock_is_set() {
+    let market = Market::open();
+    let accept = |id, days: i32| -> serde_json::Value {
+        let line =
+            format!("wallet accept -w bob {} --json", buy(&market, id, "50 --collect-within 1d"));
+        let mut accept = market.preloading(SHIFT_CLOCK, &line);
+        let output = accept.env("SHIFT_CLOCK_S", (days * 86_400).to_string()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    };
+    assert!(accept(1, -9000).get("clock_unchecked").is_none());
+    let presumed = accept(2, 30)["clock_unchecked"].take();
+    assert!(presumed.is_string(), "{presumed}");
+    assert_eq!(market.ok("wallet accepted -w bob").matches("Check the time").count(), 1);
+
+    let (secret, shell) = (token(&market, "bob", "a --may read"), market.end_coverage());
+    let all = Daemon::start(&shell, "bob").client(&secret).list("/v1/accepted", "accepted");
+    assert_eq!(all.iter().filter(|it| it["clock_unchecked"].is_string()).count(), 1, "{all:?}");
 }
 
 fn sell_with_a_clock_that_is_ahead(market: &Market, days: u32) {

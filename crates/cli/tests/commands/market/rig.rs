@@ -42,7 +42,7 @@ impl Market {
     }
 
     pub fn with_silent_towers(&self, work: impl FnOnce()) {
-        self.with_silent(("tower", 3), work);
+        self.with_silent(("tower", 4), work);
     }
 
     pub fn with_silent(&self, (role, count): (&str, usize), work: impl FnOnce()) {

@@ -62,10 +62,20 @@ fn a_restore_that_has_waited_takes_over_from_an_earlier_one_whatever_that_ones_c
 }
 
 #[test]
-#[should_panic(expected = "the phone in use has turned read-only")]
 fn a_restore_gives_way_to_a_later_one_whose_clock_is_far_behind() {
     gives_way_after(|world, phone| {
         world.shift_clock(phone, 86_400_000);
         world.take_over(phone);
     });
+}
+
+#[test]
+fn a_restore_whose_clock_is_set_as_it_finds_coverage_takes_over_from_an_earlier_one() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.restore_from_seed(0);
+    stay(&mut world, 0);
+    let later = world.start_twin(0, blank(&world));
+    world.shift_clock(later, 86_400_000);
+    stay(&mut world, later);
+    assert_eq!(world.wallet(later).balance().spendable, BALANCE);
 }

@@ -1,6 +1,7 @@
 //! Taking a payment on its proof, with no coverage, and following it until it has arrived.
 
 mod notes;
+mod reckoning;
 
 use std::collections::BTreeSet;
 
@@ -10,6 +11,7 @@ use tallyfern_wire::payment::{Face, Note};
 use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Height, PaymentHash};
 
+use self::reckoning::Estimate;
 use crate::borrows::AcceptProofHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::records::accepted::{AcceptError, Accepted};
@@ -20,8 +22,6 @@ use crate::records::repeats::{is_paid, kept_key, paid_key};
 
 /// Six hours, unless the payee chooses.
 const USUAL_LEAST_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 4;
-/// A clock that is merely corrected goes back by less.
-const CLOCK_SLACK_MS: u64 = 5 * 60_000;
 
 impl AcceptProofHandler<'_> {
     /// `least` is the time that must be left to collect. `is_stored` is as for `Wallet::poll`.
@@ -34,9 +34,8 @@ impl AcceptProofHandler<'_> {
     ) -> Result<Accepted, E> {
         let ProvedTicket { face, note, promise, .. } = self.check_ticket(ticket)?;
         let signed = (promise.height(), AcceptError::BeforeRestore);
-        let (mut sale, height) =
-            self.judge(vec![(face, note)], signed, least, is_stored, towards)?;
-        self.effects.emit(self.accepted.add(sale[0].clone(), height));
+        let (mut sale, now) = self.judge(vec![(face, note)], signed, least, is_stored, towards)?;
+        self.effects.emit(self.accepted.add(sale[0].clone(), now));
         Ok(sale.remove(0))
     }
 
@@ -78,7 +77,7 @@ impl AcceptProofHandler<'_> {
         least: Option<Span>,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
-    ) -> Result<(Vec<Accepted>, Height), E> {
+    ) -> Result<(Vec<Accepted>, LastHeight), E> {
         self.check_readiness()?;
         for (Face { hash, .. }, _) in &sale {
             self.check_is_new(hash)?;
@@ -94,9 +93,9 @@ impl AcceptProofHandler<'_> {
         if !self.accepted.has_room_for(sale.len()) {
             return Err(AcceptError::TooMany.into());
         }
-        let height = self.reckon_height(signed_at).ok_or(AcceptError::Clock)?;
-        let timed = sale.into_iter().map(|(face, note)| self.timed(face, note, height, least));
-        Ok((timed.collect::<Result<_, _>>()?, height))
+        let now = self.reckon(signed_at).ok_or(AcceptError::Clock)?;
+        let timed = sale.into_iter().map(|(face, note)| self.timed(face, note, now, least));
+        Ok((timed.collect::<Result<_, _>>()?, now.to_keep()))
     }
 
     fn check_orders<E: From<AcceptError>>(
@@ -121,7 +120,8 @@ impl AcceptProofHandler<'_> {
 
     fn check_is_new(&self, hash: &PaymentHash) -> Result<(), AcceptError> {
         if let Some(known) = self.accepted.get(hash) {
-            let ago_ms = self.context.now_ms().saturating_sub(known.accepted_ms);
+            let now_ms = self.reckon(0).map_or(self.context.now_ms(), Estimate::shown_ms);
+            let ago_ms = now_ms.saturating_sub(known.accepted_ms);
             return Err(AcceptError::AcceptedBefore { ago: Span::from_seconds(ago_ms / 1000) });
         }
         let is_claimed = self.incoming.get(hash).is_some()
@@ -129,36 +129,30 @@ impl AcceptProofHandler<'_> {
         if is_claimed { Err(AcceptError::Collected) } else { Ok(()) }
     }
 
-    /// Only the time since a known height counts, so a clock that is steadily wrong does no harm.
-    /// `None` if the clock has gone back, or if a relay's signature shows that it has lost hours.
-    fn reckon_height(&self, signed_at: Height) -> Option<Height> {
-        let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
-        let count_from = |last: LastHeight| {
-            let blocks = last.blocks_since(now_ms.max(last.at_ms), block_ms)?;
-            (last.at_ms <= now_ms + CLOCK_SLACK_MS).then(|| last.height.saturating_add(blocks))
-        };
-        let since_sale = self.accepted.reckoned().map_or(Some(0), count_from)?;
-        let by_clock = count_from((**self.last_height)?)?.max(since_sale);
-        let seen = signed_at.max(self.chain.covered_tip().unwrap_or(0));
-        (signed_at <= by_clock.saturating_add(USUAL_LEAST_BLOCKS)).then(|| by_clock.max(seen))
-    }
-
     fn timed(
         &self,
         face: Face,
         Note { memo, slip, .. }: Note,
-        height: Height,
+        now: Estimate,
         least: Option<Span>,
     ) -> Result<Accepted, AcceptError> {
         let span = |blocks| Span::of_blocks(blocks, self.directory.block_ms);
-        let left = span(self.directory.margins.cutoff(face.expiry).saturating_sub(height));
+        let left = span(self.directory.margins.cutoff(face.expiry).saturating_sub(now.height()));
         let least = least.unwrap_or(span(USUAL_LEAST_BLOCKS)).max(Span::from_seconds(1));
         if left < least {
             return Err(AcceptError::TooLate { left, least });
         }
-        let accepted_ms = self.context.now_ms();
+        let accepted_ms = now.shown_ms();
         let collect_by_ms = accepted_ms + 1000 * left.seconds();
-        Ok(Accepted { face, memo, slip, accepted_ms, collect_by_ms, is_confirmed: true })
+        Ok(Accepted {
+            face,
+            memo,
+            slip,
+            accepted_ms,
+            collect_by_ms,
+            is_confirmed: true,
+            is_clock_unchecked: !now.is_measured(),
+        })
     }
 
     /// Awaits the tickets that a lost phone had accepted, and gives up those that it had ended.
@@ -208,7 +202,8 @@ impl AcceptProofHandler<'_> {
         let is_missed =
             |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
         for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
-            self.effects.emit_all(self.accepted.miss(face.hash, height, self.context.now_ms()));
+            let now = LastHeight::new(height, self.context.clocks());
+            self.effects.emit_all(self.accepted.miss(face.hash, now));
         }
         if self.heights().height().is_some() {
             self.accepted.forget_reckoning();

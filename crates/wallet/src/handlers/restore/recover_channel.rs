@@ -66,7 +66,7 @@ impl RecoverChannelHandler<'_> {
         let restore = self.recovery.restore.as_ref().filter(|_| last > self.diary.writer.volume());
         let Some(restore) = restore else { return true };
         let chain = (self.chain.covered_tip(), self.directory.block_ms);
-        let is_earlier = restore.is_before(last, chain, self.context.now_ms());
+        let is_earlier = restore.is_before(last, chain, self.context.clocks());
         if is_earlier == Some(true) {
             self.recovery.finish();
             self.yield_to_successor()

@@ -95,14 +95,14 @@ impl AcceptedPayments {
         Some(signed_at) <= self.order_missed_at
     }
 
-    /// It can no longer be collected at `height`.
+    /// It can no longer be collected `now`.
     #[must_use]
-    pub fn miss(&mut self, hash: PaymentHash, height: Height, at_ms: u64) -> Option<Event> {
+    pub fn miss(&mut self, hash: PaymentHash, now: LastHeight) -> Option<Event> {
         if self.get(&hash)?.slip.bill().is_some() {
             // Its relay's tip may be a block ahead.
-            self.edit().order_missed_at = Some(height + 1);
+            self.edit().order_missed_at = Some(now.height + 1);
         }
-        self.edit().reckoned = Some(LastHeight { height, at_ms });
+        self.edit().reckoned = Some(now);
         self.end(hash, None)
     }
 
@@ -113,10 +113,10 @@ impl AcceptedPayments {
     }
 
     #[must_use]
-    pub fn add(&mut self, accepted: Accepted, height: Height) -> Event {
-        let Accepted { face: Face { hash, amount, .. }, accepted_ms, collect_by_ms, .. } = accepted;
+    pub fn add(&mut self, accepted: Accepted, now: LastHeight) -> Event {
+        let Accepted { face: Face { hash, amount, .. }, collect_by_ms, .. } = accepted;
         let (memo, record) = (accepted.memo.clone(), self.edit());
-        record.reckoned = Some(LastHeight { height, at_ms: accepted_ms });
+        record.reckoned = Some(now);
         record.payments.insert(hash, accepted);
         Event::Accepted { hash, amount, memo, collect_by_ms }
     }

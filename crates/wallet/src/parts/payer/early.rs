@@ -1,15 +1,18 @@
 //! What offers on the hello need: the last height, and which offers went.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::{Height, PaymentHash};
+use tallyfern_wire::{Height, PaymentHash, upgrade};
 
 use crate::parts::stored::Stored;
+use crate::records::clocks::{Boot, Clocks};
 
-/// The last height that the phone heard, and when by the phone's clock.
+/// The last height that the phone heard, and when by the phone's clocks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LastHeight {
     pub height: Height,
     pub at_ms: u64,
+    #[serde(with = "upgrade::added_since_0_8")]
+    boot: Option<Boot>,
 }
 
 /// The payments in the last hello, until its session begins.
@@ -17,6 +20,14 @@ pub(crate) struct LastHeight {
 pub(crate) struct OfferedEarly(Vec<PaymentHash>);
 
 impl LastHeight {
+    pub fn new(height: Height, at: Clocks) -> Self {
+        Self { height, at_ms: at.unix_ms(), boot: at.boot() }
+    }
+
+    pub fn at(self) -> Clocks {
+        Clocks::new(self.at_ms, self.boot)
+    }
+
     pub fn height(self) -> Height {
         self.height
     }
@@ -29,8 +40,8 @@ impl LastHeight {
 pub(crate) type StoredLastHeight = Stored<Option<LastHeight>>;
 
 impl StoredLastHeight {
-    pub fn note(&mut self, height: Height, at_ms: u64) {
-        *self.edit() = Some(LastHeight { height, at_ms });
+    pub fn note(&mut self, height: Height, at: Clocks) {
+        *self.edit() = Some(LastHeight::new(height, at));
     }
 }
 

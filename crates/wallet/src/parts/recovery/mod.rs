@@ -12,6 +12,7 @@ use tallyfern_wire::{Height, RelayId, upgrade};
 
 use crate::parts::relays::spend_try;
 use crate::parts::stored::Stored;
+use crate::records::clocks::{Boot, Clocks, Elapsed};
 use crate::records::home::Home;
 
 /// A retired relay may be gone for good. Any other is asked until it answers.
@@ -22,6 +23,8 @@ pub(crate) const MAX_STEP: u64 = 1 << 16;
 pub(crate) const CLOCK_ERA_BLOCKS: Height = 1024;
 /// By so many the tip that a restore took for its generation may have been behind.
 const STALE_BLOCKS: Height = 2;
+/// Blocks are too coarse to place a restore that was asked for less long ago.
+const FRESH_MS: u64 = 60_000;
 const PAGE_KEYS: u32 = 64;
 /// Past the last index that a relay has named, in case one that knew more is gone.
 const SPARE_KEYS: u32 = 32;
@@ -55,20 +58,23 @@ pub(crate) struct Restore {
     /// When its user last asked for it, by this phone's clock. 0 until the next turn.
     #[serde(with = "upgrade::added_since_0_7")]
     asked_ms: u64,
+    #[serde(with = "upgrade::added_since_0_8")]
+    asked_boot: Option<Boot>,
 }
 
 impl Restore {
-    /// Whether `generation` was taken after this restore was asked for. A clock can be wrong and a
-    /// chain can stall, so both must say so. `None` while that needs the `tip`.
+    /// Whether `generation` was taken after this restore was asked for. The other phone's clock can be
+    /// wrong, so it only clears a fresh restore, and blocks decide. `None` while that needs the `tip`.
     pub fn is_before(
         &self,
         generation: u64,
         (tip, block_ms): (Option<Height>, u64),
-        now_ms: u64,
+        now: Clocks,
     ) -> Option<bool> {
-        let waited_ms = now_ms.saturating_sub(self.asked_ms);
-        let age_ms = u64::from((now_ms as u32).wrapping_sub(generation as u32));
-        if age_ms >= waited_ms {
+        let asked = Clocks::new(self.asked_ms, self.asked_boot);
+        let waited_ms = now.since(asked).map_or(0, Elapsed::ms);
+        let age_ms = u64::from((now.unix_ms() as u32).wrapping_sub(generation as u32));
+        if waited_ms <= FRESH_MS && age_ms >= waited_ms {
             return Some(false);
         }
         let blocks = tip?.saturating_sub(height_of(generation)).saturating_sub(STALE_BLOCKS);
@@ -156,19 +162,22 @@ impl Recovery {
     }
 
     pub fn begin(&mut self, known_at: Option<RelayId>) {
-        self.edit().restore = Some(Restore { has_generation: false, known_at, asked_ms: 0 });
+        self.edit().restore = Some(Restore { known_at, ..Restore::default() });
         self.await_diary();
     }
 
     /// Only a turn knows the time.
-    pub fn date_restore(&mut self, now_ms: u64) {
-        if self.restore.as_ref().is_some_and(|it| it.asked_ms == 0) {
-            self.redate_restore(now_ms);
+    pub fn date_restore(&mut self, now: Clocks) {
+        if self.restore.as_ref().is_some_and(|it| it.asked_ms == 0)
+            && let Some(restore) = &mut self.edit().restore
+        {
+            (restore.asked_ms, restore.asked_boot) = (now.unix_ms(), now.boot());
         }
     }
 
-    pub fn redate_restore(&mut self, now_ms: u64) {
-        self.edit().restore.iter_mut().for_each(|it| it.asked_ms = now_ms);
+    /// It counts as asked for in the next turn.
+    pub fn redate_restore(&mut self) {
+        self.edit().restore.iter_mut().for_each(|it| it.asked_ms = 0);
     }
 
     pub fn await_diary(&mut self) {

@@ -5,6 +5,7 @@ use crate::parts::payer::early::LastHeight;
 use crate::phone::store::Booked;
 use crate::phone::tests::{Rig, turn};
 use crate::phone::{Transfer, TransferStatus};
+use crate::records::clocks::Clocks;
 use crate::{Direction, IncomingStage, Turn};
 
 /// 2027-01-15 at 20:00 UTC, which is 23:00 in Nairobi.
@@ -93,7 +94,8 @@ fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
 /// A block takes an hour.
 fn sync(rig: &Rig, hours: i64, true_hours: u32) {
     let at_ms = EVENING_MS.saturating_add_signed(hours * HOUR_MS.cast_signed());
-    rig.phone.store.check_clock(LastHeight { height: true_hours, at_ms }, HOUR_MS).unwrap();
+    let heard = LastHeight::new(true_hours, Clocks::new(at_ms, None));
+    rig.phone.store.check_clock(heard, HOUR_MS).unwrap();
 }
 
 #[test]

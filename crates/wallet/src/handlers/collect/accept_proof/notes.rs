@@ -24,7 +24,7 @@ impl AcceptProofHandler<'_> {
     ) -> Result<Accepted, E> {
         let (tender, Funded { payments, assignment, is_key_known }) = self.check_tender(code)?;
         let signed = (tender.backing.height(), AcceptError::PurseBeforeRestore);
-        let (mut notes, height) = self.judge(payments, signed, least, is_stored, towards)?;
+        let (mut notes, now) = self.judge(payments, signed, least, is_stored, towards)?;
         // Only the relay that a bound note names has reserved its hash.
         let is_reserved = tender.is_bound && tender.payee_relay == self.relays.relay;
         let is_confirmed = is_reserved && is_key_known;
@@ -37,7 +37,7 @@ impl AcceptProofHandler<'_> {
         }
         for note in &mut notes {
             note.is_confirmed = is_confirmed;
-            _ = self.accepted.add(note.clone(), height);
+            _ = self.accepted.add(note.clone(), now);
         }
         let largest = notes.pop().expect("a tender has notes");
         let Accepted { face: Face { hash, expiry, .. }, collect_by_ms, .. } = largest;

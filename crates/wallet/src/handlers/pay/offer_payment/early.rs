@@ -8,6 +8,7 @@ use tallyfern_wire::{Height, PaymentHash, codec};
 use crate::borrows::OfferPaymentHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::payer::lookups::Lookups;
+use crate::records::clocks::Elapsed;
 use crate::records::outgoing::Expiry;
 use crate::timing::HEIGHT_KEPT_MS;
 
@@ -22,16 +23,18 @@ impl OfferPaymentHandler<'_> {
         // A new wallet has read the chain, and may sleep before its towers have answered.
         let first = self.chain.covered_tip().filter(|_| self.last_height.is_none());
         let Some(height) = self.heights().height().map(|it| it.low).or(first) else { return };
-        let (at_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
+        let (now, block_ms) = (self.context.clocks(), self.directory.block_ms);
+        let at_ms = now.unix_ms();
         let may_pay = |at| self.directory.features.let_pay(self.wake_token.features(), at);
         let serves = |last: LastHeight| {
             let guess = last.blocks_since(at_ms, block_ms).map(|it| last.height.saturating_add(it));
             at_ms < last.at_ms.saturating_add(HEIGHT_KEPT_MS)
+                && (now.boot().is_none() || now.since(last.at()).is_some_and(Elapsed::is_measured))
                 && may_pay(last.height) == may_pay(height)
                 && guess.is_some_and(|it| it.abs_diff(height) <= DRIFT_BLOCKS)
         };
         if !self.last_height.is_some_and(serves) {
-            self.last_height.note(height, at_ms);
+            self.last_height.note(height, now);
         }
     }
 
