@@ -4,19 +4,30 @@ use std::fmt::Display;
 use std::path::{Path, absolute};
 use std::{fs, io};
 
+use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::Store;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::files::sync_path;
 use tempfile::NamedTempFile;
 
 use super::stamp::Header;
-use super::{Office, unusable};
+use super::{Office, Record, unusable};
 use crate::Refusal;
 
 /// The ends of names that SQLite or an office would take for its own file.
 const TAKEN_ENDS: [&str; 4] = ["-wal", "-shm", "-journal", "-stamp"];
+const ANOTHER_OFFICE: &str = "this command did not make it from the present office, so it may be the \
+    only copy of a lost one. Put it back, or move it away";
 
-/// `copy` appears whole and on the disk, and replaces only an earlier backup of this wallet's office.
+/// Drawn at an office's first backup. An office that is made anew under the same words has another.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Lineage([u8; 32]);
+
+impl Record for Lineage {
+    const KIND: &'static str = "lineage";
+}
+
+/// `copy` appears whole and on the disk, and replaces only an earlier backup of this very office.
 pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
     if !Office::exists(store) {
         let wallet = store.path().display();
@@ -25,8 +36,12 @@ pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
     let unwritten = |cause: &dyn Display| {
         Refusal::invalid(format!("nothing was written to {}: {cause}", copy.display()))
     };
-    check_place(copy, &store.words().seed()).map_err(|it| unwritten(&it))?;
+    let earlier = earlier_backup(copy, &store.words().seed()).map_err(|it| unwritten(&it))?;
     let office = Office::open(store)?;
+    let lineage = office.lineage()?;
+    if earlier.is_some_and(|it| !it.get("").is_ok_and(|it| it == Some(lineage))) {
+        return Err(unwritten(&ANOTHER_OFFICE));
+    }
     let folder = absolute(copy).map_err(|it| unwritten(&it))?.with_file_name("");
     let draft = NamedTempFile::new_in(&folder).map_err(|it| unwritten(&it.kind()))?;
     office.check_pages()?;
@@ -38,24 +53,38 @@ pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
 }
 
 /// Call it before the office is opened: `copy` may be that file, and closing it drops SQLite's locks.
-fn check_place(copy: &Path, seed: &Secret) -> io::Result<()> {
+fn earlier_backup(copy: &Path, seed: &Secret) -> io::Result<Option<Office>> {
     let name = copy.as_os_str().as_encoded_bytes();
-    let is_ours = |header: Header| !header.has_had_log() && Office::read_only(copy, seed).is_ok();
+    let is_backup = || Header::of(copy).map(|it| it.is_some_and(|it| !it.has_had_log()));
     let cause = match fs::metadata(copy) {
         _ if TAKEN_ENDS.iter().any(|end| name.ends_with(end.as_bytes())) => {
             "an office's own files have such names"
         }
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         Err(error) => return Err(error),
         Ok(found) if found.is_dir() => "it is a folder, so name a file in it",
-        Ok(found) if found.is_file() && found.len() == 0 => return Ok(()),
-        Ok(found) if found.is_file() && Header::of(copy)?.is_some_and(is_ours) => return Ok(()),
-        Ok(_) => "it is no earlier backup of this wallet's office, so name another file",
+        Ok(found) if found.is_file() && found.len() == 0 => return Ok(None),
+        Ok(found) => {
+            if found.is_file()
+                && is_backup()?
+                && let Ok(backup) = Office::read_only(copy, seed)
+            {
+                return Ok(Some(backup));
+            }
+            "it is no earlier backup of this wallet's office, so name another file"
+        }
     };
     Err(io::Error::other(cause))
 }
 
 impl Office {
+    fn lineage(&self) -> Result<Lineage, Refusal> {
+        self.transact(|| {
+            let lineage = self.get("")?.unwrap_or_else(|| Lineage(Secret::random().0));
+            self.put("", &lineage).map(|()| lineage)
+        })
+    }
+
     /// A damaged office must not replace its last sound backup.
     fn check_pages(&self) -> Result<(), Refusal> {
         let verdict: String =

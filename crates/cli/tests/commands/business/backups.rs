@@ -166,3 +166,19 @@ fn a_nightly_backup_beside_the_daemon_replaces_the_last_and_no_other_file() {
     fs::rename(office(&shell, "alice", "-wal"), shell.path("log")).unwrap();
     assert_eq!(tokens(&shell, "alice"), json!({"monday": true, "tuesday": true}));
 }
+
+#[test]
+fn an_office_that_is_made_anew_does_not_replace_the_backup_of_the_lost_one() {
+    let (shell, _up, _) = shillings();
+    token(&shell, "alice", "till --may read");
+    shell.ok("wallet backup-office -w alice copy");
+    let backup = fs::read(shell.path("copy")).unwrap();
+    restore(&shell, "found");
+    token(&shell, "found", "new --may read");
+    shell.ok("wallet backup-office -w found other");
+    shell.fails("wallet backup-office -w found copy", 1, "may be the only copy of a lost one");
+    assert_eq!(fs::read(shell.path("copy")).unwrap(), backup);
+
+    fs::write(office(&shell, "found", ""), backup).unwrap();
+    shell.ok("wallet backup-office -w found copy");
+}
