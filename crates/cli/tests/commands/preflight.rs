@@ -140,4 +140,7 @@ fn two_nodes_cannot_share_a_folder() {
     fs::create_dir_all(data.join("tower-2")).unwrap();
     symlink("tower-2", data.join("relay-0.2")).unwrap();
     assert_refused(&shell, &hosts, "are one folder");
+
+    fs::rename(data.join("relay-0.2"), data.join("no-node")).unwrap();
+    shell.fails(APPLY, 1, INSTALLED);
 }

@@ -1,7 +1,7 @@
 //! What a host must offer its nodes. The new program checks that there, before any host is changed.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, DirEntry};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -89,7 +89,9 @@ async fn check_address(address: &str, is_running: bool) -> Result<()> {
 
 /// Each start would take the folder away from the other node.
 fn check_no_disk_is_shared(root: &Path) -> Result<()> {
-    let disks = fs::read_dir(root.join("data")).into_iter().flatten().flatten().map(|it| it.path());
+    let config = |it: &DirEntry| format!("incoming/config/{}.toml", it.file_name().display());
+    let entries = fs::read_dir(root.join("data")).into_iter().flatten().flatten();
+    let disks = entries.filter(|it| root.join(config(it)).exists()).map(|it| it.path());
     let mut links = BTreeMap::new();
     for disk in disks.chain([root.join("chain")]) {
         if let Some(other) = disk.canonicalize().ok().and_then(|it| links.insert(it, disk.clone()))
