@@ -69,6 +69,16 @@ impl Endpoint {
     }
 }
 
+/// What a node has said in place of an answer.
+#[derive(Debug)]
+pub(crate) struct Refusal(String);
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
 fn left_in(data_dir: &Path) -> Result<Access> {
     Ok(read_toml(&data_dir.join(Access::FILE))?)
 }
@@ -79,7 +89,7 @@ async fn fetch(Access { address, token }: &Access, path: &str) -> Result<Bytes> 
         .header(AUTHORIZATION, format!("Bearer {}", hex::encode(token.0)))
         .body(Full::default())?;
     let (status, body) = exchange(address, request).await?;
-    ensure!(status.is_success(), "{}", String::from_utf8_lossy(&body).trim());
+    ensure!(status.is_success(), Refusal(String::from_utf8_lossy(&body).trim().into()));
     Ok(body)
 }
 

@@ -60,10 +60,13 @@ impl RelayStatus {
 }
 
 impl LeaderStatus {
-    /// Those that wait, if they are a hundredth of its phones. Fewer may just have slow links.
     pub(crate) fn many_waiting(&self) -> Option<Waiting> {
-        let phones = self.phones_waiting.phones;
-        (phones > 0 && phones >= self.phones_online / 100).then_some(self.phones_waiting)
+        self.if_many(self.phones_waiting)
+    }
+
+    /// If they are a hundredth of its phones. Fewer may just have slow links.
+    pub(crate) fn if_many(&self, some: Waiting) -> Option<Waiting> {
+        (some.phones > 0 && some.phones >= self.phones_online / 100).then_some(some)
     }
 }
 

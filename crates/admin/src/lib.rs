@@ -32,7 +32,7 @@ pub use client::{Access, Endpoint};
 pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};
 pub use gateway::PushGateway;
 pub use health::Outage;
-pub use latency::Latencies;
+pub use latency::{Bound, Latencies};
 pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};
 pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
@@ -40,11 +40,11 @@ pub use places::{Places, SiteView};
 pub use quorum::Membership;
 pub use regrouping::Regrouping;
 pub use search::Findings;
-pub use server::{Config, Server, Source, serve};
+pub use server::{Config, Server, Source, explain_foreign_disk, serve};
 pub use settling::Patience;
 pub use status::{
-    ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
-    Role, Status, Tally, TowerStatus, Waiting,
+    ChainStatus, Disk, EXPIRY_BANDS, Endings, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus,
+    Remains, Role, Shortage, Status, Tally, TowerStatus, Waiting,
 };
 pub use usage::Usage;
 pub use waits::{Culprit, Holdup, Holdups, Load, Slowest, Traffic, Wait};

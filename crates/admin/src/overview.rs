@@ -8,6 +8,7 @@ use tallyfern_wire::currency::Currency;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId};
 
+use crate::client::Refusal;
 use crate::mates::mark_unreached;
 use crate::quorum::Quorum;
 use crate::server::WRONG_TOKEN;
@@ -61,6 +62,9 @@ pub struct Report {
     /// Its mates cannot dial its public port.
     #[serde(skip)]
     pub(crate) is_unreached: bool,
+    /// It has answered with an error, so its machine is up.
+    #[serde(skip)]
+    pub(crate) has_refused: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -166,6 +170,7 @@ impl Report {
         Self {
             node: node.clone(),
             host: None,
+            has_refused: answer.as_ref().is_err_and(|error| error.is::<Refusal>()),
             status: answer.ok(),
             error,
             lag_blocks: None,
@@ -187,6 +192,15 @@ impl Report {
     pub fn replica(&self) -> Option<&RelayStatus> {
         let Role::Relay(relay) = &self.status.as_ref()?.role else { return None };
         Some(relay)
+    }
+
+    /// Whether it copies from its mates, and nothing else is known to be wrong with it.
+    pub(crate) fn is_only_catching_up(&self) -> bool {
+        let is_refilling =
+            |it: &TowerStatus| it.acknowledges() && (!it.is_refilled || it.is_salvaging);
+        !self.is_unreached
+            && (self.tower().is_some_and(is_refilling)
+                || self.membership().is_some_and(|it| it.is_recovering && !it.is_damaged))
     }
 
     /// Empty if it answers, is healthy and keeps up with the chain.
@@ -257,6 +271,13 @@ impl RelayView {
     /// Its leader's worst.
     pub fn outage(&self) -> Option<Outage> {
         self.replicas[self.leader?].replica()?.outages().next()
+    }
+
+    /// Whether it has lately rejected payments for lack of funds, or rejects all in a drain.
+    pub(crate) fn rejects(&self) -> bool {
+        let leader = self.leader.and_then(|place| self.replicas[place].status.as_ref());
+        leader.is_some_and(Status::is_draining_payments)
+            || self.leader_status().is_some_and(|it| !it.shortages.is_empty())
     }
 
     pub fn serves(&self) -> bool {

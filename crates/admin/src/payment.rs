@@ -1,6 +1,7 @@
 //! What a relay tells support about one payment. It names no phone and no channel, and has no secret.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::{Amount, Height, RelayId};
 
 /// One replica's answer. Only a leader has more than `ended`.
@@ -11,6 +12,9 @@ pub struct Trace {
     pub mates_may_know: bool,
     /// The leader's height. `None` from a replica that does not lead.
     pub height: Option<Height>,
+    /// The network's, from a replica that leads.
+    #[serde(default)]
+    pub currency: Option<Currency>,
     /// The payer is this relay's phone.
     pub outgoing: Option<Sighting<Outgoing>>,
     /// The payee is.

@@ -79,7 +79,9 @@ fn silent<'a>(
     places: &'a Members,
     overview: &'a Overview,
 ) -> impl Iterator<Item = (&'a String, &'a BTreeSet<String>)> {
-    let is_silent = |node: &String| overview.report(node).is_some_and(|it| it.status.is_none());
+    let is_silent = |node: &String| {
+        overview.report(node).is_some_and(|it| it.status.is_none() && !it.has_refused)
+    };
     places.iter().filter(move |(_, nodes)| nodes.iter().all(is_silent))
 }
 

@@ -89,6 +89,17 @@ impl<'a> Quorum<'a> {
         ready.count().min(self.in_step().unwrap_or(0)) as i64 - (self.0.len() / 2 + 1) as i64
     }
 
+    /// Two replicas that wait with no store, and the third, which has one.
+    pub fn lost_stores(self) -> Option<([&'a Report; 2], &'a Report)> {
+        let height = |it: &Report| it.status.as_ref().map(Status::height);
+        let is_empty = |it: &&Report| {
+            it.membership().is_some_and(|own| own.is_recovering) && height(it) == Some(0)
+        };
+        let (lost, others): (Vec<_>, Vec<_>) = self.0.iter().partition(is_empty);
+        let last = others.into_iter().find(|it| height(it) > Some(0))?;
+        Some((lost.try_into().ok()?, last))
+    }
+
     /// The replica that the other two have marked as away. One that lags may hold an old mark.
     pub fn away(self) -> Option<&'a Report> {
         let rank =

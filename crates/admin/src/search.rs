@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use tallyfern_wire::currency::Currency;
 use tallyfern_wire::{Amount, Height, Reference, RelayId};
 
 use crate::quorum::Quorum;
@@ -18,6 +19,7 @@ pub struct Findings {
     pub payee_relay: Option<RelayId>,
     /// The leaders' highest.
     pub height: Option<Height>,
+    pub currency: Option<Currency>,
     pub outgoing: Option<Sighting<Outgoing>>,
     pub incoming: Option<Sighting<Incoming>>,
     /// From the payer's relay, which alone decides (R1).
@@ -100,6 +102,7 @@ impl Network {
 impl Findings {
     fn add(&mut self, relay: RelayId, trace: &Trace) {
         self.height = self.height.max(trace.height);
+        self.currency = self.currency.take().or_else(|| trace.currency.clone());
         if let Some(incoming) = trace.incoming {
             (self.incoming, self.payee_relay) = (Some(incoming), Some(relay));
             self.payer_relay.get_or_insert(incoming.other_relay);

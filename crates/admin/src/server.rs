@@ -23,6 +23,7 @@ use crate::{Access, Books, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const WRONG_TOKEN: &str = "the token is missing or wrong";
+pub(crate) const FOREIGN_DISK: &str = "it has stopped, as its disk is not its own";
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The `[admin]` table of a node's config.
@@ -126,6 +127,22 @@ pub async fn serve(config: Config, data_dir: &Path, source: impl Source) -> Resu
         http::serve(listener, Arc::new(desk)).await
     });
     Ok(Server { access, task })
+}
+
+/// For a node that cannot start on the disk that it has. It gives every asker the `cause`.
+pub async fn explain_foreign_disk(
+    config: Config,
+    data_dir: &Path,
+    cause: String,
+) -> Result<Server> {
+    struct Stopped(String);
+
+    impl Source for Stopped {
+        async fn status(&self) -> Result<Role> {
+            anyhow::bail!("{FOREIGN_DISK}; {}", self.0)
+        }
+    }
+    serve(config, data_dir, Stopped(cause)).await
 }
 
 /// Only its owner can read a temporary file.

@@ -188,6 +188,12 @@ pub struct LeaderStatus {
     pub phones_online: u64,
     #[serde(default)]
     pub phones_waiting: Waiting,
+    /// Those that waited as long, and left with a payment that is still held.
+    #[serde(default)]
+    pub phones_gave_up: Waiting,
+    /// Since it last greeted a phone. `None` if it has greeted none.
+    #[serde(default)]
+    pub last_phone_ms: Option<u64>,
     /// The phones that have had a channel here, by the features in their last hello.
     #[serde(default)]
     pub phones_by_features: BTreeMap<String, u64>,
@@ -209,6 +215,9 @@ pub struct LeaderStatus {
     pub old_channels_close_at: Option<Height>,
     /// Its own phones' undecided payments, one entry for each of [`EXPIRY_BANDS`].
     pub held: Vec<HeldBand>,
+    /// Those of them that are unspent notes in purses, and pay nobody yet.
+    #[serde(default)]
+    pub notes: Tally,
     /// Until the expiry of the most urgent payment that is forwarded and undecided.
     pub lock_blocks_left: Option<Height>,
     /// That payment is past its claim timeout.
@@ -221,7 +230,17 @@ pub struct LeaderStatus {
     pub refunded: Tally,
     /// Those refunds whose payee may have been paid too.
     pub refunded_in_doubt: Tally,
-    /// From a phone's hello until all that waited for it is decided.
+    /// Under every leader.
+    #[serde(default)]
+    pub all_time: Endings,
+    /// The offers that it has turned down, by their reasons.
+    #[serde(default)]
+    pub rejected: BTreeMap<String, u64>,
+    /// Its recent rejections for lack of funds.
+    #[serde(default)]
+    pub shortages: Vec<Shortage>,
+    /// From a phone's hello until all that waited for it is decided. For a phone that is online, from
+    /// a letter's arrival.
     pub wake_to_paid: Latencies,
     /// Phones that left, or were cut off, before that.
     pub wakes_unpaid: u64,
@@ -234,6 +253,9 @@ pub struct LeaderStatus {
     /// `None` where the system does not tell.
     #[serde(default)]
     pub load: Option<Load>,
+    /// How long those had waited.
+    #[serde(default)]
+    pub waits_in_vain: Latencies,
     pub liquidity: Liquidity,
     pub peers: Vec<Peer>,
     /// Those that should run, by its directory.
@@ -268,7 +290,6 @@ pub struct LeaderStatus {
 }
 
 /// The phones that have long waited for their greeting, or for the payments that they woke to.
-/// One that has given up counts until it is paid, or its payment has ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiting {
     pub phones: u64,
@@ -279,6 +300,27 @@ pub struct Waiting {
 impl Waiting {
     /// From a phone's first hello.
     pub const AFTER_MS: u64 = 10_000;
+}
+
+/// How many of its phones' payments have ended in each way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endings {
+    pub delivered: u64,
+    pub refunded: u64,
+}
+
+/// A run of payments that were rejected, as one relay lacked the funds to deliver them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// The payer's relay itself, or the payee's.
+    pub at: RelayId,
+    pub payments: u64,
+    pub smallest: Amount,
+}
+
+impl Shortage {
+    /// A run ends after this long with no rejection.
+    pub const ENDS_AFTER_MS: u64 = 120_000;
 }
 
 /// So many things, worth so much.
@@ -378,6 +420,21 @@ pub struct Remains {
     pub payments: u64,
 }
 
+impl LeaderStatus {
+    /// Without unspent notes.
+    pub fn held_payments(&self) -> Tally {
+        let mut held: Tally = self.held.iter().map(|band| band.payments).sum();
+        held -= self.notes;
+        held
+    }
+
+    /// Those of its channels that are open, and are no trunks.
+    pub fn phone_channels(&self) -> u64 {
+        let trunks: u64 = self.peers.iter().map(|peer| peer.open_trunks).sum();
+        self.channels.saturating_sub(self.closing_channels + trunks)
+    }
+}
+
 impl Status {
     /// A payment waits for about ten fsyncs in a row.
     pub fn has_slow_disk(&self) -> bool {
@@ -387,6 +444,11 @@ impl Status {
     /// Whether the node's version is older than `release`.
     pub fn is_before(&self, release: [u32; 2]) -> bool {
         self.version.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release)
+    }
+
+    /// `deploy drain-payments` gives the replicas of a release before 0.7.0 the serial 0.
+    pub(crate) fn is_draining_payments(&self) -> bool {
+        matches!(&self.role, Role::Relay(it) if it.directory_serial == 0) && self.is_before([0, 7])
     }
 
     pub fn height(&self) -> Height {

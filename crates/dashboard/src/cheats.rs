@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_admin::{Overview, RelayView, Report};
+use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{RelayId, Tag};
 
 #[derive(Default)]
@@ -28,9 +29,11 @@ impl Cheats {
         }
     }
 
-    /// Once for each of its breaches.
-    pub fn relays(&self) -> impl Iterator<Item = RelayId> {
-        self.0.values().copied()
+    /// Those that the operator has yet to drain.
+    pub fn still_serving(&self, overview: &Overview) -> Vec<RelayId> {
+        let takes_phones = |it: &&RelayView| it.listed_as() == Some(Listing::Serving);
+        let serving = overview.relays.iter().filter(takes_phones).map(|it| it.id);
+        serving.filter(|relay| self.0.values().any(|it| it == relay)).collect()
     }
 
     pub fn of(&self, tag: &Tag) -> Option<RelayId> {

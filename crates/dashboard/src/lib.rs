@@ -85,7 +85,9 @@ async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sen
                 let mut overview = network.overview().await;
                 trend.record(asked, &overview.relays);
                 cheats.record(&overview);
-                cheats.relays().for_each(|relay| overview.diagnosis.add_breach_by(relay));
+                for relay in cheats.still_serving(&overview) {
+                    overview.diagnosis.add_breach_by(relay);
+                }
                 view::page(&overview, &trend, &cheats)
             }
             Err(error) => view::notice("Cannot tell which nodes to ask", &format!("{error:#}")),

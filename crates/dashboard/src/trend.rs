@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tallyfern_admin::{Latencies, RelayView};
+use tallyfern_admin::{Bound, Latencies, RelayView};
 use tallyfern_wire::RelayId;
 
 pub const SPAN: Duration = Duration::from_secs(300);
@@ -15,7 +15,9 @@ pub struct Work {
     pub saved: u64,
     pub delivered: u64,
     pub refunded: u64,
+    pub rejected: u64,
     pub wake_to_paid: Latencies,
+    pub waits_in_vain: Latencies,
 }
 
 /// Between two rounds of asking.
@@ -25,7 +27,7 @@ pub struct Step {
     by_relay: BTreeMap<RelayId, Work>,
 }
 
-/// One process's lead in one term. Its totals start from zero.
+/// One process's lead in one term. Its totals start from zero, but for the ended payments.
 type Reign = (u32, u64);
 
 #[derive(Default)]
@@ -48,7 +50,13 @@ impl Trend {
             let Some((last_reign, last)) = self.totals.insert(relay, (reign, total)) else {
                 continue;
             };
-            by_relay.insert(relay, if reign == last_reign { total.since(&last) } else { total });
+            let Work { delivered, refunded, .. } = last;
+            let start = if reign == last_reign {
+                last
+            } else {
+                Work { delivered, refunded, ..Work::default() }
+            };
+            by_relay.insert(relay, total.since(&start));
         }
         if let Some(start) = self.last_round.replace(now) {
             self.steps.push_back(Step { end: now, length: now - start, by_relay });
@@ -83,19 +91,27 @@ fn totals(relay: &RelayView) -> Option<(RelayId, Reign, Work)> {
     let (report, leader) = (&relay.replicas[relay.leader?], relay.leader_status()?);
     let work = Work {
         saved: leader.saved,
-        delivered: leader.delivered.count,
-        refunded: leader.refunded.count,
+        delivered: leader.all_time.delivered,
+        refunded: leader.all_time.refunded,
+        rejected: leader.rejected.values().sum(),
+        waits_in_vain: leader.waits_in_vain,
         wake_to_paid: leader.wake_to_paid,
     };
     Some((relay.id, (report.status.as_ref()?.run, report.replica()?.term), work))
 }
 
 impl Work {
+    pub fn wait(&self, share: f64) -> Option<Bound> {
+        self.wake_to_paid.quantile_beside(&self.waits_in_vain, share)
+    }
+
     fn since(&self, earlier: &Self) -> Self {
         Self {
             saved: self.saved.saturating_sub(earlier.saved),
             delivered: self.delivered.saturating_sub(earlier.delivered),
             refunded: self.refunded.saturating_sub(earlier.refunded),
+            rejected: self.rejected.saturating_sub(earlier.rejected),
+            waits_in_vain: self.waits_in_vain.since(&earlier.waits_in_vain),
             wake_to_paid: self.wake_to_paid.since(&earlier.wake_to_paid),
         }
     }
@@ -107,6 +123,8 @@ impl std::iter::Sum for Work {
             saved: sum.saved.saturating_add(more.saved),
             delivered: sum.delivered.saturating_add(more.delivered),
             refunded: sum.refunded.saturating_add(more.refunded),
+            rejected: sum.rejected.saturating_add(more.rejected),
+            waits_in_vain: sum.waits_in_vain.plus(&more.waits_in_vain),
             wake_to_paid: sum.wake_to_paid.plus(&more.wake_to_paid),
         })
     }
@@ -130,8 +148,8 @@ mod tests {
         assert_eq!(round(2, Some((1, 1010))), 10);
         assert_eq!(round(4, None), 10);
         assert_eq!(round(6, Some((1, 1015))), 15);
-        assert_eq!(round(8, Some((2, 3))), 18);
-        assert_eq!(round(307, Some((2, 3))), 3);
+        assert_eq!(round(8, Some((2, 1018))), 18);
+        assert_eq!(round(307, Some((2, 1018))), 3);
         assert_eq!(trend.within(MOMENT).0.delivered, 0);
     }
 }

@@ -14,9 +14,12 @@ pub enum Fault {
     MissedPenalty,
     OldDisks,
     RecordsLost,
+    StoresLost,
+    ForeignDisk,
     NeededNodeDown,
     TowerOfAnotherChain,
     NodeUnwell,
+    CatchingUp,
     RelayDown,
     GroupDown,
     NodeDown,
@@ -24,6 +27,7 @@ pub enum Fault {
     Summons,
     LinkDown,
     ChainFilling,
+    Rejecting,
     ShortOfFunds,
     PastLossBound,
     PhonesWaiting,
@@ -36,18 +40,21 @@ pub enum Fault {
     WithoutChain,
 }
 
-const START_REPLICAS: &str = "Start its replicas with their own disks. Never empty two of them: the third cannot bring the relay back alone.";
+const START_REPLICAS: &str = "Never empty two of its replicas: the third may lack the last payments. Start them with their own disks.";
 
 impl Fault {
     /// Whether users wait, or money is at risk, now.
-    pub(super) fn is_urgent(self) -> bool {
+    pub(super) fn is_urgent(self, lacks_quorum: bool) -> bool {
         use Fault::*;
         let risks_money = matches!(self, Breach | MissedPenalty | RecordsLost | Summons);
         risks_money
+            || (lacks_quorum && matches!(self, SiteDown | HostDown))
             || matches!(
                 self,
                 ChainLacksBlocks
                     | NeededNodeDown
+                    | StoresLost
+                    | Rejecting
                     | ChainDown
                     | OldDisks
                     | RelayDown
@@ -57,13 +64,27 @@ impl Fault {
             )
     }
 
-    /// The command for the last step of its advice, if that is about one site or relay.
+    /// The command for the last step of its advice, if that is about one node, site or relay.
     pub(super) fn command(self, name: &str, is_deployed: bool) -> Option<String> {
         match (self, is_deployed) {
             (Self::SiteDown, _) => Some(format!("deploy replace-site {name}")),
             (Self::OldDisks, true) => Some(format!("deploy abandon {name} --key ~/signing.key")),
             (Self::OldDisks, false) => Some(format!("relays abandon {name}")),
-            (Self::ShortOfFunds, true) => Some(format!("deploy fund {name} 1000000000")),
+            (Self::ShortOfFunds | Self::Rejecting, true) => {
+                Some(format!("deploy fund {name} 1000000000"))
+            }
+            (Self::Breach, true) => Some(format!("deploy drain {name} --key ~/signing.key")),
+            (Self::Breach, false) => Some(format!("relays drain {name}")),
+            (
+                Self::NodeDown
+                | Self::NeededNodeDown
+                | Self::RelayDown
+                | Self::EndedRelayDown
+                | Self::GroupDown
+                | Self::ForeignDisk,
+                true,
+            ) => Some(format!("deploy start {name}")),
+            (Self::ChainDown | Self::ChainLacksBlocks, true) => Some("deploy start chain".into()),
             _ => None,
         }
     }
@@ -74,7 +95,7 @@ impl Fault {
         match self {
             Self::ChainLacksBlocks => (
                 "The chain has started with empty or old disks. Nodes do not follow it, and pay nobody.",
-                "Stop the chain, put its latest disks back, and start it. Change no other node's disk.",
+                "Stop the chain, and change no other node's disk. Put its latest disks back, and start it.",
             ),
             Self::TowerOfAnotherChain => (
                 "It does not follow the chain, as its mates and the relays do. It has probably started empty beside a chain with empty or old disks.",
@@ -94,7 +115,7 @@ impl Fault {
             ),
             Self::ChainDown => (
                 "Nobody is paid while relays lack the chain. No money is lost.",
-                "Start the chain's nodes, and check their disks and links.",
+                "Check the disks and links of the chain's nodes, and start them.",
             ),
             Self::NoPushes => (
                 "Sleeping phones hear of their payments only when they sync by themselves.",
@@ -102,7 +123,7 @@ impl Fault {
             ),
             Self::Breach => (
                 "Towers take those channels' money for the victims, who need new channels.",
-                "An honest relay never does that, so take its keys to be stolen, and drain it.",
+                "An honest relay never does that, so take its keys to be stolen, and drain it, which cannot be undone.",
             ),
             Self::MissedPenalty => (
                 "A cheat has kept money.",
@@ -110,7 +131,7 @@ impl Fault {
             ),
             Self::OldDisks => (
                 "Its phones can neither pay nor be paid.",
-                "Put its latest disks back. If they are gone, abandon it.",
+                "Put its latest disks back. Only if they are gone, abandon it: that is for good, and closes all its channels.",
             ),
             Self::RecordsLost => (
                 "Old states of that group's channels are unguarded.",
@@ -118,23 +139,40 @@ impl Fault {
             ),
             Self::NodeDown => (
                 "The rest of its relay or group does its work.",
-                "Read its log, and start it. Empty its disk only while all others of its relay or group are sound.",
+                "Empty its disk only while all others of its relay or group are sound. Read its log, and start it.",
             ),
             Self::NeededNodeDown => (
                 "Its relay or group has too few nodes left to work.",
-                "Read its log, and start it with its own disk. Never empty two of one relay or group: what only those two have would be lost.",
+                "Never empty two of one relay or group: what only those two have would be lost. Read its log, and start it with its own disk.",
             ),
             Self::EndedRelayDown => {
                 ("Its closes, and any payments that it still holds, wait.", START_REPLICAS)
             }
             Self::NodeUnwell => (
                 "It cannot stand in for another node.",
-                "A node that catches up needs only time. Otherwise check its log, disk, load and links.",
+                "Read its log, and check its disk, load and links. A disk that hangs does not mend by waiting.",
+            ),
+            Self::CatchingUp => (
+                "Until it has caught up, it cannot stand in for another node.",
+                "If it is still listed in a few minutes and its lag has not shrunk, read its log, and check its disk and links.",
+            ),
+            Self::StoresLost => (
+                "They wait, as the one store that is left may lack the last commits. Their users are not served.",
+                "Keep the disk of the replica that has the only copy. If either lost store can be put back, do that. \
+                 Otherwise make an empty file `go-on` in the data folder of one of the two. That is for good, and can lose payments that were saved just before.",
+            ),
+            Self::ForeignDisk => (
+                "Its disk is from another network, replica or upgrade, so it does not run. Its host is up.",
+                "Put its own disk back, or move this one aside while all others of its kind are sound. Then start it.",
+            ),
+            Self::Rejecting => (
+                "Payers get a refusal, and keep their money.",
+                "Send it money. This is listed until two minutes after the last rejection.",
             ),
             Self::RelayDown => ("Its phones can neither pay nor be paid.", START_REPLICAS),
             Self::GroupDown => (
                 "Its phones turn to another group, and are not paid if none works.",
-                "Bring its towers back, and give them room if they are full.",
+                "Give its towers room if they are full, and bring them back.",
             ),
             Self::Summons => (
                 "The relay loses its side of that channel unless it answers in time.",

@@ -62,7 +62,7 @@ impl Diagnosis {
         let place = self.findings.binary_search_by_key(&fault, |it| it.fault);
         let place = place.unwrap_or_else(|place| {
             let ((effect, action), is_urgent) =
-                (fault.advice(self.lacks_quorum), fault.is_urgent());
+                (fault.advice(self.lacks_quorum), fault.is_urgent(self.lacks_quorum));
             let finding =
                 Finding { fault, is_urgent, problems: Vec::new(), effect, action: action.into() };
             self.findings.insert(place, finding);
@@ -74,21 +74,24 @@ impl Diagnosis {
         }
     }
 
-    /// The first problem of its kind gives its site or relay to the advice's command.
+    /// The first problem of its kind gives its node, site or relay to the advice's command.
     fn add_about(&mut self, name: &str, fault: Fault, problem: String) {
+        let is_first = self.findings.iter().all(|it| it.fault != fault);
         self.add(fault, problem);
         // That command empties the site's nodes.
         let is_safe = fault != Fault::SiteDown || !self.lacks_quorum;
-        let first = self.findings.iter_mut().find(|it| it.fault == fault && it.problems.len() == 1);
-        if let Some((finding, command)) = first.zip(fault.command(name, self.is_deployed))
+        let finding = self.findings.iter_mut().find(|it| it.fault == fault);
+        if let Some((finding, command)) = finding.zip(fault.command(name, self.is_deployed))
             && is_safe
+            && is_first
         {
             finding.action += &format!(" For that, run `tallyfern {command}`.");
         }
     }
 
     pub fn add_breach_by(&mut self, relay: tallyfern_wire::RelayId) {
-        self.add(Fault::Breach, format!("{relay} has published an old state"));
+        let name = relay.to_string();
+        self.add_about(&name, Fault::Breach, format!("{name} has published an old state"));
     }
 
     pub fn findings(&self) -> &[Finding] {
@@ -109,6 +112,7 @@ impl Diagnosis {
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.service.paid != Paid::Everybody || self.findings.iter().any(|it| it.is_urgent)
+        let is_paid = self.service.paid == Paid::Everybody || self.service.is_only_unseen();
+        !is_paid || self.findings.iter().any(|it| it.is_urgent)
     }
 }

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_wire::currency::shown;
 use tallyfern_wire::directory::{RelayStatus as Listing, WITNESSED_GROUP_TOWERS};
 
 use super::{Diagnosis, Fault};
 use crate::quorum::Quorum;
+use crate::server::FOREIGN_DISK;
 use crate::{
-    GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, Status, TowerStatus,
+    GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, Shortage, Status,
+    TowerStatus,
 };
 
 pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) {
@@ -16,7 +19,8 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
     overview.relays.iter().for_each(|relay| of_relay(relay, overview, found));
     overview.groups.iter().for_each(|group| of_group(group, overview, found));
     let statuses = overview.reports().filter_map(|it| it.status.as_ref());
-    let serials = statuses.filter(|it| !is_draining(it)).filter_map(Status::directory_serial);
+    let serials =
+        statuses.filter(|it| !it.is_draining_payments()).filter_map(Status::directory_serial);
     let serials = BTreeSet::from_iter(serials);
     if serials.len() > 1 {
         found.add(Fault::OutOfDate, format!("nodes run on different directories: {serials:?}"));
@@ -27,12 +31,6 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
         let problem = format!("nodes run different releases ({releases}); `deploy restart` is due");
         found.add(Fault::OutOfDate, problem);
     }
-}
-
-/// `deploy drain-payments` gives the replicas of a release before 0.7.0 the serial 0.
-fn is_draining(status: &Status) -> bool {
-    matches!(&status.role, crate::Role::Relay(it) if it.directory_serial == 0)
-        && status.is_before([0, 7])
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
@@ -58,7 +56,11 @@ fn witness_of_lost_blocks(overview: &Overview) -> Option<&Report> {
 
 fn of_chain(overview: &Overview, found: &mut Diagnosis) {
     if let Some(Report { node, .. }) = witness_of_lost_blocks(overview) {
-        found.add(Fault::ChainLacksBlocks, format!("the chain lacks blocks that {node} has read"));
+        found.add_about(
+            "chain",
+            Fault::ChainLacksBlocks,
+            format!("the chain lacks blocks that {node} has read"),
+        );
     } else {
         for Report { node, .. } in waiting_for_blocks(overview) {
             found.add(
@@ -78,9 +80,11 @@ fn of_chain(overview: &Overview, found: &mut Diagnosis) {
         return;
     }
     match overview.chain_slack {
-        ..0 => {
-            found.add(Fault::ChainDown, "the chain has no leader, or too few sound replicas".into())
-        }
+        ..0 => found.add_about(
+            "chain",
+            Fault::ChainDown,
+            "the chain has no leader, or too few sound replicas".into(),
+        ),
         0 => found.add(Fault::NoSlack, "the chain has no slack: restart no other replica".into()),
         _ => {}
     }
@@ -110,7 +114,8 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
             silent.push((fault, nodes));
         }
     }
-    for report in overview.reports() {
+    let explained = of_lost_stores(overview, found);
+    for report in overview.reports().filter(|it| !explained.contains(&&it.node)) {
         let place = silent.iter().find(|(_, nodes)| nodes.contains(&report.node));
         let is_among = |family: &[Report]| family.iter().any(|it| it.node == report.node);
         let is_of_chain = is_among(&overview.chain_replicas);
@@ -120,6 +125,7 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
             || overview.groups.iter().any(|it| it.slack < 0 && is_among(&it.towers));
         for problem in report.problems() {
             let fault = match place {
+                _ if problem.contains(FOREIGN_DISK) => Fault::ForeignDisk,
                 _ if is_of_chain && (is_chain_down(overview) || report.leads()) => Fault::ChainDown,
                 Some(&(fault, _)) => fault,
                 None if stopped_relay.is_some_and(|it| !it.should_serve()) => Fault::EndedRelayDown,
@@ -132,11 +138,29 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
                 None if is_chain_down(overview) && problem.contains(Outage::NoChain.problem()) => {
                     Fault::WithoutChain
                 }
+                None if report.is_only_catching_up() => Fault::CatchingUp,
                 None => Fault::NodeUnwell,
             };
-            found.add(fault, problem);
+            found.add_about(&report.node, fault, problem);
         }
     }
+}
+
+/// Gives the replicas of each relay, and of the chain, that has only one store left.
+fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a String> {
+    let mut explained = Vec::new();
+    for replicas in overview.relays.iter().map(|it| &it.replicas).chain([&overview.chain_replicas])
+    {
+        if let Some(([one, other], last)) = Quorum(replicas).lost_stores() {
+            let problem = format!(
+                "{} and {} have lost their stores, and {} has the only copy",
+                one.node, other.node, last.node
+            );
+            found.add(Fault::StoresLost, problem);
+            explained.extend(replicas.iter().map(|it| &it.node));
+        }
+    }
+    explained
 }
 
 fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
@@ -161,8 +185,21 @@ fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
         let price = "a phone can take its whole channel";
         add(Fault::Summons, &format!("is summoned: in {blocks} blocks {price}"));
     }
+    // A relay that is down promises no funds either, and has its own advice.
+    let serves =
+        |it: &&Shortage| overview.relays.iter().any(|relay| relay.id == it.at && relay.serves());
+    for Shortage { at, payments, smallest } in
+        relay.leader_status().iter().flat_map(|it| &it.shortages).filter(serves)
+    {
+        let (smallest, plural) =
+            (shown(*smallest, overview.currency()), if *payments == 1 { "" } else { "s" });
+        let problem = format!(
+            "{at} lacks funds, so {name} has rejected {payments} payment{plural}, down to {smallest}"
+        );
+        found.add_about(&at.to_string(), Fault::Rejecting, problem);
+    }
     if let Some(halt) = relay.old_disks() {
-        found.add(Fault::OldDisks, halt);
+        found.add_about(&name, Fault::OldDisks, halt);
     }
     let takes_phones = relay.listed_as() == Some(Listing::Serving);
     let has_cheated = |it: &LeaderStatus| {
@@ -224,9 +261,11 @@ fn of_leader(
     for peer in &leader.peers {
         // What is held for a relay that has been stopped follows its payee.
         let runs = overview.relays.iter().any(|it| it.id == peer.relay);
+        // The silence of one that has no leader has its own cause.
+        let leads = overview.relays.iter().any(|it| it.id == peer.relay && it.leader.is_some());
         if !runs && peer.should_serve {
             add(Fault::OutOfDate, &lacks(&peer.relay));
-        } else if runs && !peer.is_linked && peer.owed > 0 {
+        } else if leads && !peer.is_linked && peer.owed > 0 {
             add(
                 Fault::LinkDown,
                 &format!("holds payments for {}, but has no link to it", peer.relay),
@@ -274,7 +313,7 @@ fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
         ),
     ];
     for (_, fault, problem) in checks.into_iter().filter(|it| it.0) {
-        found.add(fault, format!("{} {problem}", group.id));
+        found.add_about(&group.id.to_string(), fault, format!("{} {problem}", group.id));
     }
     group.missing_links().for_each(|problem| found.add(Fault::NoSlack, problem));
 }

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_admin::{Ended, Ending, Findings, Incoming, Outgoing, Sighting};
+use tallyfern_wire::currency::shown;
 use tallyfern_wire::{Amount, Reference, RelayId};
 
 use super::{Target, block_on};
@@ -45,12 +46,13 @@ pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<Exit
 
 fn page(reference: Reference, findings: &Findings) -> String {
     let mut lines = vec![format!("Payment {reference} {}", story(findings))];
+    let sum = |amount| shown(amount, findings.currency.as_ref());
     let terms = findings.outgoing.map(|it| (it.amount, it.cutoff));
     let terms = terms.or(findings.incoming.map(|it| (it.amount, it.cutoff)));
     let amount = findings.ended.and_then(|it| it.amount).or(terms.map(|(amount, _)| amount));
-    lines.extend(amount.map(|amount| format!("  amount   {}", money(amount))));
+    lines.extend(amount.map(|amount| format!("  amount   {}", sum(amount))));
     let delivered = findings.ended.filter(|it| it.ending == Ending::Delivered);
-    lines.extend(delivered.and_then(|it| it.fee).map(|fee| format!("  fee      {}", money(fee))));
+    lines.extend(delivered.and_then(|it| it.fee).map(|fee| format!("  fee      {}", sum(fee))));
     let side = |name, relay: Option<RelayId>, is_online: Option<bool>| {
         let phone = is_online.map_or("", |is| if is { ", online" } else { ", offline" });
         relay.map(|relay| format!("  {name}    at {relay}{phone}"))

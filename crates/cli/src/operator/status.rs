@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use clap::Args;
 use serde::Serialize;
 use tallyfern_admin::{
-    Breach, Diagnosis, EXPIRY_BANDS, Finding, GroupView, Latencies, LeaderStatus, Overview,
-    RelayView, Report, SiteView, Tally,
+    Bound, Breach, Diagnosis, EXPIRY_BANDS, Finding, GroupView, LeaderStatus, Overview, RelayView,
+    Report, SiteView, Tally,
 };
 use tallyfern_wire::currency::shown;
 
@@ -66,7 +66,7 @@ fn page(overview: &Overview) -> String {
         )
     });
     let relays = [headings(
-        "RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE|FREE",
+        "RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|REJECTED|WAKE P99|FUNDS|TRUNK SPARE|FREE",
     )];
     let relays = table(relays.into_iter().chain(overview.relays.iter().map(relay_row)));
     let towers = [headings(
@@ -134,21 +134,22 @@ fn relay_row(relay: &RelayView) -> Vec<String> {
         slack(relay.slack),
         lag(&relay.replicas),
         money(leader.phones_online),
-        money(leader.held.iter().map(|band| band.payments).sum::<Tally>().count),
+        money(leader.held_payments().count),
         money(leader.mailbox_letters),
-        money(leader.delivered.count),
-        p99(&leader.wake_to_paid),
+        money(leader.all_time.delivered.max(leader.delivered.count)),
+        money(leader.rejected.values().sum()),
+        p99(leader),
         shown(leader.liquidity.coins, leader.currency.as_ref()),
         shown(leader.liquidity.trunk_spare, leader.currency.as_ref()),
         shown(leader.liquidity.free, leader.currency.as_ref()),
     ]
 }
 
-fn p99(waits: &Latencies) -> String {
-    match waits.quantile_ms(0.99) {
+fn p99(leader: &LeaderStatus) -> String {
+    match leader.wake_to_paid.quantile_beside(&leader.waits_in_vain, 0.99) {
         None => "-".into(),
-        Some(u64::MAX) => "over a minute".into(),
-        Some(bound_ms) => format!("< {bound_ms} ms"),
+        Some(Bound::OverMs(ms)) => format!("> {ms} ms"),
+        Some(Bound::AtMostMs(ms)) => format!("< {ms} ms"),
     }
 }
 
@@ -177,7 +178,12 @@ fn held(overview: &Overview) -> String {
         ]
     };
     let rows = EXPIRY_BANDS.into_iter().enumerate().map(row);
-    table([headings("HELD, CUTOFF|PAYMENTS|VALUE")].into_iter().chain(rows))
+    let notes: Tally = leaders(overview).map(|it| it.notes).sum();
+    let notes = (notes.count > 0).then(|| {
+        let value = shown(notes.amount, overview.currency());
+        vec!["of those, unspent notes".into(), money(notes.count), value]
+    });
+    table([headings("HELD, CUTOFF|PAYMENTS|VALUE")].into_iter().chain(rows).chain(notes))
 }
 
 fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {

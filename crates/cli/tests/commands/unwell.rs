@@ -15,7 +15,7 @@ fn leader_of_relay_1(shell: &Shell) -> serde_json::Value {
 }
 
 #[test]
-fn a_payee_that_has_given_up_counts_as_unpaid_until_it_is_paid() {
+fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up() {
     let shell = Rehearsal::start(SMALL_CLUSTER);
     let set_max_room = |amount: u64| {
         let settings = format!("[relay]\nmax_room = {amount}");
@@ -37,13 +37,19 @@ fn a_payee_that_has_given_up_counts_as_unpaid_until_it_is_paid() {
     set_max_room(20_000_000);
     let syncing = shell.start("wallet sync -w bob --wait 90");
     expect("/phones_waiting/payments", 1);
+    assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
     syncing.stop(rustix::process::Signal::TERM);
     expect("/phones_online", 0);
-    assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
+    expect("/phones_gave_up/payments", 1);
+    assert_eq!(status(&shell)["service"]["paid"], "unknown");
+    let said = shell.feed("status", "").unwrap_or_else(|said| said);
+    let row = said.lines().find(|it| it.starts_with("relay-1")).unwrap();
+    assert!(row.contains(" > "), "the wait is left out of the p99: {said}");
 
     set_max_room(100_000_000);
     shell.sync_until("bob", |it| it["spendable"] == 41_000_000);
     expect("/phones_waiting/payments", 0);
+    expect("/phones_gave_up/payments", 0);
 }
 
 #[tokio::test]
@@ -74,7 +80,11 @@ async fn a_relay_that_has_cheated_is_a_problem_until_it_is_drained() {
         eventually(|| {
             let said = shell.feed("status", "").unwrap_or_else(|it| it);
             let is_blamed = said.contains("relay-1 has published an old state");
-            if is_blamed == is_due && said.contains("Users are being paid") {
+            if is_blamed == is_due
+                && !said.contains("not being paid")
+                && !said.contains("Nobody is")
+                && !said.contains("may not be paid")
+            {
                 Ok(())
             } else {
                 Err(said)
@@ -121,4 +131,42 @@ fn a_follower_that_cannot_reach_the_chain_ends_a_rolling_restart() {
     let overview = status(&shell);
     assert!(overview["problems"].to_string().contains("the chain's tip"), "{overview}");
     assert!(overview["relays"][0]["leader"].is_u64(), "the relay is down: {overview}");
+}
+
+#[test]
+fn an_online_payees_wait_is_timed_and_its_payment_is_counted_under_the_next_leader() {
+    let shell = Rehearsal::start(&format!("{SMALL_CLUSTER} --currency KES:2"));
+    assert_eq!(status(&shell)["service"]["paid"], "unknown");
+    shell.ok("wallet new -w alice --relay 1 --wait 90");
+    shell.ok("wallet new -w bob --relay 1 --wait 90");
+    let (bob, mut till) =
+        (shell.invoice("bob"), shell.start("wallet serve -w bob --listen 127.0.0.1:0"));
+    till.read_until("Serving");
+    let expect = |is_so: fn(&serde_json::Value) -> bool| {
+        eventually(|| Some(leader_of_relay_1(&shell)).filter(is_so).ok_or("it is not so".into()))
+    };
+    expect(|it| it["phones_online"] == 1);
+    shell.ok(&format!("wallet pay -w alice {bob} 25KES --wait 90"));
+    expect(|it| it["wake_to_paid"]["counts"].as_array().unwrap().iter().any(|it| it == 1));
+    let line = shell.payments("alice").remove(0);
+    let found = shell.ok(&format!("payment {}", line["reference"].as_str().unwrap()));
+    assert!(found.contains("amount   25.00 KES"), "{found}");
+
+    shell.ok("deploy stop relay-1 --force");
+    shell.ok("deploy start");
+    expect(|it| it["all_time"]["delivered"] == 1 && it["delivered"]["count"] == 0);
+}
+
+#[test]
+fn a_poor_relay_is_named_while_payments_to_it_are_rejected() {
+    let shell = Rehearsal::start(&format!("{SMALL_CLUSTER} --relay-funds 50000000"));
+    shell.ok("deploy fund relay-0 100000000000");
+    shell.ok("wallet new -w alice --relay 0 --balance 500000000 --wait 90");
+    shell.ok("wallet new -w bob --relay 1 --wait 90");
+    let pay = format!("wallet pay -w alice {} 100000000 --wait 90", shell.invoice("bob"));
+    assert!(shell.feed(&pay, "").unwrap_or_else(|said| said).contains("short of funds"));
+    let said = shell.feed("status", "").unwrap_or_else(|said| said);
+    for words in ["Some users are not being paid", "relay-1 lacks funds", "deploy fund relay-1 "] {
+        assert!(said.contains(words), "{said}");
+    }
 }

@@ -79,7 +79,11 @@ fn verdict(diagnosis: &Diagnosis) -> (Tone, String) {
 }
 
 fn service(diagnosis: &Diagnosis) -> Markup {
-    let tone = if diagnosis.service.paid == Paid::Everybody { Tone::Good } else { Tone::Bad };
+    let tone = match diagnosis.service.paid {
+        Paid::Everybody => Tone::Good,
+        _ if diagnosis.service.is_only_unseen() => Tone::Plain,
+        _ => Tone::Bad,
+    };
     html! { p.(tone) #service role="status" { (diagnosis.service.to_string()) } }
 }
 

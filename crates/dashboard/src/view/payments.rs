@@ -1,41 +1,47 @@
 //! Waits, rates and what is held, over all relays.
 
 use maud::{Markup, html};
-use tallyfern_admin::{EXPIRY_BANDS, Latencies, Overview, Tally};
+use tallyfern_admin::{Bound, EXPIRY_BANDS, Overview, Tally, Waiting};
 use tallyfern_page::{Plot, Series, Tone, count, grouped, rate, table, tile, wait};
 use tallyfern_wire::Height;
 
 use super::{amount, bar, leaders, share, worth};
 use crate::trend::{MOMENT, SPAN, Step, Trend, Work};
 
-const LONGEST_BOUND_MS: u64 = Latencies::BOUNDS_MS[Latencies::BOUNDS_MS.len() - 1];
 /// The third promise.
 const PROMISED_MS: u64 = 30_000;
 /// A young dashboard's few points would be lost on an axis of the whole span.
 const MIN_AXIS_S: f64 = 30.0;
 
 /// Relays count waits in buckets, so only a bound is known.
-pub fn quantile(waits: &Latencies, share: f64) -> (Tone, String) {
-    match waits.quantile_ms(share) {
+pub fn quantile(work: &Work, share: f64) -> (Tone, String) {
+    match work.wait(share) {
         None => (Tone::Plain, "–".into()),
-        Some(u64::MAX) => (Tone::Bad, format!("> {}", wait(LONGEST_BOUND_MS as f64))),
-        Some(ms) => (Tone::bad_if(ms > PROMISED_MS), format!("≤ {}", wait(ms as f64))),
+        Some(Bound::OverMs(ms)) => {
+            (Tone::bad_if(ms >= Waiting::AFTER_MS), format!("> {}", wait(ms as f64)))
+        }
+        Some(Bound::AtMostMs(ms)) => {
+            (Tone::bad_if(ms > PROMISED_MS), format!("≤ {}", wait(ms as f64)))
+        }
     }
 }
 
 pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
-    let (work, length) = trend.within(MOMENT);
+    let (mut work, length) = trend.within(MOMENT);
+    // Those that still wait have been unpaid for longer than the tile looks back.
+    let waiting = leaders(overview).map(|it| it.phones_waiting).sum::<Waiting>().phones;
+    work.waits_in_vain.record_many(Waiting::AFTER_MS + 1, waiting);
     let length_s = length.as_secs_f64();
-    let ((tone, p99), (_, p50)) =
-        (quantile(&work.wake_to_paid, 0.99), quantile(&work.wake_to_paid, 0.5));
-    let wakes = match work.wake_to_paid.count() {
-        0 => "nobody woke to a payment".into(),
-        _ => format!("p50 {p50}"),
+    let ((tone, p99), (_, p50)) = (quantile(&work, 0.99), quantile(&work, 0.5));
+    let wakes = match (work.wake_to_paid.count(), work.waits_in_vain.count()) {
+        (0, 0) => "no wait seen in the last 10 s".into(),
+        (_, 0) => format!("p50 {p50}"),
+        (_, unpaid) => format!("p50 {p50}; {} unpaid", grouped(unpaid)),
     };
     let per_s = rate(work.delivered as f64 / length_s.max(1.0));
     let (longer, length) = trend.within(SPAN);
     let delivered = format!("{} in {}", grouped(longer.delivered), span(length.as_secs_f64()));
-    let held: Tally = leaders(overview).flat_map(|it| &it.held).map(|band| band.payments).sum();
+    let held: Tally = leaders(overview).map(|it| it.held_payments()).sum();
     let is_whole = leaders(overview).count() == overview.relays.len();
     let worth = format!(
         "worth {}{}",
@@ -67,7 +73,10 @@ pub fn plots(trend: &Trend) -> Markup {
         size_px: (600, 220),
     };
     let bound = |share| {
-        move |work: Work, _| Some(work.wake_to_paid.quantile_ms(share)?.min(LONGEST_BOUND_MS) as f64)
+        move |work: Work, _| {
+            let (Bound::AtMostMs(ms) | Bound::OverMs(ms)) = work.wait(share)?;
+            Some(ms as f64)
+        }
     };
     let waits = vec![series("p50", &bound(0.5)), series("p99", &bound(0.99))];
     let rates = vec![
@@ -101,9 +110,14 @@ pub fn held(overview: &Overview) -> Markup {
         } }
     };
     let silent = overview.relays.len() - leaders(overview).count();
+    let notes: Tally = leaders(overview).map(|it| it.notes).sum();
     html! { section #held {
         h2 { "Held payments by time left to collect" }
         (table(&["within", "", "payments", "worth"], rows))
+        @if notes.count > 0 { p.note {
+            "Of these, purses have " (count(notes.count, "unspent note")) ", worth "
+            (amount(notes.amount, overview.currency())) "."
+        } }
         @if silent > 0 { p.note { "Without " (count(silent as u64, "relay")) " that no leader answers for." } }
     } }
 }

@@ -1,7 +1,7 @@
 //! A row for each relay: its replicas, its load and its liquidity.
 
 use maud::{Markup, html};
-use tallyfern_admin::{LeaderStatus, Overview, RelayView, Report, Tally};
+use tallyfern_admin::{LeaderStatus, Overview, RelayView, Report};
 use tallyfern_page::{Tone, grouped, table};
 use tallyfern_wire::directory::RelayStatus as Listing;
 
@@ -9,15 +9,17 @@ use super::payments::quantile;
 use super::{amount, bar, leaders, share, slack_state, worst_first};
 use crate::trend::{Trend, Work};
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 13] = [
     "",
     "replicas",
     "state",
     "online",
     "channels",
     "held",
-    "wake p99",
+    "wake p99, 5 min",
+    "rejected, 5 min",
     "coins",
+    "free",
     "owed",
     "trunk room",
     "owed ÷ room",
@@ -91,18 +93,19 @@ fn chip(at: usize, report: &Report, leads: bool) -> Markup {
 
 fn figures(leader: &LeaderStatus, lately: &Work) -> Markup {
     let funds = leader.liquidity;
-    let held: Tally = leader.held.iter().map(|band| band.payments).sum();
-    let (wait_tone, p99) = quantile(&lately.wake_to_paid, 0.99);
+    let held = leader.held_payments();
+    let (wait_tone, p99) = quantile(lately, 0.99);
     let is_short = funds.is_short && leader.remains.is_none();
-    let trunks: u64 = leader.peers.iter().map(|peer| peer.open_trunks).sum();
     let amount = |sum| amount(sum, leader.currency.as_ref());
     let used = share(funds.owed, funds.trunk_spare);
     html! {
         td { (grouped(leader.phones_online)) }
-        td { (grouped(leader.channels.saturating_sub(leader.closing_channels + trunks))) }
+        td { (grouped(leader.phone_channels())) }
         td { (grouped(held.count)) }
         td.(wait_tone) { (p99) }
+        td.(Tone::bad_if(!leader.shortages.is_empty())) { (grouped(lately.rejected)) }
         td.(Tone::bad_if(is_short)) { @if is_short { "short: " } (amount(funds.coins)) }
+        td { (amount(funds.free)) }
         td { (amount(funds.owed)) }
         td { (amount(funds.trunk_spare)) }
         td { (bar(used, if used < 1.0 { Tone::Good } else { Tone::Warning })) }

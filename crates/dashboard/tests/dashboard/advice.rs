@@ -94,3 +94,75 @@ fn a_relays_row_says_that_it_drains_and_counts_no_trunk_as_a_channel() {
     let page = page_of(&nodes);
     assert!(page.contains("draining, no slack") && page.contains("<td>7,777</td>"), "{page}");
 }
+
+#[test]
+fn with_two_stores_lost_the_last_copy_is_guarded_and_the_way_out_is_named() {
+    let nodes = Nodes::start(1, 1);
+    for at in 0..3 {
+        nodes.edit(&format!("relay-0.{at}"), |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            (replica.leader, replica.is_ready) = (None, false);
+            if at > 0 {
+                (replica.is_recovering, replica.height) = (true, 0);
+            }
+        });
+    }
+    let diagnosis = nodes.diagnosis();
+    let first = &diagnosis.findings()[0];
+    let lost = "relay-0.1 and relay-0.2 have lost their stores, and relay-0.0 has the only copy";
+    assert_eq!(first.problems, [lost]);
+    assert!(["Keep the disk", "`go-on`", "for good"].iter().all(|it| first.action.contains(it)));
+    assert!(nodes.problems().iter().all(|it| !it.starts_with("relay-0.0")));
+}
+
+#[test]
+fn only_a_node_that_copies_from_its_mates_is_to_be_waited_for() {
+    let nodes = Nodes::start(1, 1);
+    for (is_recovering, fault) in [(true, Fault::CatchingUp), (false, Fault::NodeUnwell)] {
+        nodes.edit("relay-0.1", |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            (replica.is_recovering, replica.is_ready) = (is_recovering, false);
+        });
+        assert_eq!(nodes.diagnosis().findings()[0].fault, fault);
+    }
+}
+
+#[test]
+fn advice_has_its_command_and_says_what_is_for_good() {
+    let mut nodes = Nodes::start(2, 1).in_sites();
+    nodes.stop("relay-0.1");
+    nodes.edit_leader("relay-0.0", |it| it.first_own_breach = Some(900));
+    nodes.edit_leader("relay-1.0", |it| it.old_disks = Some("a tower says so".into()));
+    let page = page_of(&nodes);
+    for words in [
+        "deploy start relay-0.1<",
+        "cannot be undone. For that, run <code>tallyfern deploy drain relay-0 ",
+        "for good, and closes all its channels. For that, run <code>tallyfern deploy abandon relay-1 ",
+    ] {
+        assert!(page.contains(words), "{words}: {page}");
+    }
+}
+
+#[test]
+fn no_firewall_is_blamed_for_a_relay_that_is_down() {
+    let mut nodes = Nodes::start(2, 1);
+    stop_two_replicas(&mut nodes, "relay-1");
+    let relay = RelayId(1);
+    let peer =
+        Peer { relay, is_linked: false, should_serve: true, open_trunks: 1, spare: 0, owed: 700 };
+    nodes.edit_leader("relay-0.0", |it| it.peers = vec![peer]);
+    assert!(!page_of(&nodes).contains("firewalls"));
+}
+
+#[test]
+fn lost_sites_that_stop_payments_are_urgent_and_so_are_not_cut_to_three_lines() {
+    let mut nodes = Nodes::start(1, 1).in_sites();
+    for at in 0..3 {
+        [format!("relay-0.{at}"), format!("tower-{at}")].iter().for_each(|it| nodes.stop(it));
+    }
+    nodes.stop("tower-1000");
+    let diagnosis = nodes.diagnosis();
+    let first = &diagnosis.findings()[0];
+    assert!(first.fault == Fault::SiteDown && first.is_urgent);
+    assert!(!page_of(&nodes).contains(" more, which"));
+}

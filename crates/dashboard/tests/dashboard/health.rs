@@ -142,7 +142,7 @@ fn a_cheat_keeps_its_name_after_it_has_forgotten_the_channel() {
 fn payments_to_phones_that_are_online_are_not_called_none() {
     let nodes = Nodes::start(1, 1);
     let page = page_of(&nodes);
-    assert!(page.contains("nobody woke to a payment") && !page.contains("nobody paid"), "{page}");
+    assert!(page.contains("no wait seen") && !page.contains("nobody paid"), "{page}");
 }
 
 #[test]

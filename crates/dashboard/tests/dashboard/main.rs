@@ -6,6 +6,7 @@ mod diagnosis;
 mod health;
 mod mates;
 mod nodes;
+mod sightings;
 
 use std::time::{Duration, Instant};
 

@@ -13,7 +13,7 @@ use tallyfern_admin::{
 };
 use tallyfern_dashboard::Dashboard;
 use tallyfern_net::own_loopback;
-use tallyfern_wire::{GroupId, RelayId, directory};
+use tallyfern_wire::{GroupId, RelayId, TowerId, directory};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -31,6 +31,8 @@ impl Source for Script {
             leader.saved += 160;
             leader.delivered.count += 150;
             leader.refunded.count += 3;
+            leader.all_time.delivered += 150;
+            leader.all_time.refunded += 3;
             [700, 700, 1400].into_iter().for_each(|ms| leader.wake_to_paid.record(ms));
         }
         role.clone().context(HOSTILE_TEXT)
@@ -44,23 +46,27 @@ pub struct Nodes {
     _data_dir: TempDir,
 }
 
+fn start(
+    runtime: &Runtime,
+    data_dir: &TempDir,
+    running: &mut BTreeMap<String, (Script, Server)>,
+    name: String,
+    role: Role,
+) -> (String, Endpoint) {
+    let script = Script(Arc::new(Mutex::new(Some(role))));
+    let config = Config { listen: (own_loopback(), 0).into(), token: None };
+    let server = runtime.block_on(serve(config, data_dir.path(), script.clone())).unwrap();
+    let endpoint = Endpoint::At(server.access.clone());
+    running.insert(name.clone(), (script, server));
+    (name, endpoint)
+}
+
 impl Nodes {
     /// Three replicas to a relay, of which the first leads, and three towers to a group.
     pub fn start(relays: u16, groups: u16) -> Self {
         let (runtime, data_dir) = (Runtime::new().unwrap(), TempDir::new().unwrap());
         let mut running = BTreeMap::new();
-        let mut start = |name: String, role| {
-            let script = Script(Arc::new(Mutex::new(Some(role))));
-            let server = runtime.block_on(serve(
-                Config { listen: (own_loopback(), 0).into(), token: None },
-                data_dir.path(),
-                script.clone(),
-            ));
-            let server = server.unwrap();
-            let endpoint = Endpoint::At(server.access.clone());
-            running.insert(name.clone(), (script, server));
-            (name, endpoint)
-        };
+        let mut start = |name, role| start(&runtime, &data_dir, &mut running, name, role);
         let chain = ChainStatus {
             height: HEIGHT,
             block_ms: Some(2000),
@@ -90,6 +96,7 @@ impl Nodes {
     }
 
     /// Each family has a node in each of three sites. Hosts `a0` to `a2` have the even families.
+    /// Each group gains a fourth tower in a fourth site, from `tower-1000` on.
     pub fn in_sites(mut self) -> Self {
         let Network { relays, groups, places, .. } = &mut self.network;
         let relays = relays.iter().map(|(id, nodes)| (id.0, nodes));
@@ -98,6 +105,14 @@ impl Nodes {
                 let letter = if number % 2 == 0 { 'a' } else { 'b' };
                 places.add(node, &format!("{letter}{at}"), Some(site));
             }
+        }
+        for (group, towers) in groups {
+            let (id, mut role) = (TowerId(1000 + group.0), tower(3 * group.0));
+            let Role::Tower(fourth) = &mut role else { unreachable!() };
+            (fourth.id, fourth.has_witnesses) = (id, true);
+            let name = id.to_string();
+            places.add(&name, "c0", Some("south"));
+            towers.push(start(&self.runtime, &self._data_dir, &mut self.running, name, role));
         }
         self
     }

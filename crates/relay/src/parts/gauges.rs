@@ -1,11 +1,13 @@
 //! Running totals, so that a report never has to walk the tables.
 
+mod rejections;
 mod stopwatches;
 
 use std::collections::BTreeMap;
 
 use tallyfern_admin::{
-    Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies, LeaderStatus, Tally, Waiting,
+    Breach, BreachLog, BreachOutcome, Ended, Ending, Endings, Latencies, LeaderStatus, Tally,
+    Waiting,
 };
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_replica::StateView;
@@ -13,6 +15,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
 use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
+use self::rejections::Rejections;
 pub(crate) use self::stopwatches::{Goal, Stage, Stopwatches};
 use crate::io::Receipt;
 use crate::parts::channels::Channels;
@@ -30,6 +33,12 @@ pub(crate) struct Gauges {
     pub(super) wake_to_paid: Latencies,
     pub(super) wakes_unpaid: u64,
     stopwatches: Stopwatches,
+    waits_in_vain: Latencies,
+    /// For a phone that is online, one letter at a time is timed from its arrival.
+    arrivals: BTreeMap<ConnectionId, (PaymentHash, u64)>,
+    last_greeting_ms: Option<u64>,
+    rejections: Rejections,
+    all_time: Table<(), Endings>,
     pub(super) breaches: BreachLog,
     pub(super) own_breaches: BreachLog,
     /// For each summons that no commitment has answered, the first block that can have its exit.
@@ -40,7 +49,7 @@ pub(crate) struct Gauges {
     first_own_breach: Table<(), Height>,
 }
 
-stored!(Gauges: first_own_breach);
+stored!(Gauges: all_time, first_own_breach);
 
 pub(crate) struct LeftUnpaid {
     /// One of the payments.
@@ -67,6 +76,11 @@ impl Gauges {
             wake_to_paid: Latencies::default(),
             wakes_unpaid: 0,
             stopwatches: Stopwatches::default(),
+            waits_in_vain: Latencies::default(),
+            arrivals: BTreeMap::new(),
+            last_greeting_ms: None,
+            rejections: Rejections::default(),
+            all_time: Table::load(state, Prefix::Endings)?,
             breaches: BreachLog::default(),
             own_breaches: BreachLog::default(),
             exits: BTreeMap::new(),
@@ -98,19 +112,58 @@ impl Gauges {
             }
             Ending::NeverSaved => {}
         }
+        let mut all_time = self.all_time.get(&()).copied().unwrap_or_default();
+        all_time.delivered += u64::from(ended.ending == Ending::Delivered);
+        all_time.refunded +=
+            u64::from(matches!(ended.ending, Ending::Refunded | Ending::RefundedInDoubt));
+        self.all_time.insert((), all_time);
         Receipt { reference: face.hash.reference(), ended }
     }
 
+    pub fn rejections_mut(&mut self) -> &mut Rejections {
+        &mut self.rejections
+    }
+
+    /// `is_open` tells whether a letter is still to be paid.
+    pub fn on_letter(
+        &mut self,
+        (connection, hash): (ConnectionId, PaymentHash),
+        is_open: impl FnOnce(PaymentHash) -> bool,
+        now_ms: u64,
+    ) {
+        if !self.wakes.contains_key(&connection)
+            && !self.arrivals.get(&connection).is_some_and(|it| is_open(it.0))
+        {
+            self.arrivals.insert(connection, (hash, now_ms));
+        }
+    }
+
+    /// Each letter that is being timed, with the time of its arrival.
+    pub fn arrivals(&self) -> impl Iterator<Item = (ConnectionId, PaymentHash, u64)> {
+        self.arrivals.iter().map(|(&connection, &(hash, at_ms))| (connection, hash, at_ms))
+    }
+
     pub fn on_greeted(&mut self, connection: ConnectionId, owed: usize) {
+        self.arrivals.remove(&connection);
         match self.wakes.get_mut(&connection) {
             Some(wake) if owed > 0 => wake.owed = owed,
             _ => drop(self.wakes.remove(&connection)),
         }
     }
 
-    pub fn on_gone(&mut self, connection: ConnectionId) {
-        self.wakes_unpaid +=
-            u64::from(self.wakes.remove(&connection).is_some_and(|it| it.owed > 0));
+    /// `is_open` is as for [`Self::on_letter`].
+    pub fn on_gone(
+        &mut self,
+        connection: ConnectionId,
+        is_open: impl FnOnce(PaymentHash) -> bool,
+        now_ms: u64,
+    ) {
+        let woke_ms = self.wakes.remove(&connection).filter(|it| it.owed > 0).map(|it| it.at_ms);
+        let arrived_ms = self.arrivals.remove(&connection).filter(|it| is_open(it.0));
+        if let Some(since_ms) = woke_ms.or(arrived_ms.map(|it| it.1)) {
+            self.wakes_unpaid += 1;
+            self.waits_in_vain.record(now_ms.saturating_sub(since_ms));
+        }
     }
 
     /// Before [`Self::on_gone`]. The phone has `released` those, and the relay has no lock for them.
@@ -144,11 +197,6 @@ impl Gauges {
         }
     }
 
-    /// While that phone still lacks a payment that it woke to.
-    pub fn woke_ms(&self, connection: ConnectionId) -> Option<u64> {
-        self.wakes.get(&connection).filter(|wake| wake.owed > 0).map(|wake| wake.at_ms)
-    }
-
     /// Until the nearest exit.
     pub fn summons_blocks_left(&self, tip: Height) -> Option<Height> {
         self.exits.values().min().map(|height| height.saturating_sub(tip))
@@ -161,6 +209,7 @@ impl Gauges {
     }
 
     pub fn on_wake(&mut self, connection: ConnectionId, now_ms: u64) {
+        self.last_greeting_ms = Some(now_ms);
         self.wakes.insert(connection, Wake { at_ms: now_ms, owed: 0 });
     }
 
@@ -169,7 +218,11 @@ impl Gauges {
         self.wakes.values().map(|wake| (wake.at_ms, wake.owed))
     }
 
-    pub fn on_verdict(&mut self, connection: ConnectionId, now_ms: u64) {
+    pub fn on_verdict(&mut self, connection: ConnectionId, hash: PaymentHash, now_ms: u64) {
+        if let Some(&(_, at_ms)) = self.arrivals.get(&connection).filter(|it| it.0 == hash) {
+            self.wake_to_paid.record(now_ms.saturating_sub(at_ms));
+            self.arrivals.remove(&connection);
+        }
         match self.wakes.get_mut(&connection) {
             Some(Wake { at_ms, owed: 1 }) => {
                 self.wake_to_paid.record(now_ms.saturating_sub(*at_ms));
@@ -181,7 +234,7 @@ impl Gauges {
     }
 
     /// A status with only the totals filled in.
-    pub fn totals(&self) -> LeaderStatus {
+    pub fn totals(&self, now_ms: u64) -> LeaderStatus {
         LeaderStatus {
             saved: self.saved,
             delivered: self.delivered,
@@ -189,6 +242,11 @@ impl Gauges {
             refunded_in_doubt: self.refunded_in_doubt,
             wake_to_paid: self.wake_to_paid,
             wakes_unpaid: self.wakes_unpaid,
+            waits_in_vain: self.waits_in_vain,
+            last_phone_ms: self.last_greeting_ms.map(|at_ms| now_ms.saturating_sub(at_ms)),
+            all_time: self.all_time.get(&()).copied().unwrap_or_default(),
+            rejected: self.rejections.by_reason(),
+            shortages: self.rejections.shortages(now_ms),
             breaches: self.breaches.summary(),
             own_breaches: self.own_breaches.summary(),
             first_own_breach: self.first_own_breach.get(&()).copied(),

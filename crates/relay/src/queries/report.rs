@@ -47,21 +47,25 @@ impl ReportQuery<'_> {
         let callers = self.pace.callers().filter(|&(_, since_ms)| is_long(since_ms));
         let greeted = self.gauges.wakes().filter(|&(at_ms, owed)| owed > 0 && is_long(at_ms));
         let owed = callers.map(|(phone, _)| self.mail.count_for(&phone));
+        let arrived = self.gauges.arrivals().filter(|&(connection, hash, at_ms)| {
+            let letter = || self.mail.get((self.sessions.get(&connection)?.phone(), hash));
+            is_long(at_ms) && letter().is_some_and(Mail::is_open)
+        });
+        let owed = owed.chain(greeted.map(|(_, owed)| owed)).chain(arrived.map(|_| 1));
+        owed.map(one_phone).sum()
+    }
+
+    fn phones_gave_up(&self) -> Waiting {
         let left = self.gauges.left_unpaid().filter(|(phone, left)| {
-            let woke_ms = self.sessions.connection_of(phone).and_then(|it| self.gauges.woke_ms(it));
             let is_mended =
                 |it: &Mail| left.lacked_link && self.peers.reaches(it.origin, self.context.now_ms);
-            !woke_ms.is_some_and(is_long)
+            self.sessions.connection_of(phone).is_none()
                 && self
                     .mail
                     .get((**phone, left.hash))
                     .is_some_and(|it| it.is_waiting() && !is_mended(it))
         });
-        let owed = owed.chain(left.map(|(_, left)| left.payments));
-        owed.chain(greeted.map(|(_, owed)| owed)).fold(Waiting::default(), |sum, owed| Waiting {
-            phones: sum.phones + 1,
-            payments: sum.payments + owed as u64,
-        })
+        left.map(|(_, left)| one_phone(left.payments)).sum()
     }
 
     /// Without what only the driver knows.
@@ -87,6 +91,8 @@ impl ReportQuery<'_> {
             phones_online: self.sessions.len() as u64,
             phones_by_features: self.members.counts_by_features(),
             phones_waiting: self.phones_waiting(),
+            phones_gave_up: self.phones_gave_up(),
+            notes: self.payments.in_notes(),
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
             penalty_window: self.settings.directory.penalty_window,
@@ -118,7 +124,7 @@ impl ReportQuery<'_> {
             is_unconfirmed: self.rollback.is_unconfirmed(),
             traffic: self.gauges.stopwatches().traffic().clone(),
             recent_traffic: self.gauges.stopwatches().recent_traffic(self.context.now_ms),
-            ..self.gauges.totals()
+            ..self.gauges.totals(self.context.now_ms)
         }
     }
 
@@ -142,8 +148,19 @@ impl ReportQuery<'_> {
             other_relay: mail.origin,
             is_online: self.sessions.connection_of(&mail.payee).is_some(),
         });
-        Trace { height: Some(self.chain.height()), outgoing, incoming, ..Trace::default() }
+        let currency = self.settings.directory.currency.clone();
+        Trace {
+            height: Some(self.chain.height()),
+            currency,
+            outgoing,
+            incoming,
+            ..Trace::default()
+        }
     }
+}
+
+fn one_phone(payments: usize) -> Waiting {
+    Waiting { phones: 1, payments: payments as u64 }
 }
 
 fn outgoing_stage(payment: &Payment) -> Outgoing {

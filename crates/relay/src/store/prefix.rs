@@ -11,6 +11,7 @@ pub enum Prefix {
     Namesakes = b')',
     Statements = b'{',
     FirstOwnBreach = b'+',
+    Endings = b'|',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     GroupLosses = b'^',

@@ -19,6 +19,7 @@ mod terms;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
+use tallyfern_replica::Error as ReplicaError;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -30,10 +31,32 @@ use terms::{Post, Terms};
 
 /// Callers that followers have brought, and the public port has yet to take.
 const CARRIED_BACKLOG: usize = 128;
+const LOOK_AT_DISK_EVERY: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Serves until the disk fails. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
-    Server::start(config).await?.end().await
+    match Server::start(config.clone()).await {
+        Ok(mut server) => server.end().await,
+        Err(error) => {
+            let is_foreign = matches!(error.downcast_ref(), Some(ReplicaError::Foreign(_)));
+            // It may be its host's only node, and silence would pass for a dead host.
+            if is_foreign && config.replicas.is_some() && config.admin.token.is_some() {
+                explain_until_emptied(&config, &error).await?;
+            }
+            Err(error)
+        }
+    }
+}
+
+async fn explain_until_emptied(config: &Config, error: &anyhow::Error) -> Result<()> {
+    tracing::error!("{error:#}");
+    let cause = error.root_cause().to_string();
+    let _admin =
+        tallyfern_admin::explain_foreign_disk(config.admin, &config.data_dir, cause).await?;
+    while config.data_dir.join("keyspaces").exists() {
+        tokio::time::sleep(LOOK_AT_DISK_EVERY).await;
+    }
+    Ok(())
 }
 
 /// A chain inside this process. It stops when dropped.

@@ -109,6 +109,11 @@ impl Mail {
         self.preimage.is_some() && !self.payee_done
     }
 
+    /// Whether its payee may still be paid, and has yet to hear of that.
+    pub fn is_open(&self) -> bool {
+        !self.payee_done && self.verdict.is_none()
+    }
+
     pub fn rank(&self) -> LetterRank {
         // The phone must have the letters of a claim lock to reveal.
         let expiry = if self.claim.is_some() { 0 } else { self.letter.face.expiry };

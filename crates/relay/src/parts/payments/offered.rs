@@ -31,6 +31,14 @@ pub(crate) enum Destination {
 }
 
 impl Offered {
+    /// `None` for a note that may go to any.
+    pub fn payees_relay(&self) -> Option<RelayId> {
+        match &self.to {
+            Destination::Payee(relay, _) => Some(*relay),
+            Destination::Purse(terms) => terms.binding.map(|it| it.relay),
+        }
+    }
+
     pub fn is_within_limit(&self) -> bool {
         self.label.len() <= MAX_LABEL_BYTES
             && self.address().is_none_or(|it| it.notice.is_within_limit())

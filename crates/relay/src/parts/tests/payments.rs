@@ -45,7 +45,7 @@ fn a_refunded_payment_stays_until_its_payer_and_its_payees_relay_know() {
     parts.decide_payment().on_refund_taken(PEER, hash);
     assert!(parts.payments.get(&hash).is_none());
     assert_eq!(parts.payments.check(), Ok(()));
-    assert_eq!(parts.gauges.totals().refunded.count, 1);
+    assert_eq!(parts.gauges.totals(0).refunded.count, 1);
 }
 
 #[test]

@@ -6,9 +6,10 @@ use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
+use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
-use tallyfern_wire::{Amount, ConnectionId, StateNumber, Tag, codec};
+use tallyfern_wire::{Amount, ConnectionId, RelayId, StateNumber, Tag, codec};
 
 use crate::borrows::UpdateChannelHandler;
 use crate::handlers::pay::admit_offer::Admitted;
@@ -153,6 +154,7 @@ impl UpdateChannelHandler<'_> {
                 self.sessions[&connection].tell(&ToPhone::LookAgain(hash));
                 continue;
             }
+            let (face, payees_relay) = (offer.face, offer.payees_relay());
             let admitted = match self.has_room_for(tag, changes, &offer) {
                 true if !may_pay && self.payments.get(&hash).is_none() => {
                     Err(Rejection::UpdateNeeded)
@@ -166,11 +168,25 @@ impl UpdateChannelHandler<'_> {
                     funds -= hold.amount;
                     changes.added.push(hold);
                 }
-                Err(reason) => {
-                    self.gauges.stopwatches_mut().on_rejected(connection, hash);
-                    self.sessions[&connection].tell(&ToPhone::Rejected(hash, reason));
-                }
+                Err(reason) => self.reject(connection, (face, payees_relay), reason),
             }
+        }
+    }
+
+    fn reject(
+        &mut self,
+        connection: ConnectionId,
+        (face, payees_relay): (Face, Option<RelayId>),
+        reason: Rejection,
+    ) {
+        self.sessions[&connection].tell(&ToPhone::Rejected(face.hash, reason));
+        self.gauges.stopwatches_mut().on_rejected(connection, face.hash);
+        self.gauges.rejections_mut().count(reason);
+        if reason == Rejection::RelayFunds {
+            // A refusal for its own lack has just been noted as a shortage.
+            let is_own = self.liquidity.is_short(self.chain.height());
+            let poorer = payees_relay.filter(|_| !is_own).unwrap_or(self.settings.id);
+            self.gauges.rejections_mut().on_shortage(poorer, face.amount, self.context.now_ms);
         }
     }
 

@@ -141,6 +141,10 @@ impl KeepMailboxHandler<'_> {
             self.mail.restake((origin, face.hash), face.amount);
         }
         self.line_up(payee, face.hash);
+        if let Some(connection) = self.sessions.connection_of(&payee) {
+            let is_open = |hash| self.mail.get((payee, hash)).is_some_and(Mail::is_open);
+            self.gauges.on_letter((connection, face.hash), is_open, self.context.now_ms);
+        }
         Some(())
     }
 
@@ -269,7 +273,7 @@ impl KeepMailboxHandler<'_> {
                     hash,
                     self.context.now_ms,
                 );
-                self.gauges.on_verdict(connection, self.context.now_ms);
+                self.gauges.on_verdict(connection, hash, self.context.now_ms);
             }
             if let Some((verdict, session)) = untold.zip(self.sessions.touch_phone(&payee)) {
                 session.tell(&ToPhone::Verdict(hash, verdict));
