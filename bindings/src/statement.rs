@@ -60,7 +60,9 @@ impl Wallet {
         last_day: Option<String>,
         zone: Option<String>,
     ) -> Result<Statement, WalletError> {
-        let period = Period::new(first_day.as_deref(), last_day.as_deref(), zone.as_deref());
+        let today_ms = self.reader()?.date_ms()?;
+        let period =
+            Period::as_of(today_ms, first_day.as_deref(), last_day.as_deref(), zone.as_deref());
         Ok(self.reader()?.statement(&period.map_err(WalletError::bad_input)?)?)
     }
 

@@ -1,7 +1,7 @@
 """A market: tickets, notes, orders, cancelling, refunds and statements, while nodes fail.
 
-Commands are killed, phones are lost and handed over, and each phone's clock runs through days of
-its own. A sale's memo names it. The record has what each command said of it, and the histories.
+Commands are killed, phones are lost and handed over, and all clocks run through days
+together. A sale's memo names it. The record has what each command said of it, and the histories.
 """
 
 import contextlib
@@ -32,17 +32,29 @@ def said(call: Line, *kinds: str) -> Line:
     return next((line for line in call["lines"] if line["kind"] in kinds), {})
 
 
+class Calendar:
+    """The wall clock of all phones and servers, as a phone takes its date from its relay."""
+
+    def __init__(self, rig: Rig) -> None:
+        self.link, self.lock, self.shift_s = rig.dir / "clock", threading.Lock(), 0
+        self.env = {"LD_PRELOAD": str(rig.build_shim(CLOCK)), "SHIFT_CLOCK_LINK": str(self.link)}
+        self.move(max(0, int(FIRST_DAY.timestamp() - time.time())))
+
+    def move(self, seconds: int) -> None:
+        with self.lock:
+            later = self.link.with_suffix(".next")
+            later.symlink_to(str(self.shift_s + seconds))
+            later.replace(self.link)
+            self.shift_s += seconds
+
+
 class Person(User):
-    def __init__(self, cluster: Cluster, record: dict[str, Any], name: str, habit: str) -> None:
+    def __init__(
+        self, cluster: Cluster, record: dict[str, Any], name: str, habit: str, calendar: Calendar
+    ) -> None:
         super().__init__(cluster, record, name, habit)
         self.zone, self.in_hand = self.rng.choice(ZONES), threading.RLock()
-        self.env = {"LD_PRELOAD": str(self.rig.build_shim(CLOCK))}
-        self.shift_s = 0
-        self.move_clock(int(FIRST_DAY.timestamp() - time.time()))
-
-    def move_clock(self, seconds: int) -> None:
-        self.shift_s += seconds
-        self.env["SHIFT_CLOCK_S"] = str(self.shift_s)
+        self.calendar, self.env = calendar, calendar.env
 
     def must(self, *args: object, file: str = "", text: str = "") -> Line:
         call = self.insist(*args, file=file, text=text, harm=self.harm(1), tries=12)
@@ -52,13 +64,14 @@ class Person(User):
 
     def print_statement(self, zone: str = "") -> None:
         period = ("--from", "2027-03-01", "--to", "2030-01-01", "--zone", zone or self.zone)
+        clock = time.time() + self.calendar.shift_s
         command = ("wallet", "statement", *period, "--csv", "--wallet", self.file)
         sheet = self.rig.spawn(*command, env=self.env, stdout=subprocess.PIPE).communicate()[0]
         self.record["statements"].append(
             first(self.call("statement", *period, is_kept=False), "statement")
             | {
                 "user": self.name,
-                "clock": time.time() + self.shift_s,
+                "clock": clock,
                 "sheet": list(csv.reader(sheet.splitlines(keepends=True))),
                 "balance": first(self.call("balance", is_kept=False), "balance"),
             }
@@ -85,7 +98,7 @@ class Person(User):
 
     def pass_the_night(self) -> None:
         self.print_statement()
-        self.move_clock(self.rng.randrange(3, 16) * 3600)
+        self.calendar.move(self.rng.randrange(3, 6) * 3600)
         self.must("sync")
 
     def is_settled(self) -> bool:
@@ -247,11 +260,14 @@ class Buyer(Person):
 
 def play(rig: Rig, name: str) -> dict[str, Any]:
     cluster, over = Cluster(rig, relays=2, block_ms=300), threading.Event()
+    calendar = Calendar(rig)
+    for node in cluster.nodes.values():
+        node.env = calendar.env
     cluster.adopt()
     record: dict[str, Any] = new_record() | {"sales": [], "statements": []}
     habits = ["steady", "roamer", "closer", "served"]
-    traders = [Trader(cluster, record, habit, habit) for habit in habits]
-    buyers = [Buyer(cluster, record, f"buyer{n}", habits[n % 3]) for n in range(BUYERS)]
+    traders = [Trader(cluster, record, habit, habit, calendar) for habit in habits]
+    buyers = [Buyer(cluster, record, f"buyer{n}", habits[n % 3], calendar) for n in range(BUYERS)]
     people: list[Person] = [*traders, *buyers]
     with ThreadPoolExecutor(len(people)) as pool:
         list(pool.map(lambda n: people[n].open(n % 2, BALANCE), range(len(people))))

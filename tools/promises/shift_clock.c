@@ -1,5 +1,7 @@
-// Preloaded into a wallet's command, it sets that one's wall clock wrong by SHIFT_CLOCK_S seconds.
+// Preloaded into a program, it sets that one's wall clock wrong by SHIFT_CLOCK_S seconds, and by as
+// many as the link SHIFT_CLOCK_LINK names. Programs that share a link pass days together.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -7,7 +9,12 @@
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = syscall(SYS_clock_gettime, clock, now);
-    const char *shift = getenv("SHIFT_CLOCK_S");
-    if (!result && shift && clock == CLOCK_REALTIME) now->tv_sec += atol(shift);
+    if (result || clock != CLOCK_REALTIME) return result;
+    const char *shift = getenv("SHIFT_CLOCK_S"), *link = getenv("SHIFT_CLOCK_LINK");
+    char shared[24] = "";
+    int error = errno;
+    if (shift) now->tv_sec += atol(shift);
+    if (link && readlink(link, shared, sizeof shared - 1) > 0) now->tv_sec += atol(shared);
+    errno = error;
     return result;
 }

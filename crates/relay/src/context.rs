@@ -17,11 +17,13 @@ pub(crate) struct Context {
     /// The relay runs on one replica's own copy of the records, and writes nothing.
     pub is_sentry: bool,
     pub identity_key: SignKey,
+    /// The Unix time in seconds, if the replicas agree that this one's clock has the right day.
+    pub date: Option<u64>,
 }
 
 impl Context {
     pub fn new(settings: &Settings, now_ms: u64) -> Self {
-        Self { now_ms, is_sentry: false, identity_key: settings.seed.identity_key() }
+        Self { now_ms, is_sentry: false, identity_key: settings.seed.identity_key(), date: None }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What every step may read: the time, and whether the phone has coverage.
 
+use crate::records::calendar::ToldDate;
 use crate::records::clocks::{Boot, Clocks};
 
 #[derive(Default)]
@@ -7,6 +8,10 @@ pub(crate) struct Context {
     now_ms: u64,
     /// The driver's last reading, and `now_ms` at that time.
     boot: Option<(Boot, u64)>,
+    /// By how much the history's date is ahead of `now_ms`.
+    date_offset_ms: i64,
+    /// The relay's, until the driver has weighed it.
+    told_date: Option<ToldDate>,
     online_since_ms: Option<u64>,
     is_for_pages: bool,
 }
@@ -25,6 +30,27 @@ impl Context {
         self.boot = Some((boot, now_ms));
     }
 
+    /// The Unix time for the history's lines, which no rule may rest on.
+    pub fn date_ms(&self) -> u64 {
+        self.now_ms.saturating_add_signed(self.date_offset_ms)
+    }
+
+    pub fn set_date(&mut self, date_ms: u64) {
+        self.date_offset_ms = date_ms.cast_signed() - self.now_ms.cast_signed();
+    }
+
+    pub fn hear_date(&mut self, unix_seconds: u64) {
+        self.told_date = ToldDate::new(unix_seconds, self.clocks());
+    }
+
+    pub fn told_date(&self) -> Option<ToldDate> {
+        self.told_date
+    }
+
+    pub fn forget_told_date(&mut self) {
+        self.told_date = None;
+    }
+
     pub fn is_online(&self) -> bool {
         self.online_since_ms.is_some()
     }
@@ -40,6 +66,8 @@ impl Context {
 
     pub fn set_online(&mut self, is_online: bool) {
         self.online_since_ms = is_online.then_some(self.now_ms);
+        // The device may have slept, so that its clocks were misread.
+        self.told_date = None;
     }
 
     /// Whether this coverage only stores the diary's pages. It has no session, so the outbox stays.

@@ -321,6 +321,9 @@ pub enum ToPhone {
     DirectoryDifference(Box<DirectoryDifference>),
     /// Wrapped. Whether letters that are named as [`Extent::Lacking`] give their places to others.
     MakesWay(bool),
+    /// In a greeting, if the relay's replicas agree on the day: its Unix time in seconds. It only
+    /// dates the history.
+    Date(u64),
 }
 
 /// How much of a sale the letters are that a payee names together.

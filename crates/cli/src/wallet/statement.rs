@@ -36,7 +36,7 @@ pub struct Options {
 
 pub fn print(store: &Store, options: &Options, printer: &Printer) -> anyhow::Result<()> {
     let [from, to, zone] = [&options.from, &options.to, &options.zone].map(Option::as_deref);
-    let statement = store.statement(&Period::new(from, to, zone)?)?;
+    let statement = store.statement(&Period::as_of(store.date_ms()?, from, to, zone)?)?;
     match options.csv {
         true => printer.text(statement.to_csv(printer.currency()).trim_end()),
         false => printer.line(&Line::Stall(StallLine::Statement(statement.into()))),

@@ -52,10 +52,11 @@ async fn get_statement(
     Query(Days { from, to, zone, csv }): Query<Days>,
 ) -> Result<Response, Refusal> {
     token.needs_any(&[Read])?;
-    let period = Period::new(from.as_deref(), to.as_deref(), zone.as_deref());
-    let (period, outline) = (period.map_err(Refusal::invalid)?, desk.outline());
+    let outline = desk.outline();
     let answer = desk.read(move |_, store| {
-        let statement = store.statement(&period)?;
+        let period =
+            Period::as_of(store.date_ms()?, from.as_deref(), to.as_deref(), zone.as_deref());
+        let statement = store.statement(&period.map_err(Refusal::invalid)?)?;
         if csv {
             let kind = [(header::CONTENT_TYPE, "text/csv; charset=utf-8")];
             return Ok((kind, statement.to_csv(outline.currency())).into_response());

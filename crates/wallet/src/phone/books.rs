@@ -651,7 +651,7 @@ impl<'a> Page<'a> {
     }
 
     fn finish(mut self, turn: &mut Turn) -> Vec<Transfer> {
-        let now_s = self.wallet.parts.context.now_ms() / 1000;
+        let now_s = self.wallet.parts.context.date_ms() / 1000;
         for number in std::mem::take(&mut self.untold) {
             let began_s = *self.books.began_s.entry(number).or_insert(now_s);
             self.tell(self.written[&number], began_s);

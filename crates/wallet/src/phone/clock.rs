@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-use crate::Boot;
+use crate::records::clocks::{Boot, Clocks};
 
 /// It runs on while the device sleeps. On Apple's systems the monotonic clock does.
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -47,6 +47,10 @@ impl Clock {
     pub fn has_slipped(&self) -> bool {
         wall_ms().abs_diff(self.unix_ms()) > MAX_SLIP_MS
     }
+}
+
+pub(super) fn read() -> Clocks {
+    Clocks::new(wall_ms(), Some(boot()))
 }
 
 pub(super) fn boot() -> Boot {

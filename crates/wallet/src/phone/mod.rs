@@ -5,6 +5,7 @@ mod books;
 mod clock;
 mod coins;
 mod custody;
+mod dating;
 mod error;
 mod heir;
 mod hosts;
@@ -434,18 +435,14 @@ impl Phone {
         }
         let now_ms = self.clock.unix_ms();
         self.wallet.set_boot(now_ms, clock::boot());
+        let date_ms = self.check_date(now_ms).inspect_err(|_| self.write_failed = true)?;
         retelling::retell(&mut self.wallet, &self.store, &self.books);
         self.wallet.join_history(|told| self.store.lines_of(told));
         // A letter that could not be looked up must not be claimed in a later turn.
         (self.wallet.sort_order_payments(now_ms, |order| self.store.payments_towards(order)))
             .inspect_err(|_| self.write_failed = true)?;
-        let heard_ms = self.wallet.parts.last_height.map(|it| it.at_ms);
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
-        if let Some(heard) = self.wallet.parts.last_height.filter(|it| Some(it.at_ms) != heard_ms) {
-            (self.store.check_clock(heard, self.wallet.parts.directory.block_ms))
-                .inspect_err(|_| self.write_failed = true)?;
-        }
         let news = turn.payments.iter().filter(|it| !turn.old_news.contains(&it.number));
         turn.events.extend(news.filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
@@ -454,13 +451,18 @@ impl Phone {
         let transfers = &books.follow(&mut self.wallet, &mut turn, ordered, &stored);
         (self.store.announce_transfers(&mut turn.events, transfers, ordered))
             .inspect_err(|_| self.write_failed = true)?;
-        let revisions = (self.store.revise(&mut turn, transfers, now_ms))
+        let has_future_lines = (self.store.expect_future_lines(&turn, date_ms))
+            .inspect_err(|_| self.write_failed = true)?;
+        let revisions = (self.store.revise(&mut turn, transfers, date_ms))
             .inspect_err(|_| self.write_failed = true)?;
         self.wallet.note_revisions(revisions, &mut turn);
         let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
         self.store_turn(&turn, &booked, extras, now_ms)
             .inspect_err(|_| self.write_failed = true)?;
         self.books = books;
+        if has_future_lines {
+            self.check_date(now_ms).inspect_err(|_| self.write_failed = true)?;
+        }
         tracing::debug!(
             payments = turn.payments.len(),
             outputs = turn.outputs.len(),

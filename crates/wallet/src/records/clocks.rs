@@ -20,6 +20,11 @@ impl Boot {
         Self { id, uptime_ms }
     }
 
+    /// `None` if the device has certainly started again.
+    fn since(self, earlier: Self) -> Option<u64> {
+        self.uptime_ms.checked_sub(earlier.uptime_ms).filter(|_| self.id == earlier.id)
+    }
+
     pub(crate) fn later_by(self, ms: u64) -> Self {
         Self { uptime_ms: self.uptime_ms.saturating_add(ms), ..self }
     }
@@ -69,6 +74,12 @@ impl Clocks {
         Self { unix_ms, ..self }
     }
 
+    /// The time for which the boot clock vouches.
+    pub fn uptime_since(self, then: Self) -> u64 {
+        let Some((boot, earlier)) = self.boot.zip(then.boot) else { return 0 };
+        boot.since(earlier).unwrap_or(boot.uptime_ms)
+    }
+
     /// `None` if the wall clock has gone back, and no boot clock was read.
     pub fn since(self, then: Self) -> Option<Elapsed> {
         let by_wall = self.unix_ms.saturating_sub(then.unix_ms);
@@ -76,8 +87,7 @@ impl Clocks {
             let has_gone_back = then.unix_ms.saturating_sub(self.unix_ms) > CLOCK_SLACK_MS;
             return (!has_gone_back).then_some(Elapsed::Presumed(by_wall));
         };
-        let by_boot = boot.uptime_ms.checked_sub(earlier.uptime_ms);
-        let Some(by_boot) = by_boot.filter(|_| boot.id == earlier.id) else {
+        let Some(by_boot) = boot.since(earlier) else {
             return Some(Elapsed::Presumed(by_wall.max(boot.uptime_ms)));
         };
         let expected_ms = then.unix_ms.saturating_add(by_boot);

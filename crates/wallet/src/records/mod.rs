@@ -3,6 +3,7 @@
 pub(crate) mod accepted;
 pub(crate) mod address;
 pub(crate) mod balance;
+pub(crate) mod calendar;
 pub(crate) mod clocks;
 pub(crate) mod coins;
 pub(crate) mod cover;

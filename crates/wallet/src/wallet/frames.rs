@@ -155,6 +155,7 @@ impl Wallet {
             ToPhone::MoveStored => self.parts.announce_move().on_move_stored(),
             ToPhone::Letter(letter) => return self.parts.claim_letters().on_letter(&letter),
             ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),
+            ToPhone::Date(seconds) => self.parts.context.hear_date(seconds),
             ToPhone::MakesWay(it) => self.parts.link.talk().inbox.expect_way(it),
             ToPhone::MoreOutcomes(more) => self.parts.link.talk().offers.expect_more_outcomes(more),
             ToPhone::LetterWithdrawn(hash) => drop(self.parts.link.talk().inbox.withdraw(&hash)),

@@ -53,6 +53,31 @@ fn sell_with_a_clock_that_is_ahead(market: &Market, days: u32) {
 }
 
 #[test]
+fn a_sale_is_in_todays_statement_whatever_the_traders_clock_shows() {
+    let market = Market::open();
+    for (days, sales) in [(365, 1), (-7, 2), (-20_000, 3)] {
+        market.ok(&format!(
+            "wallet pay -w alice {} 600 --id {sales} --wait 90",
+            market.invoice("bob")
+        ));
+        let run = |line| {
+            let mut command =
+                market.preloading(SHIFT_CLOCK, &format!("wallet {line} -w bob --json"));
+            let output =
+                command.env("SHIFT_CLOCK_S", (days * 86_400).to_string()).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            output.stdout
+        };
+        run("sync --wait 90");
+        let today: serde_json::Value = serde_json::from_slice(&run("statement")).unwrap();
+        assert_eq!(today["total"]["closing"], 1_000_000 + 600 * sales, "{days} days");
+        let sale = market.json("wallet history -w bob").pop().unwrap();
+        let dated = humantime::parse_rfc3339(sale["time"].as_str().unwrap()).unwrap();
+        assert!(dated.elapsed().unwrap().as_secs() < 3600, "{days} days: {sale}");
+    }
+}
+
+#[test]
 fn a_statement_closes_at_the_balance_once_a_fast_clock_is_put_right() {
     let market = Market::open();
     sell_with_a_clock_that_is_ahead(&market, 365);

@@ -26,8 +26,15 @@ impl Deref for Market {
 impl Market {
     /// With the wallets `alice`, `bob` and `carol`.
     pub fn open() -> Self {
+        Self::open_with(|_, _| {})
+    }
+
+    /// `adjust` gets the command that starts the servers.
+    pub fn open_with(adjust: fn(&Shell, &mut Command)) -> Self {
         let shell = Shell::new();
-        let network = shell.up(&format!("{SMALL_CLUSTER} --currency KES:2"));
+        let mut up = shell.command(&format!("up {SMALL_CLUSTER} --currency KES:2"));
+        adjust(&shell, &mut up);
+        let network = shell.up_with(&mut up);
         std::thread::scope(|scope| {
             scope.spawn(|| shell.ok("wallet new -w carol --relay 1 --wait 90"));
             shell.alice_and_bob();

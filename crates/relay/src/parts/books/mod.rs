@@ -59,6 +59,10 @@ impl Books {
         Ok(books)
     }
 
+    pub fn today(&self) -> Day {
+        self.today
+    }
+
     pub fn set_day(&mut self, own: Day, mates: Option<[Option<Day>; 2]>) {
         if let Some(begun) = calendar::latest_begun(own, mates).filter(|&it| it < self.today) {
             let days = self.days.iter().map(|(day, _)| *day);

@@ -193,7 +193,7 @@ impl SpendCoinsHandler<'_> {
     /// A leave has no line until it is paid, and the phone may be lost before that.
     fn tell_of_leave(&mut self, wish: Payout, fee: Amount) {
         let Some(tx) = self.payout_tx(wish).filter(|_| wish.amount.is_none()) else { return };
-        self.diary.tell_leaving(Transfer::of_leave(&tx, wish.to, fee), self.context.now_ms());
+        self.diary.tell_leaving(Transfer::of_leave(&tx, wish.to, fee), self.context.date_ms());
     }
 
     /// Whether a withdrawal that is not signed has enough, once its coins can no longer vanish.

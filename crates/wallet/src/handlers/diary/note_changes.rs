@@ -264,6 +264,6 @@ impl NoteChangesHandler<'_> {
         if payments.is_empty() && others.is_empty() {
             return;
         }
-        self.diary.tell(payments, others, self.context.now_ms() / 1000);
+        self.diary.tell(payments, others, self.context.date_ms() / 1000);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use tallyfern_wire::{Amount, Tag};
 
-use crate::phone::store::EARLIEST_TRUE_MS;
+use crate::records::calendar::EARLIEST_TRUE_MS;
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 
 /// What never changes in a transfer.

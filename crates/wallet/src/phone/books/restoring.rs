@@ -8,7 +8,7 @@ use tallyfern_wire::Amount;
 use super::joining::{Joined, join};
 use super::{Page, Sight, Topic};
 use crate::Turn;
-use crate::phone::store::EARLIEST_TRUE_MS;
+use crate::records::calendar::EARLIEST_TRUE_MS;
 use crate::records::home::Line;
 use crate::records::transfer::{Transfer, TransferFact, TransferStatus};
 
@@ -70,7 +70,7 @@ impl Page<'_> {
         if self.books.oldest_ms.is_some() || !is_old || sum == 0 {
             return;
         }
-        let at_ms = (oldest_ms - 1).min(parts.context.now_ms().saturating_sub(RETOLD_MS));
+        let at_ms = (oldest_ms - 1).min(parts.context.date_ms().saturating_sub(RETOLD_MS));
         // A row keeps its date, so another takes its place.
         self.bring_forward(-sum);
         self.books.open.remove(&Topic::Restore);
@@ -127,7 +127,7 @@ impl Page<'_> {
                 told.for_each(|it| it.number = number);
             }
         }
-        let since_ms = self.wallet.parts.context.now_ms().saturating_sub(RETOLD_MS);
+        let since_ms = self.wallet.parts.context.date_ms().saturating_sub(RETOLD_MS);
         for (created_ms, row) in untold.into_iter().filter(|it| is_whole_diary && it.0 > since_ms) {
             self.tell(row, created_ms / 1000);
         }

@@ -26,8 +26,18 @@ pub enum PeriodError {
 }
 
 impl Period {
-    /// The defaults are the last day, today and the device's zone.
+    /// The defaults are the last day, today by the device's clock, and the device's zone.
     pub fn new(
+        first: Option<&str>,
+        last: Option<&str>,
+        zone: Option<&str>,
+    ) -> Result<Self, PeriodError> {
+        Self::as_of(Timestamp::now().as_millisecond().max(0).cast_unsigned(), first, last, zone)
+    }
+
+    /// As [`Self::new`], with today given by [`crate::phone::Store::date_ms`].
+    pub fn as_of(
+        today_ms: u64,
         first: Option<&str>,
         last: Option<&str>,
         zone: Option<&str>,
@@ -38,7 +48,7 @@ impl Period {
                 |it| Date::strptime("%Y-%m-%d", numeral(it)).ok().filter(|it| it.year() >= 1970);
             text.map_or(Some(default), read).ok_or(PeriodError::Date)
         };
-        let last = date(last, zone.to_datetime(Timestamp::now()).date())?;
+        let last = date(last, zone.to_datetime(moment(today_ms)).date())?;
         let first = date(first, last)?;
         if first <= last { Ok(Self { first, last, zone }) } else { Err(PeriodError::Backwards) }
     }

@@ -1,11 +1,10 @@
+mod clocks;
 mod first_lines;
 
 use super::*;
-use crate::parts::payer::early::LastHeight;
 use crate::phone::store::Booked;
 use crate::phone::tests::{Rig, turn};
 use crate::phone::{Transfer, TransferStatus};
-use crate::records::clocks::Clocks;
 use crate::{Direction, IncomingStage, Turn};
 
 /// 2027-01-15 at 20:00 UTC, which is 23:00 in Nairobi.
@@ -78,62 +77,8 @@ fn a_clock_that_is_a_day_behind_changes_no_past_day() {
 }
 
 #[test]
-#[should_panic(expected = "a past day has changed")]
 fn a_clock_that_is_a_week_behind_changes_no_past_day() {
     sell_with_a_clock_that_is_back(7 * 24);
-}
-
-#[test]
-fn a_clock_that_was_a_week_ahead_dates_no_line_once_it_is_right() {
-    let mut rig = Rig::new();
-    store(&mut rig, 7 * 24, 50, IncomingStage::Pending, "");
-    store(&mut rig, 0, 70, IncomingStage::Pending, "");
-    assert_eq!(statement(&rig, 15, 15, "UTC").total.money_in, 70);
-}
-
-/// A block takes an hour.
-fn sync(rig: &Rig, hours: i64, true_hours: u32) {
-    let at_ms = EVENING_MS.saturating_add_signed(hours * HOUR_MS.cast_signed());
-    let heard = LastHeight::new(true_hours, Clocks::new(at_ms, None));
-    rig.phone.store.check_clock(heard, HOUR_MS).unwrap();
-}
-
-#[test]
-fn what_a_fast_clock_has_dated_counts_for_good_on_the_day_when_it_was_put_right() {
-    let mut rig = Rig::new();
-    for (hours, true_hours, number, stage) in [
-        (0, 0, 10, IncomingStage::Pending),
-        (191, 1, 50, IncomingStage::Pending),
-        (191, 1, 10, IncomingStage::Lapsed),
-        (24, 24, 70, IncomingStage::Pending),
-        (216, 216, 80, IncomingStage::Pending),
-    ] {
-        sync(&rig, hours, true_hours);
-        store(&mut rig, hours, number, stage, "");
-    }
-    assert_eq!(figures(&statement(&rig, 16, 16, "UTC").total), [10, 120, 10, 120]);
-    assert_eq!(figures(&statement(&rig, 23, 24, "UTC").total), [120, 80, 0, 200]);
-}
-
-#[test]
-fn a_fast_clock_that_is_set_back_too_far_moves_no_true_line() {
-    let mut rig = Rig::new();
-    sync(&rig, 24, 24);
-    store(&mut rig, 24, 10, IncomingStage::Pending, "");
-    [9000, 0, 24].into_iter().for_each(|hours| sync(&rig, hours, 24));
-    assert_eq!(statement(&rig, 16, 16, "UTC").total.money_in, 10);
-}
-
-#[test]
-fn a_slow_clock_moves_no_line_that_a_true_one_has_dated() {
-    let mut rig = Rig::new();
-    // On the fourth use the clock is three days slow.
-    for (day, true_day, number) in [(0, 0, 10), (7, 7, 20), (8, 8, 30), (5, 8, 40), (9, 9, 50)] {
-        sync(&rig, day * 24, true_day * 24);
-        store(&mut rig, day * 24, number, IncomingStage::Pending, "");
-    }
-    let money_in = |day| statement(&rig, day, day, "UTC").total.money_in;
-    assert_eq!([22, 23, 24].map(money_in), [20, 30, 50]);
 }
 
 #[test]

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::{OptionalExtension, params};
 
-use super::revisions::EARLIEST_TRUE_MS;
 use super::tally::{Table, Writing};
 use crate::Turn;
 use crate::phone::Problem;
+use crate::records::calendar::EARLIEST_TRUE_MS;
 
 /// Removes the rows that the turn writes afresh, perhaps under another id. Gives the date of each,
 /// which is the earlier of its own and the diary's.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{OptionalExtension, params};
 use tallyfern_wire::Amount;
 use tallyfern_wire::upgrade::{Format, Layout};
 
@@ -12,6 +12,7 @@ use super::tally::Writing;
 use super::{HistoryLine, Store, at};
 use crate::parts::diary::entry::is_told;
 use crate::phone::{Error, Problem, Transfer, TransferStatus};
+use crate::records::calendar::EARLIEST_TRUE_MS;
 use crate::records::revision::{Revision, Worth};
 use crate::{Direction, Payment, Turn};
 
@@ -25,17 +26,8 @@ pub const SCHEMA: &str = "
     CREATE INDEX payments_by_time ON payments (created_ms);";
 const REVISION: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
-/// The start of 2025. A clock that shows less has been reset, as by a flat battery.
-pub(in crate::phone) const EARLIEST_TRUE_MS: u64 = 1_735_689_600_000;
-/// A clock that is behind the last line may be slow, or may have been fast and put right. Up to
-/// here it is taken for slow, so a fast one's error lasts for two days at most.
-const MOST_BEHIND_MS: u64 = 2 * 86_400_000;
 const LINES_TIME: &str = "SELECT created_ms FROM payments WHERE number = ?1
     UNION ALL SELECT created_ms FROM transfers WHERE number = ?1";
-const LAST_LINES_TIME: &str = "SELECT max(
-    coalesce((SELECT created_ms FROM payments ORDER BY number DESC LIMIT 1), 0),
-    coalesce((SELECT created_ms FROM transfers ORDER BY number DESC LIMIT 1), 0),
-    coalesce((SELECT revised_ms FROM revisions ORDER BY place DESC LIMIT 1), 0))";
 
 impl From<&Payment> for Worth {
     fn from(payment: &Payment) -> Self {
@@ -81,12 +73,9 @@ pub(super) struct Dates {
 }
 
 impl Dates {
-    pub fn read(connection: &Connection, clock_ms: u64) -> Result<Self, Problem> {
-        let last_ms: u64 =
-            connection.prepare_cached(LAST_LINES_TIME)?.query_row([], |row| row.get(0))?;
-        let is_believed =
-            (EARLIEST_TRUE_MS..last_ms.saturating_sub(MOST_BEHIND_MS)).contains(&clock_ms);
-        Ok(Self { last_ms, now_ms: if is_believed { clock_ms } else { clock_ms.max(last_ms) } })
+    pub fn read(store: &Store, date_ms: u64) -> Result<Self, Problem> {
+        let last_ms = store.setbacks()?.last_time(&store.connection)?;
+        Ok(Self { last_ms, now_ms: date_ms.max(last_ms) })
     }
 
     /// For a line that has no row yet.
@@ -116,13 +105,13 @@ impl Store {
         &self,
         turn: &mut Turn,
         transfers: &[Transfer],
-        clock_ms: u64,
+        date_ms: u64,
     ) -> Result<Vec<Revision>, Error> {
         if turn.payments.is_empty() && transfers.is_empty() && turn.revisions.is_empty() {
             return Ok(Vec::new());
         }
         at(&self.path, || {
-            let revised_ms = Dates::read(&self.connection, clock_ms)?.now_ms;
+            let revised_ms = Dates::read(self, date_ms)?.now_ms;
             let payments = turn.payments.iter().filter(|it| !it.is_unspent_note());
             let stored = |it: &Payment| match turn.revised_afresh.contains(&it.number) {
                 true => Ok(None),
@@ -140,9 +129,9 @@ impl Store {
                 .map(|it| (it.number, stored(it), it.into(), is_told(it)));
             let (mut written, mut told) = (BTreeMap::<u64, Worth>::new(), Vec::new());
             for (number, stored, new, is_told) in payments.chain(transfers) {
-                // The diary dates a new line by the clock, and must hear that it counts from later.
+                // The diary dates a new line by `date_ms`, and must hear that it counts from later.
                 let is_put_off =
-                    revised_ms / 1000 > clock_ms / 1000 && !turn.recalled_ms.contains_key(&number);
+                    revised_ms / 1000 > date_ms / 1000 && !turn.recalled_ms.contains_key(&number);
                 let old =
                     written.insert(number, new).or(stored?).or(is_put_off.then(Worth::default));
                 let new = &written[&number];
@@ -185,9 +174,9 @@ impl Store {
         &self,
         from_ms: u64,
     ) -> Result<(Amount, BTreeMap<u64, Career>), Error> {
-        let setbacks = self.setbacks()?;
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
+            let setbacks = self.setbacks()?;
             let (from, mut all) = ([page_end(Some(from_ms))], BTreeMap::<u64, Career>::new());
             let query = "SELECT place, number, revised_ms, body FROM revisions";
             let mut query = self

@@ -1,21 +1,30 @@
-//! The moments at which a fast clock was put right. What it had dated later counts from then.
-//!
-//! A clock that goes back may also have gone wrong, and only the chain can tell. A height with the
-//! time at which it was heard dates the chain's first block. A true clock keeps that date steady.
+//! The history's date, and the moments at which it showed earlier lines to be in the future. Those
+//! lines count from then.
 
+use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::upgrade::{Format, Layout};
+use tallyfern_wire::upgrade::{self, Format, Layout};
 
 use super::{Store, at};
-use crate::parts::payer::early::LastHeight;
-use crate::phone::Error;
+use crate::Turn;
+use crate::phone::{Error, Problem, clock};
+use crate::records::calendar::Calendar;
+use crate::records::clocks::{CLOCK_SLACK_MS, Clocks};
 
 const PART: &str = "setbacks";
 const SETBACKS: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 /// The latest are kept.
 const MAX_SETBACKS: usize = 1000;
-/// The chain may have stood still for this long between two syncs.
-const STEADY_MS: u64 = 2 * 86_400_000;
+/// Two dates that were both believed differ by no more.
+const AHEAD_MS: u64 = 2 * CLOCK_SLACK_MS;
+/// A relay's word alone moves lines that span no more.
+const MOST_MOVED_MS: u64 = 2 * 86_400_000;
+/// Each table with its key and its date.
+const DATED: [[&str; 3]; 3] = [
+    ["payments", "number", "created_ms"],
+    ["transfers", "number", "created_ms"],
+    ["revisions", "place", "revised_ms"],
+];
 const LAST_ROWS: &str = "SELECT
     max((SELECT ifnull(max(number), 0) FROM payments), (SELECT ifnull(max(number), 0) FROM transfers)),
     (SELECT ifnull(max(place), 0) FROM revisions)";
@@ -28,35 +37,18 @@ struct Setback {
     revision: u64,
 }
 
-/// A time for which the clock has kept pace with the chain.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Spell {
-    first_block_ms: u64,
-    /// In the chain's time.
-    from_ms: u64,
-    until_ms: u64,
-}
-
-impl Spell {
-    fn length_ms(self) -> u64 {
-        self.until_ms.saturating_sub(self.from_ms)
-    }
-
-    fn joined(self, next: Self) -> Option<Self> {
-        let is_steady = self.first_block_ms.abs_diff(next.first_block_ms) <= STEADY_MS;
-        is_steady.then_some(Self { from_ms: self.from_ms, ..next })
-    }
-}
+/// How 0.8.0 compared the clock with the chain.
+type Spell = upgrade::DroppedSince08<Option<(u64, u64, u64)>>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Setbacks {
     all: Vec<Setback>,
-    /// The longest spell, which counts as the true one.
-    usual: Option<Spell>,
-    /// The current one, if it is another.
-    odd: Option<Spell>,
-    /// The latest time that the usual spell has shown. A clock may be set back too far.
-    true_ms: u64,
+    _spells: (Spell, Spell, upgrade::DroppedSince08<u64>),
+    #[serde(with = "upgrade::added_since_0_8")]
+    calendar: Calendar,
+    /// No line is dated after the last ones. A restore or an earlier release can leave some that are.
+    #[serde(with = "upgrade::added_since_0_8")]
+    is_in_order: bool,
 }
 
 impl Setbacks {
@@ -72,52 +64,108 @@ impl Setbacks {
             .fold(dated_ms, u64::min)
     }
 
-    /// Tells whether a fast clock has been put right.
-    fn hear(&mut self, now: Spell) -> bool {
-        let (usual, odd) = (*self.usual.get_or_insert(now), self.odd.take());
-        if let Some(usual) = usual.joined(now) {
-            self.usual = Some(usual);
-            return odd.is_some_and(|it| it.first_block_ms > now.first_block_ms);
+    fn rows_time(&self, table: &str, (key, dated_ms): (u64, u64)) -> u64 {
+        let time = if table == "revisions" { Self::revisions_time } else { Self::lines_time };
+        time(self, key, dated_ms)
+    }
+
+    /// From when the last line or revision counts.
+    pub fn last_time(&self, connection: &Connection) -> Result<u64, Problem> {
+        DATED.iter().try_fold(0, |latest, [table, key, date]| {
+            let query = format!("SELECT {key}, {date} FROM {table} ORDER BY {key} DESC LIMIT 1");
+            let row = connection.prepare_cached(&query)?.query_row([], |it| it.try_into());
+            Ok(row.optional()?.map_or(latest, |it| self.rows_time(table, it).max(latest)))
+        })
+    }
+
+    /// If any line counts from after `after_ms`, the time that those which were dated so span. It
+    /// takes in lines that have been set back, or a relay could move all by small steps.
+    fn span_after(&self, connection: &Connection, after_ms: u64) -> Result<Option<u64>, Problem> {
+        let (mut first_ms, mut last_ms, mut is_any_ahead) = (u64::MAX, 0, false);
+        for [table, key, date] in DATED {
+            let query = format!("SELECT {key}, {date} FROM {table} WHERE {date} > ?");
+            for row in connection.prepare(&query)?.query_map([after_ms], |it| it.try_into())? {
+                let row: (u64, u64) = row?;
+                (first_ms, last_ms) = (first_ms.min(row.1), last_ms.max(row.1));
+                is_any_ahead |= self.rows_time(table, row) > after_ms;
+            }
         }
-        let odd = odd.and_then(|it| it.joined(now)).unwrap_or(now);
-        match odd.length_ms() > usual.length_ms().max(STEADY_MS) {
-            true => self.usual = Some(odd),
-            false => self.odd = Some(odd),
+        Ok(is_any_ahead.then(|| last_ms - first_ms))
+    }
+
+    fn set_future_lines_back(
+        &mut self,
+        connection: &Connection,
+        now: Clocks,
+    ) -> Result<(), Problem> {
+        let Some(to_ms) = self.calendar.measured_date_ms(now) else { return Ok(()) };
+        if self.is_in_order && self.last_time(connection)? <= to_ms + AHEAD_MS {
+            return Ok(());
         }
-        false
+        if let Some(span_ms) = self.span_after(connection, to_ms + AHEAD_MS)? {
+            if span_ms > MOST_MOVED_MS && !self.calendar.is_borne_out(now) {
+                self.calendar.disbelieve();
+                return Ok(());
+            }
+            let (line, revision) = connection.query_row(LAST_ROWS, [], |row| row.try_into())?;
+            self.all.push(Setback { to_ms, line, revision });
+            self.all.drain(..self.all.len().saturating_sub(MAX_SETBACKS));
+        }
+        self.is_in_order = true;
+        Ok(())
     }
 }
 
 impl Store {
-    pub(super) fn setbacks(&self) -> Result<Setbacks, Error> {
-        at(&self.path, || Ok(self.read_part(PART, |it| SETBACKS.decode(it))?.unwrap_or_default()))
+    pub(super) fn setbacks(&self) -> Result<Setbacks, Problem> {
+        Ok(self.read_part(PART, |it| SETBACKS.decode(it))?.unwrap_or_default())
     }
 
-    pub(in crate::phone) fn check_clock(
+    /// The Unix time that a new line would get, whatever this device's clock shows.
+    pub fn date_ms(&self) -> Result<u64, Error> {
+        at(&self.path, || Ok(self.setbacks()?.calendar.date_ms(clock::read())))
+    }
+
+    /// Lets `hear` change the calendar, sets back what that shows to be in the future, and gives the date.
+    pub(in crate::phone) fn check_date(
         &self,
-        heard: LastHeight,
-        block_ms: u64,
-    ) -> Result<(), Error> {
-        let chain_ms = u64::from(heard.height).saturating_mul(block_ms);
-        let (first_block_ms, mut setbacks) =
-            (heard.at_ms.saturating_sub(chain_ms), self.setbacks()?);
+        now: Clocks,
+        hear: impl FnOnce(&mut Calendar),
+    ) -> Result<u64, Error> {
+        self.change_setbacks(|setbacks| {
+            hear(&mut setbacks.calendar);
+            setbacks.set_future_lines_back(&self.connection, now)?;
+            Ok(setbacks.calendar.date_ms(now))
+        })
+    }
+
+    /// Call it before `turn` is written. If the diary has dated a line of it after `date_ms`, it
+    /// gives true, and has the next check look at all lines.
+    pub(in crate::phone) fn expect_future_lines(
+        &self,
+        turn: &Turn,
+        date_ms: u64,
+    ) -> Result<bool, Error> {
+        let revised = turn.revisions.iter().map(|it| it.revised_ms);
+        if turn.recalled_ms.values().copied().chain(revised).all(|it| it <= date_ms + AHEAD_MS) {
+            return Ok(false);
+        }
+        self.change_setbacks(|setbacks| {
+            setbacks.is_in_order = false;
+            Ok(true)
+        })
+    }
+
+    fn change_setbacks<T>(
+        &self,
+        change: impl FnOnce(&mut Setbacks) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        let mut setbacks = at(&self.path, || self.setbacks())?;
         let before = SETBACKS.encode(&setbacks);
-        let is_put_right =
-            setbacks.hear(Spell { first_block_ms, from_ms: chain_ms, until_ms: chain_ms });
-        if setbacks.odd.is_none() {
-            setbacks.true_ms =
-                setbacks.true_ms.clamp(heard.at_ms, heard.at_ms.saturating_add(STEADY_MS));
-        }
-        if is_put_right {
-            let last_rows =
-                || Ok(self.connection.query_row(LAST_ROWS, [], |row| row.try_into())?);
-            let (line, revision) = at(&self.path, last_rows)?;
-            setbacks.all.push(Setback { to_ms: setbacks.true_ms, line, revision });
-            setbacks.all.drain(..setbacks.all.len().saturating_sub(MAX_SETBACKS));
-        }
+        let answer = at(&self.path, || change(&mut setbacks))?;
         match SETBACKS.encode(&setbacks) {
-            after if after == before => Ok(()),
-            after => self.transact(|it| it.put_part(PART, &after)),
+            after if after == before => Ok(answer),
+            after => self.transact(|it| it.put_part(PART, &after)).map(|()| answer),
         }
     }
 }

@@ -29,6 +29,9 @@ impl GreetPhoneHandler<'_> {
                 false => ToPhone::Directory(Box::new((*signed).clone())),
             });
         }
+        if let Some(date) = self.context.date {
+            session.tell(&ToPhone::Date(date));
+        }
         let features = hello.features.shared_with(self.settings.features_in_use());
         if !features.is_empty() {
             session.tell(&ToPhone::Features(features));

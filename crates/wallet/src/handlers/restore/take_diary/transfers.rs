@@ -83,7 +83,7 @@ impl TakeDiaryHandler<'_> {
             let Some(line) = self.leave_in(spend, &watched) else { continue };
             let age_ms =
                 u64::from(facts.tip - spend.height).saturating_mul(self.directory.block_ms);
-            self.prove_transfer(line, None, self.context.now_ms().saturating_sub(age_ms) / 1000);
+            self.prove_transfer(line, None, self.context.date_ms().saturating_sub(age_ms) / 1000);
         }
         if !spends.is_empty() {
             self.diary
