@@ -32,6 +32,7 @@ pub(crate) struct Pauses<Server>(BTreeMap<Server, Pause>);
 pub(crate) struct Pause {
     until_ms: u64,
     length_ms: u64,
+    failures: u32,
 }
 
 impl<Server> Default for Pauses<Server> {
@@ -49,6 +50,11 @@ impl<Server: Ord> Pauses<Server> {
         self.of(server).map_or(0, |pause| pause.until_ms)
     }
 
+    /// What a call is given. It doubles with each failure, as the link may be slower than was thought.
+    pub fn patience_ms(&self, server: Server, patience: Backoff) -> u64 {
+        patience.doubled_ms(self.of(server).map_or(0, |pause| pause.failures))
+    }
+
     /// Counts `server` among those that have failed, and puts no call off.
     pub fn doubt(&mut self, server: Server) {
         self.0.entry(server).or_default();
@@ -58,6 +64,7 @@ impl<Server: Ord> Pauses<Server> {
         let pause = self.0.entry(server).or_default();
         pause.length_ms = backoff.next_ms(pause.length_ms);
         pause.until_ms = now_ms + pause.length_ms;
+        pause.failures = pause.failures.saturating_add(1);
     }
 }
 

@@ -136,8 +136,10 @@ pub(crate) const SILENCE_LAPSE_MS: u64 = 7 * 24 * 3_600_000;
 
 // Restoring
 
-/// What a call for a backup may take, beside the time for its bytes.
+/// What a first call for a backup may take, beside the time for its bytes.
 pub(crate) const BACKUP_PATIENCE_MS: u64 = 10_000;
+/// It doubles with each failure.
+pub(crate) const BACKUP_PATIENCE: Backoff = Backoff::between(BACKUP_PATIENCE_MS, 40_000);
 /// The pause after a failure doubles within these bounds.
 pub(crate) const BACKUP_BACKOFF: Backoff = Backoff::between(1000, 16_000);
 /// Once one relay has known the phone, the silent ones are waited for only this long.
@@ -147,8 +149,9 @@ pub(crate) const BACKUP_STRAGGLERS_MS: u64 = 3000;
 
 /// The pause between tries to store a page doubles within these bounds.
 pub(crate) const PAGE_BACKOFF: Backoff = Backoff::between(1000, 16_000);
-/// From the last answer of any tower, as all of them share the phone's link.
-pub(crate) const READ_PATIENCE_MS: u64 = 6000;
+/// From the last answer of any tower, as all of them share the phone's link. It doubles with each
+/// failure. The first covers a greeting, which takes two round trips of the slowest link.
+pub(crate) const READ_PATIENCE: Backoff = Backoff::between(SLOW_DIAL_MS + 1000, 28_000);
 /// Once every group has a quorum. The last tower has more only if one of those lies or has lost pages.
 pub(crate) const READ_STRAGGLERS_MS: u64 = 500;
 /// A tower is as near as the chain. If none has answered so long after that, a restore goes on.

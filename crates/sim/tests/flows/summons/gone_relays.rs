@@ -19,6 +19,19 @@ fn after_an_exit() -> World {
 }
 
 #[test]
+fn a_restore_summons_though_no_relay_answers_at_all() {
+    for restore in [World::take_over, World::restore_from_seed] {
+        let mut world = world(1);
+        (0..2).for_each(|relay| world.kill_relay(relay));
+        restore(&mut world, 0);
+        let exit = ring(&mut world);
+        world.mine(exit - world.height());
+        world.wake(0);
+        assert!(world.run_until(60_000, |world| exits(world) == 1));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the phone keeps the relay's side")]
 fn a_relay_that_is_back_after_the_exit_has_its_side_again() {
     let mut world = after_an_exit();

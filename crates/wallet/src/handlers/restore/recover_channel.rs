@@ -148,10 +148,9 @@ impl RecoverChannelHandler<'_> {
         }
         let patience_ms =
             if known_at.is_some() { BACKUP_STRAGGLERS_MS } else { CHANNEL_PATIENCE_MS };
-        // Only an answer shows that the phone has a network at all. Relays that answered in an
-        // earlier wake are not asked again, so the chain's answer stands for theirs.
-        let has_answers = self.recovery.unasked.len() < self.directory.relays.len();
-        if has_answers && self.chain.covered_tip().is_some() {
+        // Only an answer shows that the phone has a network at all. Every relay may be dead, or have
+        // answered in an earlier wake, so the chain's answer stands for theirs.
+        if self.chain.covered_tip().is_some() {
             let now_ms = self.context.now_ms();
             self.backup_fetch.begin_waiting(now_ms);
         }

@@ -9,7 +9,7 @@ use tallyfern_wire::directory::{Directory, TowerEntry};
 
 use crate::backoff::Pauses;
 use crate::io::LinkId;
-use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE_MS};
+use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE};
 
 const AT_ONCE: usize = 12;
 const FIRST_BYTES: u32 = 2048;
@@ -33,7 +33,7 @@ struct Call {
     tower: TowerId,
     /// As it was dialled.
     link_key: DhPublic,
-    is_greeted: bool,
+    greeted_ms: Option<u64>,
     asked_ms: u64,
     stage: Stage,
 }
@@ -72,7 +72,8 @@ impl Reader {
             Stage::Has(_) => return None,
             Stage::Sending(_) => 2 * (u64::from(self.portion_bytes()) + MAX_PAGE_BYTES as u64),
         };
-        Some(call.asked_ms.max(self.heard_ms) + READ_PATIENCE_MS + transfer_ms)
+        let since_ms = call.asked_ms.max(call.greeted_ms.unwrap_or(0)).max(self.heard_ms);
+        Some(since_ms + self.pauses.patience_ms(call.tower, READ_PATIENCE) + transfer_ms)
     }
 
     /// One that has failed holds nothing up by what it only says.
@@ -110,7 +111,8 @@ impl Reader {
     /// Tells whether the frame is a greeting.
     pub fn take_greeting(&mut self, link: LinkId, now_ms: u64) -> bool {
         let Some(call) = self.calls.get_mut(&link) else { return false };
-        if !std::mem::replace(&mut call.is_greeted, true) {
+        if call.greeted_ms.is_none() {
+            call.greeted_ms = Some(now_ms);
             self.heard_ms =
                 if self.pauses.of(call.tower).is_some() { self.heard_ms } else { now_ms };
             return true;
@@ -154,7 +156,7 @@ impl Reader {
 
     pub fn on_dial(&mut self, link: LinkId, tower: TowerId, link_key: DhPublic, asked_ms: u64) {
         let stage = Stage::Probed;
-        self.calls.insert(link, Call { tower, link_key, is_greeted: false, asked_ms, stage });
+        self.calls.insert(link, Call { tower, link_key, greeted_ms: None, asked_ms, stage });
     }
 
     /// Under a replaced key a tower gives only its directory, which is no failure. Tells whether the

@@ -9,7 +9,7 @@ use tallyfern_wire::backup::MAX_BACKUP_BYTES;
 use crate::backoff::Pauses;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::{BACKUP_BACKOFF, BACKUP_PATIENCE_MS};
+use crate::timing::{BACKUP_BACKOFF, BACKUP_PATIENCE};
 
 const AT_ONCE: usize = 8;
 /// A backup is allowed 2 kbit/s, as it shares the link with three towers.
@@ -54,7 +54,7 @@ impl BackupFetch {
         let calls = self.calls.iter();
         let until_ms = |it: &Call| {
             it.since_ms
-                + BACKUP_PATIENCE_MS
+                + self.pauses.patience_ms(it.relay, BACKUP_PATIENCE)
                 + MS_PER_BYTE * (it.heard_bytes + u64::from(it.announced_bytes))
         };
         calls.map(|(&link, it)| (link, until_ms(it))).collect()

@@ -11,7 +11,7 @@ use tallyfern_wire::{TowerId, codec};
 use crate::borrows::ReadPagesHandler;
 use crate::io::{LinkId, Output, StoredLines};
 use crate::parts::diary::reader::Stage;
-use crate::timing::{ALL_SILENT_MS, READ_PATIENCE_MS, READ_STRAGGLERS_MS};
+use crate::timing::{ALL_SILENT_MS, LONGEST_ROUND_TRIP_MS, READ_PATIENCE, READ_STRAGGLERS_MS};
 
 impl ReadPagesHandler<'_> {
     pub fn read_diary(&mut self) {
@@ -44,9 +44,10 @@ impl ReadPagesHandler<'_> {
         // Only the chain's answer shows that the phone has a network at all.
         if self.chain.covered_tip().is_some() && self.diary.is_unread() {
             let since_ms = self.diary_calls.reader.note_network(now_ms);
-            if has_tried_all
-                || (heard_ms == 0 && self.effects.is_due(self.context, since_ms + ALL_SILENT_MS))
-            {
+            // A tower's greeting may take a round trip more than the chain's answer took.
+            let took_ms = since_ms.saturating_sub(self.context.online_since_ms());
+            let until_ms = since_ms + took_ms.min(LONGEST_ROUND_TRIP_MS) + ALL_SILENT_MS;
+            if has_tried_all || (heard_ms == 0 && self.effects.is_due(self.context, until_ms)) {
                 self.diary_calls.recall_soon(false, self.context, self.effects);
             }
         }
@@ -105,7 +106,7 @@ impl ReadPagesHandler<'_> {
         let read = DiaryRequest::Read { diary, proof, wanted, most_bytes };
         self.effects
             .output(Output::Send { link, bytes: codec::encode(&ToTower::Diary(Box::new(read))) });
-        self.effects.is_due(self.context, self.context.now_ms() + READ_PATIENCE_MS);
+        self.effects.is_due(self.context, self.context.now_ms() + READ_PATIENCE.doubled_ms(0));
     }
 
     pub fn on_reader_frame(&mut self, link: LinkId, bytes: &[u8]) {
