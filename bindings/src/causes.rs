@@ -40,7 +40,7 @@ pub enum Holdup {
     Relay,
     /// The same, of the chain.
     Chain,
-    /// Too few watchtowers answered.
+    /// Too few watchtowers answered, or had stored what the wallet waits for.
     Towers,
     /// Payments wait for this wallet at a relay that is down or short of funds.
     Uncollected,
@@ -68,7 +68,12 @@ pub enum SyncOutcome {
 impl From<Obstacle> for SyncOutcome {
     fn from(obstacle: Obstacle) -> Self {
         let holdup = match obstacle {
-            Obstacle::Towers | Obstacle::Withdrawal | Obstacle::Unread => Holdup::Towers,
+            Obstacle::Towers
+            | Obstacle::Refused(_)
+            | Obstacle::Withdrawal
+            | Obstacle::Unread
+            | Obstacle::History
+            | Obstacle::Close => Holdup::Towers,
             Obstacle::Uncollected(_) | Obstacle::Locked(_) => Holdup::Uncollected,
             Obstacle::Channel => Holdup::Channel,
             Obstacle::Unanswered(_) => Holdup::Restore,

@@ -88,6 +88,8 @@ enum PaymentStatus {
     Overdue,
     /// It was pending, and could not be collected this time. Its payer may still hold it.
     Interrupted,
+    /// It will never be sent, and its money is free. It ends once a sync has told the towers.
+    Cancelling,
 }
 
 /// Counted from the moment when the relay saves the payment.

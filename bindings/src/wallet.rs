@@ -261,8 +261,8 @@ impl Wallet {
         self.phone.interrupt(|phone| phone.channel_number())
     }
 
-    /// The last resort for a copy whose relay is gone. If any other copy has used the channel since
-    /// this one was made, all its money is lost.
+    /// The last resort for a close whose towers are gone, or a copy whose relay is. If any other copy
+    /// has used the channel since this one was made, all its money is lost.
     fn close_channel_unchecked(&self) -> Result<(), WalletError> {
         self.change(Phone::close_channel_unchecked)
     }

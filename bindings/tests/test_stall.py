@@ -22,8 +22,9 @@ def test_a_ticket_counts_once_and_only_an_unsaved_payment_is_cancelled(
     for payment in (1, 2):
         buyer.pay(payment, trader.request(2500, "rice").uri)
     assert buyer.cancel_payment(2)
-    assert buyer.payment(2).status == PaymentStatus.CANCELLED
+    assert buyer.payment(2).status == PaymentStatus.CANCELLING
     sync_until(buyer, lambda: has_ticket(buyer, 1))
+    sync_until(buyer, lambda: buyer.payment(2).status == PaymentStatus.CANCELLED)
     with pytest.raises(WalletError.BadInput, match="is saved"):
         buyer.cancel_payment(1)
 

@@ -92,7 +92,8 @@ impl Terms {
 /// its payer may still hold it. With `elsewhere` the wallet
 /// cannot tell how it ended, so ask the payee. Only a batch's row can be `unsent`, or `unknown`
 /// if a restored wallet cannot tell whether it was sent. A payment that has not ended by its expiry is
-/// `overdue` until its money is back, or its relay says that it was delivered.
+/// `overdue` until its money is back, or its relay says that it was delivered. One that is `cancelling`
+/// will never be sent and has its money free, and ends once the watchtowers have stored that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -110,6 +111,7 @@ pub enum Status {
     Unknown,
     Overdue,
     Interrupted,
+    Cancelling,
 }
 
 impl Status {
@@ -133,6 +135,7 @@ impl From<PaymentStatus> for Status {
             PaymentStatus::Refunded => Self::Refunded,
             PaymentStatus::Rejected => Self::Rejected,
             PaymentStatus::Cancelled => Self::Cancelled,
+            PaymentStatus::Cancelling => Self::Cancelling,
             PaymentStatus::Pending => Self::Pending,
             PaymentStatus::Received => Self::Received,
             PaymentStatus::Lapsed => Self::Lapsed,

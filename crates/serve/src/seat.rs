@@ -102,11 +102,6 @@ impl Seat {
         Box::new(move |phone| since() > 1 || (since() == 1 && phone.is_up_to_date()))
     }
 
-    /// As [`Phone::store_pages`]. Tells whether a restore would know all that the wallet has done.
-    pub async fn store_pages(&mut self, budget: Duration) -> bool {
-        self.run_until(budget, drop, |it| it.wallet().is_diary_stored()).await
-    }
-
     /// As [`Phone::run_until`], while the daemon does the running.
     pub async fn run_until(
         &mut self,

@@ -93,12 +93,8 @@ pub(crate) const VERDICT_WAIT_MS: u64 = 30_000;
 
 // Opening, closing and the chain
 
-/// Before it publishes a state, a wake waits this long for its relay to tell of a later one.
-pub(crate) const RELAYS_WORD_MS: u64 = 3000;
 /// While neither the relay nor the chain answers, the pause between questions doubles within these bounds.
 pub(crate) const CHAIN_BACKOFF: Backoff = Backoff::between(8000, 64_000);
-/// Between questions to the chain while the relay's word is awaited.
-pub(crate) const WORD_PAUSE_MS: u64 = 100;
 /// Promise 3. Letters that are still there after it may never be claimed.
 pub(crate) const LETTERS_FIRST_MS: u64 = 30_000;
 /// Before a relay that has refused a channel is asked again.
@@ -162,7 +158,7 @@ pub(crate) const READ_BACKOFF: Backoff = Backoff::between(1000, 64_000);
 pub(crate) const QUICK_READ_MS: u64 = 2500;
 /// A tower closes the link of a phone that asks 64 times in a second.
 pub(crate) const GAP_MS: u64 = 20;
-/// A long history is told over many spells, so that it holds no sync up for long.
+/// What earlier pages have already is told over many spells, so that it holds no sync up for long.
 pub(crate) const SPELL_MS: u64 = 60_000;
 /// With no session for so long, pages go directly.
 pub(crate) const SESSION_PATIENCE_MS: u64 = 4000;

@@ -236,6 +236,13 @@ fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
         "this wallet cannot tell how {} ended: ask the payees",
         count(unknown, "row")
     );
+    let stopped = those(|it| it == Status::Cancelling);
+    ensure!(
+        stopped == 0,
+        "this phone will never send {}, and the watchtowers have yet to store that. Sync, and \
+         repeat this",
+        count(stopped, "row")
+    );
     let cancelled = those(|it| it == Status::Cancelled);
     ensure!(
         cancelled == 0,

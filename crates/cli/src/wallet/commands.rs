@@ -251,10 +251,10 @@ pub enum Command {
     #[command(after_help = "Example:
   tallyfern wallet close --wait 60")]
     Close {
-        // Off, as an outdated copy forfeits the channel. It gets the money out with no relay: use
+        // Off, as an outdated copy forfeits the channel. It gets the money out with no server: use
         // it only if no other copy has been used since. The gain was not measured (journal 200,
         // 202).
-        /// The last resort for a copy with a channel from before 0.7.0, whose relay is gone. If the copy is old, all its money is lost.
+        /// The last resort for a close whose watchtowers are gone, or a copy with a channel from before 0.7.0. If a later copy of this wallet has been used, all its money is lost.
         #[arg(long)]
         unchecked: bool,
         /// The channel's number. Once one has been closed, `close` needs it, and says which it is.

@@ -113,22 +113,27 @@ impl<'a> Online<'a> {
         }
         // The chain has answered, so towers may too, though no relay carries the page.
         if !self.phone.is_shared() && self.phone.wallet().has_pages_but_no_relay() {
-            self.store_pages(LAST_PAGE_WAIT).await;
+            self.store_pages(LAST_PAGE_WAIT, |_| true).await;
         }
         self.phone.go_offline().await;
         mention_update(&self.phone, self.printer);
         self.printer.line(&Line::balance(self.phone.wallet()));
     }
 
-    /// Tells whether a restore would now know all that the wallet has done. It sends no payment.
-    pub async fn store_pages(&mut self, longest: Duration) -> bool {
+    /// Gives towers the diary's pages, and sends no payment. A daemon may always have some more, so
+    /// there it waits only for `has_its_part`.
+    pub async fn store_pages(&mut self, longest: Duration, has_its_part: impl Fn(&Phone) -> bool) {
         let (printer, wait) = (self.printer, longest.min(self.deadline - Instant::now()));
-        match &mut self.phone {
-            Held::Alone(phone) => {
-                phone.store_pages(wait, |it| printer.event(it)).await.is_ok()
-                    && phone.wallet().is_diary_stored()
+        let heard = self.heard;
+        let on_event = |event| {
+            if heard.covers(&event) {
+                printer.event(event);
             }
-            Held::Shared(seat) => seat.store_pages(wait).await,
+        };
+        // All is stored on the phone, so a failure here only leaves the page to the next command.
+        match &mut self.phone {
+            Held::Alone(phone) => _ = phone.store_pages(wait, on_event).await,
+            Held::Shared(seat) => _ = seat.run_until(wait, on_event, has_its_part).await,
         }
     }
 

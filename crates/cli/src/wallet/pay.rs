@@ -1,8 +1,8 @@
 //! `pay`.
 
 use anyhow::{Context, bail};
+use tallyfern_wallet::Order;
 use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
-use tallyfern_wallet::{Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
 
@@ -46,7 +46,7 @@ pub async fn pay(
     let order = Order { id, invoice, amount, memo, expiry: lifetime.expiry() };
     if options.from_purse && is_repeat && online.phone.wallet().paid_in_notes(id).is_none() {
         // It has no code any more, so it is reported as any other repeat is.
-        if online.phone.made(&order)?.is_some_and(|it| it.stage == OutgoingStage::Queued) {
+        if online.phone.made(&order)?.is_some_and(|it| it.status() == PaymentStatus::Queued) {
             bail!(
                 "this is payment {id}, which waits in the outbox. To pay in notes, cancel it first"
             );
@@ -93,7 +93,7 @@ pub async fn see_through(
     }
     mention_update(&online.phone, online.printer);
     let sent = online.phone.sent(id)?;
-    if sent.as_ref().is_some_and(|it| it.is_being_called_off()) {
+    if sent.as_ref().is_some_and(|it| it.is_being_called_off() && !it.is_cancelling()) {
         bail!("the payment is being called off; sync to learn whether that came in time");
     }
     if sent.as_ref().is_some_and(|it| it.is_declined()) {
@@ -102,9 +102,10 @@ pub async fn see_through(
     let whole = online.phone.store().payment_as_ordered(id)?;
     match whole.map_or((PaymentStatus::Elsewhere, None), |it| (it.status, it.reason)) {
         (PaymentStatus::Queued, _) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
-        (PaymentStatus::Rejected | PaymentStatus::Cancelled, Some(reason)) => {
-            bail!("the payment was rejected: {reason}")
-        }
+        (
+            PaymentStatus::Rejected | PaymentStatus::Cancelled | PaymentStatus::Cancelling,
+            Some(reason),
+        ) => bail!("the payment was rejected: {reason}"),
         (PaymentStatus::Elsewhere, Some(reason)) => {
             bail!("ask the payee about this payment: {reason}")
         }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
 use tallyfern_serve::{Office, Seat, batches};
-use tallyfern_wallet::phone::{Cancellation, Error, Qr, Statement, Store};
+use tallyfern_wallet::phone::{Cancellation, Error, Phone, Qr, Statement, Store};
 use tallyfern_wallet::{AcceptError, Accepted, Event, Span};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::purse::{SealedTender, TenderError};
@@ -69,6 +69,8 @@ pub enum StallLine {
     },
     Cancelling {
         id: Id,
+        /// False while its relay may yet turn out to have saved it.
+        stopped: bool,
     },
     Ticket {
         id: Id,
@@ -115,7 +117,13 @@ impl StallLine {
                 crate::terminal::harmless(file)
             ),
             Self::Cancelled { id } => write!(f, "Payment {id} cancelled. No money moved."),
-            Self::Cancelling { id } => {
+            Self::Cancelling { id, stopped: true } => {
+                write!(
+                    f,
+                    "Payment {id} is stopped, and its money is free. It is `cancelling` until a sync."
+                )
+            }
+            Self::Cancelling { id, stopped: false } => {
                 write!(f, "Cancelling payment {id} takes its relay's word...")
             }
             Self::Ticket { ticket, qr, .. } => {
@@ -146,28 +154,27 @@ pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyh
         online.printer.line(&Line::Purse(PurseLine::Withheld { id: Id(id) }));
         return Ok(());
     }
-    let was_queued = online.phone.wallet().outbox().any(|it| it == id);
     let cancellation = online.phone.cancel(id)?;
-    let events = online.phone.take_events();
-    if cancellation == Cancellation::Cancelled {
-        store_cancellation(&mut online, id).await?;
-        events.for_each(|event| online.printer.event(event));
-        if !was_queued {
-            online.printer.line(&Line::Stall(StallLine::Cancelled { id: Id(id) }));
+    online.phone.take_events().for_each(|event| online.printer.event(event));
+    match cancellation {
+        Cancellation::Cancelled => {
+            online.printer.line(&Line::Stall(StallLine::Cancelled { id: Id(id) }))
         }
-        return Ok(());
+        Cancellation::Cancelling => store_cancellation(&mut online, id).await?,
+        Cancellation::Undecided => {
+            online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id), stopped: false }));
+            let cause = online.until_sent(&[id].into()).await?.err();
+            online.phone.go_offline().await;
+            anyhow::ensure!(
+                online.phone.cancel(id)? != Cancellation::Undecided,
+                "the payment is not cancelled yet: {}. The next sync cancels it, unless its relay \
+                 had saved it already",
+                cause.unwrap_or_else(|| "its channel's close has yet to decide".into())
+            );
+            store_cancellation(&mut online, id).await?;
+        }
     }
-    events.for_each(|event| online.printer.event(event));
-    online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id) }));
-    let cause = online.until_sent(&[id].into()).await?.err();
-    online.phone.go_offline().await;
-    anyhow::ensure!(
-        online.phone.cancel(id)? == Cancellation::Cancelled,
-        "the payment is not cancelled yet: {}. The next sync cancels it, unless its relay had saved \
-         it already",
-        cause.unwrap_or_else(|| "its channel's close has yet to decide".into())
-    );
-    store_cancellation(&mut online, id).await
+    Ok(())
 }
 
 /// A restored wallet is given its batches again, whole. So a row is cancelled only once the diary
@@ -176,18 +183,22 @@ async fn store_cancellation(online: &mut Online<'_>, id: u64) -> anyhow::Result<
     let store = online.phone.store();
     let is_row = Office::exists(store) && batches::is_row(&Office::open(store)?, id)?;
     let wait = if online.phone.is_shared() { Seat::PAGE_WAIT } else { LAST_PAGE_WAIT };
-    let is_stored = online.store_pages(if is_row { Duration::MAX } else { wait }).await;
+    let has_ended = |it: &Phone| !it.wallet().is_cancelling(id);
+    online.store_pages(if is_row { Duration::MAX } else { wait }, has_ended).await;
+    online.refuse_read_only()?;
+    if has_ended(&online.phone) {
+        return Ok(());
+    }
     anyhow::ensure!(
-        is_stored || !is_row,
+        !is_row,
         "the cancel is not finished: this phone will never send the row, but no watchtowers have \
          stored that. A restored wallet would pay it if its batch were repeated. Sync, or repeat this"
     );
-    if !is_stored {
-        online.printer.warn(
-            "No watchtowers have stored the cancel, so only this phone knows of it. Until it has \
-             synced, a restored wallet would take the same order for a new one, and pay it.",
-        );
-    }
+    online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id), stopped: true }));
+    online.printer.warn(
+        "No watchtowers have stored the cancel, so only this phone knows of it. Until it has \
+         synced, a restored wallet would take the same order for a new one, and pay it.",
+    );
     Ok(())
 }
 

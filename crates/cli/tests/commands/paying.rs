@@ -95,7 +95,8 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let signal = |signal| towers.iter().for_each(|&id| kill_process(id, signal).unwrap());
     let words = shell.ok("wallet words -w bob");
     signal(Signal::STOP);
-    assert!(shell.ok("wallet close -w bob --wait 90").contains("The channel is closing"));
+    shell.fails("wallet close -w bob --wait 8", 1, "close unchecked");
+    shell.ok("wallet close -w bob --unchecked --wait 90");
     signal(Signal::CONT);
     // A phone that is lost in the middle of its close.
     shell.feed("wallet restore -w bob2 --wait 90", &words).unwrap();

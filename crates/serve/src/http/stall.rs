@@ -43,7 +43,8 @@ pub(super) async fn alone<T: Send + 'static>(
 /// Cancel a payment that is not saved
 ///
 /// Only the status `cancelled` or `rejected` means that no money moves. While it is `queued`, its relay
-/// has yet to say whether it had saved it, and `wait` waits for that. It needs `spend`.
+/// has yet to say whether it had saved it. While it is `cancelling`, this wallet will never send it, but
+/// a restored one would not know that yet. `wait` waits for both. It needs `spend`.
 #[utoipa::path(put, path = "/v1/payments/{key}/cancellation", tag = "paying", params(Keyed, Patience),
     responses((status = 200, description = "As it stands.", body = Payment), Refusal))]
 async fn cancel_payment(
@@ -58,13 +59,13 @@ async fn cancel_payment(
     alone(&desk, &shared, move |office, phone| Ok(phone.cancel(payments::id(office, &its_key))?))
         .await?;
     let deadline = Instant::now() + wait.into();
-    let payment = payment(&desk, key, wait).await?;
-    if payment.status == Status::Cancelled {
-        // A restored daemon pays a key that no page has.
-        let budget = (deadline - Instant::now()).max(Seat::PAGE_WAIT);
-        shared.seat().await.store_pages(budget).await;
+    let payment = payment(&desk, key.clone(), wait).await?;
+    if payment.status != Status::Cancelling {
+        return Ok(Json(payment));
     }
-    Ok(Json(payment))
+    let budget = (deadline - Instant::now()).max(Seat::PAGE_WAIT);
+    let look = move |office: &Office, store: &_| payments::get(office, store, &key);
+    desk.read_until(budget, look, |it| it.status != Status::Cancelling).await.map(Json)
 }
 
 #[derive(Serialize, ToSchema)]

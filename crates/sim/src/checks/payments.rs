@@ -316,7 +316,7 @@ impl World {
             let Order { from, to, .. } = trail.order;
             let (payer, payee, sent) = (self.phone(from), self.phone(to), trail.sent?);
             let is_moving = match sent.stage {
-                OutgoingStage::Queued => payer.is_online(),
+                OutgoingStage::Queued => payer.is_online() && !sent.is_cancelling(),
                 OutgoingStage::Saved => true,
                 _ => false,
             };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use tallyfern_channel::Channel;
 use tallyfern_channel::closing::{Closing, HoldChoice};
 use tallyfern_channel::tx::ChainView;
-use tallyfern_sim::cheats::{Forger, edit, say};
-use tallyfern_sim::{Action, Party, World};
+use tallyfern_sim::cheats::{Forger, say};
+use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::chain::OutputStatus;
@@ -133,17 +133,31 @@ fn the_words_do_not_give_a_channels_revocation_secrets() {
 }
 
 #[test]
-fn a_relay_that_only_answers_pings_holds_a_close_back_for_three_seconds() {
+fn a_relay_that_only_answers_pings_cannot_hold_a_close_back() {
     let mut world = world();
     world.distrust(RELAY);
-    world.partition(&[&[PHONE], &TOWERS]);
-    world.tap(|frame, _| {
-        if (frame.from, frame.to) == (RELAY, PHONE) {
-            edit(frame, |all: &mut Vec<ToPhone>| *all = vec![ToPhone::Pong]);
-        }
-        Action::Pass
-    });
+    world.rewrite((RELAY, PHONE), |all: &mut Vec<ToPhone>| *all = vec![ToPhone::Pong]);
     world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    world.run_for(3500);
+    assert_eq!(world.env.history.commitments.len(), 1);
+}
+
+#[test]
+fn a_close_waits_for_its_towers_until_it_is_ordered_unchecked() {
+    let mut world = world();
+    world.kill_relay(1);
+    world.partition(&[&[PHONE], &TOWERS]);
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    world.run_for(120_000);
+    assert!(world.env.history.commitments.is_empty());
+    assert_eq!(world.wallet(PAYEE).obstacle(), Some(tallyfern_wallet::phone::Obstacle::Close));
+
+    world.sleep(PAYEE);
+    world.wallet(PAYEE).check_last_resort().unwrap();
+    world.with_wallet(PAYEE, |wallet| wallet.close_unchecked()).unwrap();
+    world.restart_phone(PAYEE);
     world.wake(PAYEE);
     world.run_for(3500);
     assert_eq!(world.env.history.commitments.len(), 1);

@@ -308,7 +308,7 @@ fn a_friendly_close_in_mid_splice_does_not_hide_the_new_channel_from_its_phone()
     world.run_for(500);
     world.env.chain.ledger.force(splice).unwrap();
     pass_blocks(&mut world, 4);
-    world.close(PAYER).unwrap();
+    assert!(world.wallet(PAYER).closes().next().is_some(), "the close has passed to the splice");
     assert_swept(cash_out(&mut world, PAYER), LEFT, "mid-splice");
     assert_eq!(withdrawn(&world), WITHDRAWN);
 }

@@ -5,6 +5,7 @@ use tallyfern_sim::cheats::{TowerLie, edit, say};
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;
+use tallyfern_wallet::phone::{Obstacle, Refusal};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
@@ -164,6 +165,8 @@ fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
         world.run_for(60_000);
         assert!(world.hosted_channel(PAYEE).state().number > old.state().number);
         assert_eq!(groups_that_acknowledged(&world), acknowledging);
+        let cause = (full_groups == 2).then_some(Obstacle::Refused(Refusal::Full));
+        assert_eq!(world.wallet(PAYEE).obstacle(), cause);
         if full_groups == 1 {
             world.sleep(PAYEE);
             assert_punished(&mut world, &old, "spilled");

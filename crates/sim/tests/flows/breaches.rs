@@ -1,9 +1,12 @@
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{CloseError, ReadOnly, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
-use tallyfern_wire::phone::{ToRelay, Upload};
+use tallyfern_wire::phone::{ToPhone, ToRelay, Upload};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::{GroupId, codec};
 
@@ -159,7 +162,77 @@ fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_the_relay_is_awa
 }
 
 #[test]
-#[should_panic(expected = "it has forfeited its channel")]
 fn an_image_of_a_whole_phone_does_not_forfeit_its_channel_while_its_towers_are_away_too() {
     assert_image_closes_unpunished(3);
+}
+
+/// The relay greets the image as if it were the latest, and does not close by itself.
+#[test]
+fn an_old_image_does_not_forfeit_its_channel_to_a_relay_that_lies() {
+    for is_steered in [false, true] {
+        let mut world = World::new(Shape { phones: 2, towers: 6, ..Shape::default() });
+        let (phone, relay) = (Party::Phone(0), Party::Replica(0, 0));
+        let image = world.image(0);
+        let (greeting, group) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(None)));
+        let (heard, first) = (greeting.clone(), group.clone());
+        world.tap(move |frame, _| {
+            if (frame.from, frame.to) == (relay, phone) {
+                let is_welcome = |it: &ToPhone| matches!(it, ToPhone::Welcome(_));
+                if heard.borrow().is_empty() && frame.messages().iter().any(is_welcome) {
+                    heard.replace(frame.bytes.clone());
+                }
+            } else if (frame.from, frame.to) == (phone, relay) && is_steered && !frame.is_hello {
+                let mut all = frame.messages::<ToRelay>();
+                all.retain(|it| match it {
+                    ToRelay::Page { group, .. } => {
+                        first.replace(first.get().or(Some(*group))).is_some_and(|it| it != *group)
+                    }
+                    _ => true,
+                });
+                frame.set_messages(&all);
+            }
+            Action::Pass
+        });
+        visit(&mut world, 0);
+        world.wake(0);
+        for _ in 0..2 {
+            world.pay(0, 1, 5000, LONG).unwrap();
+            world.run_for(20_000);
+        }
+        world.sleep(0);
+        world.remove_taps();
+        world.distrust(relay);
+        world.tap(move |frame, _| {
+            if (frame.from, frame.to) == (relay, phone) {
+                frame.bytes = greeting.take();
+            }
+            let is_dropped = (frame.from, frame.to) == (phone, relay) && !frame.is_hello;
+            if is_dropped || frame.bytes.is_empty() && frame.from == relay {
+                Action::Drop
+            } else {
+                Action::Pass
+            }
+        });
+        world.run_image(0, image);
+        world.close(0).unwrap();
+        world.wake(0);
+        world.run_to_height(world.height() + 30);
+        assert_eq!(closers(&world), [], "steered: {is_steered}");
+        assert_eq!(world.wallet(0).read_only(), Some(ReadOnly::Outdated));
+    }
+}
+
+#[test]
+fn an_old_image_that_finds_its_page_taken_neither_cancels_nor_closes() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let id = world.pay(0, 1, 5000, LONG).unwrap();
+    let image = world.image(0);
+    [0, 1].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.kill_relay(0);
+    world.run_image(0, image);
+    world.cancel(0, id);
+    world.wake(0);
+    world.run_for(60_000);
+    assert_eq!(shown!(world, 0, Rejected), 0);
+    assert_eq!(world.close(0), Err(CloseError::ReadOnly(ReadOnly::Outdated)));
 }

@@ -49,7 +49,9 @@ fn a_cancelled_payment_is_paid_only_if_its_relay_had_saved_it() {
         visit(&mut world, TRADER);
         let was_saved = shown!(world, TRADER, Received) == 1;
         world.cancel(BUYER, id);
-        let at_once = !reasons(&world).is_empty();
+        let at_once = world.wallet(BUYER).is_cancelling(id);
+        assert!(!at_once || world.wallet(BUYER).balance().spendable == BALANCE);
+        assert_eq!(reasons(&world), [], "no towers know of it");
         world.restart_phone(BUYER);
         visit(&mut world, BUYER);
         assert_eq!(reasons(&world) == [Rejection::Cancelled], !was_saved, "{frames}");

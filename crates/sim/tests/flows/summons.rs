@@ -287,6 +287,9 @@ fn lost_phone_closes(stays_for_its_split: bool, towers_down: Range<u16>) -> Worl
     towers_down.clone().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
     world.run_image(0, lost);
     world.close(0).unwrap();
+    if !towers_down.is_empty() {
+        world.with_wallet(0, |wallet| wallet.close_unchecked()).unwrap();
+    }
     world.wake(0);
     assert!(world.run_until(60_000, |world| !closers(world).is_empty()));
     let window = Height::from(world.env.shape.penalty_window);

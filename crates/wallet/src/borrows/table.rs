@@ -41,8 +41,7 @@ query! {
 
 query! {
     closes: ClosesQuery;
-    reads channels, directory, funds, link, relays, unburied, visits, wake_token;
-    calls conversation;
+    reads channels, diary, diary_calls, directory, ownership, recovery;
 }
 
 query! {
@@ -308,8 +307,8 @@ handler! {
 
 handler! {
     read_pages: ReadPagesHandler;
-    changes channels, diary, diary_calls, directory_lookup;
-    lends backup_fetch, chain, closed_claims, directory, funds, incoming, last_height, link,
+    changes chain, diary, diary_calls, directory_lookup;
+    lends backup_fetch, channels, closed_claims, directory, funds, incoming, last_height, link,
         numbers, offered_early, outgoing, ownership, recovery, relays, towers, unburied, unopened,
         visits, waits;
     reads accepted, link_history, purses, silences, till, wake_token;
@@ -514,7 +513,7 @@ handler! {
 handler! {
     cancel_payment: CancelPaymentHandler;
     changes outgoing;
-    reads channels, funds, link, ownership, relays, unburied, visits, wake_token;
+    reads channels, diary, funds, link, ownership, relays, unburied, visits, wake_token;
     calls conversation;
 }
 
@@ -540,7 +539,7 @@ handler! {
         last_height, link, numbers, offered_early, outgoing, ownership, patience, recovery, relays,
         search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls anchoring, ask_chain, choose_relay, closes, follow_close, money, offer_payment, open_channel, recheck_blocks, recover_channel, scan_coins, spend_coins, suspect_close, take_diary;
+    calls anchoring, ask_chain, choose_relay, follow_close, money, offer_payment, open_channel, recheck_blocks, recover_channel, scan_coins, spend_coins, suspect_close, take_diary;
 }
 
 handler! {
@@ -550,7 +549,7 @@ handler! {
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls backups, conversation, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
+    calls backups, closes, conversation, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
 }
 
 /// Those that the root calls.
@@ -558,6 +557,7 @@ impl Parts {
     reorgs!(pub);
     conversation!(pub);
     backups!(pub);
+    closes!(pub);
     heights!(pub);
     features!(pub);
     money!(pub);

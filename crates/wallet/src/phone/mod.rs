@@ -44,7 +44,7 @@ use tallyfern_wire::directory::Directory;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use crate::records::address::{Address, AddressError};
-pub use crate::records::status::{Obstacle, Status};
+pub use crate::records::status::{Obstacle, Refusal, Status};
 pub use crate::records::text;
 pub use books::Books;
 pub use coins::FIRST_ROOM;
@@ -293,7 +293,7 @@ impl Phone {
         self.store_order()
     }
 
-    /// The last resort for a copy whose relay is gone. If the copy is old, it forfeits the channel.
+    /// See [`Wallet::close_unchecked`]. If this file is an old copy, it forfeits the channel.
     pub fn close_channel_unchecked(&mut self) -> Result<(), Error> {
         self.wallet.check_last_resort()?;
         let was_read_only = self.wallet.read_only().is_some();

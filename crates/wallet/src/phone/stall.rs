@@ -16,8 +16,11 @@ use crate::{
 pub enum Cancellation {
     /// No money has moved, and none will.
     Cancelled,
-    /// Its relay may have had the offer. The next sync cancels it, unless it was saved already.
+    /// This phone will never send it, and its money is free. A restore would not know that until
+    /// a sync or [`Phone::store_pages`] has told the towers.
     Cancelling,
+    /// Its relay may have had the offer. The next sync cancels it, unless it was saved already.
+    Undecided,
 }
 
 /// Why a payment has no ticket.
@@ -59,7 +62,7 @@ impl Store {
     pub fn ticket(&self, id: u64) -> Result<PaymentTicket, Error> {
         let sent = self.known_order(id)?;
         let cause = match sent.ticket() {
-            _ if sent.stage != OutgoingStage::Saved => NoTicket::NotSaved(sent.stage.into()),
+            _ if sent.stage != OutgoingStage::Saved => NoTicket::NotSaved(sent.status()),
             Some(ticket) => return Ok(ticket),
             None if sent.is_note() => NoTicket::InNotes,
             None if sent.payee.is_none() => NoTicket::Restored,
@@ -94,13 +97,14 @@ impl Phone {
     }
 
     /// Calls off a payment that is not saved, with or without coverage. It is safe to repeat.
-    /// A restore knows of it only after a sync or [`Self::store_pages`].
     pub fn cancel(&mut self, id: u64) -> Result<Cancellation, Error> {
         self.wallet.cancel(id)?;
         self.finish_turn()?;
-        match self.store.known_order(id)?.stage {
+        let sent = self.store.known_order(id)?;
+        match sent.stage {
             OutgoingStage::Rejected(_) => Ok(Cancellation::Cancelled),
-            OutgoingStage::Queued => Ok(Cancellation::Cancelling),
+            _ if sent.is_cancelling() => Ok(Cancellation::Cancelling),
+            OutgoingStage::Queued => Ok(Cancellation::Undecided),
             _ if self.wallet.parts.purses.may_withhold(id) => {
                 Err(PurseError::OnlyWithheld(id).into())
             }

@@ -40,7 +40,10 @@ impl Phone {
     /// As [`crate::Wallet::obstacle`], but no server is blamed for a payment that is under way.
     pub fn obstacle(&self) -> Option<Obstacle> {
         match self.wallet.obstacle()? {
-            Obstacle::Towers | Obstacle::Uncollected(_)
+            Obstacle::Towers
+            | Obstacle::Refused(_)
+            | Obstacle::Uncollected(_)
+            | Obstacle::Close
                 if !self.standstill.is_long(Instant::now()) =>
             {
                 self.wallet.lasting_obstacle()

@@ -29,6 +29,8 @@ pub enum PaymentStatus {
     Overdue,
     /// It was pending, and could not be collected this time. Its payer may still hold it.
     Interrupted,
+    /// It will never be sent, and its money is free. It ends once towers have stored that.
+    Cancelling,
 }
 
 impl PaymentStatus {
@@ -67,6 +69,7 @@ impl Outgoing {
     pub fn status(&self) -> PaymentStatus {
         match self.stage {
             OutgoingStage::Saved if self.handling.has_outlived_expiry() => PaymentStatus::Overdue,
+            _ if self.is_cancelling() => PaymentStatus::Cancelling,
             stage => stage.into(),
         }
     }
@@ -138,6 +141,7 @@ impl From<Entry> for PaymentSummary {
                     OutgoingStage::Refunded { .. } => {
                         (0, sent.is_declined().then(|| DECLINED.into()))
                     }
+                    _ if sent.is_cancelling() => (0, sent.handling.called_off().map(stopped)),
                     _ if sent.is_being_called_off() => (sent.fee, Some(CALLED_OFF.into())),
                     _ => (sent.fee, None),
                 };
@@ -161,6 +165,10 @@ impl From<Entry> for PaymentSummary {
             sale,
         }
     }
+}
+
+fn stopped(reason: Rejection) -> String {
+    format!("{reason}, and the watchtowers have yet to store that")
 }
 
 /// So that an app that waits for a payment's last event always gets one.

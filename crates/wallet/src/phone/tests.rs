@@ -179,7 +179,7 @@ async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
 async fn what_was_heard_before_a_suspension_is_dropped_with_its_coverage() {
     let (mut rig, sleep) = (Rig::new(), Duration::from_secs(600));
     rig.phone.go_online().unwrap();
-    rig.phone.wallet.parts.chain.on_followed(true, &[], 0);
+    rig.phone.wallet.parts.chain.on_followed(true, &[]);
     assert!(rig.phone.wallet.parts.chain.is_up_to_date());
     rig.phone.clock = Clock::behind_by(sleep);
     let asleep_ms = rig.phone.clock.unix_ms();

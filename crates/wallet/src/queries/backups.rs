@@ -30,6 +30,12 @@ impl BackupsQuery<'_> {
             && !self.diary_calls.courier.is_stuck()
     }
 
+    /// Whether a restore would lack old lines, which only this file has.
+    pub fn owes_history(&self) -> bool {
+        let writer = &self.diary.writer;
+        self.keeps_diary() && writer.ticket().is_some() && writer.has_untold_history()
+    }
+
     /// Whether no towers take a waiting withdrawal's page just now.
     pub fn is_withdrawal_stuck(&self) -> bool {
         self.withdrawal_awaits_page() && self.diary_calls.courier.is_stuck()
@@ -63,13 +69,14 @@ impl BackupsQuery<'_> {
     }
 
     /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.
-    /// But a withdrawal waits for its page, and a relay that has refused a channel may never give one.
+    /// But a withdrawal or a delivery waits for its page, and a relay that has refused a channel may never give one.
     pub fn is_reopening_after_restore(&self) -> bool {
         self.channels.home.is_none()
             && (self.recovery.restore.is_some() || self.funds.stays)
             && self.channels.ended.iter().any(Home::is_restored)
             && self.diary.writer.has_stored_volume()
             && !matches!(self.funds.wish, Some(Wish::PayOut(_)))
+            && !self.outgoing.iter().any(|it| it.is_undecided() && it.delivery().is_some())
             && self.link.session().is_none_or(|session| {
                 !session.application.is_committed() && !session.application.has_met_refusal()
             })

@@ -4,24 +4,44 @@ use tallyfern_wire::directory::RelayStatus;
 
 use crate::borrows::ClosesQuery;
 use crate::records::home::Home;
-use crate::timing::RELAYS_WORD_MS;
 
 impl ClosesQuery<'_> {
-    /// An image of the whole disk matches its mark, and only the relay or the diary can show it up. But
-    /// nobody can hold a close back for longer than this (R19).
-    pub fn awaits_relays_word(&self) -> bool {
-        // A relay that is abandoned, or has halted, has no more to say.
-        let is_due = |home: &Home| {
-            home.is_exposed() && home.phase.will_publish() && !self.is_abandoned(home)
+    /// An image of the whole disk matches its mark, and a relay gains by hiding that it is old. So
+    /// only the diary can vouch for it, and no timer ends this wait (R8).
+    pub fn awaits_towers(&self, home: &Home) -> bool {
+        let is_vouched = if home.is_restored() {
+            self.recovery.restore.is_none() && !self.diary.awaits_groups()
+        } else {
+            self.diary_calls.overtaking.is_vouched()
         };
-        let is_early = self.context.is_online()
-            && self.context.now_ms() < self.context.online_since_ms() + RELAYS_WORD_MS
-            && !self.visits.has_heard_of_halt();
-        let has_word = self
-            .link
-            .session()
-            .is_some_and(|it| it.is_welcomed() && !self.conversation().is_visiting());
-        self.channels.homes().any(is_due) && is_early && !has_word
+        home.needs_vouching() && !is_vouched
+    }
+
+    pub fn is_any_waiting(&self) -> bool {
+        self.channels.homes().any(|home| self.awaits_towers(home))
+    }
+
+    /// A restore reads all pages anyway.
+    pub fn needs_towers_word(&self) -> bool {
+        self.diary_calls.overtaking.is_page_taken()
+            || self.channels.homes().any(|home| home.needs_vouching() && !home.is_restored())
+    }
+
+    /// The file reads before it writes, as a page of its own could take the place of the proof.
+    pub fn holds_pages_back(&self) -> bool {
+        let overtaking = &self.diary_calls.overtaking;
+        overtaking.is_page_taken() || (self.is_home_due() && !overtaking.is_answered())
+    }
+
+    /// A restore can follow a commitment only if the diary has its state.
+    pub fn awaits_page(&self) -> bool {
+        self.is_home_due()
+            && self.ownership.read_only().is_none()
+            && !self.diary.writer.has_stored_news()
+    }
+
+    fn is_home_due(&self) -> bool {
+        self.channels.home.as_ref().is_some_and(Home::needs_vouching)
     }
 
     pub fn is_abandoned(&self, home: &Home) -> bool {

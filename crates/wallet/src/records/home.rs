@@ -65,6 +65,9 @@ pub(crate) struct Home {
     /// The phone has waived its published claim locks, and must never open them (R25).
     #[serde(with = "upgrade::added_since_0_7")]
     pub has_waived: bool,
+    /// Its user has had it closed without the towers' word that this file is the latest.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub is_forced: bool,
 }
 
 /// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
@@ -139,6 +142,7 @@ impl Home {
             cover: Cover::default(),
             is_unchecked: false,
             has_waived: false,
+            is_forced: false,
         }
     }
 
@@ -156,6 +160,12 @@ impl Home {
 
     pub fn is_restored(&self) -> bool {
         self.custody == Custody::Restored
+    }
+
+    /// Whether this file is to publish a state, which a later copy may have revoked.
+    pub fn needs_vouching(&self) -> bool {
+        let is_due = self.is_exposed() && self.phase.will_publish() && self.phase.is_unconfirmed();
+        is_due && !(self.is_forced || self.is_old)
     }
 
     /// A channel that only its relay can close, and has yet to.

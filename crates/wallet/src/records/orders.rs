@@ -23,8 +23,9 @@ pub enum CloseError {
     #[error("{0}, so closing from it could forfeit the whole channel")]
     ReadOnly(ReadOnly),
     #[error(
-        "nothing was closed, as this wallet's channel needs no last resort. An earlier close, if \
-         there was one, is made: a plain close would close the present channel too"
+        "nothing was closed, as this wallet's channel needs no last resort. That is for a plain close \
+         that cannot finish. An earlier close, if there was one, is made: a plain close would \
+         close the present channel too"
     )]
     Sound,
     #[error(

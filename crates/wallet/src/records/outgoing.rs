@@ -48,8 +48,8 @@ pub struct Outgoing {
     pub purchase: Purchase,
     #[serde(with = "upgrade::added")]
     pub(crate) handling: Handling,
-    /// It was only queued when this file lost its channel. It holds no money and is never offered,
-    /// but another copy may have sent it.
+    /// It was only queued when it was called off, or this file lost its channel. It holds no money
+    /// and is never offered, but another copy may have sent it.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(crate) is_stranded: bool,
 }
@@ -167,6 +167,11 @@ impl Outgoing {
         self.is_queued() && self.handling.called_off().is_some()
     }
 
+    /// This file will never send it, and has its money free. Its end is shown once the diary has it.
+    pub fn is_cancelling(&self) -> bool {
+        self.is_stranded && self.is_being_called_off()
+    }
+
     /// Whether it was refunded because its payee has another payment for its order.
     pub fn is_declined(&self) -> bool {
         matches!(self.stage, OutgoingStage::Refunded { .. })
@@ -189,6 +194,7 @@ impl Outgoing {
     /// Whether its money is sure to be back.
     pub(crate) fn has_failed(&self) -> bool {
         matches!(self.stage, OutgoingStage::Rejected(_) | OutgoingStage::Refunded { .. })
+            || self.is_cancelling()
     }
 
     pub(crate) fn sealing(&self) -> Option<Sealing> {

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use tallyfern_wire::RelayId;
+use tallyfern_wire::envelope::Finding;
 
 use crate::records::custody::ReadOnly;
 
@@ -53,6 +54,8 @@ impl Status {
 pub enum Obstacle {
     #[error("too few watchtowers answer")]
     Towers,
+    #[error("the watchtowers {0}")]
+    Refused(Refusal),
     #[error(
         "{0} of the payments held for this wallet cannot be collected yet: a relay is down or \
          short of funds"
@@ -74,4 +77,36 @@ pub enum Obstacle {
          were paid before its restore, and it cannot reach them"
     )]
     Unread,
+    #[error(
+        "the watchtowers have yet to store this wallet's older history, which a restore would lack"
+    )]
+    History,
+    #[error(
+        "a close waits until the watchtowers show that no later copy of this wallet has been used, \
+         and store its page. Too few of them do. If they are gone for good, close unchecked: that \
+         forfeits the channel if this phone was put back from an old image"
+    )]
+    Close,
+}
+
+/// Why watchtowers that answer do not guard a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("are full, and have no room for this wallet's records")]
+    Full,
+    #[error("are behind the chain")]
+    Behind,
+    #[error("call this wallet's records invalid")]
+    Denied,
+}
+
+impl Refusal {
+    pub(crate) fn of(finding: Finding) -> Option<Self> {
+        match finding {
+            Finding::Full => Some(Self::Full),
+            Finding::Behind => Some(Self::Behind),
+            Finding::Denied => Some(Self::Denied),
+            Finding::Good | Finding::Spent | Finding::Late | Finding::Taken => None,
+        }
+    }
 }

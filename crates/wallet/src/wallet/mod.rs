@@ -181,10 +181,6 @@ impl Wallet {
         // 8. Ask the chain about all of the above, and tell the diary.
         self.parts.watch_chain().watch_chain();
         self.parts.recover_channel().tell_of_doubts();
-        // A restore that has found its towers silent lets no delivery wait for a page.
-        if self.parts.diary.awaits_groups() && !self.parts.diary.writer.has_stored_volume() {
-            self.parts.end_payment().show_heard_deliveries();
-        }
         if self.parts.backups().keeps_diary() {
             self.parts.diary.tell_profile(&self.parts.profile);
         }

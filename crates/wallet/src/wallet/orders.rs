@@ -29,15 +29,15 @@ impl Wallet {
         self.parts.attempts.take(&mut self.parts.reserved_attempts)
     }
 
-    /// Publishes the current state. The balance then waits out the penalty window, while the wallet
-    /// opens a new channel. A channel of 0.2.0 is spliced first, as other copies can revoke in it (R8).
+    /// Publishes the current state, once towers have shown that this file is the latest. The balance
+    /// then waits out the penalty window, while the wallet opens a new channel. A channel of 0.2.0 is spliced first, as other copies can revoke in it (R8).
     pub fn close(&mut self) -> Result<(), CloseError> {
         self.parts.close_channel().close()
     }
 
-    /// The last resort when the relay is gone and the channel is from before 0.7.0, so that it has no
-    /// exit: for a copy of a wallet's file, or a channel of 0.2.0. If any other copy has used the
-    /// channel since, it is forfeited.
+    /// The last resort for a close whose towers are gone. Also when the relay is gone and the channel
+    /// has no exit: for a copy of a wallet's file, or a channel of 0.2.0. If any other copy has used
+    /// the channel since, it is forfeited.
     pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
         self.parts.overrule_checks().close_unchecked()
     }

@@ -34,7 +34,10 @@ impl Wallet {
 
     /// Whether this coverage may yet get pages stored, or bring those that a close or an order needs.
     fn has_diary_work(&self) -> bool {
-        self.parts.backups().has_pages_to_store() || self.expects_pages()
+        // Only a sync stays for all of a long past.
+        let has_done_its_part =
+            self.parts.diary.writer.has_stored_news() && self.parts.diary_calls.pace.is_spent();
+        (self.parts.backups().has_pages_to_store() && !has_done_its_part) || self.expects_pages()
     }
 
     /// A tower that has failed once in this coverage is not waited for.
@@ -68,7 +71,8 @@ impl Wallet {
 
     /// Whether towers have all that the wallet has told its diary, so that a restore would know it.
     pub fn is_diary_stored(&self) -> bool {
-        self.parts.backups().keeps_diary() && self.parts.diary.writer.is_written()
+        let writer = &self.parts.diary.writer;
+        self.parts.backups().keeps_diary() && writer.is_written() && !writer.has_untold_history()
     }
 
     pub(crate) fn has_read_chain(&self) -> bool {

@@ -35,10 +35,15 @@ impl Wallet {
         self.parts.link.session().is_some_and(|it| it.promises.awaited_until_ms().is_some())
     }
 
-    /// `Event::Rejected` follows: in the next turn if the payment has never been offered, and else
-    /// under coverage. If its relay has saved it first, it goes on instead.
+    /// A payment that has never been offered is stopped in the next turn, and any other under
+    /// coverage, unless its relay has saved it first. `Event::Rejected` follows once towers have that.
     pub fn cancel(&mut self, id: u64) -> Result<(), ReadOnly> {
         self.parts.cancel_payment().cancel(id)
+    }
+
+    /// See [`crate::Outgoing::is_cancelling`].
+    pub fn is_cancelling(&self, id: u64) -> bool {
+        self.parts.outgoing.cancelling(true).any(|(_, sent)| sent.id == id)
     }
 
     /// Tells what the boot clock reads at `now_ms`. Call it before the first turn, and whenever the

@@ -28,6 +28,9 @@ const FAR_KEYS: u32 = 1024;
 impl Wallet {
     /// A last resort that is given again must not close the sound channel that has opened since.
     pub fn check_last_resort(&self) -> Result<(), CloseError> {
+        if self.parts.channels.homes().any(Home::needs_vouching) {
+            return Ok(());
+        }
         let is_sound = |home: &Home| home.custody != Custody::Shared && !home.phase.will_publish();
         let is_needless = self.parts.ownership.read_only().is_none()
             && self.parts.channels.home.as_ref().is_some_and(is_sound)
@@ -141,7 +144,8 @@ impl Wallet {
     }
 
     pub fn obstacle(&self) -> Option<Obstacle> {
-        self.session_obstacle().or(self.lasting_obstacle())
+        let close = self.parts.closes().is_any_waiting().then_some(Obstacle::Close);
+        close.or(self.session_obstacle()).or(self.lasting_obstacle())
     }
 
     /// What leaves a sync unfinished, though it has done all that it can.
@@ -149,6 +153,7 @@ impl Wallet {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
         (self.silent_relay().map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
+            .or(self.parts.backups().owes_history().then_some(Obstacle::History))
             .filter(|_| self.parts.ownership.read_only().is_none())
     }
 
@@ -162,7 +167,7 @@ impl Wallet {
         let lacks_height =
             self.parts.heights().height().is_none() && self.parts.heights().wants_height();
         if lacks_height || !self.parts.channels.usable_home()?.owed.is_empty() {
-            return Some(Obstacle::Towers);
+            return Some(self.parts.towers.refusal().map_or(Obstacle::Towers, Obstacle::Refused));
         }
         if session.inbox.has_bids() && self.doubts_of_history().has(Doubt::UnreadTowers) {
             return Some(Obstacle::Unread);
@@ -207,7 +212,8 @@ impl Wallet {
         let is_cut_off =
             matches!(self.parts.standing().status(), Status::Closed | Status::NoChannel)
                 && self.parts.directory.status(self.parts.relays.relay()).has_ended();
-        (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.is_settled())
+        let is_all_done = !self.has_unshown_letters() && !self.parts.backups().has_pages_to_store();
+        (self.is_synced() && is_all_done) || (is_cut_off && self.is_settled())
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -1,4 +1,4 @@
-//! What a restore knows of a single payment that was cancelled before any relay had it.
+//! What waits for the towers: the cancel of a payment that no relay has had, and a close.
 
 use serde_json::{Value, json};
 
@@ -27,17 +27,41 @@ fn a_cancel_that_reaches_no_towers_says_that_a_restore_would_not_know_it() {
 }
 
 #[test]
-#[should_panic(expected = "the cancelled order is paid")]
-fn a_restore_knows_a_cancel_that_reached_no_towers() {
+fn a_cancel_is_shown_as_ended_only_once_a_restore_would_know_it() {
     let shell = Rehearsal::start("--block-ms 300 --replicas 1");
     let (_, bob) = cancel_with_no_towers(&shell);
-    restore(&shell, "found");
-    let repeat = format!("wallet pay -w found {bob} 700 --id 7 --wait 90");
-    let statuses = eventually(|| {
-        let said = shell.feed(&repeat, "");
-        Some(shell.statuses("found")).filter(|it| !it.is_empty()).ok_or(format!("{said:?}"))
+    assert_eq!(shell.statuses("alice"), ["cancelling"]);
+    assert_eq!(shell.json("wallet balance -w alice")[0]["sending"], 0);
+    shell.fails(&format!("wallet pay -w alice {bob} 700 --id 7 --offline"), 1, "was rejected");
+    eventually(|| {
+        let said = shell.feed("wallet sync -w alice", "");
+        (shell.statuses("alice") == ["cancelled"]).then_some(()).ok_or(format!("{said:?}"))
     });
-    assert_eq!(statuses, ["cancelled"], "the cancelled order is paid");
+    restore(&shell, "found");
+    shell.fails(&format!("wallet pay -w found {bob} 700 --id 7 --wait 90"), 1, "was cancelled");
+    assert_eq!(shell.statuses("found"), ["cancelled"]);
+}
+
+#[test]
+fn an_order_that_equals_one_that_is_cancelling_is_a_new_one() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let pay = format!("wallet pay -w alice {} 700 --offline", shell.alice_and_bob());
+    let said = shell.json(&pay);
+    let id = said.iter().find_map(|it| it["id"].as_str()).unwrap();
+    shell.ok("deploy stop --force group-0");
+    shell.ok(&format!("wallet cancel -w alice {id}"));
+    shell.ok(&pay);
+    assert_eq!(shell.statuses("alice"), ["cancelling", "queued"]);
+}
+
+#[test]
+fn a_close_with_no_towers_names_the_way_out() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    shell.alice_and_bob();
+    shell.ok("deploy stop --force group-0 relay-0 relay-1");
+    shell.fails("wallet close -w alice --wait 8", 1, "close unchecked");
+    let said = shell.json("wallet close -w alice --unchecked --wait 60");
+    assert!(said.iter().any(|it| it["kind"] == "published"), "{said:?}");
 }
 
 #[test]

@@ -5,7 +5,6 @@ use tallyfern_sim::{Death, Disk};
 use super::*;
 
 #[test]
-#[should_panic(expected = "a delivered payment is undone")]
 fn a_delivery_that_is_shown_in_a_closed_channel_with_no_towers_is_not_undone() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);

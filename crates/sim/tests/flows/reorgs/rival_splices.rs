@@ -127,6 +127,8 @@ fn a_hold_that_the_winning_splice_lacks_is_not_delivered() {
         let image = world.image(PAYER);
         let lost = lose_splice(&mut world);
         world.run_image(PAYER, image);
+        // Its later pages would turn it read-only.
+        world.erase_diary(PAYER);
         hold(&mut world, PAYER, PAYEE, Expiry::After(LIFE));
         assert_eq!(shown!(world, PAYER, Saved), 2);
         if is_splicing {

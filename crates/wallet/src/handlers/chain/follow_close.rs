@@ -115,7 +115,7 @@ impl FollowCloseHandler<'_> {
         };
         let resolutions: Vec<_> = closing.map(resolve).collect();
         spliced.into_iter().for_each(|line| self.channels.note_checked(line));
-        let mut is_whole = !self.closes().awaits_relays_word();
+        let mut is_whole = true;
         self.chain.watch(resolutions.iter().flat_map(|(_, it)| it.watch.iter().copied()).collect());
         for (line, mut resolution) in resolutions {
             if resolution.watch.iter().any(|outpoint| facts.status(outpoint).is_none()) {
@@ -164,7 +164,7 @@ impl FollowCloseHandler<'_> {
         let unheard = txid.and_then(|it| home.unheard_published_as(it)).map(|it| it.live().clone());
         let uncovered =
             unheard.into_iter().chain(home.uncovered.iter().cloned().map(LiveState::unsigned));
-        let can_publish = !(home.is_old || home.replaced || self.closes().awaits_relays_word());
+        let can_publish = !(home.is_old || home.replaced || self.closes().awaits_towers(home));
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),

@@ -9,19 +9,11 @@ use crate::io::ChainAnswer;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::{Answered, SeenCoins};
 use crate::records::coins::{OwnCoin, Wish};
-use crate::timing::{RELAYS_WORD_MS, WORD_PAUSE_MS};
 
 /// After this many failed dials the phone looks at its funding itself, once.
 const UNREACHABLE_AFTER: u32 = 12;
 
 impl WatchChainHandler<'_> {
-    /// `None` unless a close waits for the relay's word. The pause never lengthens that wait.
-    fn next_look_for_word_ms(&self) -> Option<u64> {
-        let since_ms =
-            self.closes().awaits_relays_word().then(|| self.context.online_since_ms())?;
-        Some((self.context.now_ms() + WORD_PAUSE_MS).min(since_ms + RELAYS_WORD_MS))
-    }
-
     fn has_chain_work(&self) -> bool {
         let awaits_coins = self.money().lacks_channel() && self.money().reopening_coins().is_none();
         let awaits_deposit = self.channels.usable_home().is_some()
@@ -118,8 +110,7 @@ impl WatchChainHandler<'_> {
         self.scan_coins().on_scan(page, coins);
         let is_whole = self.follow_close().follow_closes(&facts) && !self.recovery.scans;
         self.recheck_blocks().forget_buried(&facts);
-        let again_ms = self.next_look_for_word_ms().unwrap_or(0);
-        self.chain.on_followed(is_whole, &offered, again_ms);
+        self.chain.on_followed(is_whole, &offered);
     }
 
     fn see_coins(&mut self, facts: &Facts) {

@@ -53,9 +53,9 @@ impl CloseChannelHandler<'_> {
     fn drop_unsigned_payments(&mut self, line: Line) {
         let unsigned =
             self.outgoing.select(|sent| sent.line == line && self.channels.is_unsigned(sent));
-        unsigned.iter().for_each(|hash| {
-            self.outgoing.show_rejected(hash, Rejection::ChannelClosed, self.effects)
-        });
+        unsigned
+            .iter()
+            .for_each(|hash| self.outgoing.withdraw(hash, Rejection::ChannelClosed, self.effects));
         let proven =
             self.outgoing.select(|sent| matches!(sent.stage, OutgoingStage::Delivered { .. }));
         proven.iter().for_each(|hash| self.outgoing.finish(hash));

@@ -9,6 +9,7 @@ use crate::io::{Event, LinkId};
 use crate::parts::towers::heights::Heights;
 use crate::parts::towers::requests::{Progress, Sent};
 use crate::records::home::Claims;
+use crate::records::status::Refusal;
 
 impl CountAttestationsHandler<'_> {
     /// Waiting on could use up the blocks that are left to a claim's deadline.
@@ -70,6 +71,9 @@ impl CountAttestationsHandler<'_> {
         if agree(Finding::Late) {
             self.towers.note_late_claim(sent.errand.claim);
         }
+        if let Some(refusal) = Refusal::of(answer.finding).filter(|_| agree(answer.finding)) {
+            self.towers.note_refusal(refusal);
+        }
         match progress {
             Progress::Quorum { towers, heights, is_short } => {
                 if is_short {
@@ -123,7 +127,7 @@ impl CountAttestationsHandler<'_> {
         // A tower says `Spent` however long ago it lost the chain.
         let heights = heights.filter(|_| !self.channels.home().replaced);
         heights.inspect(|&heights| self.towers.height.take(heights, sent.at_ms, now_ms));
-        self.towers.routing.on_quorum(sent.route, errand.is_upload());
+        self.towers.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {
             self.channels.on_covered(sent.group, last, &self.directory);
             for state in first..=last {

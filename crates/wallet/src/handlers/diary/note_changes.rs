@@ -39,30 +39,25 @@ impl News<'_> {
             return;
         }
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));
+        let is_unsent =
+            matches!(progress.step, Step::Sent { stage: OutgoingStage::Rejected(_), .. });
         let haste = match known {
             Some(known) if known == print => return,
             // It has moved no money, but a restored wallet that lacked its id would pay its repeat.
-            None if matches!(
-                progress.step,
-                Step::Sent { stage: OutgoingStage::Rejected(_), .. }
-            ) =>
-            {
-                Haste::Soon
-            }
+            None if is_unsent => Haste::Soon,
             None => Haste::Now,
             Some(_) if progress.step.has_outcome() || !progress.is_open => Haste::Soon,
             Some(_) => Haste::None,
         };
-        let begun = known.is_none().then(begun);
+        // The writer knows which payments' terms are unstored, and a cancel waits for that.
+        let begun = (known.is_none() || is_unsent).then(begun);
         self.payments.push(PaymentNews { number, begun, ordered, progress, print, haste });
     }
 
     fn add_sent(&mut self, number: u64, sent: &Outgoing, is_open: bool) {
-        // A restore needs nothing more of one that is delivered.
-        let is_open = is_open && sent.delivery().is_none();
-        let progress = Progress { line: sent.line, is_open, step: Step::of_sent(sent) };
+        let progress = Progress::of_sent(sent, is_open);
         self.add_payment(number, progress, sent.purchase.slip.sold(), || Begun::of_sent(sent));
-        let is_untold = || is_open && self.writer.print(Subject::Ticket(number)).is_none();
+        let is_untold = || progress.is_open && self.writer.print(Subject::Ticket(number)).is_none();
         if let Some(ticket) = sent.handling.ticket().filter(|_| is_untold()) {
             let entry = Entry::Ticket(number, ticket.clone().into());
             self.others.push((entry, Some(Print::of(&number)), Haste::Soon));
@@ -80,6 +75,11 @@ impl News<'_> {
             let state = self.wallet.channels.line(sent.line).map(|home| home.channel.state());
             if is_due(sent) || state.is_some_and(|it| it.lock(&sent.face.hash).is_some()) {
                 self.add_sent(number, sent, is_open);
+            }
+        }
+        for (number, sent) in outgoing.cancelling(is_all) {
+            if self.wallet.channels.is_own_cancel(sent) {
+                self.add_sent(number, sent, false);
             }
         }
         for (number, got, is_open) in incoming.changes(is_all) {
@@ -245,6 +245,7 @@ impl NoteChangesHandler<'_> {
         let has_changed = is_unsaved
             || self.diary.is_changed()
             || self.outgoing.changes(false).next().is_some()
+            || self.outgoing.cancelling(false).next().is_some()
             || self.incoming.changes(false).next().is_some();
         // A wallet that is only looked at has no clock, and stores nothing.
         if !self.backups().keeps_diary() || !(has_changed || (is_first && self.context.is_online()))

@@ -19,6 +19,8 @@ use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
 const SLOW_PAGE_BYTES: usize = 990;
+/// So many entries take a slow link several pages, one after the other.
+const SLOW_BACKLOG: usize = 64;
 
 impl WritePagesHandler<'_> {
     fn diary_groups(&mut self) -> Vec<GroupId> {
@@ -28,20 +30,13 @@ impl WritePagesHandler<'_> {
 
     pub fn write_diary(&mut self, is_unsaved: bool) {
         self.send_what_is_due(is_unsaved);
-        // A relay's word that it has more outcomes does not count, as that would cost it nothing.
-        let is_put_off = self.backups().is_reopening_after_restore()
-            || (self.link.slow_round_trip_ms().is_some() && self.backups().is_link_needed());
-        // An honest relay takes the hold at once, so a lying one gains nothing from silent towers.
-        let awaits_relay = || {
-            !self.diary.writer.is_written()
-                && self.backups().keeps_diary()
-                && self.conversation().trading_session().is_some()
-                && self
-                    .outgoing
-                    .iter()
-                    .all(|it| it.delivery().is_none() || self.channels.is_open(it.line))
-        };
-        if !(self.backups().has_pages_to_store() || awaits_relay()) || is_put_off {
+        // A read-only file writes no more pages, and no restore goes by what it has shown.
+        let is_stored = self.backups().keeps_diary() && self.diary.writer.has_stored_news();
+        // Promise 3: a slow link cannot carry the pages of a long backlog in time.
+        let is_swamped = self.diary.writer.unwritten_entries() >= SLOW_BACKLOG
+            && self.link.slow_round_trip_ms().is_some()
+            && self.backups().is_link_needed();
+        if is_stored || is_swamped || self.ownership.read_only().is_some() {
             self.end_payment().show_heard_deliveries();
         }
         self.say_last_words();
@@ -106,10 +101,14 @@ impl WritePagesHandler<'_> {
         if writer.is_written() {
             return self.send_notices(session);
         }
-        // A restore has no session, and a later one must find its generation. A withdrawal from plain
-        // coins waits for its page, and may have no relay.
-        let is_urgent =
-            self.recovery.restore.is_some() || matches!(self.funds.wish, Some(Wish::PayOut(_)));
+        if self.closes().holds_pages_back() {
+            return;
+        }
+        // A restore has no session, and a later one must find its generation. A close, and a
+        // withdrawal from plain coins, wait for their pages and may have no relay.
+        let is_urgent = self.recovery.restore.is_some()
+            || self.closes().is_any_waiting()
+            || matches!(self.funds.wish, Some(Wish::PayOut(_)));
         let patience_ms =
             if is_urgent || self.context.is_for_pages() { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.diary_calls.courier;
@@ -138,10 +137,8 @@ impl WritePagesHandler<'_> {
         let ahead = due().map(|it| it.sealed.len()).sum();
         let waiting = due().filter(|it| !courier.is_carrying(it));
         for page in waiting.cloned().collect::<Vec<_>>() {
-            // It stays with the group that it has spilled to, so that its pages lie in few runs.
-            let (mut order, last) = (self.diary_groups(), self.diary.writer.last_group());
-            let start = order.iter().position(|&group| Some(group) == last);
-            order.rotate_left(start.unwrap_or(0));
+            let order = self.diary_groups();
+            let order = self.diary.writer.groups_in_turn(order);
             self.send_page(page, (route.group(&order), route), session, Some(ahead));
         }
     }
@@ -236,10 +233,15 @@ impl WritePagesHandler<'_> {
                 }
                 self.open_channel().sign_once_in_diary();
             }
-            Some(Result::Taken) => {
-                let step = 1 + u64::from(u16::from_le_bytes(self.effects.draw_bytes()));
-                self.diary.begin_volume(self.diary.writer.volume().saturating_add(step));
+            // The words may have had another file, which this one is no copy of.
+            Some(Result::Taken) if self.diary.writer.stored_through().is_none() => {
+                self.diary.leave_volume(self.effects);
                 self.diary_calls.end_diary_calls(self.effects);
+            }
+            Some(Result::Taken) => {
+                let links = std::mem::take(&mut self.diary_calls.courier).into_links();
+                links.for_each(|link| self.effects.output(Output::Close { link }));
+                self.diary_calls.overtaking.note_taken_page();
             }
             None => {}
         }

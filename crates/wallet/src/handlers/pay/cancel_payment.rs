@@ -4,6 +4,7 @@ use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::sale::{Bill, Moment};
 
 use crate::borrows::CancelPaymentHandler;
+use crate::parts::diary::entry::Progress;
 use crate::records::custody::ReadOnly;
 use crate::records::outgoing::Outgoing;
 
@@ -26,11 +27,26 @@ impl CancelPaymentHandler<'_> {
             };
             self.outgoing.handle(is_due, |it| it.pass_time(now_ms));
             self.end_called_off();
+            self.show_stored_ends();
+        }
+    }
+
+    /// Until towers have the page, a restore would take the order for a new one. And this file may
+    /// be an old image, whose later self has sent it.
+    fn show_stored_ends(&mut self) {
+        let is_stored = |(number, sent): &(u64, &Outgoing)| {
+            self.channels.is_own_cancel(sent)
+                && self.diary.writer.has_stored_line(*number, Progress::of_sent(sent, false))
+        };
+        let stored = self.outgoing.cancelling(true).filter(is_stored).map(|it| it.1.face.hash);
+        for hash in Vec::from_iter(stored) {
+            self.outgoing.take_stranded(&hash);
+            self.outgoing.show_rejected(&hash, Rejection::Cancelled, self.effects);
         }
     }
 
     /// Once an offer may have left, the relay may have proposed its hold, and a proposal stands until
-    /// it is signed. So only a greeting without one ends such a payment here. Otherwise the relay's
+    /// it is signed. So only a greeting without one stops such a payment here. Otherwise the relay's
     /// record decides, on the `CallOff` that goes ahead of the phone's signature.
     fn end_called_off(&mut self) {
         let Some(home) = self.channels.usable_home() else { return };
@@ -47,7 +63,7 @@ impl CancelPaymentHandler<'_> {
                 && is_unproposed(sent)
         });
         for hash in &ended {
-            self.outgoing.show_rejected(hash, Rejection::Cancelled, self.effects);
+            self.outgoing.withdraw(hash, Rejection::Cancelled, self.effects);
         }
     }
 }

@@ -84,7 +84,7 @@ impl EndPaymentHandler<'_> {
         };
         for hash in self.outgoing.select(has_lapsed) {
             self.link.talk().offers.forget(&hash);
-            self.outgoing.show_rejected(&hash, Rejection::Lapsed, self.effects);
+            self.outgoing.end_unsaved(&hash, Rejection::Lapsed, self.effects);
             self.acknowledge_end().acknowledge(&ToRelay::OutcomeStored(hash));
         }
     }

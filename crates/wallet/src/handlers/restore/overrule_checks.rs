@@ -1,4 +1,4 @@
-//! The last resorts of a user whose file is read-only, or whose relay is gone (R8).
+//! The last resorts of a user whose file is read-only, or whose relay or towers are gone (R8).
 
 use crate::borrows::OverruleChecksHandler;
 use crate::records::custody::ReadOnly;
@@ -7,6 +7,15 @@ use crate::records::orders::CloseError;
 
 impl OverruleChecksHandler<'_> {
     pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
+        if self.ownership.is_inert() || !self.channels.homes().any(Home::needs_vouching) {
+            self.resolve_to_publish()?;
+        }
+        self.channels.force_closes();
+        self.chain.read_chain_now();
+        Ok(())
+    }
+
+    fn resolve_to_publish(&mut self) -> Result<(), CloseError> {
         let has_one = self.channels.home.is_some() || self.channels.ended.iter().any(is_candidate);
         // A refusal must come before the takeover, which makes candidates of just these.
         let may_publish =
@@ -37,7 +46,6 @@ impl OverruleChecksHandler<'_> {
             return Ok(());
         };
         self.channels.publish(line);
-        self.chain.outdate();
         Ok(())
     }
 

@@ -177,10 +177,10 @@ impl ChainWatch {
     }
 
     /// If more is to be read or sent, the next question is due at `again_ms`.
-    pub fn on_followed(&mut self, is_whole: bool, offered: &[Vec<Transaction>], again_ms: u64) {
+    pub fn on_followed(&mut self, is_whole: bool, offered: &[Vec<Transaction>]) {
         self.up_to_date = is_whole && (self.packages.is_empty() || self.packages == offered);
         if !self.up_to_date {
-            self.not_before_ms = again_ms;
+            self.not_before_ms = 0;
         }
     }
 

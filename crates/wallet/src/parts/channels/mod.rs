@@ -133,6 +133,11 @@ impl Channels {
             && !self.is_locked(&sent.face.hash)
     }
 
+    /// Whether only its page keeps it from ending. After a restore, the diary and the relays decide.
+    pub fn is_own_cancel(&self, sent: &Outgoing) -> bool {
+        sent.is_cancelling() && !self.is_restored_line(sent.line)
+    }
+
     /// Whether a state that either side could publish, unrevoked, has this hold.
     pub fn is_locked(&self, hash: &PaymentHash) -> bool {
         let mut states = self.homes().flat_map(|home| home.channel.live_states());
@@ -303,8 +308,10 @@ impl Channels {
         spliced_line
     }
 
-    pub fn mark_ended_as_old(&mut self) {
-        self.edit().ended.iter_mut().for_each(|home| home.is_old = true);
+    /// Every close that has been resolved on goes ahead without the towers' word.
+    pub fn force_closes(&mut self) {
+        let due = self.homes().filter(|home| home.needs_vouching()).map(|home| home.line);
+        Vec::from_iter(due).into_iter().for_each(|line| self.edit_line(line).is_forced = true);
     }
 
     /// Gives the channel that `home` is a splice of.

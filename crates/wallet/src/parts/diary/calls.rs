@@ -30,13 +30,16 @@ impl DiaryCalls {
     }
 
     pub fn has_link(&self, link: LinkId) -> bool {
-        self.courier.has_link(link) || self.reader.has_link(link) || self.overtaking.has_link(link)
+        self.courier.has_link(link)
+            || self.reader.has_link(link)
+            || self.overtaking.calls.has_link(link)
     }
 
     pub fn end_diary_calls(&mut self, effects: &mut Effects) {
         let DiaryCalls { courier, last_words, reader, overtaking, .. } = std::mem::take(self);
         self.last_words = last_words;
-        let links = courier.into_links().chain(reader.into_links()).chain(overtaking.into_links());
+        let links =
+            courier.into_links().chain(reader.into_links()).chain(overtaking.calls.into_links());
         links.for_each(|link| effects.output(Output::Close { link }));
     }
 
@@ -57,6 +60,6 @@ impl DiaryCalls {
         let Self { courier, reader, overtaking, .. } = self;
         courier.on_closed(link, (directory, now_ms));
         reader.fail(link, now_ms);
-        overtaking.forget(link);
+        overtaking.calls.fail(link, now_ms);
     }
 }

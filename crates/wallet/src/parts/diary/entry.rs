@@ -243,9 +243,20 @@ pub(crate) enum Step {
     },
 }
 
+impl Progress {
+    pub fn of_sent(sent: &Outgoing, is_open: bool) -> Self {
+        // A restore needs nothing more of one that is delivered.
+        let is_open = is_open && sent.delivery().is_none();
+        Self { line: sent.line, is_open, step: Step::of_sent(sent) }
+    }
+}
+
 impl Step {
     pub fn of_sent(sent: &Outgoing) -> Self {
         let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
+        // A page has an end before its user is shown it.
+        let called_off = sent.handling.called_off().filter(|_| sent.is_cancelling());
+        let stage = called_off.map_or(stage, OutgoingStage::Rejected);
         let stage =
             sent.delivery().map_or(stage, |(_, decided)| OutgoingStage::Delivered { decided });
         Self::Sent { stage, outcome, returned_after, safe, back_from }

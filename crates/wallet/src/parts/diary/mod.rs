@@ -302,6 +302,12 @@ impl StoredDiary {
         self.edit().writer.begin_volume(volume);
     }
 
+    /// Two files must not go on to the same one.
+    pub fn leave_volume(&mut self, effects: &mut Effects) {
+        let step = 1 + u64::from(u16::from_le_bytes(effects.draw_bytes()));
+        self.begin_volume(self.writer.volume().saturating_add(step));
+    }
+
     pub fn recall_close(&mut self, closed: Option<Tag>) {
         self.edit().transfers.closes.extend(closed);
     }

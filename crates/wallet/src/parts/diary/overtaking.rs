@@ -1,46 +1,72 @@
-//! The calls that ask whether a later copy of this file has written (R8).
+//! The question to towers whether a later copy of this file has written (R8).
 
 use std::collections::BTreeSet;
 
-use crate::io::LinkId;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{GroupId, TowerId};
 
-/// For one spell of coverage. Each tower is asked once.
+use crate::parts::diary::reader::Reader;
+
+/// For one close or one taken page, within one spell of coverage. An answer is never stored, as
+/// another copy may write at any time.
 #[derive(Default)]
 pub(crate) struct Overtaking {
-    has_asked: bool,
-    ungreeted: BTreeSet<LinkId>,
-    greeted: BTreeSet<LinkId>,
+    pub calls: Reader,
+    /// The towers that have no such page.
+    clear: BTreeSet<TowerId>,
+    stage: Stage,
+    is_page_taken: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Asking,
+    Answered,
+    /// And towers have stored this file's own pages since.
+    Vouched,
 }
 
 impl Overtaking {
-    pub fn has_link(&self, link: LinkId) -> bool {
-        self.ungreeted.contains(&link) || self.greeted.contains(&link)
+    /// Towers say that a page's place is taken. Only that page can prove it.
+    pub fn note_taken_page(&mut self) {
+        (self.is_page_taken, self.stage) = (true, Stage::Asking);
+        self.clear.clear();
     }
 
-    pub fn forget(&mut self, link: LinkId) {
-        self.ungreeted.remove(&link);
-        self.greeted.remove(&link);
+    pub fn is_page_taken(&self) -> bool {
+        self.is_page_taken
     }
 
-    pub fn into_links(self) -> impl Iterator<Item = LinkId> {
-        self.ungreeted.into_iter().chain(self.greeted)
+    pub fn note_clear(&mut self, tower: TowerId) {
+        self.clear.insert(tower);
     }
 
-    /// Tells whether the towers have yet to be asked.
-    pub fn begin(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_asked, true)
+    pub fn is_clear(&self, tower: TowerId) -> bool {
+        self.clear.contains(&tower)
     }
 
-    pub fn on_dial(&mut self, link: LinkId) {
-        self.ungreeted.insert(link);
+    /// Whether too few of the group's towers are left to have stored a page.
+    pub fn rules_out(&self, group: GroupId, directory: &Directory) -> bool {
+        directory.group(group).filter(|it| !self.is_clear(it.id)).count()
+            < directory.quorum(group).max(1)
     }
 
-    /// Tells whether the frame is a tower's answer, which follows its greeting.
-    pub fn on_frame(&mut self, link: LinkId) -> bool {
-        if self.ungreeted.remove(&link) {
-            self.greeted.insert(link);
-            return false;
-        }
-        self.greeted.remove(&link)
+    /// Tells whether towers had called a page's place taken.
+    pub fn note_answered(&mut self) -> bool {
+        self.stage = Stage::Answered;
+        std::mem::take(&mut self.is_page_taken)
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.stage != Stage::Asking
+    }
+
+    pub fn note_vouched(&mut self) {
+        self.stage = Stage::Vouched;
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.stage == Stage::Vouched
     }
 }

@@ -8,7 +8,9 @@ use tallyfern_wire::diary::{MAX_PAGE_BYTES, MAX_READ_BYTES, PageId};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 
 use crate::backoff::Pauses;
-use crate::io::LinkId;
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::io::{LinkId, Output};
 use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE};
 
 const AT_ONCE: usize = 12;
@@ -86,26 +88,28 @@ impl Reader {
         self.calls.values().any(|call| call.stage != Stage::Probed)
     }
 
-    /// The call whose turn it is to send pages, unless one is sending.
-    pub fn next_turn(&self) -> Option<(LinkId, TowerId, PageId, u64)> {
+    /// The call whose turn to send pages begins now, unless one is sending.
+    pub fn take_turn(
+        &mut self,
+        context: &Context,
+        effects: &mut Effects,
+    ) -> Option<(LinkId, TowerId, PageId)> {
         let is_free = self.calls.values().all(|it| !matches!(it.stage, Stage::Sending(_)));
         let waiting = self.calls.iter().filter_map(|(&link, call)| match call.stage {
             Stage::Has(from) if is_free => Some((link, call, from)),
             _ => None,
         });
         let (link, call, from) = waiting.min_by_key(|(_, call, _)| self.has_failed(call.tower))?;
-        Some((link, call.tower, from, call.asked_ms + GAP_MS))
+        effects.is_due(context, call.asked_ms + GAP_MS).then_some(())?;
+        let call = self.calls.get_mut(&link).expect("it was just found");
+        (call.stage, call.asked_ms) = (Stage::Sending(from), context.now_ms());
+        Some((link, call.tower, from))
     }
 
     /// Leaves out the towers that are being called, and puts those that have failed last.
     pub fn order_calls(&self, unread: &mut Vec<&TowerEntry>) {
         unread.retain(|tower| self.calls.values().all(|call| call.tower != tower.id));
         unread.sort_by_key(|tower| self.pauses.of(tower.id));
-    }
-
-    pub fn give_turn(&mut self, link: LinkId, from: PageId, now_ms: u64) {
-        let call = self.calls.get_mut(&link).expect("it was just found");
-        (call.stage, call.asked_ms) = (Stage::Sending(from), now_ms);
     }
 
     /// Tells whether the frame is a greeting.
@@ -120,9 +124,15 @@ impl Reader {
         false
     }
 
-    /// When each call has taken too long.
-    pub fn deadlines(&self) -> Vec<(LinkId, u64)> {
-        self.calls.iter().filter_map(|(&link, it)| Some((link, self.until_ms(it)?))).collect()
+    /// Hangs up on the calls that have taken too long.
+    pub fn end_overdue(&mut self, context: &Context, effects: &mut Effects) {
+        let limits = self.calls.iter().filter_map(|(&link, it)| Some((link, self.until_ms(it)?)));
+        for (link, at_ms) in Vec::from_iter(limits) {
+            if effects.is_due(context, at_ms) {
+                self.fail(link, context.now_ms());
+                effects.output(Output::Close { link });
+            }
+        }
     }
 
     pub fn has_failed(&self, tower: TowerId) -> bool {
@@ -146,12 +156,8 @@ impl Reader {
         self.recall.take()
     }
 
-    pub fn not_before_ms(&self, tower: TowerId) -> u64 {
-        self.pauses.not_before_ms(tower)
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.calls.len() < AT_ONCE
+    pub fn may_call(&self, tower: TowerId, context: &Context, effects: &mut Effects) -> bool {
+        self.calls.len() < AT_ONCE && effects.is_due(context, self.pauses.not_before_ms(tower))
     }
 
     pub fn on_dial(&mut self, link: LinkId, tower: TowerId, link_key: DhPublic, asked_ms: u64) {

@@ -55,15 +55,22 @@ impl Retelling {
 pub(crate) struct Pace {
     spell_ends_ms: u64,
     portions: u32,
+    is_spent: bool,
 }
 
 impl Pace {
     /// Tells whether another portion may be told now.
     pub fn take(&mut self, portion: Portion, now_ms: u64) -> bool {
         if now_ms >= self.spell_ends_ms {
-            *self = Self { spell_ends_ms: now_ms + SPELL_MS, portions: 0 };
+            *self = Self { spell_ends_ms: now_ms + SPELL_MS, ..Self::default() };
         }
         self.portions = self.portions.saturating_add(1);
-        self.portions <= portion.in_a_spell
+        self.is_spent = self.portions > portion.in_a_spell;
+        !self.is_spent
+    }
+
+    /// Whether the last portion was beyond what a spell allows.
+    pub fn is_spent(&self) -> bool {
+        self.is_spent
     }
 }

@@ -83,6 +83,9 @@ pub(crate) struct Writer {
     groups: BTreeMap<GroupId, PageId>,
     /// The first page with the latest `keep_from`, and the groups that have older pages and lack it.
     notice: Option<(DiaryPage, BTreeSet<GroupId>)>,
+    /// All that towers lack is retold. After a restart that is not known.
+    #[serde(skip)]
+    has_only_past: bool,
 }
 
 impl Writer {
@@ -152,8 +155,15 @@ impl Writer {
     }
 
     pub fn retell(&mut self, entries: Vec<Entry>, rest: Option<Retelling>) {
+        let had_stored_news = self.has_stored_news();
         entries.into_iter().for_each(|entry| self.tell(entry, None, Haste::Soon));
-        self.retelling = rest;
+        (self.retelling, self.has_only_past) = (rest, had_stored_news);
+    }
+
+    /// Whether an upgrade or a rewriting has yet to tell lines that no page has.
+    pub fn has_untold_history(&self) -> bool {
+        self.has_untold_ids()
+            || matches!(self.retelling, Some(Retelling::Lines { before: 1.., .. }))
     }
 
     pub fn retell_ids(&mut self) {
@@ -222,6 +232,7 @@ impl Writer {
             self.ticket = Some(channel.ticket);
         }
         self.haste = self.haste.max(haste);
+        self.has_only_past &= haste == Haste::None;
         self.unwritten.insert(subject, entry);
     }
 
@@ -265,6 +276,15 @@ impl Writer {
         self.haste == Haste::None && self.unstored.is_empty()
     }
 
+    /// As [`Self::is_written`], but for the past, whose portions follow each other with no gap.
+    pub fn has_stored_news(&self) -> bool {
+        self.has_only_past || self.is_written()
+    }
+
+    pub fn unwritten_entries(&self) -> usize {
+        self.unwritten.len()
+    }
+
     /// The page after the last cut, unless an entry still needs one.
     pub fn sealed_end(&self) -> Option<PageId> {
         (self.haste == Haste::None).then_some(self.next)
@@ -291,6 +311,12 @@ impl Writer {
     pub fn has_unstored_claims(&self) -> bool {
         let is_claim = |it: &Entry| matches!(it, Entry::Payment(.., Begun::Claimed { .. }));
         self.finished.iter().any(|(_, [begun, _])| is_claim(begun))
+    }
+
+    /// Whether towers have a payment whose last entries were its terms and `progress`.
+    pub fn has_stored_line(&self, number: u64, progress: Progress) -> bool {
+        self.print(Subject::Progress(number)) == Some(Print::of(&progress))
+            && self.has_stored_payments(number)
     }
 
     pub fn note_trail(&mut self) {
@@ -416,8 +442,15 @@ impl Writer {
     }
 
     /// The group that stored the latest page.
-    pub fn last_group(&self) -> Option<GroupId> {
+    fn last_group(&self) -> Option<GroupId> {
         self.groups.iter().max_by_key(|(_, last)| **last).map(|(group, _)| *group)
+    }
+
+    /// It stays with the group that it has spilled to, so that its pages lie in few runs.
+    pub fn groups_in_turn(&self, mut order: Vec<GroupId>) -> Vec<GroupId> {
+        let start = order.iter().position(|&group| Some(group) == self.last_group());
+        order.rotate_left(start.unwrap_or(0));
+        order
     }
 
     /// The page that tells groups which pages may go, and each group that has yet to hear.

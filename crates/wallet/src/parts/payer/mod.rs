@@ -113,6 +113,31 @@ impl OutgoingPayments {
         }
     }
 
+    /// Each with its number. Unless `is_all`, only those that have changed in this turn.
+    pub fn cancelling(&self, is_all: bool) -> impl Iterator<Item = (u64, &Outgoing)> {
+        let changes = self.1.changes(is_all).map(|(number, sent, _)| (number, sent));
+        changes.filter(|(_, sent)| sent.is_cancelling())
+    }
+
+    /// Stops an order whose hold was never signed. A note has no id that a restore must know.
+    pub fn withdraw(&mut self, hash: &PaymentHash, reason: Rejection, effects: &mut Effects) {
+        let sent = self.selected(hash);
+        if sent.is_note() {
+            return self.show_rejected(hash, reason, effects);
+        }
+        sent.handling.call_off(sent.handling.called_off().unwrap_or(reason));
+        self.strand(hash);
+    }
+
+    /// The relay has not saved it, and its hold was never signed.
+    pub fn end_unsaved(&mut self, hash: &PaymentHash, reason: Rejection, effects: &mut Effects) {
+        if self.get(hash).is_some_and(Outgoing::is_being_called_off) {
+            self.withdraw(hash, reason, effects);
+        } else {
+            self.show_rejected(hash, reason, effects);
+        }
+    }
+
     /// The caller ends it in the same turn.
     pub fn take_stranded(&mut self, hash: &PaymentHash) {
         if let Some((number, sent)) = self.1.remove(hash) {

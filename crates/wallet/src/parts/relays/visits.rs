@@ -114,8 +114,4 @@ impl Visits {
     pub fn hear_of_halt(&mut self) -> bool {
         !std::mem::replace(&mut self.has_heard_of_halt, true)
     }
-
-    pub fn has_heard_of_halt(&self) -> bool {
-        self.has_heard_of_halt
-    }
 }

@@ -17,7 +17,8 @@ use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
 use crate::parts::towers::requests::{Errand, Requests, Wait};
-use crate::parts::towers::route::Routing;
+use crate::parts::towers::route::{Route, Routing};
+use crate::records::status::Refusal;
 
 /// For one channel and one spell of coverage.
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub(crate) struct Towers {
     late_claim: Option<StateNumber>,
     /// What the relay has just said that it cannot carry.
     turned_down: Option<(GroupId, Errand)>,
+    /// Why a group last ruled a quorum out, until one has done what it refused.
+    refusal: Option<Refusal>,
 }
 
 impl Towers {
@@ -91,6 +94,20 @@ impl Towers {
         if self.turned_down.take() == Some((self.routing.route().group(order), errand)) {
             self.routing.go_direct();
         }
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.refusal
+    }
+
+    pub fn note_refusal(&mut self, refusal: Refusal) {
+        self.refusal = Some(refusal);
+    }
+
+    /// Towers that refuse records still tell the height.
+    pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
+        self.routing.on_quorum(route, is_upload);
+        self.refusal.take_if(|it| is_upload || *it == Refusal::Behind);
     }
 
     pub fn late_claim(&self) -> Option<StateNumber> {

@@ -61,7 +61,8 @@ pub(super) fn retell(wallet: &mut Wallet, store: &Store, books: &Books) {
     while wallet.parts.backups().keeps_diary()
         && wallet.parts.conversation().has_reached_relay()
         && let Some(retelling) = wallet.parts.diary.writer.due_retelling()
-        && wallet.parts.diary_calls.pace.take(portion, now_ms)
+        && (wallet.parts.diary_calls.pace.take(portion, now_ms)
+            || wallet.parts.diary.writer.has_untold_history())
     {
         // A damaged line must not stop the wallet. The pages that have its id then stay.
         let Ok((mut entries, rest)) = retelling.read(store, portion) else { return };

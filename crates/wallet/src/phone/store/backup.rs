@@ -12,7 +12,7 @@ use super::sealing::{Cipher, Place};
 use super::{Papers, Store, at};
 use crate::parts::profile::DatedProfile;
 use crate::phone::{Error, Problem, Words};
-use crate::{Setup, Wallet};
+use crate::{OrderId, Setup, Wallet};
 
 /// Some millions of lines.
 pub const MAX_BACKUP_BYTES: u64 = 1 << 30;
@@ -71,7 +71,10 @@ impl Store {
         let transfers = at(&self.path, || self.transfers("", []))?;
         let (books, left_out) = self.books()?.for_backup(transfers.into_iter().map(|it| it.1));
         unfinished.extend(left_out);
+        // The diary may never have these lines, and their orders must not be paid.
+        let stopped = wallet.parts.outgoing.cancelling(true).map(|it| OrderId::Payment(it.1.id));
         let papers = self.history_papers(&books)?.without_lines(&unfinished);
+        let papers = papers.with_past_ids(&stopped.collect());
 
         let end = (wallet.parts.diary.writer.volume(), wallet.parts.numbers.next_number);
         let outline = Outline {

@@ -94,6 +94,10 @@ impl Papers {
         self
     }
 
+    pub(super) fn with_past_ids(self, more: &IdSet) -> Self {
+        Self { past_ids: IdSet::union([&self.past_ids, more]), ..self }
+    }
+
     pub(super) fn put(&self, store: &Store, writing: &mut Writing) -> Result<(), Problem> {
         let (to, cipher) = (writing.connection(), writing.cipher());
         let insert = |table, places| {

@@ -26,7 +26,6 @@ fn a_payment_with_no_page_has_its_line_though_its_relay_has_retired() {
 }
 
 #[test]
-#[should_panic(expected = "told as rejected")]
 fn an_old_image_that_stays_offline_for_days_does_not_call_a_delivered_payment_rejected() {
     let mut world = world();
     world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();

@@ -96,6 +96,7 @@ fn a_restored_copy_learns_that_its_queued_payment_was_cancelled_since() {
     let id = world.pay(OWNER, OTHER, AMOUNT, DAY).unwrap();
     restore_copy_after(&mut world, |world| {
         world.cancel(OWNER, id);
+        stay(world, OWNER, 5000);
         before = history(world);
     });
     assert!(before[0].1.contains("Cancelled"), "{before:?}");

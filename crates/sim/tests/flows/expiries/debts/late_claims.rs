@@ -13,7 +13,7 @@ fn takes_the_token_at_once(published_at: fn(Height) -> Height) {
     world.kill_relay(1);
     world.run_for(15_000);
     world.sleep(PAYEE);
-    world.run_to_height(published_at(expiry) - 2);
+    world.run_to_height(published_at(expiry) - 1);
     _ = world.close(PAYEE);
     world.wake(PAYEE);
     world.run_to_height(published_at(expiry) + 4);

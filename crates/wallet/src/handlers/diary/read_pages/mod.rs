@@ -3,7 +3,7 @@
 
 mod overtaken;
 
-use tallyfern_wire::diary::{DiaryRequest, Excerpt, PageId};
+use tallyfern_wire::diary::{DiaryRequest, Excerpt, PageId, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{TowerId, codec};
@@ -11,7 +11,9 @@ use tallyfern_wire::{TowerId, codec};
 use crate::borrows::ReadPagesHandler;
 use crate::io::{LinkId, Output, StoredLines};
 use crate::parts::diary::reader::Stage;
-use crate::timing::{ALL_SILENT_MS, LONGEST_ROUND_TRIP_MS, READ_PATIENCE, READ_STRAGGLERS_MS};
+use crate::timing::{
+    ALL_SILENT_MS, LONGEST_ROUND_TRIP_MS, READ_PATIENCE, READ_STRAGGLERS_MS, SERVICE_MS,
+};
 
 impl ReadPagesHandler<'_> {
     pub fn read_diary(&mut self) {
@@ -23,12 +25,7 @@ impl ReadPagesHandler<'_> {
         let Some(reading) = reading else { return };
         let (unread, is_whole) = (reading.unread_towers(&directory), reading.is_whole(&directory));
         let now_ms = self.context.now_ms();
-        for (link, at_ms) in self.diary_calls.reader.deadlines() {
-            if self.effects.is_due(self.context, at_ms) {
-                self.diary_calls.reader.fail(link, now_ms);
-                self.effects.output(Output::Close { link });
-            }
-        }
+        self.diary_calls.reader.end_overdue(self.context, self.effects);
         let reader = &self.diary_calls.reader;
         let has_tried_all = unread.iter().all(|it| reader.has_failed(it.id));
         let (expects_pages, heard_ms) = (reader.expects_pages(), reader.heard_ms());
@@ -46,7 +43,8 @@ impl ReadPagesHandler<'_> {
             let since_ms = self.diary_calls.reader.note_network(now_ms);
             // A tower's greeting may take a round trip more than the chain's answer took.
             let took_ms = since_ms.saturating_sub(self.context.online_since_ms());
-            let until_ms = since_ms + took_ms.min(LONGEST_ROUND_TRIP_MS) + ALL_SILENT_MS;
+            let until_ms =
+                since_ms + ALL_SILENT_MS.max(took_ms.min(LONGEST_ROUND_TRIP_MS) + SERVICE_MS);
             if has_tried_all || (heard_ms == 0 && self.effects.is_due(self.context, until_ms)) {
                 self.diary_calls.recall_soon(false, self.context, self.effects);
             }
@@ -73,34 +71,33 @@ impl ReadPagesHandler<'_> {
     fn call_towers(&mut self, mut unread: Vec<&TowerEntry>) {
         self.diary_calls.reader.order_calls(&mut unread);
         for tower in unread {
-            let (asked_ms, reader) = (self.context.now_ms(), &self.diary_calls.reader);
-            let at_ms = reader.not_before_ms(tower.id);
-            if reader.has_room() && self.effects.is_due(self.context, at_ms) {
-                let link = self.dial_for_diary(tower);
+            if self.diary_calls.reader.may_call(tower.id, self.context, self.effects) {
+                let (link, asked_ms) = (self.dial_for_diary(tower), self.context.now_ms());
                 self.diary_calls.reader.on_dial(link, tower.id, tower.link_key, asked_ms);
-                self.ask_for_pages((link, tower), PageId::default(), 0);
+                self.ask_for_pages((link, tower), self.unread_from(PageId::default()), 0);
             }
         }
     }
 
     fn give_turn(&mut self, directory: &Directory) {
-        let (now_ms, reader) = (self.context.now_ms(), &self.diary_calls.reader);
-        let Some((link, tower, from, at_ms)) = reader.next_turn() else { return };
-        let most_bytes = reader.portion_bytes();
-        if self.effects.is_due(self.context, at_ms) {
-            self.diary_calls.reader.give_turn(link, from, now_ms);
+        let reader = &mut self.diary_calls.reader;
+        if let Some((link, tower, from)) = reader.take_turn(self.context, self.effects) {
             let tower = directory.tower(tower).expect("towers keep their numbers");
-            self.ask_for_pages((link, tower), from, most_bytes);
+            let most_bytes = reader.portion_bytes();
+            self.ask_for_pages((link, tower), self.unread_from(from), most_bytes);
         }
+    }
+
+    fn unread_from(&self, from: PageId) -> Wanted {
+        self.diary.reading.as_ref().expect("it is read").wanted(from)
     }
 
     fn ask_for_pages(
         &mut self,
         (link, tower): (LinkId, &TowerEntry),
-        from: PageId,
+        wanted: Wanted,
         most_bytes: u32,
     ) {
-        let wanted = self.diary.reading.as_ref().expect("it is read").wanted(from);
         let keys = self.diary_calls.keys(&self.settings.seed);
         let (diary, proof) = (keys.name(), keys.reading_proof(tower));
         let read = DiaryRequest::Read { diary, proof, wanted, most_bytes };

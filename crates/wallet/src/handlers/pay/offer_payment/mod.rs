@@ -213,7 +213,7 @@ impl OfferPaymentHandler<'_> {
             && self.link.talk().offers.forget(&hash)
             && !(reason == Rejection::RetiredRelay && self.await_payees_move(&hash))
         {
-            self.outgoing.show_rejected(&hash, reason, self.effects);
+            self.outgoing.end_unsaved(&hash, reason, self.effects);
         }
     }
 

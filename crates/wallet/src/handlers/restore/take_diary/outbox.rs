@@ -1,6 +1,8 @@
 //! Ending the orders that a file had only queued when it lost its channel. Another copy of it may
 //! have sent or cancelled them.
 
+use std::collections::BTreeSet;
+
 use tallyfern_wire::Height;
 use tallyfern_wire::phone::Rejection;
 
@@ -28,7 +30,12 @@ impl TakeDiaryHandler<'_> {
             });
             unproved.iter().for_each(|hash| self.incoming.leave_unproved(hash, |_| true));
         }
+        let cancels = self.outgoing.cancelling(true).filter(|it| self.channels.is_own_cancel(it.1));
+        let cancels = BTreeSet::from_iter(cancels.map(|it| it.1.face.hash));
         for (hash, line, _) in self.outgoing.all_stranded() {
+            if cancels.contains(&hash) && self.ownership.read_only().is_none() {
+                continue;
+            }
             let Some(is_unsent) = self.is_outbox_unsent(line, is_overdue) else { continue };
             self.outgoing.take_stranded(&hash);
             if is_unsent {

@@ -17,7 +17,6 @@ fn upgraded(lost: &Rig) -> Wallet {
 }
 
 #[test]
-#[should_panic(expected = "a sync waits for nothing more")]
 fn a_diary_is_not_stored_while_old_history_is_untold() {
     let mut wallet = upgraded(&rig_that_has_paid());
     let diary = &mut wallet.parts.diary;
