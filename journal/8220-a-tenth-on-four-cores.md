@@ -27,6 +27,14 @@ Both lose a site, which the prototype did not. A node that starts again inherits
 site the phones' cores. The world's `server_cores` makes the lab do it at each start, and `squeeze.py` does it four times a second for older releases.
 The first try kept the four cores through the drain, which then took longer than the script. The drain measures nothing, so it gets all cores back.
 
+One run of each, on 12 cores of a shared machine and with data in memory, so they cannot be compared with each other. `squeezed` took about three and a half minutes.
+
+| `--seed 7` | paid: p50; p99; longest, ms | saved | missed | lag p99, ms |
+| --- | --- | --- | --- | --- |
+| `squeezed`, 0.8.0 | 1,800; 3,805; 5,888 | 733; 1,869; 4,335 | 0 | 6 |
+| `squeezed`, this commit's servers with no link-time optimisation, which costs 14 to 17% of CPU | 2,390; 6,474; 9,974 | 915; 8,163; 15,222 | 0 | 14 |
+| `stampede`, 0.8.0, with starved phones | 10,064; 48,908; 57,878 | 18,085; 58,696; 76,960 | 8,024 | 825 |
+
 ## Comparing CPU
 
 The prototype measured each program from its own 12th second, so a program with a quicker set-up played beside the other's set-up. The tool now measures

@@ -25,3 +25,16 @@ or else the leader. The phones' step is never called the slowest, as it is most 
 
 A leader's totals die with it, so the lab asks every node each 5 s and adds up the differences. The same answers carry CPU time, memory and the machine's packets,
 which gives a run on several machines its costs with no further link to the hosts.
+
+## What it costs, and what it shows
+
+Played side by side on `steady`, servers spent 0.1, 1.5 and 2.0% more CPU on a payment than at the commit before, and the leaders' logic 2.4% more. That includes the lab's questions.
+The profile has 0.25% of the relays' samples in the watches' own functions.
+
+| fsyncs delayed | the phones waited, ms | the relay's steps, ms | named |
+| --- | --- | --- | --- |
+| 0.9 s at the payer's relay | 5,414 to be paid | trunks 5,366 | Its three replicas |
+| 2.5 s at all towers | 5,015 | towers 4,637, phones 315 | The four towers |
+| 3 s at the payee's relay | 39,150 | commits 27,118, trunks 6,030, phones 6,017 | Its three replicas |
+
+The last row's 6 s for phones were two commits: a signed update looked the same as its draft. The two are now told apart, and a later run gave the phones 51 ms.

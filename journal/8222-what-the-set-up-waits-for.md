@@ -14,6 +14,7 @@ Here 100,000 channels were opened and 60,000 payments held, with 4 relays, 8 tow
 | Holding a payment, with about one for each payer | 3.4 | 2.8 | 2.8 | 0.5 |
 
 The chain's leader had 80% of the chain's samples. Of its own, 14% were its one Raft thread, 24% its two threads for connections, and about 18% checks of signatures. The rest is flat.
+A second run, of 16,000 channels on quieter cores, gave 2.5, 2.1, 0.9 and 0.7 for an opening. Both include what idle nodes spend, which weighs less at a higher rate.
 With all 40 relays and 60 towers, those cores were starved by the mesh itself, and the run says nothing of rates.
 
 ## Reasoned, for 2 million channels
@@ -26,11 +27,14 @@ Every part but the chain's leader is spread over 12 machines. It has three limit
 | Its Raft thread, 0.11 ms for each | one core | 220 s |
 | Sending about 400 bytes for each to 100 followers | 80 GB, through a tunnel that uses its cores | 270 s at 300 MB a second |
 
-The held payments then add 170 s. So no change of the lab's pacing reaches 300 s. Saving payments while later channels still open would gain 170 s at most, and was not built.
+The held payments then add 170 s. These are rough, but no change of the lab's pacing would reach 300 s. Saving payments while later channels still open would gain 170 s at most, and was not built.
 To reach it, the chain must send followers only what they need of a funding, and cost about a third as much. A real network of this size wants both too.
 Writing channels straight into the stores was turned down in journal 130, and its reason holds.
 
 ## What was built
+
+Each payer of a held payment asked the chain about its funding by itself, which is nearly 2 million questions for one leader. A thread's questions now travel together, as they did for openings.
+Side by side, with 40,000 payments, the chain's CPU in that phase fell from 5.2 to 2.1 s. The phase took 24 s in both, as the chain is not the limit at that size.
 
 `tools/measure/fold.py` removes the phones that never wake. They cost most of the set-up and of the drain, and add only to what relays store.
 

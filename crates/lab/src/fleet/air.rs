@@ -93,7 +93,7 @@ pub(super) struct Air {
     chain_address: String,
     chain: ChainClient,
     queries: JoinSet<Vec<(Stay, Option<ChainAnswer>)>>,
-    /// Questions to the chain wait this long for others, while channels open.
+    /// Questions to the chain wait this long for others, in the set-up.
     gathering: Duration,
     gathered: Vec<(Stay, ChainQuery)>,
     radios: HashMap<Phone, Radio>,
@@ -117,7 +117,7 @@ impl Radio {
 }
 
 impl Air {
-    pub fn new(chain_address: &str, gathering: Duration, device: Option<Device>) -> Self {
+    pub fn new(chain_address: &str, device: Option<Device>) -> Self {
         let (switchboard, events) = Switchboard::new();
         let (radios, sockets, owners, steps, gathered) = Default::default();
         let (chain, queries, last_number) = (ChainClient::new(chain_address), JoinSet::new(), 0);
@@ -128,7 +128,7 @@ impl Air {
             chain_address: chain_address.into(),
             chain,
             queries,
-            gathering,
+            gathering: Duration::ZERO,
             gathered,
             radios,
             sockets,
@@ -138,9 +138,9 @@ impl Air {
         }
     }
 
-    /// From now on each phone asks the chain by itself, and at once.
-    pub fn ask_singly(&mut self) {
-        self.gathering = Duration::ZERO;
+    /// With no time, each phone asks the chain by itself, and at once.
+    pub fn gather_questions_for(&mut self, time: Duration) {
+        self.gathering = time;
     }
 
     pub fn covers(&self, phone: Phone) -> bool {

@@ -34,7 +34,6 @@ impl Shard {
             Command::UseDirectory(directory) => self.common.directory = directory,
             Command::Prepare(needs, reply) => {
                 self.phones().for_each(|phone| self.prepare(phone, &needs));
-                self.air.ask_singly();
                 reply.send(std::mem::take(&mut self.reopened)).ok();
             }
             Command::Reopened(reply) => drop(reply.send(std::mem::take(&mut self.reopened))),

@@ -25,6 +25,8 @@ const PAYEES_RELAYS: u16 = 8;
 const MAX_VISITS_PER_PROCESS: u32 = 4096;
 /// A phone whose wallet shows nothing new for this long goes back to sleep.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Each payer asks the chain about its funding, and one leader would answer millions singly.
+const PAYERS_GATHERING: Duration = Duration::from_millis(50);
 const CHECK_PAUSE: Duration = Duration::from_millis(100);
 
 /// Who is woken in a round.
@@ -69,6 +71,11 @@ impl Shard {
             let groups = self.common.world.relays.div_ceil(PAYEES_RELAYS);
             waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 % groups);
         }
+        self.air.gather_questions_for(match guests {
+            Guests::Opening => set_up_block(&self.common.world),
+            Guests::Paying => PAYERS_GATHERING,
+            Guests::Draining(_) => Duration::ZERO,
+        });
         let (check_at, visits, admission) =
             (Instant::now(), HashMap::new(), self.admission(guests));
         self.round = Some(Round { check_at, admission, waiting, visits, done });
@@ -101,6 +108,7 @@ impl Shard {
         next.into_iter().for_each(|phone| self.visit(phone));
         let is_over = |round: &mut Round| round.visits.is_empty() && round.waiting.is_empty();
         if let Some(round) = self.round.take_if(is_over) {
+            self.air.gather_questions_for(Duration::ZERO);
             round.done.send(()).ok();
         }
     }

@@ -78,7 +78,7 @@ impl Shard {
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             handsets: phones.map(|_| Handset::default()).collect(),
-            air: Air::new(&common.directory.chain, super::set_up_block(&common.world), device),
+            air: Air::new(&common.directory.chain, device),
             common,
             index,
             round: None,
