@@ -38,3 +38,5 @@ The profile has 0.25% of the relays' samples in the watches' own functions.
 | 3 s at the payee's relay | 39,150 | commits 27,118, trunks 6,030, phones 6,017 | Its three replicas |
 
 The last row's 6 s for phones were two commits: a signed update looked the same as its draft. The two are now told apart, and a later run gave the phones 51 ms.
+
+`status` lists a slow disk as a problem only while it is slow and payments have waited for it. A slow step alone is shown and not listed, as it would stay for a minute after any fault had been mended.

@@ -8,6 +8,11 @@ use tallyfern_wire::{GroupId, RelayId};
 
 use crate::{Latencies, Role, Status};
 
+/// A node may say any number, and must not stop those who add it up.
+fn total(all: impl IntoIterator<Item = u64>) -> u64 {
+    all.into_iter().fold(0, u64::saturating_add)
+}
+
 /// What a payment can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,7 +65,7 @@ impl Holdups {
     }
 
     pub fn in_step_ms(&self, step: &str) -> u64 {
-        self.iter().filter(|(holdup, _)| holdup.step() == step).map(|(_, ms)| ms).sum()
+        total(self.iter().filter(|(holdup, _)| holdup.step() == step).map(|(_, ms)| ms))
     }
 
     fn ms(&self, holdup: Holdup) -> u64 {
@@ -183,7 +188,7 @@ impl Slowest {
     pub fn of<'a>(waits: impl IntoIterator<Item = (RelayId, &'a Wait)>) -> Option<Self> {
         let (mut steps, mut payments) = (BTreeMap::<_, BTreeMap<_, u64>>::new(), 0);
         for (relay, wait) in waits {
-            payments += wait.latencies.count();
+            payments = total([payments, wait.latencies.count()]);
             for (holdup, ms) in wait.holdups.iter() {
                 let culprit = match holdup {
                     Holdup::Door | Holdup::Commit => Culprit::Relay(relay),
@@ -192,10 +197,11 @@ impl Slowest {
                     Holdup::Splice => Culprit::Chain,
                     Holdup::Phone => continue,
                 };
-                *steps.entry(holdup.step()).or_default().entry(culprit).or_default() += ms;
+                let sum_ms = steps.entry(holdup.step()).or_default().entry(culprit).or_default();
+                *sum_ms = sum_ms.saturating_add(ms);
             }
         }
-        let total_ms = |culprits: &BTreeMap<_, u64>| culprits.values().sum::<u64>();
+        let total_ms = |culprits: &BTreeMap<_, u64>| total(culprits.values().copied());
         let (step, culprits) = steps.into_iter().max_by_key(|(_, it)| total_ms(it))?;
         let (&culprit, _) = culprits.iter().max_by_key(|(_, ms)| **ms)?;
         Some(Self { step, mean_ms: total_ms(&culprits) / payments.max(1), culprit })

@@ -24,6 +24,7 @@ pub enum Fault {
     GroupDown,
     NodeDown,
     EndedRelayDown,
+    SlowDisk,
     Summons,
     LinkDown,
     ChainFilling,
@@ -59,6 +60,7 @@ impl Fault {
                     | OldDisks
                     | RelayDown
                     | GroupDown
+                    | SlowDisk
                     | LinkDown
                     | PhonesWaiting
             )
@@ -173,6 +175,10 @@ impl Fault {
             Self::GroupDown => (
                 "Its phones turn to another group, and are not paid if none works.",
                 "Give its towers room if they are full, and bring them back.",
+            ),
+            Self::SlowDisk => (
+                "Payments wait for it, also at other relays.",
+                "Find what else uses that disk, or move the node to a quicker one.",
             ),
             Self::Summons => (
                 "The relay loses its side of that channel unless it answers in time.",

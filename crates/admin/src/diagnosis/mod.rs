@@ -3,6 +3,7 @@
 mod fault;
 mod problems;
 mod service;
+mod waits;
 
 use serde::Serialize;
 
@@ -20,6 +21,8 @@ pub struct Diagnosis {
     pub detours: Vec<String>,
     /// Why each leader that was handed the lead has it.
     pub moves: Vec<String>,
+    /// Both waits with their slowest steps, and the capacity that is left.
+    pub waits: Vec<String>,
     #[serde(skip)]
     lacks_quorum: bool,
     #[serde(skip)]
@@ -54,6 +57,7 @@ impl Diagnosis {
             diagnosis.moves.extend(leader.took_over.iter().map(named));
         }
         problems::find(overview, places, &mut diagnosis);
+        waits::find(overview, &mut diagnosis);
         diagnosis
     }
 

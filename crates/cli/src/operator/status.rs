@@ -95,8 +95,13 @@ fn page(overview: &Overview) -> String {
         .chain([relays, held(overview), towers])
         .chain(phones(overview))
         .chain(site_table(&overview.sites))
-        .chain(breaches(overview));
+        .chain(breaches(overview))
+        .chain(waits(&overview.diagnosis));
     parts.chain(winding).chain(set_aside).chain([verdict]).collect::<Vec<_>>().join("\n\n")
+}
+
+fn waits(Diagnosis { waits, .. }: &Diagnosis) -> Option<String> {
+    (!waits.is_empty()).then(|| Vec::from_iter(waits.iter().map(|it| harmless(it))).join("\n"))
 }
 
 /// It comes last, so that it stays on the screen.

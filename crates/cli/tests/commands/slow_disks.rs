@@ -1,4 +1,4 @@
-//! A run's report names the step and the nodes that have slow disks.
+//! A run's report and `status` name the step and the nodes that have slow disks.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::rig::Shell;
+use crate::rig::{Shell, eventually};
 
 /// Phone 0 of relay 0 pays phone 1 of relay 1, while those nodes' fsyncs take so long.
 fn servers_with_slow(nodes: &str, fsync_ms: u32) -> Value {
@@ -24,10 +24,17 @@ fn servers_with_slow(nodes: &str, fsync_ms: u32) -> Value {
     assert!(build.args(["-shared", "-fPIC", "-o", "slow.so", source]).status().unwrap().success());
     let mut run = shell.command("run script --out run");
     run.env("LD_PRELOAD", shell.path("slow.so")).env("SLOW_NODES", format!("config/{nodes}"));
-    let mut run = run.env("SLOW_MS", fsync_ms.to_string()).stderr(Stdio::piped()).spawn().unwrap();
+    run.env("SLOW_MS", fsync_ms.to_string()).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut run = run.spawn().unwrap();
     for line in BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap) {
         if line.starts_with("playing") {
             fs::write(shell.path("slow"), "").unwrap();
+            eventually(|| {
+                let printed = shell.command("status --data run").output().unwrap().stdout;
+                let printed = String::from_utf8(printed).unwrap();
+                let names_one = |it: &str| it.contains(nodes) && it.ends_with("ms to write");
+                printed.lines().any(names_one).then_some(()).ok_or(printed)
+            });
         } else if line == "draining" {
             fs::remove_file(shell.path("slow")).unwrap();
         }

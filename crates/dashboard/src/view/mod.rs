@@ -37,6 +37,7 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
             (towers::tile(overview))
             (cases.tile())
         }
+        (notes("Waits and capacity", &overview.diagnosis.waits))
         (notes("Detours", &overview.diagnosis.detours))
         (sites(&overview.sites))
         .pair { (payments::plots(trend)) }

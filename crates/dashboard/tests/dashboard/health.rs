@@ -239,3 +239,16 @@ fn a_needed_tower_is_not_stopped_while_its_relay_has_no_leader() {
     nodes.fail("relay-0.0");
     assert!(!nodes.why_needed("tower-1").is_empty(), "the next leader is left with one tower");
 }
+
+#[test]
+fn a_slow_step_is_put_down_to_the_relay_that_was_waited_for() {
+    let (nodes, mut holdups) = (Nodes::start(2, 1), tallyfern_admin::Holdups::default());
+    holdups.add(tallyfern_admin::Holdup::Trunk(tallyfern_wire::RelayId(0)), 4000);
+    nodes.edit_leader("relay-1.0", |it| {
+        it.recent_traffic.paid.record(&holdups);
+        it.load = Some(tallyfern_admin::Load { logic_percent: 70, cores_percent: 20 });
+    });
+    let page = page_of(&nodes);
+    assert!(page.contains("trunks, at 4000 ms, and most of all at relay-0.0."), "{page}");
+    assert!(page.contains("p99 within 5000 ms") && page.contains("30%, at relay-1.0"), "{page}");
+}
