@@ -152,4 +152,14 @@ mod tests {
         assert_eq!(round(307, Some((2, 1018))), 3);
         assert_eq!(trend.within(MOMENT).0.delivered, 0);
     }
+
+    #[test]
+    fn a_new_leaders_own_totals_count_from_zero() {
+        let (mut trend, start) = (Trend::default(), Instant::now());
+        for (second, term, saved) in [(0, 1, 1000), (2, 1, 1010), (4, 2, 3)] {
+            let totals = (RelayId(0), (7, term), Work { saved, ..Work::default() });
+            trend.record_totals(start + Duration::from_secs(second), [totals].into_iter());
+        }
+        assert_eq!(trend.within(SPAN).0.saved, 13);
+    }
 }

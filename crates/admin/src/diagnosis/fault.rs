@@ -9,12 +9,12 @@ pub enum Fault {
     ChainLacksBlocks,
     SiteDown,
     HostDown,
+    StoresLost,
     ChainDown,
     Breach,
     MissedPenalty,
     OldDisks,
     RecordsLost,
-    StoresLost,
     ForeignDisk,
     NeededNodeDown,
     TowerOfAnotherChain,
@@ -41,6 +41,8 @@ pub enum Fault {
     WithoutChain,
 }
 
+/// With more nodes to start, the command names none, and so starts all.
+const MOST_NAMED: usize = 6;
 const START_REPLICAS: &str = "Never empty two of its replicas: the third may lack the last payments. Start them with their own disks.";
 
 impl Fault {
@@ -66,8 +68,10 @@ impl Fault {
             )
     }
 
-    /// The command for the last step of its advice, if that is about one node, site or relay.
-    pub(super) fn command(self, name: &str, is_deployed: bool) -> Option<String> {
+    /// The command for the last step of its advice, about the first of `subjects`.
+    /// A start is about all, as it waits until a node's mates are well too.
+    pub(super) fn command(self, subjects: &[String], is_deployed: bool) -> Option<String> {
+        let name = subjects.first()?;
         match (self, is_deployed) {
             (Self::SiteDown, _) => Some(format!("deploy replace-site {name}")),
             (Self::OldDisks, true) => Some(format!("deploy abandon {name} --key ~/signing.key")),
@@ -85,7 +89,10 @@ impl Fault {
                 | Self::GroupDown
                 | Self::ForeignDisk,
                 true,
-            ) => Some(format!("deploy start {name}")),
+            ) => Some(match subjects.len() {
+                ..=MOST_NAMED => format!("deploy start {}", subjects.join(" ")),
+                _ => "deploy start".into(),
+            }),
             (Self::ChainDown | Self::ChainLacksBlocks, true) => Some("deploy start chain".into()),
             _ => None,
         }
@@ -169,7 +176,7 @@ impl Fault {
             ),
             Self::Rejecting => (
                 "Payers get a refusal, and keep their money.",
-                "Send it money. This is listed until two minutes after the last rejection.",
+                "This is listed until two minutes after the last rejection. Send money to the relay that lacks it.",
             ),
             Self::RelayDown => ("Its phones can neither pay nor be paid.", START_REPLICAS),
             Self::GroupDown => (

@@ -38,6 +38,8 @@ pub struct Finding {
     pub problems: Vec<String>,
     pub effect: &'static str,
     pub action: String,
+    #[serde(skip)]
+    subjects: Vec<String>,
 }
 
 impl Diagnosis {
@@ -67,8 +69,8 @@ impl Diagnosis {
         let place = place.unwrap_or_else(|place| {
             let ((effect, action), is_urgent) =
                 (fault.advice(self.lacks_quorum), fault.is_urgent(self.lacks_quorum));
-            let finding =
-                Finding { fault, is_urgent, problems: Vec::new(), effect, action: action.into() };
+            let (problems, action, subjects) = (Vec::new(), action.into(), Vec::new());
+            let finding = Finding { fault, is_urgent, problems, effect, action, subjects };
             self.findings.insert(place, finding);
             place
         });
@@ -78,18 +80,21 @@ impl Diagnosis {
         }
     }
 
-    /// The first problem of its kind gives its node, site or relay to the advice's command.
+    /// `name` is the node, relay, group or site that the advice's command must act on.
     fn add_about(&mut self, name: &str, fault: Fault, problem: String) {
-        let is_first = self.findings.iter().all(|it| it.fault != fault);
         self.add(fault, problem);
         // That command empties the site's nodes.
         let is_safe = fault != Fault::SiteDown || !self.lacks_quorum;
         let finding = self.findings.iter_mut().find(|it| it.fault == fault);
-        if let Some((finding, command)) = finding.zip(fault.command(name, self.is_deployed))
+        let Some(finding) = finding.filter(|it| !it.subjects.iter().any(|it| it == name)) else {
+            return;
+        };
+        finding.subjects.push(name.into());
+        if let Some(command) = fault.command(&finding.subjects, self.is_deployed)
             && is_safe
-            && is_first
         {
-            finding.action += &format!(" For that, run `tallyfern {command}`.");
+            let (_, action) = fault.advice(self.lacks_quorum);
+            finding.action = format!("{action} For that, run `tallyfern {command}`.");
         }
     }
 

@@ -17,6 +17,7 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
     of_nodes(overview, places, found);
     of_chain(overview, found);
     overview.relays.iter().for_each(|relay| of_relay(relay, overview, found));
+    of_rejections(overview, found);
     overview.groups.iter().for_each(|group| of_group(group, overview, found));
     let statuses = overview.reports().filter_map(|it| it.status.as_ref());
     let serials =
@@ -141,7 +142,10 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
                 None if report.is_only_catching_up() => Fault::CatchingUp,
                 None => Fault::NodeUnwell,
             };
-            found.add_about(&report.node, fault, problem);
+            // A replica that answers needs its mates started.
+            let relay = stopped_relay.filter(|_| report.status.is_some());
+            let subject = relay.map_or(report.node.clone(), |it| it.id.to_string());
+            found.add_about(&subject, fault, problem);
         }
     }
 }
@@ -165,7 +169,10 @@ fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a 
 
 fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
     let name = relay.id.to_string();
-    let mut add = |fault, problem: &str| found.add_about(&name, fault, format!("{name} {problem}"));
+    let mut add = |fault, problem: &str| match fault {
+        Fault::GroupDown => found.add(fault, format!("{name} {problem}")),
+        _ => found.add_about(&name, fault, format!("{name} {problem}")),
+    };
     let down = if relay.should_serve() { Fault::RelayDown } else { Fault::EndedRelayDown };
     let awaits_chain = relay.replicas.iter().filter_map(Report::replica).any(|it| it.awaits_chain);
     match relay.leader_status() {
@@ -185,19 +192,6 @@ fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
         let price = "a phone can take its whole channel";
         add(Fault::Summons, &format!("is summoned: in {blocks} blocks {price}"));
     }
-    // A relay that is down promises no funds either, and has its own advice.
-    let serves =
-        |it: &&Shortage| overview.relays.iter().any(|relay| relay.id == it.at && relay.serves());
-    for Shortage { at, payments, smallest } in
-        relay.leader_status().iter().flat_map(|it| &it.shortages).filter(serves)
-    {
-        let (smallest, plural) =
-            (shown(*smallest, overview.currency()), if *payments == 1 { "" } else { "s" });
-        let problem = format!(
-            "{at} lacks funds, so {name} has rejected {payments} payment{plural}, down to {smallest}"
-        );
-        found.add_about(&at.to_string(), Fault::Rejecting, problem);
-    }
     if let Some(halt) = relay.old_disks() {
         found.add_about(&name, Fault::OldDisks, halt);
     }
@@ -207,6 +201,29 @@ fn of_relay(relay: &RelayView, overview: &Overview, found: &mut Diagnosis) {
     };
     if relay.leader_status().is_some_and(has_cheated) {
         found.add_breach_by(relay.id);
+    }
+}
+
+/// A run is listed for a while after its relay has got money, so those that are still poor come first.
+fn of_rejections(overview: &Overview, found: &mut Diagnosis) {
+    let mut runs = Vec::new();
+    for relay in &overview.relays {
+        for run in relay.leader_status().iter().flat_map(|it| &it.shortages) {
+            // A relay that is down promises no funds either, and has its own advice.
+            let poor = overview.relays.iter().find(|it| it.id == run.at && it.serves());
+            let Some(poor) = poor.and_then(RelayView::leader_status) else { continue };
+            runs.push((run.at == relay.id && !poor.liquidity.is_short, relay.id, run));
+        }
+    }
+    runs.sort_by_key(|&(is_over, ..)| is_over);
+    for (is_over, relay, Shortage { at, payments, smallest }) in runs {
+        let lacks = if is_over { "lacked" } else { "lacks" };
+        let (smallest, plural) =
+            (shown(*smallest, overview.currency()), if *payments == 1 { "" } else { "s" });
+        let problem = format!(
+            "{at} {lacks} funds, so {relay} has rejected {payments} payment{plural}, down to {smallest}"
+        );
+        found.add_about(&at.to_string(), Fault::Rejecting, problem);
     }
 }
 

@@ -144,6 +144,23 @@ fn advice_has_its_command_and_says_what_is_for_good() {
 }
 
 #[test]
+fn each_start_in_the_advice_covers_all_the_mates_that_are_down() {
+    let mut nodes = Nodes::start(3, 1).in_sites();
+    stop_two_replicas(&mut nodes, "relay-2");
+    ["tower-1", "tower-2"].iter().for_each(|it| nodes.stop(it));
+    nodes.edit_leader("relay-0.0", |it| it.reaches_no_group = true);
+    let diagnosis = nodes.diagnosis();
+    let started = diagnosis.findings().iter().filter_map(|it| {
+        let mut names = Vec::from_iter(it.action.split_once("deploy start ")?.1.split([' ', '`']));
+        names.pop();
+        names.sort();
+        Some(names.join(" "))
+    });
+    let all = "relay-2.1 relay-2.2 tower-1 tower-2";
+    assert_eq!(Vec::from_iter(started), [all, "relay-2", "group-0"]);
+}
+
+#[test]
 fn no_firewall_is_blamed_for_a_relay_that_is_down() {
     let mut nodes = Nodes::start(2, 1);
     stop_two_replicas(&mut nodes, "relay-1");

@@ -47,6 +47,17 @@ fn rejections_for_funds_name_the_poor_relay() {
 }
 
 #[test]
+fn a_relay_that_has_got_money_is_not_advised_more_while_another_lacks_it() {
+    let nodes = Nodes::start(2, 1).in_sites();
+    let shortages = [0, 1].map(|at| Shortage { at: RelayId(at), payments: 2, smallest: 100 });
+    nodes.edit_leader("relay-0.0", |it| it.shortages = shortages.into());
+    let diagnosis = nodes.diagnosis();
+    let first = &diagnosis.findings()[0];
+    assert!(first.problems[1].starts_with("relay-0 lacked funds"), "{first:?}");
+    assert!(first.action.contains("deploy fund relay-1 "), "{first:?}");
+}
+
+#[test]
 fn phones_that_wait_or_have_given_up_are_in_the_p99() {
     let nodes = Nodes::start(1, 1);
     let dashboard = nodes.dashboard();
