@@ -156,13 +156,13 @@ impl Gauges {
         &mut self,
         connection: ConnectionId,
         is_open: impl FnOnce(PaymentHash) -> bool,
-        now_ms: u64,
+        left_ms: u64,
     ) {
         let woke_ms = self.wakes.remove(&connection).filter(|it| it.owed > 0).map(|it| it.at_ms);
         let arrived_ms = self.arrivals.remove(&connection).filter(|it| is_open(it.0));
         if let Some(since_ms) = woke_ms.or(arrived_ms.map(|it| it.1)) {
             self.wakes_unpaid += 1;
-            self.waits_in_vain.record(now_ms.saturating_sub(since_ms));
+            self.waits_in_vain.record(left_ms.saturating_sub(since_ms));
         }
     }
 

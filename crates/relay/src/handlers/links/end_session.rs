@@ -22,10 +22,12 @@ impl EndSessionHandler<'_> {
             self.gauges.on_leaving(caller, session.letters().without_locks(), lacks_link, now_ms);
         }
         self.gauges.stopwatches_mut().on_gone(connection, self.context.now_ms);
-        let phone = self.sessions.get(&connection).map(|it| it.phone());
-        let letter = |hash| self.mail.get((phone?, hash));
+        let session = self.sessions.get(&connection);
+        let letter = |hash| self.mail.get((session?.phone(), hash));
         let is_open = |hash| letter(hash).is_some_and(|it| it.is_open());
-        self.gauges.on_gone(connection, is_open, self.context.now_ms);
+        // A phone that has lost its coverage is missed only much later.
+        let left_ms = session.map_or(self.context.now_ms, |it| it.presence().heard_ms());
+        self.gauges.on_gone(connection, is_open, left_ms);
         self.pace.on_gone(connection, self.context.now_ms);
         let Some(mut session) = self.sessions.end(connection) else { return };
         self.effects.note_ended_session(session.taken().token());
