@@ -104,7 +104,7 @@ fn a_disk_that_is_a_link_must_lead_where_its_unit_can_write() {
 #[test]
 fn towers_that_share_a_disk_cannot_promise_more_than_it_holds() {
     let (shell, hosts) = network("--first-port 0 --towers 9");
-    assert_refused(&shell, &hosts, "share a disk");
+    assert_refused(&shell, &hosts, "tower-0, tower-3, tower-6 share a disk");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 10").unwrap();
     shell.fails(APPLY, 1, INSTALLED);
 }

@@ -19,8 +19,10 @@ fn assert_families_are_apart(shell: &Shell) {
     let deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
     for node in deployment.nodes() {
         let family = deployment.shape().family_of(node);
-        let sites = BTreeSet::from_iter(family.iter().map(|&it| deployment.site(it).unwrap()));
-        assert!(sites.len() >= family.len().min(3), "{node}");
+        let sites = Vec::from_iter(family.iter().map(|&it| deployment.site(it).unwrap()));
+        assert!(BTreeSet::from_iter(&sites).len() >= family.len().min(3), "{node}");
+        let beside = sites.iter().filter(|&&it| Some(it) == deployment.site(node)).count();
+        assert!(beside <= family.len().div_ceil(3), "{node}");
     }
 }
 

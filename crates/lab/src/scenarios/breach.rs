@@ -28,7 +28,7 @@ pub(super) enum Hardship {
     None,
     VictimsWake,
     Spread,
-    TwoTowersDead,
+    OneTowerLeft,
     TowersLate,
     Flood,
     Reorg,
@@ -72,7 +72,7 @@ pub(super) fn mass(options: &Options, count: u32, hardship: Hardship) -> anyhow:
     let victims: Vec<_> = (0..channels).map(|_| draft.phone_at(RELAY)).collect();
     let t = use_channels(&mut draft, &victims) + 1000;
     let floor = channels.div_ceil(draft.world.block_txs);
-    let has_short_window = matches!(hardship, TwoTowersDead | TowersLate | Flood | Reorg);
+    let has_short_window = matches!(hardship, OneTowerLeft | TowersLate | Flood | Reorg);
     if has_short_window {
         shorten_window(&mut draft);
     }
@@ -87,8 +87,8 @@ pub(super) fn mass(options: &Options, count: u32, hardship: Hardship) -> anyhow:
             }
         }
         Spread => blocks += floor,
-        TwoTowersDead => {
-            towers.filter(|(place, _)| place % 4 > 1).for_each(|(_, it)| draft.kill(t - 500, it));
+        OneTowerLeft => {
+            towers.filter(|(place, _)| place % 4 > 0).for_each(|(_, it)| draft.kill(t - 500, it));
         }
         TowersLate => {
             for (_, tower) in towers {

@@ -70,8 +70,9 @@ pub enum Name {
     BreachAwake,
     /// The revoked states queue in the mempool.
     BreachSpread,
-    /// Two towers of each group are dead.
-    BreachTwoDead,
+    /// Only one tower of each group is alive.
+    #[value(alias = "breach-two-dead")]
+    BreachOneLeft,
     /// Every tower misses the breach, and returns 60 blocks later.
     BreachTowersLate,
     /// Strangers fill every block at 50 times the usual fee.
@@ -252,7 +253,7 @@ impl Options {
             Name::BreachAll => breach::mass(self, 50_000, Hardship::None),
             Name::BreachAwake => breach::mass(self, 20_000, Hardship::VictimsWake),
             Name::BreachSpread => breach::mass(self, 20_000, Hardship::Spread),
-            Name::BreachTwoDead => breach::mass(self, 20_000, Hardship::TwoTowersDead),
+            Name::BreachOneLeft => breach::mass(self, 20_000, Hardship::OneTowerLeft),
             Name::BreachTowersLate => breach::mass(self, 20_000, Hardship::TowersLate),
             Name::BreachFlood => breach::mass(self, 20_000, Hardship::Flood),
             Name::BreachReorg => breach::mass(self, 20_000, Hardship::Reorg),
